@@ -58,7 +58,7 @@ pub const READ_AHEAD: Duration = millis(30);
 pub const ENOUGH_COPIES: (f64, f64) = (1.1, 0.25);
 /// None needs this many, so it then gets one block in this long, which keeps it from stalling.
 pub const MOST_COPIES: (f64, Duration) = (2.0, millis(2000));
-/// A swamped shard gives one turn of unicast this often. Each packet of blocks draws one back.
+/// A shard that is behind gives one turn of unicast this often. Each packet of blocks draws one back.
 pub const SWAMPED_TURN: Duration = millis(100);
 
 // The edge's own port.
@@ -72,22 +72,25 @@ pub const PORT_REVIEW: Duration = millis(100);
 /// Otherwise it grows by the second factor, which doubles it in 7 s.
 pub const PORT_STEPS: (f64, f64) = (0.85, 1.01);
 
-// Keys and statuses.
+// A shard's time.
+
+/// Every console is looked at this often. It is sent at most one channel status unasked in that time.
+pub const SWEEP: Duration = millis(500);
+/// A shard gives this many turns of unicast, or offers to consoles that have waited, before it reads
+/// its socket again.
+pub const TURNS_AT_ONCE: usize = 128;
+
+// Keys.
 
 /// A member gets each new key with the answer to its next report, which saves two packets. If none
 /// has come, it is sent the key between these two times before the key's epoch.
 pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(6500)..=millis(8500);
-/// The least time between the channel statuses that a console is sent unasked.
-pub const STATUS_INTERVAL: Duration = millis(500);
 
 // Consoles that wait for a release.
 
 /// They keep their connections while the edge has less than this share of all that it may have.
 /// The rest is for those who can be served now.
 pub const WAITING_FILL: f64 = 0.9;
-/// At the release, a shard makes its offers this far apart, which is about as fast as it can give
-/// out keys. Otherwise the joins would overflow its socket.
-pub const OFFER_COST: Duration = Duration::from_micros(40);
 
 // Limits on one console.
 
@@ -99,12 +102,11 @@ pub const BURST: Duration = millis(2000);
 pub const MESSAGE_COST: (Duration, Duration) = (Duration::from_micros(500), millis(20_000));
 /// Each new token costs a signature check, so it may show one a second, and five at once.
 pub const RENEWAL_COST: (Duration, Duration) = (millis(1000), millis(4000));
-/// When a console that was refused a channel for want of room should ask again.
-pub const JOIN_RETRY: Duration = millis(3000);
 /// A stalled console is told to wait a third of its stall so far, within these bounds, so a starved
-/// crowd asks ever less.
+/// crowd asks ever less. One that is refused a channel for want of room waits the least.
 pub const BUSY_RETRY: RangeInclusive<Duration> = millis(2000)..=millis(6000);
-/// How long a console has to shake hands and say hello, and to read a refusal.
+/// How long a console has to shake hands and say hello, and to read a refusal. One that has waited
+/// for a release is refused if it has had no offer this long after it.
 pub const HELLO_PATIENCE: Duration = millis(8000);
 
 // Consoles that are not heard.

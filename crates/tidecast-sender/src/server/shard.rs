@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -17,16 +16,13 @@ use tidecast_wire::time::Time;
 use super::connection_table::{ConnectionTable, Entry};
 use super::host::{Activity, Host, Hosted};
 use super::ramp::Ramp;
-use super::waiting_list::WaitingList;
+use super::waiting_list::{TURN, WaitingList};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
+use crate::base::tuning::BURST;
 use crate::channels::shared::SharedState;
 use crate::sessions::{Service, SessionId, SessionTable, Strain};
 
-/// A full shard spends a handshake on 200 reasoned refusals a second, unless it is out of CPU.
-/// The rest are bare.
-const REASONED_REFUSAL: Duration = Duration::from_millis(5);
-const REFUSAL_BURST: Duration = Duration::from_secs(1);
 /// Past this many handshakes under way, a console must first prove its address.
 const RETRY_PAST: usize = 1024;
 /// Past this many, it is refused.
@@ -229,9 +225,9 @@ impl<S: Service> Server<S> {
     /// Answers every console, since one that is ignored waits in silence. Returns false if its
     /// packet was no good.
     fn answer(&mut self, now: Time, incoming: Incoming, host: &mut dyn Host) -> bool {
+        // A refusal with a reason takes a whole handshake, so most are bare.
         let too_costly = self.sessions.is_strained()
-            || (self.sessions.is_full()
-                && !self.refusals.try_spend(now, REASONED_REFUSAL, REFUSAL_BURST));
+            || (self.sessions.is_full() && !self.refusals.try_spend(now, TURN, BURST));
         let is_busy = too_costly || self.handshakes >= MAX_HANDSHAKES;
         if !is_busy && self.handshakes >= RETRY_PAST && !incoming.remote_address_validated() {
             self.endpoint.retry(incoming);

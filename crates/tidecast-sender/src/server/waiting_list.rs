@@ -8,8 +8,8 @@ use std::time::Duration;
 use tidecast_quic::Availability;
 use tidecast_wire::time::Time;
 
-/// Turns are this far apart, which is still more consoles than a shard needs to stay full.
-const TURN: Duration = Duration::from_millis(5);
+/// A full shard attends to one newcomer this often, which is still more than it needs to stay full.
+pub(super) const TURN: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub(super) struct WaitingList {

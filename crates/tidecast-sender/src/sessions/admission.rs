@@ -27,7 +27,7 @@ pub(super) fn may_be_stale(fleet_view: &FleetView, connections: &dyn Connections
     !fleet_view.in_touch || !connections.is_current()
 }
 
-fn keeps_members(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
+pub(super) fn keeps_members(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
     if fleet_view.draining || fleet_view.unfit {
         Err(Refusal::Draining)
     } else if !fleet_view.keeps_members || moment.lease().is_none() {

@@ -112,6 +112,11 @@ impl Identity {
         }
     }
 
+    /// When it is to be warned of its token's expiry, or else when that comes.
+    pub fn next_news(&self) -> u64 {
+        self.expires.saturating_sub(if self.is_warned { 0 } else { WARNING_SECONDS })
+    }
+
     /// Warns of its token's expiry when that is due, and gives it each new receipt.
     pub fn tell_news(&mut self, catalogue: &Catalogue, wall_clock: u64, tell: Tell<'_>) {
         let left = self.expires.saturating_sub(wall_clock);

@@ -1,32 +1,28 @@
 //! The messages that describe a title's channels and give their keys.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidecast_wire::catalogue::{Epoch, LayerIndex, MAX_CHANNELS, Title};
+use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch, LayerIndex, Title};
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::keys::CHANNEL_SUITE;
 use tidecast_wire::message::{CALM_REPORTS, Notice, ToConsole};
 use tidecast_wire::tesla::{Anchor, DISCLOSURE_LAG, INTERVAL};
+use tidecast_wire::time::FleetTime;
 
 use super::connections::Tell;
 use crate::base::lock::lock;
 use crate::base::tuning::OVERDUE;
 use crate::channels::channel_map::ChannelMap;
 
-/// More epochs than are ever handed out at once.
-const EPOCHS: usize = 4;
-
-/// A channel's latest anchors, with their sequence numbers.
-type Anchors = [Option<(u64, Anchor)>; EPOCHS];
-
 /// One session table's sessions of a title share it.
 pub(super) struct Keyring {
     channel_map: ChannelMap,
-    /// An anchor takes 200 hashes to make.
-    anchors: Mutex<[Anchors; MAX_CHANNELS]>,
+    /// By channel and sequence number, each with its epoch's end. One takes 200 hashes to make.
+    anchors: Mutex<BTreeMap<(ChannelIndex, u64), (FleetTime, Anchor)>>,
 }
 
 impl Keyring {
@@ -66,9 +62,10 @@ impl Keyring {
     pub fn send_key(&self, channel: ChannelIndex, epoch: &Epoch, tell: Tell<'_>) {
         let (descriptor, sequence) = (self.channel_map.descriptor(channel), epoch.sequence);
         let anchor = {
-            let kept = &mut lock(&self.anchors)[usize::from(channel)][sequence as usize % EPOCHS];
-            kept.take_if(|(of, _)| *of != sequence);
-            kept.get_or_insert_with(|| (sequence, descriptor.anchor(sequence))).1
+            let mut anchors = lock(&self.anchors);
+            anchors.retain(|_, (end, _)| *end + EPOCH_LEAD >= epoch.start);
+            let make = || (epoch.end, descriptor.anchor(sequence));
+            anchors.entry((channel, sequence)).or_insert_with(make).1
         };
         tell(ToConsole::Own(Notice::Anchor { channel, sequence, anchor }));
         tell(ToConsole::Draft(Frame::Key(frame::Key {

@@ -29,8 +29,7 @@ use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
 use crate::base::tuning::{
-    BURST, BUSY_RETRY, JOIN_COST, JOIN_RETRY, MESSAGE_COST, PATIENCE, RECHECK, STATUS_INTERVAL,
-    UNASKED_KEY_LEAD,
+    BURST, BUSY_RETRY, JOIN_COST, MESSAGE_COST, PATIENCE, RECHECK, SWEEP, UNASKED_KEY_LEAD,
 };
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
@@ -249,9 +248,9 @@ impl Session {
         Ok(())
     }
 
-    /// Sends the console whatever has come due unasked. `turn` is its place among all, from 0 to 1.
-    pub fn review(&mut self, (address, turn): (IpAddr, f32), context: Context<'_>, tell: Tell<'_>) {
-        let Context { moment, shared, fleet_view } = context;
+    /// Follows changes in its address, the map, and what its links allow.
+    pub fn review_links(&mut self, address: IpAddr, context: Context<'_>, tell: Tell<'_>) {
+        let Context { moment, fleet_view, .. } = context;
         if !Arc::ptr_eq(&fleet_view.links, self.attachment.table()) || address != self.address {
             let (links, title) = (fleet_view.links.clone(), self.grants.title());
             self.attachment = Attachment::new(
@@ -264,6 +263,11 @@ impl Session {
             (self.address, self.turn.bytes) = (address, 0);
         }
         self.follow_links(context, tell);
+    }
+
+    /// Sends the keys and sources that are due unasked. `turn` is its place among all, from 0 to 1.
+    pub fn review(&mut self, turn: f32, context: Context<'_>, tell: Tell<'_>) {
+        let Context { moment, shared, fleet_view } = context;
         self.grants.count_lateness(moment, shared);
         let (latest, earliest) = UNASKED_KEY_LEAD.into_inner();
         self.rotate(latest + (earliest - latest).mul_f32(turn), context, tell);
@@ -373,7 +377,7 @@ impl Session {
             if !is_open {
                 self.send_channel_status(moment, tell);
             }
-            let retry_after = if is_open { JOIN_RETRY } else { Duration::ZERO };
+            let retry_after = if is_open { *BUSY_RETRY.start() } else { Duration::ZERO };
             tell(ToConsole::Own(Notice::JoinRefused { channel, retry_after }));
         }
         Ok(())
@@ -456,7 +460,7 @@ impl Session {
         let (told, told_spare, then) = self.told;
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
         let wait = match (opening, self.unicast()) {
-            _ if usable(opening) != usable(told) => STATUS_INTERVAL,
+            _ if usable(opening) != usable(told) => SWEEP,
             news if news != (told, told_spare) => EPOCH_LENGTH,
             _ => return,
         };

@@ -11,7 +11,6 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::Availability;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge, WAITING_REPORTS};
-use tidecast_wire::pacer::Pacer;
 use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
@@ -26,21 +25,17 @@ use super::session::{Context, Session, answer_complaint};
 use super::silence::{Silence, Verdict, hold_off};
 use super::strain::Strain;
 use super::turns::Turns;
-use super::waiter::Waiter;
+use super::waiter::{Outlook, Rest, Waiter};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{HELLO_PATIENCE, HOLD, OFFER_COST, SWAMPED_TURN};
+use crate::base::tuning::{HELLO_PATIENCE, HOLD, SWAMPED_TURN, SWEEP, TURNS_AT_ONCE};
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
 
-/// Every console is looked at this often, a few of them at each tick.
-const SWEEP: Duration = Duration::from_millis(500);
 /// The time between ticks. After a handover, members that are not joined for the new sender are
 /// told within the longer.
 const TICK: RangeInclusive<Duration> = Duration::from_millis(10)..=Duration::from_millis(100);
-/// Turns of unicast in one call, so that a busy session table still hears its consoles.
-const TURNS_AT_ONCE: usize = 128;
 
 /// The consoles of one thread.
 pub struct SessionTable {
@@ -56,10 +51,11 @@ pub struct SessionTable {
     handover: (u64, usize),
     silence: Silence,
     strain: Strain,
-    /// When the next turn of unicast may be, while it is swamped.
+    /// When the next turn of unicast may be, while it is swamped or has a backlog.
     swamped_turn: Time,
-    /// Paces the offers to consoles that have waited. None is made while datagrams are unread.
-    offers: Pacer,
+    outlook: Outlook,
+    /// How many more consoles that have waited may get their offers in this tick.
+    offers: usize,
     has_backlog: bool,
     rng: SmallRng,
 }
@@ -70,7 +66,7 @@ enum Entry {
         until: Time,
         refused: bool,
     },
-    Waiting(Box<Waiter>),
+    Waiting(Box<Waiter>, Rest),
     Admitted(Box<Session>),
     Relay(Box<RelaySession>),
 }
@@ -90,7 +86,8 @@ impl SessionTable {
             silence: Silence::default(),
             strain: Strain::None,
             swamped_turn: Time::default(),
-            offers: Pacer::default(),
+            outlook: Outlook::default(),
+            offers: 0,
             has_backlog: false,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -101,7 +98,8 @@ impl SessionTable {
         self.strain = strain;
     }
 
-    /// Says whether datagrams are waiting to be read.
+    /// Says whether datagrams are waiting to be read. Offers and unicast then wait, as each draws
+    /// more datagrams, and consoles whose own are answered late repeat them.
     pub fn set_backlog(&mut self, has_backlog: bool) {
         self.has_backlog = has_backlog;
     }
@@ -164,7 +162,7 @@ impl SessionTable {
     pub fn prefetch(&self, session_id: SessionId) {
         match self.entries.get(session_id) {
             Some(Some(Entry::Admitted(session))) => prefetch(&**session),
-            Some(Some(Entry::Waiting(waiter))) => prefetch(&**waiter),
+            Some(Some(Entry::Waiting(waiter, _))) => prefetch(&**waiter),
             _ => {}
         }
     }
@@ -214,11 +212,12 @@ impl SessionTable {
                 return answer_complaint(waited, &self.shared, tell);
             }
             (Some(Entry::Unadmitted { .. }), _) => Err(Refusal::Misbehaved),
-            (Some(Entry::Waiting(waiter)), Message::Own(Request::RenewToken(token))) => {
+            (Some(Entry::Waiting(waiter, rest)), Message::Own(Request::RenewToken(token))) => {
+                *rest = Rest::default();
                 waiter.identity.renew(&token, moment, connections)
             }
             // It only checks that the edge is there, which the acknowledgement shows.
-            (Some(Entry::Waiting(_)), _) => return,
+            (Some(Entry::Waiting(..)), _) => return,
             (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
                 session.identity.renew(&token, moment, connections)
             }
@@ -269,7 +268,7 @@ impl SessionTable {
                 session.grants.retire_all(&self.shared, tell);
             }
             // There is no room for it to wait here, so it waits as long without a connection.
-            Some(Some(Entry::Waiting(waiter)))
+            Some(Some(Entry::Waiting(waiter, _)))
                 if matches!(reason, Refusal::UnknownTitle | Refusal::NotReleased) =>
             {
                 let wait = waiter.left(connections.wall_clock()).min(2 * WAITING_REPORTS);
@@ -316,7 +315,7 @@ impl SessionTable {
         let shared = &*self.shared;
         match self.entries.get_mut(session_id).and_then(Option::take) {
             Some(Entry::Admitted(session)) => session.depart(shared, refusal),
-            Some(Entry::Waiting(waiter)) => {
+            Some(Entry::Waiting(waiter, _)) => {
                 let (identity, place) = waiter.end(shared);
                 shared.places.give_back(identity.console, &place, &shared.stats.connections);
             }
@@ -344,7 +343,7 @@ impl SessionTable {
             Err(reason @ (Refusal::UnknownTitle | Refusal::NotReleased)) => {
                 let place = shared.places.take(&identity.console, room).ok_or(reason)?;
                 let waiter = Waiter::new(identity, place, shared);
-                self.entries[session_id] = Some(Entry::Waiting(Box::new(waiter)));
+                self.entries[session_id] = Some(Entry::Waiting(Box::new(waiter), Rest::default()));
                 self.review(moment, session_id, blocks, connections)
             }
             Err(reason) => Err(reason),
@@ -358,10 +357,10 @@ impl SessionTable {
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
-        let Some(Entry::Waiting(waiter)) = &self.entries[session_id] else { return Ok(()) };
+        let Some(Entry::Waiting(waiter, _)) = &self.entries[session_id] else { return Ok(()) };
         in_service(moment, &self.fleet_view, connections)?;
         let title = self.title_for(moment, &waiter.identity, blocks, connections)?;
-        if let Some(Entry::Waiting(waiter)) = self.entries[session_id].take() {
+        if let Some(Entry::Waiting(waiter, _)) = self.entries[session_id].take() {
             let (identity, place) = waiter.end(&self.shared);
             self.begin_session(moment, (session_id, identity, place), title, connections);
         }
@@ -427,17 +426,27 @@ impl SessionTable {
     ) {
         let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
+        let wall_clock = connections.wall_clock();
+        if self.shared.stats.waiting.get() > 0 {
+            self.outlook = Outlook::new((moment, wall_clock), (&self.shared, &self.fleet_view));
+        }
+        self.offers = if self.has_backlog { 0 } else { TURNS_AT_ONCE };
         for _ in 0..(self.entries.len() as f64 * share).ceil() as usize {
             let session_id = self.sweep_from % self.entries.len();
             self.sweep_from = session_id + 1;
             if session_id == 0 {
                 self.silence.end_sweep(moment.now);
             }
+            if let Some(Entry::Waiting(_, rest)) = &self.entries[session_id]
+                && rest.lasts(self.outlook, wall_clock)
+            {
+                continue;
+            }
             // Few sessions are in cache, so those that come next start to load.
             self.prefetch(session_id + 8);
             match self.entries.get(session_id + 4) {
                 Some(Some(Entry::Admitted(session))) => session.prefetch_parts(),
-                Some(Some(Entry::Waiting(waiter))) => waiter.prefetch_parts(),
+                Some(Some(Entry::Waiting(waiter, _))) => waiter.prefetch_parts(),
                 _ => {}
             }
             self.review_contact(moment.now, session_id, connections);
@@ -455,15 +464,14 @@ impl SessionTable {
         connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
         match &mut self.entries[session_id] {
-            Some(Entry::Waiting(waiter)) => {
+            Some(Entry::Waiting(waiter, rest)) => {
                 let (at, address) =
                     ((moment, connections.wall_clock()), address_of(session_id, connections));
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
-                if waiter.review(at, (&self.shared, &self.fleet_view), tell)?
-                    && !self.has_backlog
-                    && self.offers.try_spend(moment.now, OFFER_COST, *TICK.start())
-                    && self.afford_handshake(moment.now, address)
-                {
+                if !waiter.review(at, (&self.shared, &self.fleet_view), tell)? {
+                    *rest = waiter.rest(self.outlook);
+                } else if self.offers > 0 && self.afford_handshake(moment.now, address) {
+                    self.offers -= 1;
                     return self.end_wait(moment, session_id, blocks, connections);
                 }
             }
@@ -487,7 +495,11 @@ impl SessionTable {
                 session.identity.tell_news(moment.catalogue, wall_clock, tell);
                 // Multiples of the golden ratio spread evenly, however many there are.
                 let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
-                session.review((address, turn), context, tell);
+                session.review(turn, context, tell);
+                // Recounting a crowd that waits for unicast would keep a shard behind.
+                if !self.has_backlog {
+                    session.review_links(address, context, tell);
+                }
             }
             _ => {}
         }
@@ -551,17 +563,18 @@ impl SessionTable {
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) -> Option<Time> {
+        let is_behind = self.has_backlog || self.strain == Strain::Swamped;
         for _ in 0..TURNS_AT_ONCE {
-            let next = (self.swamped_turn <= now).then(|| self.turns.pop(now));
+            let next = (!is_behind || self.swamped_turn <= now).then(|| self.turns.pop(now));
             let Some(session_id) = next.flatten() else { break };
             let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { continue };
             let again = session.serve((now, session_id), &self.shared, blocks, connections);
             self.queue(again, session_id);
-            if self.strain == Strain::Swamped && again == now {
-                self.swamped_turn = now + SWAMPED_TURN;
-            }
+            // A turn that sent nothing counts too, as it may have begun a read from disk.
+            self.swamped_turn = now + SWAMPED_TURN;
         }
-        self.turns.next().map(|turn| turn.max(self.swamped_turn))
+        let is_swamped = self.strain == Strain::Swamped;
+        self.turns.next().map(|turn| if is_swamped { turn.max(self.swamped_turn) } else { turn })
     }
 }
 

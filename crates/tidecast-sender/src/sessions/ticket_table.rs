@@ -22,14 +22,12 @@ use crate::base::blocks::Blocks;
 use crate::base::lock::lock;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{HELLO_PATIENCE, MESSAGE_COST, NEWCOMER_COST, RECHECK};
+use crate::base::tuning::{HELLO_PATIENCE, MESSAGE_COST, NEWCOMER_COST, RECHECK, TURNS_AT_ONCE};
 use crate::channels::shared::SharedState;
 use crate::links::{self, Class};
 
 /// How often every console's ticket is looked at.
 const SWEEP: Duration = Duration::from_millis(250);
-/// Turns in one call, so that a busy table still hears its consoles.
-const TURNS_AT_ONCE: usize = 128;
 /// How long a console has to read a refusal.
 const FAREWELL: Duration = Duration::from_secs(1);
 

@@ -2,19 +2,21 @@
 //!
 //! It keeps its connection, so the release costs no handshake, and a new time reaches it at once.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::message::{Notice, Release, ToConsole};
 use tidecast_wire::prefetch::prefetch;
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
 
-use super::admission::{released, standing};
+use super::admission::{keeps_members, released, standing};
 use super::connections::Tell;
 use super::identity::Identity;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::WAITING_FILL;
+use crate::base::tuning::{HELLO_PATIENCE, WAITING_FILL};
 use crate::channels::shared::{FleetView, SharedState};
 
 pub(super) struct Waiter {
@@ -22,12 +24,49 @@ pub(super) struct Waiter {
     place: Arc<Place>,
     /// The release time that it was last told, which is `None` for a title that is unknown.
     told: Option<Option<u64>>,
+    /// Since when its title has been released.
+    due_since: Option<Time>,
+}
+
+/// Spares a waiter its reviews, which would be most of its cost, while they could find nothing new.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Rest {
+    outlook: Outlook,
+    /// When its token next needs attention, in seconds since 1970.
+    until: u64,
+}
+
+/// A digest of what all waiters' reviews depend on.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Outlook(u64);
+
+impl Outlook {
+    pub fn new(
+        (moment, wall_clock): (Moment<'_>, u64),
+        (shared, fleet_view): (&SharedState, &FleetView),
+    ) -> Self {
+        let (catalogue, mut digest) = (moment.catalogue, DefaultHasher::new());
+        for title in catalogue.titles.values() {
+            (title.withdrawn, title.release_at.filter(|at| wall_clock < *at)).hash(&mut digest);
+        }
+        (catalogue.revoked.len(), catalogue.receipt.map(|it| it.mark)).hash(&mut digest);
+        (keeps_members(moment, fleet_view).is_ok(), has_room(shared)).hash(&mut digest);
+        // Whatever else may end a wait, such as a lost place, is found once in each epoch.
+        catalogue.epochs.last().map(|epoch| epoch.sequence).hash(&mut digest);
+        Self(digest.finish())
+    }
+}
+
+impl Rest {
+    pub fn lasts(self, outlook: Outlook, wall_clock: u64) -> bool {
+        self.outlook == outlook && wall_clock < self.until
+    }
 }
 
 impl Waiter {
     pub fn new(identity: Identity, place: Arc<Place>, shared: &SharedState) -> Self {
         shared.stats.waiting.add(1);
-        Self { identity, place, told: None }
+        Self { identity, place, told: None, due_since: None }
     }
 
     /// Starts to load what it keeps elsewhere in memory.
@@ -55,20 +94,28 @@ impl Waiter {
             return Err(Refusal::Superseded);
         }
         let (reason, at) = match standing(moment, fleet_view, &self.identity) {
-            Ok(title) if released(title, &self.identity, wall_clock).is_ok() => return Ok(true),
+            Ok(title) if released(title, &self.identity, wall_clock).is_ok() => {
+                // It asks for nothing, so an edge that has no time for it must say so unasked.
+                let waited = moment.now - *self.due_since.get_or_insert(moment.now);
+                return if waited < HELLO_PATIENCE { Ok(true) } else { Err(Refusal::Overloaded) };
+            }
             Ok(title) => (Refusal::NotReleased, title.release_at),
             Err(Refusal::UnknownTitle) => (Refusal::UnknownTitle, None),
             Err(reason) => return Err(reason),
         };
+        self.due_since = None;
         if self.told.replace(at) != Some(at) {
             shared.stats.count_refusal(reason);
             let release = |at| Release { at, left: Duration::from_secs(at - wall_clock) };
             tell(ToConsole::Own(Notice::Wait(at.map(release))));
         }
         self.identity.tell_news(moment.catalogue, wall_clock, tell);
-        let others = shared.stats.connections.get().saturating_sub(1);
-        let has_room = (others as f64) < WAITING_FILL * shared.limits.connections as f64;
-        if has_room { Ok(false) } else { Err(reason) }
+        if has_room(shared) { Ok(false) } else { Err(reason) }
+    }
+
+    /// The rest that follows a review which found its title held back.
+    pub fn rest(&self, outlook: Outlook) -> Rest {
+        Rest { outlook, until: self.identity.next_news() }
     }
 
     /// How long its title is still held back, as far as it has been told.
@@ -76,4 +123,10 @@ impl Waiter {
         let seconds = |at: u64| Duration::from_secs(at.saturating_sub(wall_clock));
         self.told.flatten().map_or(Duration::MAX, seconds)
     }
+}
+
+/// Whether the edge has room for one of its consoles to wait.
+fn has_room(shared: &SharedState) -> bool {
+    let others = shared.stats.connections.get().saturating_sub(1);
+    (others as f64) < WAITING_FILL * shared.limits.connections as f64
 }

@@ -6,6 +6,7 @@ use tidecast_sender::stats::Count;
 use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Limits};
 use tidecast_wire::message::{MAX_FETCHES, PROMPT_REPORTS, Request};
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::token::Claims;
 
 use crate::test_shard::{TestShard, Told};
 use crate::{LINE_BPS, Store, room_for};
@@ -314,6 +315,51 @@ fn a_console_that_waits_is_still_revoked_and_leaves_room_for_those_who_can_be_se
     shard.revoke("3");
     assert_eq!(shard.run_until(1000), [(3, Told::Refused(Refusal::Revoked))]);
     assert_eq!([&shard.edge.stats.waiting, &shard.edge.stats.connections].map(Count::get), [8, 8]);
+}
+
+#[test]
+fn a_console_that_waits_is_warned_of_its_tokens_expiry_and_then_refused() {
+    let mut shard = TestShard::new(room_for(10));
+    shard.title().release_at = Some(9000);
+    let claims = Claims { expires: 100, ..Claims::unlimited("early".parse().unwrap()) };
+    shard.transcript.tokens.insert("brief", claims);
+    assert_eq!(shard.hello(0, "brief"), Told::Wait(Some(9000)));
+    assert_eq!(shard.run_until(1000), []);
+    shard.transcript.wall_clock = 40;
+    assert_eq!(shard.run_until(2000), [(0, Told::TokenExpiring)]);
+    shard.transcript.wall_clock = 100;
+    assert_eq!(shard.run_until(3000), [(0, Told::Refused(Refusal::TokenExpired))]);
+}
+
+#[test]
+fn a_shard_that_stays_behind_makes_no_offer_and_says_so_within_10_s_of_the_release() {
+    let mut shard = TestShard::new(room_for(10));
+    shard.title().release_at = Some(5);
+    (0..2).for_each(|id| assert_eq!(shard.hello(id, &id.to_string()), Told::Wait(Some(5))));
+    shard.session_tables[0].set_backlog(true);
+    shard.transcript.wall_clock = 5;
+    assert_eq!(shard.run_until(1000), [(1, Told::Offer)]);
+    assert_eq!(shard.run_until(7000), []);
+    assert_eq!(shard.run_until(9000), [(0, Told::Refused(Refusal::Overloaded))]);
+}
+
+#[test]
+fn unicast_all_but_stops_while_datagrams_are_unread_and_goes_on_at_once_afterwards() {
+    let mut shard = TestShard::new(room_for(40));
+    shard.session_tables[0].set_backlog(true);
+    for id in 0..40 {
+        shard.hello(id, &id.to_string());
+        shard.say(id, Request::Fetch(vec![0; 500]));
+    }
+    let turns = |told: Vec<(usize, Told)>| {
+        [0, 1]
+            .map(|table| told.iter().filter(|it| it.0 % 2 == table && it.1 == Told::Block).count())
+    };
+    let [behind, calm] = turns(shard.run_until(2000));
+    assert!(behind > 0 && 10 * behind < calm, "{behind} and {calm}");
+    shard.session_tables[0].set_backlog(false);
+    let [recovered, calm] = turns(shard.run_until(3000));
+    assert!(2 * recovered > calm, "{recovered} and {calm}");
 }
 
 #[test]
