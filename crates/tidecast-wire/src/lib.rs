@@ -1,6 +1,7 @@
 //! What both ends of the Tidecast protocol share: blocks, proofs, keys, packets and messages.
 //! It has no I/O, clock or global randomness.
 
+mod aead;
 pub mod block_set;
 pub mod catalogue;
 pub mod code;
@@ -16,7 +17,7 @@ pub mod network_map;
 pub mod pacer;
 pub mod packet;
 pub mod pages;
-pub mod prefetch;
+pub mod processor;
 pub mod proof;
 pub mod receipt;
 pub mod refusal;

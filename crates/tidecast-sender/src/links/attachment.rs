@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Stack, Title};
 use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::network_map::LinkIndex;
-use tidecast_wire::prefetch::prefetch;
+use tidecast_wire::processor::prefetch;
 use tidecast_wire::time::Time;
 
 use super::division::{Opening, TitleCost};

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use tidecast_quic::Connection;
-use tidecast_wire::prefetch::prefetch;
+use tidecast_wire::processor::prefetch;
 use tidecast_wire::time::Time;
 
 use crate::sessions::SessionId;

@@ -12,7 +12,7 @@ use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch, LayerIndex, MAX_CHANNELS, Stac
 use tidecast_wire::frame::{self, ChannelState, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::message::{Notice, ToConsole};
-use tidecast_wire::prefetch::prefetch;
+use tidecast_wire::processor::prefetch;
 use tidecast_wire::time::Time;
 
 use super::connections::Tell;

@@ -11,7 +11,7 @@ use tidecast_wire::message::{
     ChannelStatus, Measurements, Message, Notice, Offer, Request, TOO_LONG, ToConsole, ToEdge,
 };
 use tidecast_wire::pacer::Pacer;
-use tidecast_wire::prefetch::prefetch;
+use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
 use tidecast_wire::time::Time;

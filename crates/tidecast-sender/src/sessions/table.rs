@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::Availability;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge, WAITING_REPORTS};
-use tidecast_wire::prefetch::prefetch;
+use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
 use tidecast_wire::time::Time;

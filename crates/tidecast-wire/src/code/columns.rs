@@ -7,7 +7,7 @@ use std::sync::{Mutex, MutexGuard};
 use super::program::{CELL_BYTES, Cell};
 use super::{Generation, ROW_BYTES, ReceivedRow, RowId};
 use crate::pages::Pages;
-use crate::prefetch::prefetch;
+use crate::processor::{prefetch, scatter};
 
 pub(super) struct Columns {
     symbol_size: usize,
@@ -117,7 +117,7 @@ impl Column<'_> {
     }
 
     /// A full column drops its oldest symbols, so that more rows always give a decode a new chance.
-    fn push(&mut self, symbols: &[(RowId, &[u8])]) {
+    fn push<'s>(&mut self, symbols: &[(RowId, &'s [u8])]) {
         let (Content { ids, pushed }, mut places) = (&mut *self.content, [0; Loader::BATCH]);
         for (&(id, _), place) in symbols.iter().zip(&mut places) {
             (*place, *pushed) = (*pushed % self.room, *pushed + 1);
@@ -126,17 +126,15 @@ impl Column<'_> {
                 None => ids.push(id),
             }
         }
-        let (cells, room) = (&mut *self.cells, self.room);
-        for (slice, start) in (0..cells.len()).step_by(room).zip((0..).step_by(CELL_BYTES)) {
-            for (&(_, symbol), place) in symbols.iter().zip(places.map(|place| slice + place)) {
-                cells.get(place + room).into_iter().for_each(prefetch);
-                let bytes = &symbol[start..];
-                match bytes.first_chunk() {
-                    Some(whole) => cells[place] = *whole,
-                    None => cells[place][..bytes.len()].copy_from_slice(bytes),
-                }
-            }
-        }
+        let places = &places;
+        let slices = (0..self.cells.len()).step_by(self.room).zip((0..).step_by(CELL_BYTES));
+        let cells = slices.flat_map(|(slice, start)| {
+            let cell = move |(&(_, symbol), place): (&(_, &'s [u8]), &usize)| {
+                (slice + place, &symbol[start..])
+            };
+            symbols.iter().zip(places).map(cell)
+        });
+        scatter(self.cells, cells);
     }
 }
 

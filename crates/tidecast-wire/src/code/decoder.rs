@@ -222,9 +222,10 @@ impl Workspace {
             self.solver.solve_changed(equations, changes, column.ids())?;
             self.solved.extend(column.ids());
         }
-        for symbols in column.slices() {
+        let mut slices = column.slices().peekable();
+        while let Some(symbols) = slices.next() {
             self.solver.run(symbols, &mut self.slots);
-            encode.encode(&self.slots, symbols);
+            encode.encode(&self.slots, symbols, slices.peek().map_or(&[], |next| next));
         }
         Ok(())
     }

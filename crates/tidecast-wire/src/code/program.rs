@@ -4,7 +4,7 @@
 //! the cells of a slice then fit in the processor's second-level cache, and a sum in its registers.
 
 use crate::pages::Pages;
-use crate::prefetch::prefetch;
+use crate::processor::{prefetch, vectorised};
 
 /// How far ahead a step's symbol is loaded into cache.
 const STEPS_AHEAD: usize = 16;
@@ -86,13 +86,15 @@ impl Program {
         );
     }
 
-    /// Each step sets a symbol.
-    pub fn encode(&self, slots: &Slots, symbols: &mut [Cell]) {
+    /// Each step sets a symbol. Meanwhile the `next` slice is loaded into cache, in the order in
+    /// which memory is fastest.
+    pub fn encode(&self, slots: &Slots, symbols: &mut [Cell], next: &[Cell]) {
         let slots = slots.cells();
         vectorised(
             #[inline(always)]
             || {
-                for (step, terms) in self.steps() {
+                for (at, (step, terms)) in self.steps().enumerate() {
+                    next.get(at).into_iter().for_each(prefetch);
                     symbols[usize::from(step.target)] = sum([0; _], slots, terms);
                 }
             },
@@ -115,22 +117,4 @@ fn sum<const N: usize>(mut sum: Cell<N>, slots: &[Cell<N>], terms: &[Index]) -> 
         }
     }
     sum
-}
-
-/// Runs `work`, which must be inlined, compiled for the widest vectors that this processor has.
-#[allow(unsafe_code, reason = "calling a function with a target feature")]
-#[inline(always)]
-pub(super) fn vectorised(work: impl FnOnce()) {
-    #[cfg(target_arch = "x86_64")]
-    {
-        #[target_feature(enable = "avx2")]
-        fn with_avx2(work: impl FnOnce()) {
-            work();
-        }
-        if is_x86_feature_detected!("avx2") {
-            // SAFETY: the processor has the feature.
-            return unsafe { with_avx2(work) };
-        }
-    }
-    work();
 }

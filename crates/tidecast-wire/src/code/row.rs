@@ -5,9 +5,9 @@ use std::fmt;
 use crc_fast::CrcAlgorithm;
 
 use super::fingerprint::OWN_CODE;
-use super::program::vectorised;
 use super::{Equations, Generation, MAX_COLUMNS, ROW_BYTES, Row, RowId};
 use crate::ids::ObjectId;
+use crate::processor::vectorised;
 
 /// The symbols that a console holds of one row.
 #[derive(Clone, Default, PartialEq, Eq)]
