@@ -12,6 +12,7 @@ use tidecast_report::checker::PublishedRows;
 use tidecast_store::precoded_offset;
 use tidecast_wire::code::{Coding, Generation, Precoder, ROW_BYTES, Row, RowId};
 use tidecast_wire::layout::Layout;
+use tidecast_wire::processor::vectorised;
 
 use crate::usage::cores;
 
@@ -70,13 +71,22 @@ impl PublishedRows for PrecodedRows {
         let start = precoded_offset(&self.layout, generation) as usize;
         let precoded: &[Row] = self.file[start..].as_chunks().0;
         let terms = self.precoder.equations(generation).terms(id);
-        // Reading two rows at once keeps more of memory's bandwidth in use.
-        let (pairs, odd) = terms.as_chunks();
-        *row = odd.first().map_or([0; ROW_BYTES], |&place| precoded[usize::from(place)]);
-        for pair in pairs {
-            let [a, b] = pair.map(|place| &precoded[usize::from(place)]);
-            row.iter_mut().zip(a.iter().zip(b)).for_each(|(sum, (a, b))| *sum ^= a ^ b);
-        }
+        // Reading all the terms at once keeps more of memory's bandwidth in use.
+        vectorised(
+            #[inline(always)]
+            || {
+                for (at, piece) in row.as_chunks_mut::<256>().0.iter_mut().enumerate() {
+                    let mut sum = [0; 256];
+                    for &place in &terms {
+                        let term: &[u8; 256] = &precoded[usize::from(place)].as_chunks().0[at];
+                        for byte in 0..256 {
+                            sum[byte] ^= term[byte];
+                        }
+                    }
+                    *piece = sum;
+                }
+            },
+        );
     }
 }
 

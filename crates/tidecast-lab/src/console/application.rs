@@ -3,17 +3,19 @@
 use std::fs::File;
 use std::io;
 use std::mem;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tidecast_console::{
-    BlockReader, BlockSet, Download, Generation, Layout, Options, ProvenBlock, ReceivedRow,
-    Scratch, Sink, SinkError, SymbolCounts,
+    BlockReader, BlockSet, Download, EachBatch, Generation, Layout, Options, ProvenBlock,
+    ProvenSpan, ReceivedRow, Scratch, Sink, SinkError, SpanWriter, SymbolCounts, Threads,
 };
 use tidecast_fabric::FabricSockets;
 use tidecast_report::ObjectBytes;
+use tidecast_wire::ids::BlockIndex;
 
 use super::decode_slots::DecodeSlots;
 use super::eavesdrop::eavesdrop;
@@ -58,16 +60,14 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
     // An application that may stall needs a thread of its own, as any real one has.
     let download = if setup.stall_file.is_some() { download } else { download.on_one_thread() };
     let download = download.decoding_threads(setup.decoding_threads);
-    let mut sink = CheckingSink {
-        path,
+    let checker = Arc::new(Checker {
         recorder: recorder.clone(),
-        expected: Arc::new(Published(expected)),
-        precoded,
+        expected,
         copy,
-        slots: setup.decode_slots,
         stall: Stall(setup.stall_file),
-        held: None,
-    };
+        held: Mutex::default(),
+    });
+    let mut sink = CheckingSink { path, checker, precoded, slots: setup.decode_slots };
     let result = download.run(&mut sink, &mut |event| {
         if recorder.hear(&event) && head_start > 0 {
             rustix::process::nice(mem::take(&mut head_start)).expect("any process may be nicer");
@@ -93,31 +93,61 @@ impl Stall {
     }
 }
 
-/// Every block that the sink took was compared with these bytes, so they stand in for its copy.
-struct Published(ObjectBytes);
+/// Compares each block with the published bytes, which then stand in for the console's copy.
+struct Checker {
+    recorder: Recorder,
+    expected: ObjectBytes,
+    copy: Option<File>,
+    stall: Stall,
+    held: Mutex<BlockSet>,
+}
 
-impl BlockReader for Published {
+impl Checker {
+    fn take(&self, layout: &Layout, blocks: Range<BlockIndex>, bytes: &[u8]) -> io::Result<()> {
+        self.stall.wait();
+        let offset = layout.block_range(blocks.start).start;
+        let wrong = self.expected.differing(offset, bytes)?;
+        if wrong > 0 {
+            self.recorder.note(&LogEntry::WrongBytes(wrong));
+        }
+        if let Some(copy) = &self.copy {
+            copy.write_all_at(bytes, offset)?;
+        }
+        let entry = |index| LogEntry::Block { index, bytes: layout.block_len(index) as u32 };
+        let new = Vec::from_iter(blocks.filter(|&index| self.held().insert(index)).map(entry));
+        self.recorder.note_all(&new);
+        self.recorder.check()
+    }
+
+    fn held(&self) -> MutexGuard<'_, BlockSet> {
+        self.held.lock().expect("no holder panics")
+    }
+}
+
+impl BlockReader for Checker {
     fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
-        self.0.fill(offset, bytes).is_ok()
+        self.expected.fill(offset, bytes).is_ok()
+    }
+}
+
+impl SpanWriter for Checker {
+    fn write_span(&self, span: &ProvenSpan<'_>) -> io::Result<()> {
+        self.take(span.layout(), span.blocks(), span.data())
     }
 }
 
 struct CheckingSink<'a> {
     path: &'a Path,
-    recorder: Recorder,
-    expected: Arc<Published>,
+    checker: Arc<Checker>,
     precoded: PrecodedCopy,
-    copy: Option<File>,
     slots: DecodeSlots,
-    stall: Stall,
-    held: Option<BlockSet>,
 }
 
 impl Sink for CheckingSink<'_> {
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
-        let wrong_length = layout.length().abs_diff(self.expected.0.size());
+        let wrong_length = layout.length().abs_diff(self.checker.expected.size());
         if wrong_length > 0 {
-            self.recorder.note(&LogEntry::WrongBytes(wrong_length));
+            self.checker.recorder.note(&LogEntry::WrongBytes(wrong_length));
         }
         let mut held = BlockSet::empty(layout.blocks());
         event_log::read(self.path, 0, |_, note| {
@@ -125,44 +155,41 @@ impl Sink for CheckingSink<'_> {
                 held.insert(index);
             }
         })?;
-        Ok(self.held.insert(held).clone())
+        self.checker.held().clone_from(&held);
+        Ok(held)
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
-        self.stall.wait();
-        let (index, bytes) = (block.index(), block.data());
-        let wrong = self.expected.0.differing(offset, bytes)?;
-        if wrong > 0 {
-            self.recorder.note(&LogEntry::WrongBytes(wrong));
-        }
-        if let Some(copy) = &self.copy {
-            copy.write_all_at(bytes, offset)?;
-        }
+        let index = block.index();
         if offset != block.layout().block_range(index).start {
             return Err(io::Error::other(format!("block {index} came at offset {offset}")).into());
         }
-        if self.held.as_mut().is_some_and(|held| held.insert(index)) {
-            self.recorder.note(&LogEntry::Block { index, bytes: bytes.len() as u32 });
-        }
-        Ok(self.recorder.check()?)
+        Ok(self.checker.take(block.layout(), index..index + 1, block.data())?)
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {
-        match &self.held {
-            Some(held) if held.is_full() => Ok(()),
-            _ => Err(io::Error::other("the download finished with blocks missing").into()),
+        if !self.checker.held().is_full() {
+            return Err(io::Error::other("the download finished with blocks missing").into());
         }
+        Ok(())
     }
 
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
         let path = self.path.with_extension("rows");
-        let rows = DigestScratch::open(&path, self.precoded.clone(), layout.symbol_size())?;
-        let (recorder, stall) = (self.recorder.clone(), self.stall.clone());
-        Ok(Some(Arc::new(WatchedScratch { rows, slots: self.slots.clone(), recorder, stall })))
+        Ok(Some(Arc::new(WatchedScratch {
+            rows: DigestScratch::open(&path, self.precoded.clone(), layout.symbol_size())?,
+            slots: self.slots.clone(),
+            recorder: self.checker.recorder.clone(),
+            stall: self.checker.stall.clone(),
+        })))
     }
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
-        Some(self.expected.clone())
+        Some(self.checker.clone())
+    }
+
+    fn span_writer(&self) -> Option<Arc<dyn SpanWriter>> {
+        Some(self.checker.clone())
     }
 }
 
@@ -199,8 +226,17 @@ impl Scratch for WatchedScratch {
     }
 
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
+        self.rows.read(generation, each)
+    }
+
+    fn read_on(
+        &self,
+        generation: Generation,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<()> {
         self.take_slot()?;
-        self.rows.read(generation, each)?;
+        self.rows.read_on(generation, threads, each)?;
         match self.rows.take_bad_rows() {
             0 => {}
             rows => self.recorder.note(&LogEntry::BadRows(rows)),

@@ -110,8 +110,15 @@ impl EventLog {
     }
 
     pub fn write_at(&self, at: Time, note: &LogEntry) -> io::Result<()> {
-        let framed = postcard::to_stdvec_cobs(&(at, note)).map_err(io::Error::other)?;
-        (&self.0).write_all(&[&[0], &framed[..]].concat())
+        self.write_all(at, std::slice::from_ref(note))
+    }
+
+    pub fn write_all(&self, at: Time, notes: &[LogEntry]) -> io::Result<()> {
+        let mut bytes = vec![0];
+        for note in notes {
+            bytes.extend(postcard::to_stdvec_cobs(&(at, note)).map_err(io::Error::other)?);
+        }
+        (&self.0).write_all(&bytes)
     }
 }
 

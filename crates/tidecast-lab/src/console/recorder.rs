@@ -52,6 +52,12 @@ impl Recorder {
         self.state().note(note);
     }
 
+    /// The same for several entries, with one write.
+    pub fn note_all(&self, notes: &[LogEntry]) {
+        let mut state = self.state();
+        state.failure = state.failure.take().or(state.event_log.write_all(now(), notes).err());
+    }
+
     pub fn read_memory(&self) {
         self.state().read_memory();
     }

@@ -10,11 +10,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
 
-use tidecast_console::{Scratch, SymbolCounts};
+use tidecast_console::{EachBatch, Scratch, SymbolCounts, Threads};
 use tidecast_report::checker::PublishedRows;
-use tidecast_wire::code::{Coding, Generation, MAX_COLUMNS, ROW_BYTES, ReceivedRow};
-use xxhash_rust::xxh3::xxh3_64;
+use tidecast_wire::code::{Coding, Generation, Loader, MAX_COLUMNS, ROW_BYTES, ReceivedRow, Row};
+use twox_hash::XxHash3_64;
 
 use crate::precoded::{PrecodedCopy, PrecodedRows};
 
@@ -22,16 +23,23 @@ use crate::precoded::{PrecodedCopy, PrecodedRows};
 type Entry = [u8; 16];
 /// Each generation has this much of a sparse file, which is room for any number that it could need.
 const ENTRIES_PER_GENERATION: u64 = 1 << 16;
+/// As in the library's own scratch file, a crash loses the rows of this much time.
+const GATHER_TIME: Duration = Duration::from_secs(1);
 
 pub(super) struct DigestScratch {
     file: File,
-    /// How many entries each generation has.
-    entries: Mutex<Vec<u64>>,
+    entries: Mutex<Entries>,
     symbols_at_start: Vec<SymbolCounts>,
     copy: PrecodedCopy,
     /// Opened at the first decode.
     rows: OnceLock<io::Result<PrecodedRows>>,
     bad_rows: AtomicU64,
+}
+
+struct Entries {
+    /// How many each generation has in the file, and those that it has in memory.
+    generations: Vec<(u64, Vec<Entry>)>,
+    written: Instant,
 }
 
 impl DigestScratch {
@@ -40,9 +48,11 @@ impl DigestScratch {
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let generations = Coding::new(&copy.layout).generations();
-        let mut entries = vec![0; generations as usize];
+        let mut entries = vec![(0, Vec::new()); generations as usize];
         let mut symbols_at_start = vec![SymbolCounts::default(); generations as usize];
-        for ((generation, count), symbols) in (0..).zip(&mut entries).zip(&mut symbols_at_start) {
+        for ((generation, (count, _)), symbols) in
+            (0..).zip(&mut entries).zip(&mut symbols_at_start)
+        {
             let mut entry = Entry::default();
             while file.read_at(&mut entry, offset(generation, *count))? == entry.len()
                 && entry != Entry::default()
@@ -55,6 +65,7 @@ impl DigestScratch {
                 *count += 1;
             }
         }
+        let entries = Entries { generations: entries, written: Instant::now() };
         let (entries, rows, bad_rows) = (entries.into(), OnceLock::new(), AtomicU64::new(0));
         Ok(Self { file, entries, symbols_at_start, copy, rows, bad_rows })
     }
@@ -64,8 +75,39 @@ impl DigestScratch {
         self.bad_rows.swap(0, Ordering::Relaxed)
     }
 
-    fn entries(&self) -> MutexGuard<'_, Vec<u64>> {
+    fn entries(&self) -> MutexGuard<'_, Entries> {
         self.entries.lock().expect("no holder panics")
+    }
+
+    fn flush(&self, entries: &mut Entries) -> io::Result<()> {
+        entries.written = Instant::now();
+        for (generation, (count, waiting)) in (0..).zip(&mut entries.generations) {
+            self.file.write_all_at(waiting.as_flattened(), offset(generation, *count))?;
+            *count += waiting.drain(..).len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Makes an entry's row again, at the start of `buffer`.
+    fn remake<'a>(
+        &self,
+        rows: &PrecodedRows,
+        (row, arrived): (ReceivedRow, u32),
+        buffer: &'a mut Row,
+    ) -> ReceivedRow<&'a [u8]> {
+        rows.make(row.generation, row.id, buffer);
+        let bytes = keep_columns(buffer, row.symbol_size.into(), row.columns);
+        if digest(bytes) != arrived {
+            bytes.iter_mut().for_each(|byte| *byte = !*byte);
+            self.bad_rows.fetch_add(1, Ordering::Relaxed);
+        }
+        row.with_bytes(bytes)
+    }
+}
+
+impl Drop for DigestScratch {
+    fn drop(&mut self) {
+        let _costs_only_the_last_rows = self.flush(&mut self.entries());
     }
 }
 
@@ -75,39 +117,50 @@ impl Scratch for DigestScratch {
     }
 
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
-        let count = &mut self.entries()[row.generation as usize];
-        if *count == ENTRIES_PER_GENERATION {
+        let mut entries = self.entries();
+        let (count, waiting) = &mut entries.generations[row.generation as usize];
+        if *count + waiting.len() as u64 == ENTRIES_PER_GENERATION {
             return Err(io::Error::other("a generation has far more rows than it can need"));
         }
-        self.file.write_all_at(&pack(row), offset(row.generation, *count))?;
-        *count += 1;
-        Ok(())
+        waiting.push(pack(row));
+        if entries.written.elapsed() < GATHER_TIME { Ok(()) } else { self.flush(&mut entries) }
     }
 
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
-        let mut entries = vec![Entry::default(); self.entries()[generation as usize] as usize];
+        let all = Mutex::new(Vec::new());
+        self.read_on(generation, &|work| work(&mut vec![0; Loader::BATCH * ROW_BYTES]), &|rows| {
+            let rows = rows.iter().map(|row| row.with_bytes(row.bytes.to_vec()));
+            all.lock().expect("no holder panics").extend(rows);
+        })?;
+        all.into_inner().expect("no holder panics").iter().for_each(each);
+        Ok(())
+    }
+
+    fn read_on(
+        &self,
+        generation: Generation,
+        threads: &Threads<'_>,
+        each: &EachBatch<'_>,
+    ) -> io::Result<()> {
+        let (count, waiting) = self.entries().generations[generation as usize].clone();
+        let mut entries = vec![Entry::default(); count as usize];
         self.file.read_exact_at(entries.as_flattened_mut(), offset(generation, 0))?;
+        entries.extend(waiting);
         let rows = self.rows.get_or_init(|| self.copy.open()).as_ref();
         let rows = rows.map_err(|error| io::Error::new(error.kind(), error.to_string()))?;
-        let mut bytes = Vec::new();
-        for entry in entries.iter().filter(|&entry| *entry != Entry::default()) {
-            let (mut row, arrived) = unpack(generation, entry);
-            bytes.resize(ROW_BYTES, 0);
-            rows.make(generation, row.id, bytes.first_chunk_mut().expect("it has a row's length"));
-            keep_columns(&mut bytes, row.symbol_size.into(), row.columns);
-            if digest(&bytes) != arrived {
-                bytes.iter_mut().for_each(|byte| *byte = !*byte);
-                self.bad_rows.fetch_add(1, Ordering::Relaxed);
+        let batches = Mutex::new(entries.chunks(Loader::BATCH));
+        threads(&|buffer| {
+            while let Some(batch) = { batches.lock().expect("no holder panics").next() } {
+                let batch = batch.iter().map(|entry| unpack(generation, entry));
+                let batch = batch.zip(buffer.as_chunks_mut().0);
+                each(&Vec::from_iter(batch.map(|(row, buffer)| self.remake(rows, row, buffer))));
             }
-            row.bytes = bytes;
-            each(&row);
-            bytes = row.bytes;
-        }
+        });
         Ok(())
     }
 
     fn discard(&self, generation: Generation) -> io::Result<()> {
-        let count = std::mem::take(&mut self.entries()[generation as usize]);
+        let (count, _) = std::mem::take(&mut self.entries().generations[generation as usize]);
         let zeros = vec![Entry::default(); count as usize];
         self.file.write_all_at(zeros.as_flattened(), offset(generation, 0))
     }
@@ -118,7 +171,7 @@ fn offset(generation: Generation, entry: u64) -> u64 {
 }
 
 fn digest(bytes: &[u8]) -> u32 {
-    xxh3_64(bytes) as u32
+    XxHash3_64::oneshot(bytes) as u32
 }
 
 fn pack(row: &ReceivedRow) -> Entry {
@@ -136,7 +189,7 @@ fn unpack(generation: Generation, entry: &Entry) -> (ReceivedRow, u32) {
 }
 
 /// Cuts a whole row down to the symbols in the mask `columns`.
-fn keep_columns(row: &mut Vec<u8>, symbol_size: usize, columns: u16) {
+fn keep_columns(row: &mut Row, symbol_size: usize, columns: u16) -> &mut [u8] {
     let mut kept = 0;
     for (column, start) in (0..ROW_BYTES).step_by(symbol_size).enumerate() {
         let symbol = start..ROW_BYTES.min(start + symbol_size);
@@ -147,7 +200,7 @@ fn keep_columns(row: &mut Vec<u8>, symbol_size: usize, columns: u16) {
             kept += symbol.len();
         }
     }
-    row.truncate(kept);
+    &mut row[..kept]
 }
 
 #[cfg(test)]
@@ -177,6 +230,7 @@ mod tests {
         wrong.bytes[5000] ^= 1;
         let scratch = open();
         true_rows.iter().chain([&wrong]).for_each(|row| scratch.keep(row).unwrap());
+        drop(scratch);
 
         let scratch = open();
         assert_eq!(scratch.symbols()[0][..3], [3, 3, 2]);
@@ -185,6 +239,8 @@ mod tests {
         assert_ne!(rows[3], row(3, u16::MAX));
         scratch.discard(0).unwrap();
         scratch.keep(&true_rows[2]).unwrap();
+        assert_eq!(read(&scratch), true_rows[2..]);
+        drop(scratch);
         assert_eq!(read(&open()), true_rows[2..]);
     }
 }
