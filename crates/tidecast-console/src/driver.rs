@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidecast_net::{Socket, now};
-use tidecast_receiver::{Client, LineUse, Output, Turn};
+use tidecast_receiver::{Client, LineUse, Output, Turn, WORTH_TELLING};
 use tidecast_wire::time::Time;
 
 use crate::application::{Done, Job, Jobs};
@@ -58,6 +58,8 @@ pub(crate) struct Driver<'a> {
     stage: Stage,
     /// Generations that are being decoded, or wait for that.
     decodes: usize,
+    /// Since when it has waited for its storage with no progress, and whether it has said so.
+    held_up: Option<(Time, bool)>,
     events_waiting: usize,
     /// Groups to join for these sources, or to leave, once the socket is not being read.
     memberships: Vec<(SocketAddr, Option<Vec<IpAddr>>)>,
@@ -105,6 +107,7 @@ impl<'a> Driver<'a> {
             diagnosis,
             stage,
             decodes,
+            held_up: None,
             events_waiting,
             memberships,
             buffer,
@@ -141,6 +144,7 @@ impl<'a> Driver<'a> {
             control.set_decoding(self.decodes > 0);
             let waiting = matches!(self.stage, Stage::Opening { .. } | Stage::Searching)
                 || self.backlog.is_paused();
+            self.report_hold_up(waiting || self.decodes > 0);
             let wishes = control.exchange(self.client.progress(), waiting);
             if wishes.cancelled {
                 return Err(Error::Cancelled);
@@ -194,6 +198,17 @@ impl<'a> Driver<'a> {
             })?;
             self.streams
                 .receive(&mut |stream, bytes| self.client.handle_stream(now(), stream, bytes));
+        }
+    }
+
+    /// No edge owes a block while the console is busy with its own storage, so none says why it waits.
+    fn report_hold_up(&mut self, is_busy: bool) {
+        self.held_up = is_busy.then(|| self.held_up.unwrap_or_else(|| (now(), false)));
+        if let Some((since, is_told @ false)) = &mut self.held_up
+            && now() - *since >= WORTH_TELLING
+        {
+            *is_told = true;
+            self.tell(Event::Waiting(Wait::Storage));
         }
     }
 
@@ -308,6 +323,7 @@ impl<'a> Driver<'a> {
     }
 
     fn tell(&mut self, event: Event) {
+        self.held_up.take_if(|_| matches!(event, Event::Progress(_)));
         match event {
             Event::Progress(_) | Event::Refused { .. } if self.is_searching => {
                 self.is_searching = false;

@@ -184,7 +184,7 @@ impl Object {
                 state.advanced = Some(Instant::now());
                 state.hindrance.take().is_some() || progress.proven_bytes != last.proven_bytes
             }),
-            Event::Waiting(Wait::Turn) => self.state.send_modify(|state| state.hindrance = None),
+            Event::Waiting(Wait::Turn | Wait::Storage) => self.state.send_modify(|state| state.hindrance = None),
             Event::NoMulticast(cause) => tracing::warn!(title, %cause, "no multicast arrives"),
             Event::TokenExpiring { left } => tracing::warn!(?left, "the token is about to expire"),
             event => {

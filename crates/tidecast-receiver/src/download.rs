@@ -44,7 +44,7 @@ const HOPELESS: Duration = Duration::from_secs(20);
 /// Enough to find that an edge is silent, and to get keys from another.
 const TIME_TO_MOVE: Duration = Duration::from_millis(4500);
 /// The application hears why it waits once it has had no block for this long.
-const WORTH_TELLING: Duration = Duration::from_secs(2);
+pub const WORTH_TELLING: Duration = Duration::from_secs(2);
 /// A crowd that starts together asks for its hash lists over this share of the download. A large
 /// title's list is over a megabyte, and would otherwise cost an edge more than all the keys.
 const HASHES_WITHIN: f64 = 0.3;

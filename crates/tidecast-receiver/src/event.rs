@@ -107,6 +107,9 @@ pub enum Wait {
     /// Another title has the line. Wanted ranges still come meanwhile.
     #[error("another title is being downloaded first")]
     Turn,
+    /// The console's own disk or processor is what holds it up.
+    #[error("the console is decoding, or waiting for its storage")]
+    Storage,
 }
 
 /// The likeliest reason that multicast does not arrive while unicast does.

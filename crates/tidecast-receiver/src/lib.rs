@@ -29,7 +29,7 @@ pub use client::{Client, Config};
 // For the edge's load generator, whose stand-ins must load it as consoles do.
 #[doc(hidden)]
 pub use connections::Retries;
-pub use download::{DownloadState, Settings};
+pub use download::{DownloadState, Settings, WORTH_TELLING};
 pub use edge_fault::EdgeFault;
 pub use event::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};
 pub use https::{StreamCommand, StreamId};

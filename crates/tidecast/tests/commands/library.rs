@@ -8,8 +8,8 @@ use std::{fs, io};
 
 use tidecast_console::{
     BlockSet, ConsoleProfile, Control, Download, Error, Event, FileSink, Generation, Layout, Line,
-    Options, ProvenBlock, ProvenReader, ReceivedRow, Scratch, Sink, SinkError, Summary,
-    SymbolCounts,
+    Options, ProvenBlock, ProvenReader, ProvenSpan, ReceivedRow, Scratch, Sink, SinkError,
+    SpanWriter, Summary, SymbolCounts, Wait,
 };
 use tidecast_fabric::FabricSockets;
 
@@ -170,6 +170,53 @@ fn a_disk_that_hangs_pauses_the_download_and_loses_nothing() {
     assert!(control.is_waiting_for_sink());
     assert!(paused.channels == 0 && paused.received_bytes < 80_000_000, "{paused:?}");
 
+    drop(go_on);
+    running.join().unwrap().unwrap();
+    assert_eq!(work.hash("copy"), object);
+}
+
+/// Its decodes hang until the test drops the gate.
+struct HangingDecode(FileSink, Arc<Mutex<Receiver<()>>>);
+
+struct HangingWriter(Arc<dyn SpanWriter>, Arc<Mutex<Receiver<()>>>);
+
+impl SpanWriter for HangingWriter {
+    fn write_span(&self, span: &ProvenSpan<'_>) -> io::Result<()> {
+        let _ = self.1.lock().unwrap().recv();
+        self.0.write_span(span)
+    }
+}
+
+impl Sink for HangingDecode {
+    fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+        self.0.open(layout)
+    }
+
+    fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+        self.0.write(offset, block)
+    }
+
+    fn finish(&mut self) -> Result<(), SinkError> {
+        self.0.finish()
+    }
+
+    fn span_writer(&self) -> Option<Arc<dyn SpanWriter>> {
+        Some(Arc::new(HangingWriter(self.0.span_writer()?, self.1.clone())))
+    }
+}
+
+#[test]
+fn an_application_is_told_of_a_decode_that_holds_its_download_up() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", LENGTH);
+    let (download, (go_on, gate)) = (download_of(&work, "patch"), mpsc::channel());
+    let mut sink = HangingDecode(FileSink::new(work.path("copy")).unwrap(), Arc::new(gate.into()));
+    let (control, (tell, told)) = (download.control(), mpsc::channel());
+    let running = thread::spawn(move || download.run(&mut sink, &mut |it| _ = tell.send(it)));
+    wait_for("word of the wait", || {
+        let is_decoding = control.is_decoding();
+        told.try_iter().any(|it| matches!(it, Event::Waiting(Wait::Storage))) && is_decoding
+    });
     drop(go_on);
     running.join().unwrap().unwrap();
     assert_eq!(work.hash("copy"), object);
