@@ -28,6 +28,8 @@ pub const MAX_NAMED_RELAYS: usize = 4;
 /// A ticket is for the epoch that will be in use this long after it is issued. So it lasts that
 /// long at least, and its relay has had some seconds to learn the key.
 pub const TICKET_LEAD: Duration = Duration::from_secs(11);
+/// How often a console asks its edge for fresh tickets, while it wants a relay.
+pub const TICKET_RENEWAL: Duration = Duration::from_secs(5);
 /// The time between a relay's reports to its edge.
 pub const RELAY_REPORTS: Duration = Duration::from_secs(1);
 /// The name that TLS needs, though a relay is known by its key alone.

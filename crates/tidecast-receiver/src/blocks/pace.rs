@@ -1,4 +1,7 @@
 //! Tells a slow relay from a slow line. Only another source can show which it is.
+//!
+//! A relay is slow only once that has cost a whole span of steps, which is longer than a dead one is
+//! waited for. So a pause of the relay or the line never counts as slowness, which is shunned for longer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -30,6 +33,8 @@ pub(super) struct Pace {
     expected_bps: f64,
     /// The rate of the relay that it has just left for being slow.
     left_bps: Option<f64>,
+    /// The seconds that slow steps have cost, since both a step and its span were last fine.
+    lost: f64,
     /// Each step's start, its bytes, and the least rate that was allowed in it. The last is under way.
     steps: VecDeque<(Time, usize, f64)>,
 }
@@ -40,11 +45,13 @@ impl Pace {
             slowest_line_bps,
             expected_bps: slowest_line_bps,
             left_bps: None,
+            lost: 0.0,
             steps: VecDeque::new(),
         }
     }
 
     pub fn restart(&mut self, now: Time) {
+        self.lost = 0.0;
         self.steps.clear();
         self.steps.push_back((now, 0, f64::MAX));
     }
@@ -66,6 +73,13 @@ impl Pace {
         if now - step.0 < STEP {
             return None;
         }
+        let poor_bps = self.expected_bps.min(self.slowest_line_bps);
+        let due_bps = step.2.min(if has_other { self.expected_bps } else { poor_bps });
+        let seconds = (now - step.0).as_secs_f64();
+        let share = 8.0 * step.1 as f64 / seconds / due_bps;
+        if share < SLOW {
+            self.lost += seconds * (1.0 - share);
+        }
         self.steps.push_back((now, 0, f64::MAX));
         if self.steps.len() <= STEPS {
             return None;
@@ -75,18 +89,24 @@ impl Pace {
         let (since, ..) = self.steps.pop_front()?;
         let rate_bps = 8.0 * bytes as f64 / (now - since).as_secs_f64();
         let is_below = |bps: f64| is_relay && rate_bps < SLOW * bps.min(allowed_bps);
-        let is_poor = is_below(self.expected_bps.min(self.slowest_line_bps));
+        let is_poor = is_below(poor_bps);
         let is_no_better =
             self.left_bps.take().is_some_and(|left_bps| rate_bps < BETTER * left_bps);
         Some(if is_no_better && !is_poor {
-            self.expected_bps = rate_bps;
+            (self.expected_bps, self.lost) = (rate_bps, 0.0);
             Verdict::LineIsSlow
         } else if is_poor || has_other && is_below(self.expected_bps) {
+            if self.lost < STEP.as_secs_f64() * STEPS as f64 {
+                return None;
+            }
             self.left_bps = Some(rate_bps);
             Verdict::Slow
         } else {
             let least_bps = (self.expected_bps * DRIFT.1).min(self.slowest_line_bps);
             self.expected_bps = rate_bps.max(self.expected_bps * DRIFT.0).max(least_bps);
+            if share >= SLOW {
+                self.lost = 0.0;
+            }
             Verdict::Fine
         })
     }

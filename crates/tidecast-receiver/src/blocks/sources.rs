@@ -9,7 +9,9 @@ use std::time::Duration;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::Request;
 use tidecast_wire::pacer::time_to_send;
-use tidecast_wire::relay::{MAX_NAMED_RELAYS, NamedRelay, RelayKey, RelayRequest, TICKET_LEAD};
+use tidecast_wire::relay::{
+    MAX_NAMED_RELAYS, NamedRelay, RelayKey, RelayRequest, TICKET_LEAD, TICKET_RENEWAL,
+};
 use tidecast_wire::time::Time;
 
 use super::pace::{Pace, Verdict};
@@ -22,16 +24,11 @@ const SILENCE: (Duration, u64) = (Duration::from_millis(1100), 24_000);
 const ACCEPTANCE: Duration = Duration::from_millis(700);
 /// How long orders wait for a relay. With [`SILENCE`], this bounds what a failure costs.
 const GRACE: Duration = Duration::from_millis(1400);
-/// How often the edge is asked for fresh tickets while a relay is wanted.
-const RENEWAL: Duration = Duration::from_secs(5);
-/// A relay is hung up on after this long with no orders. Its ticket lasts longer.
-const IDLE: Duration = Duration::from_secs(5);
 /// A relay that has failed rests about this long, doubled for each failure in a row up to so many.
+/// After that many, a relay that works is no longer left for it.
 const REST: (Duration, u32) = (Duration::from_secs(4), 3);
 /// A slow one rests this many times as long, since only using it shows whether it still is.
 const SLOW_RESTS: u32 = 8;
-/// A relay that works is left for a better one, unless that has failed so many times in a row.
-const RETURNS: u32 = 3;
 const LIARS_REST: Duration = Duration::from_secs(600);
 /// How often a console looks whether a relay's time is up.
 const WATCH: Duration = Duration::from_millis(100);
@@ -150,7 +147,7 @@ impl Sources {
         let current = self.visit.as_ref().map(|visit| visit.relay.key);
         let mut better = named.iter().take_while(|it| Some(it.key) != current);
         let is_worth_a_try = |it: &NamedRelay| {
-            self.rests.get(&it.key).is_none_or(|rest| now >= rest.until && rest.failures < RETURNS)
+            self.rests.get(&it.key).is_none_or(|rest| now >= rest.until && rest.failures < REST.1)
         };
         if better.any(is_worth_a_try) {
             self.visit = None;
@@ -236,7 +233,8 @@ impl Sources {
         outbox: &mut Outbox,
     ) -> Option<Source> {
         let rested = now - self.last_wanted;
-        if rested > IDLE {
+        // Tickets are renewed only while there are orders.
+        if rested > TICKET_RENEWAL {
             (self.visit, self.chosen) = (None, None);
         }
         // No source is to blame for a time with no orders, or one that the console slept through.
@@ -278,7 +276,7 @@ impl Sources {
     fn ask(&mut self, now: Time, outbox: &mut Outbox) -> bool {
         let has_use = self.has_relays || self.visit.is_some();
         if has_use && outbox.connected && now >= self.next_asking {
-            self.next_asking = now + RENEWAL;
+            self.next_asking = now + TICKET_RENEWAL;
             let current = self.visit.as_ref().map(|visit| visit.relay.key);
             outbox.send(Request::Relay(RelayRequest::Name { current, https: self.has_https }));
         }

@@ -41,6 +41,10 @@ enum Kind {
     DiesLater,
     /// Its copy is rotten for 3 s.
     Mends,
+    /// It sends nothing for so many ticks.
+    Pauses(u32),
+    /// It sends in one of so many quarters of a second.
+    Stutters(u32),
 }
 
 #[derive(Debug)]
@@ -150,15 +154,19 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         let kind = match kind {
             Kind::Falters if tick < ONSET + 150 => Kind::Slows,
             Kind::Mends if tick < ONSET + 150 => Kind::Rots,
+            Kind::Pauses(ticks) if tick < ONSET + ticks => Kind::Dies,
+            Kind::Stutters(quarters) if tick / 12 % quarters > 0 => Kind::Dies,
             Kind::DiesLater if tick >= 2 * ONSET => Kind::Dies,
             kind => kind,
         };
         if at_relay.0 != dial {
             (at_relay, last) = ((dial, VecDeque::new()), None);
         }
-        while let Some(request) = download.sources().unwrap().poll_request() {
+        while kind != Kind::Dies
+            && let Some(request) = download.sources().unwrap().poll_request()
+        {
             let answer = match (request, kind) {
-                (_, Kind::Absent | Kind::Dies) => continue,
+                (_, Kind::Absent) => continue,
                 (_, Kind::Full) => Notice::Refused {
                     reason: Refusal::Overloaded,
                     retry_after: TICK,
@@ -240,4 +248,23 @@ fn a_console_returns_to_a_better_relay_that_has_come_back() {
 #[test]
 fn a_relay_that_was_slow_for_a_moment_comes_before_the_edge() {
     assert_eq!(download(&[Kind::Falters, Kind::DiesLater], 1).from_edge, 0);
+}
+
+#[test]
+fn a_pause_sends_a_console_to_its_edge_for_no_longer_than_a_death_would() {
+    for ticks in [30, 40, 50] {
+        assert_eq!(download(&[Kind::Pauses(ticks)], 1).from_edge, 0, "{ticks}");
+    }
+    for ticks in [60, 75, 100] {
+        let outcome = download(&[Kind::Pauses(ticks)], 1);
+        assert!(outcome.from_edge < BLOCKS / 4 && outcome.lost < MOST_LOST, "{ticks}: {outcome:?}");
+    }
+}
+
+#[test]
+fn a_relay_that_sends_in_bursts_is_left_like_any_slow_one() {
+    for quarters in [3, 4] {
+        let outcome = download(&[Kind::Stutters(quarters), Kind::Well], 1);
+        assert!(outcome.lost < MOST_LOST && outcome.from_edge == 0, "{quarters}: {outcome:?}");
+    }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::{LinkIndex, NetworkMap, Relay};
-use tidecast_wire::relay::{MAX_NAMED_RELAYS, RelayKey, RelayState};
+use tidecast_wire::relay::{MAX_NAMED_RELAYS, RelayKey, RelayState, TICKET_RENEWAL};
 use tidecast_wire::time::Time;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -27,9 +27,9 @@ const REPEAT: Duration = Duration::from_secs(5);
 const MEMORY: Duration = Duration::from_secs(12);
 /// A relay that sends this share of its port's rate is named after those that have room.
 const BUSY_FILL: f64 = 0.8;
-/// A console's own relay is named first, except in one of so many spans of this length. Consoles thus
+/// A console's own relay is named first, except in one of so many renewals. Consoles thus
 /// return to a better relay a few at a time, and stop when it says that it is busy.
-const RETURN: (Duration, u64) = (Duration::from_secs(5), 8);
+const RETURN: u64 = 8;
 
 /// What one edge tells the others of a relay that reports to it.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -186,8 +186,8 @@ impl Relays {
             return Vec::new();
         };
         let seed = xxh3_64(console.as_str().as_bytes());
-        let round = (now.0.as_secs() / RETURN.0.as_secs()).wrapping_add(seed);
-        let stays = current.filter(|_| !round.is_multiple_of(RETURN.1));
+        let round = (now.0.as_secs() / TICKET_RENEWAL.as_secs()).wrapping_add(seed);
+        let stays = current.filter(|_| !round.is_multiple_of(RETURN));
         let rank = |(distance, relay): (usize, &Relay)| {
             let &Relay { key, link, origin, .. } = relay;
             let address = relay.addresses().find(|it| it.is_ipv6() == address.is_ipv6())?;

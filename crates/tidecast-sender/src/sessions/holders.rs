@@ -8,7 +8,7 @@ use std::time::Duration;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::relay::Ticket;
+use tidecast_wire::relay::{TICKET_RENEWAL, Ticket};
 use tidecast_wire::time::Time;
 
 use super::fetches::wire_bits;
@@ -17,8 +17,6 @@ use crate::base::lock::lock;
 use crate::channels::shared::SharedState;
 use crate::links::{self, Class};
 
-/// A console has a place for this long after its last request's turn.
-const PRESENCE: Duration = Duration::from_secs(5);
 /// How far a console may run ahead of its ticket's rate. One that keeps to that never waits.
 const BURST: Duration = Duration::from_millis(500);
 
@@ -85,9 +83,9 @@ impl Holders {
         port.turn(now, Class::Bulk, *booking)
     }
 
-    /// Gives back the places of those who have gone.
+    /// Gives back the places of those who have been idle for so long that they have hung up.
     pub fn sweep(&self, now: Time) {
-        let has_gone = |_: &u64, pacer: &mut Pacer| now - pacer.free_at() > PRESENCE;
+        let has_gone = |_: &u64, pacer: &mut Pacer| now - pacer.free_at() > TICKET_RENEWAL;
         let mut pacers = lock(&self.pacers);
         pacers.extract_if(has_gone).for_each(|_| self.shared.stats.connections.give_one_back());
     }

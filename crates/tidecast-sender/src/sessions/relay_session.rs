@@ -12,7 +12,7 @@ use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::{
     Lease, ListedTitle, MAX_RELAY_TITLES, NamedRelay, RELAY_REPORTS, RelayKey, RelayNotice,
-    RelayRequest, TICKET_LEAD, TicketKey,
+    RelayRequest, TICKET_LEAD, TICKET_RENEWAL, TicketKey,
 };
 use tidecast_wire::time::Time;
 
@@ -25,9 +25,8 @@ use crate::links::{Asking, Attachment, Choice, Relays};
 
 /// A relay may report at twice the usual pace, and this far ahead of that.
 const REPORT_BURST: Duration = Duration::from_secs(10);
-/// A console that uses a relay asks for tickets more often than this.
-const IN_USE: Duration = Duration::from_secs(7);
-/// Among a thousand relays some news is always fresh, so a console's are looked at no more often than this.
+/// Among a thousand relays some news is always fresh, so a console's are looked at no more often
+/// than this, unless it is taking blocks from its edge for want of one.
 const RECHECK: Duration = Duration::from_secs(2);
 
 /// A relay that reports to this edge.
@@ -100,10 +99,17 @@ pub(super) struct NearRelays {
 }
 
 impl NearRelays {
-    pub fn update(&mut self, now: Time, who: (&Identity, IpAddr), title: &Title, relays: &Relays) {
-        self.in_use.take_if(|(_, asked)| now - *asked > IN_USE);
+    pub fn update(
+        &mut self,
+        now: Time,
+        who: (&Identity, IpAddr),
+        (title, is_fetching): (&Title, bool),
+        relays: &Relays,
+    ) {
+        let can_wait = self.has_any || !is_fetching;
+        self.in_use.take_if(|(_, asked)| now - *asked > TICKET_RENEWAL + RECHECK);
         let is_current = |(version, address, at)| {
-            address == who.1 && (version == relays.version() || now - at < RECHECK)
+            address == who.1 && (version == relays.version() || can_wait && now - at < RECHECK)
         };
         if !self.checked.is_some_and(is_current) {
             self.checked = Some((relays.version(), who.1, now));

@@ -461,6 +461,8 @@ impl Session {
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
         let wait = match (opening, self.unicast()) {
             _ if usable(opening) != usable(told) => SWEEP,
+            // Its first relay takes these fetches off the edge.
+            (_, (_, true)) if !told_spare.1 && !self.fetches.is_empty() => SWEEP,
             news if news != (told, told_spare) => EPOCH_LENGTH,
             _ => return,
         };
@@ -473,7 +475,7 @@ impl Session {
         self.relays.update(
             now,
             (&self.identity, self.address),
-            self.grants.title(),
+            (self.grants.title(), !self.fetches.is_empty()),
             &shared.stats.relays,
         );
     }

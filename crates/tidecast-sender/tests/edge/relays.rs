@@ -339,3 +339,17 @@ fn a_relay_keeps_its_consoles_to_their_shares_of_the_links_below_it() {
     let lines = 8.0 * serving.transcript.data.len() as f64 / 5.0 / LINE_BPS as f64;
     assert!((0.22..0.25).contains(&lines), "{lines}");
 }
+
+#[test]
+fn a_console_that_fetches_from_its_edge_hears_of_its_first_relay_within_a_second() {
+    let mut shard = edge_with(vec![relay(0, 1, 1)]);
+    shard.run_until(5000);
+    assert_eq!(shard.hello(0, "0"), Told::Offer);
+    shard.session_tables[1].connect(shard.edge.now, RELAY + 1);
+    shard.say(RELAY + 1, Request::Relay(RelayRequest::Hello(key_and_credential(0).1)));
+    report(&mut shard, 1, 0);
+    shard.run_until(6000);
+    assert!(shard.transcript.statuses.get(&0).is_none_or(|status| !status.has_relays));
+    shard.say(0, Request::Fetch(vec![0, 1, 2]));
+    assert!(shard.transcript.statuses[&0].has_relays);
+}
