@@ -185,8 +185,8 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations:
-          summary: The relay {{ $labels.relay }} reports to no edge.
-          action: Read `journalctl -u tidecast-relay` on its host. Its consoles use other relays or the edges meanwhile.
+          summary: The relay {{ $labels.relay }} reports to no edge, or is a cache that can't serve.
+          action: Read `journalctl -u tidecast-relay` on its host, or its origin's. Its consoles use other relays or the edges meanwhile.
       - alert: TidecastRelayLacksTitles
         expr: max by (job, relay) (tidecast_relay_titles_lacking) > 0
         for: 2h

@@ -25,10 +25,14 @@ pub(crate) fn register(registry: &Registry, relays: &[RelayStatus]) -> prometheu
         }
         registry.register(Box::new(gauges))
     };
-    add("up", "1 if the relay reports to an edge.", &|it| {
+    add("up", "1 if the relay reports to an edge, or the cache answers its origin.", &|it| {
         Some(u8::from(it.state.is_some()).into())
     })?;
     add("rate_bps", "Its port's rate in the map.", &|it| Some(it.rate_bps as f64))?;
     let mut figures = WHILE_UP.into_iter();
-    figures.try_for_each(|(name, help, of)| add(name, help, &|it| it.state.as_ref().map(of)))
+    figures.try_for_each(|(name, help, of)| {
+        let is_known =
+            |it: &RelayStatus| it.origin.is_none() || matches!(name, "titles" | "consoles");
+        add(name, help, &|it| it.state.as_ref().filter(|_| is_known(it)).map(of))
+    })
 }

@@ -21,6 +21,8 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::relay::Ticket;
 use tidecast_wire::time::Time;
 
+use crate::caches::{CACHE_FIELD, Caches};
+
 /// What is read at once. It is still in the processor's cache when it is encrypted.
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -30,6 +32,7 @@ pub(crate) struct Chunks {
     pub holders: Holders,
     pub blocks: BlockCache,
     pub stats: Arc<Stats>,
+    pub caches: Arc<Caches>,
 }
 
 impl Chunks {
@@ -52,7 +55,12 @@ impl Chunks {
             bearer.and_then(|it| Ticket::from_bearer(it.token())).ok_or(StatusCode::FORBIDDEN)?;
         match resource {
             Resource::Check(layout) => {
-                let left = self.holders.check(now(), &ticket, &layout).map_err(status_of)? - now();
+                let until = self.holders.check(now(), &ticket, &layout).map_err(status_of)?;
+                let cache = request.headers().get(CACHE_FIELD).and_then(|it| it.to_str().ok());
+                if let Some(Ok(cache)) = cache.map(str::parse) {
+                    self.caches.note_ticket(cache, &ticket, until);
+                }
+                let left = until - now();
                 let mut response = response(StatusCode::OK, stream::empty().boxed());
                 response.headers_mut().typed_insert(
                     CacheControl::new().with_max_age(Duration::from_secs(left.as_secs())),

@@ -3,7 +3,9 @@
 //! Its `uplink` reports to one edge, which answers with a lease and the titles to hold. Its `stock`
 //! decides which of those it has room for, and a `fill` downloads each as a console would. An
 //! edge's shards then serve the blocks to consoles that show a ticket, and `https` serves them too.
+//! It also reports for its `caches`.
 
+mod caches;
 mod fill;
 mod https;
 mod run;

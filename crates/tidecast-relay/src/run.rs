@@ -22,6 +22,7 @@ use tidecast_wire::catalogue::{Catalogue, Provider};
 use tidecast_wire::token::Claims;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::caches::Caches;
 use crate::fill::Filler;
 use crate::https::Chunks;
 use crate::stock::Stock;
@@ -130,10 +131,13 @@ async fn serve(
     let mut threads =
         start_shards(listening, (&stats, &stop), make).map_err(cannot("start a thread"))?;
 
+    let caches = Arc::<Caches>::default();
+    tokio::spawn(caches.clone().watch(lease.clone(), profile.tls()));
     let chunks = Arc::new(Chunks {
         holders: Holders::new(shared, lease.clone()),
         blocks: BlockCache::new(store, fingerprints, shards * CACHE_BYTES),
         stats: stats.clone(),
+        caches: caches.clone(),
     });
     let https_server = match serving {
         Network::Fabric(_) => None,
@@ -155,6 +159,7 @@ async fn serve(
         stock: stock.clone(),
         stats,
         lease,
+        caches,
         prefers_https: https_server.as_ref().is_some_and(|server| server.has_bbr),
     };
     let filler = Filler { profile: on(filling), credential, sockets, stock };

@@ -18,6 +18,7 @@ use tidecast_wire::message::{Message, Notice, Request};
 use tidecast_wire::relay::{RELAY_REPORTS, RelayNotice, RelayRequest, RelayState};
 use tidecast_wire::time::Time;
 
+use crate::caches::Caches;
 use crate::stock::Stock;
 
 /// How long an edge may leave a report unanswered. A relay learns each key 4 s before it is needed.
@@ -31,6 +32,7 @@ pub(crate) struct Uplink {
     pub stock: Arc<Stock>,
     pub stats: Arc<Stats>,
     pub lease: CurrentLease,
+    pub caches: Arc<Caches>,
     pub prefers_https: bool,
 }
 
@@ -115,7 +117,7 @@ impl Uplink {
                     prefers_https: self.prefers_https,
                     ..self.stock.state()
                 };
-                stay.send(RelayRequest::Report { sent, state });
+                stay.send(RelayRequest::Report { sent, state, caches: self.caches.report(sent) });
                 (next_report, stay.unanswered) =
                     (sent + RELAY_REPORTS, stay.unanswered.or(Some(sent)));
             }

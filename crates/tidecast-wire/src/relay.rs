@@ -188,6 +188,9 @@ pub enum RelayRequest {
         /// How it fares.
         #[n(1)]
         state: RelayState,
+        /// Those of its caches that are up, and how many consoles each has.
+        #[cbor(n(2), default)]
+        caches: Vec<(RelayKey, u32)>,
     },
 }
 
@@ -265,6 +268,9 @@ pub struct Lease {
     /// The fleet's edges.
     #[n(4)]
     pub edges: Vec<SocketAddr>,
+    /// The caches that have the relay as their origin.
+    #[cbor(n(5), default)]
+    pub caches: Vec<(RelayKey, SocketAddr)>,
 }
 
 impl Lease {

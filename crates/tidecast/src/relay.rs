@@ -143,10 +143,10 @@ impl InitCache {
                 Vec::from_iter(addresses.map(|it| it.to_string())).join(" ssl;\n    listen "),
             ),
         ];
-        let text =
-            values.iter().fold(NGINX.to_owned(), |text, (name, value)| text.replace(name, value));
         let ([key, origin], path) =
             (origin.create_cache(&place.out)?, place.out.join("nginx.conf"));
+        let text = NGINX.replace("@CACHE@", &key.to_string());
+        let text = values.iter().fold(text, |text, (name, value)| text.replace(name, value));
         fs::write(&path, text).with_context(|| format!("can't write {}", path.display()))?;
         place.print_entry(key, Some(origin))
     }
@@ -166,15 +166,17 @@ pub fn print_relays(relays: &[RelayStatus]) -> Result<()> {
     let rows = relays.iter().map(|relay| {
         let figure =
             |of: &dyn Fn(&RelayState) -> String| relay.state.as_ref().map_or("-".into(), of);
+        let own_figure = |of| if relay.origin.is_some() { "-".into() } else { figure(of) };
         [
             relay.name.to_string(),
             relay.link.to_string(),
             relay.address.to_string(),
             figure(&|state| state.titles.len().to_string()),
-            figure(&|state| DecimalBytes(state.stored_bytes).to_string()),
+            own_figure(&|state| DecimalBytes(state.stored_bytes).to_string()),
             figure(&|state| state.consoles.to_string()),
-            figure(&|state| format!("{} of {}", mbit(state.sent_bps), mbit(relay.rate_bps))),
-            relay.state.as_ref().map_or("down".into(), condition),
+            own_figure(&|state| format!("{} of {}", mbit(state.sent_bps), mbit(relay.rate_bps))),
+            relay.state.as_ref().map_or("down".into(), condition)
+                + &relay.origin.as_ref().map_or(String::new(), |it| format!(", a cache of {it}")),
         ]
     });
     print_table(

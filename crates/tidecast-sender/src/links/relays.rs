@@ -1,7 +1,7 @@
 //! What an edge knows of the relays, and which of them a console should use.
 //!
 //! Each relay reports to one edge, which tells the others every few seconds, and at once of a
-//! change that bears on their choices.
+//! change that bears on their choices. A relay reports for its caches too.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
@@ -54,6 +54,9 @@ pub struct RelayStatus {
     pub address: SocketAddr,
     /// What its port carries.
     pub rate_bps: u64,
+    /// For a cache, the relay that reports for it. That knows only its titles and consoles.
+    #[serde(default)]
+    pub origin: Option<Name>,
     /// The titles that it can serve.
     pub titles: Vec<Name>,
     /// What it last reported, unless it is down.
@@ -103,7 +106,7 @@ struct Known {
 }
 
 impl Relays {
-    /// Every relay in the map, but for caches, which make no reports.
+    /// Every relay and cache in the map.
     pub fn statuses(&self, catalogue: &Catalogue) -> Vec<RelayStatus> {
         let Some(map) = catalogue.network.as_ref().filter(|map| !map.relays().is_empty()) else {
             return Vec::new();
@@ -118,11 +121,12 @@ impl Relays {
                 link: map.link(relay.link).name.clone(),
                 address: relay.address,
                 rate_bps: relay.rate_bps,
+                origin: relay.origin.and_then(|key| map.relay(key)).map(|it| it.name.clone()),
                 titles: numbers.filter_map(|number| names.get(number).copied().cloned()).collect(),
                 state,
             }
         };
-        map.relays().iter().filter(|relay| relay.origin.is_none()).map(status).collect()
+        map.relays().iter().map(status).collect()
     }
 
     pub(crate) fn version(&self) -> u64 {
@@ -132,7 +136,7 @@ impl Relays {
     /// Takes in a relay's report, which came through another `edge` or straight to this one.
     pub(crate) fn note(&self, now: Time, edge: Option<EdgeId>, key: RelayKey, state: RelayState) {
         let Table { map, up } = &mut *lock(&self.table);
-        let Some(relay) = map.as_ref().and_then(|map| map.relay(key)) else { return };
+        let Some(relay) = map.as_ref().and_then(|map| map.relay_or_cache(key)) else { return };
         let same = up.get(&key).filter(|known| known.state.titles == state.titles);
         self.version.add(same.is_none().into());
         let told = same.filter(|known| {
@@ -191,13 +195,12 @@ impl Relays {
         let rank = |(distance, relay): (usize, &Relay)| {
             let &Relay { key, link, origin, .. } = relay;
             let address = relay.addresses().find(|it| it.is_ipv6() == address.is_ipv6())?;
-            let state = up.get(&origin.unwrap_or(key)).map(|known| &known.state);
+            let state = up.get(&key).map(|known| &known.state);
             let state = state.filter(|state| state.titles.contains(&title.number));
             let prefers_https = state.is_some_and(|state| state.prefers_https);
             let is_current = current == Some(key);
-            // A cache's load is not known, and a console is part of its own relay's.
-            let is_full =
-                origin.is_none() && !is_current && state.is_some_and(|it| is_busy(relay, it));
+            // A console is part of its own relay's load.
+            let is_full = !is_current && state.is_some_and(|it| is_busy(relay, it));
             // Weighted rendezvous hashing.
             let draw = (xxh3_64_with_seed(&key.0, seed) as f64 + 1.0) / u64::MAX as f64;
             let order =

@@ -12,7 +12,7 @@ use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::{
     Lease, ListedTitle, MAX_RELAY_TITLES, NamedRelay, RELAY_REPORTS, RelayKey, RelayNotice,
-    RelayRequest, TICKET_LEAD, TICKET_RENEWAL, TicketKey,
+    RelayRequest, RelayState, TICKET_LEAD, TICKET_RENEWAL, TicketKey,
 };
 use tidecast_wire::time::Time;
 
@@ -55,7 +55,8 @@ impl RelaySession {
         relays: &Relays,
         tell: Tell<'_>,
     ) -> Result<(), Refusal> {
-        let Message::Own(Request::Relay(RelayRequest::Report { sent, state })) = message else {
+        let Message::Own(Request::Relay(RelayRequest::Report { sent, state, caches })) = message
+        else {
             return Err(Refusal::Misbehaved);
         };
         if state.titles.len() > MAX_RELAY_TITLES
@@ -68,6 +69,13 @@ impl RelaySession {
         let relay = map.relay(self.key).ok_or(Refusal::BadToken)?;
         let (fleet_now, _) = moment.lease().ok_or(Refusal::NoQuorum)?;
         self.heard = now;
+        let is_its_own = |cache: &&Relay| cache.origin == Some(self.key);
+        for (key, consoles) in caches {
+            if map.relay_or_cache(key).filter(is_its_own).is_some() {
+                let titles = state.titles.clone();
+                relays.note(now, None, key, RelayState { titles, consoles, ..Default::default() });
+            }
+        }
         relays.note(now, None, self.key, state);
 
         let mut send = |notice| tell(ToConsole::Own(Notice::Relay(notice)));
@@ -83,6 +91,7 @@ impl RelaySession {
             slowest_line_bps: map.description().slowest_line_bps,
             fastest_line_bps: map.description().fastest_line_bps,
             edges: edges(moment, address),
+            caches: map.relays().iter().filter(is_its_own).map(|it| (it.key, it.address)).collect(),
         })));
         Ok(())
     }

@@ -41,7 +41,8 @@ impl CurrentLease {
         *lock(&self.0) = lease.into();
     }
 
-    pub(super) fn get(&self) -> Arc<Lease> {
+    /// What it is now.
+    pub fn get(&self) -> Arc<Lease> {
         lock(&self.0).clone()
     }
 }

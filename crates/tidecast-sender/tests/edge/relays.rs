@@ -75,7 +75,11 @@ fn ask(shard: &mut TestShard, session_id: SessionId, request: RelayRequest) -> V
 
 fn report(shard: &mut TestShard, relay: usize, sent_bps: u64) -> Vec<RelayNotice> {
     let state = RelayState { titles: vec![0], sent_bps, ..RelayState::default() };
-    ask(shard, RELAY + relay, RelayRequest::Report { sent: shard.edge.now, state })
+    ask(
+        shard,
+        RELAY + relay,
+        RelayRequest::Report { sent: shard.edge.now, state, caches: Vec::new() },
+    )
 }
 
 fn named(shard: &mut TestShard, console: SessionId) -> Vec<NamedRelay> {
@@ -250,12 +254,20 @@ fn consoles_return_to_a_nearer_relay_a_few_at_a_time_while_it_has_room() {
 fn a_cache_is_named_with_its_origins_tickets_and_its_own_key_gets_nothing() {
     let cache = Relay { origin: Some(key_and_credential(0).0), ..relay(1, 1, 10) };
     let mut shard = edge_with(vec![relay(0, 0, 1)]);
-    set_relays(&mut shard.edge, vec![relay(0, 0, 1), cache]);
+    set_relays(&mut shard.edge, vec![relay(0, 0, 1), cache, relay(2, 0, 1)]);
     shard.run_until(1000);
     let serving = &mut Serving::new();
     serving.renew_lease(&mut shard);
     assert_eq!(shard.hello(1, &key_and_credential(1).1), Told::Refused(Refusal::BadToken));
     shard.hello(0, "0");
+    assert_eq!(named(&mut shard, 0).len(), 1, "the cache is not known to be up");
+    let state = RelayState { titles: vec![0], ..RelayState::default() };
+    let caches = vec![(key_and_credential(1).0, 7), (key_and_credential(2).0, 7)];
+    let report = RelayRequest::Report { sent: shard.edge.now, state, caches };
+    ask(&mut shard, RELAY, report);
+    let statuses = shard.edge.stats.relays.statuses(&shard.edge.catalogue);
+    let consoles = statuses.iter().map(|it| it.state.as_ref().map(|state| state.consoles));
+    assert!(consoles.eq([Some(0), Some(7), None]), "it reports only for its own: {statuses:?}");
     let without_https = ask(&mut shard, 0, RelayRequest::Name { current: None, https: false });
     assert!(matches!(&without_https[..], [RelayNotice::Named(named)] if named.len() == 1));
     let [cache, origin] = named(&mut shard, 0).try_into().unwrap();

@@ -92,6 +92,7 @@ mod tests {
     use std::net::Ipv6Addr;
 
     use super::*;
+    use crate::network_map::relays::MAX_CACHES;
     use crate::network_map::{MAX_LINK_NAME, MAX_LINKS, MAX_PREFIXES, MAX_RELAYS};
 
     #[test]
@@ -118,7 +119,10 @@ mod tests {
             link: MAX_LINKS as LinkIndex - 1,
             address: ([203, 0, 113, 200], u16::MAX - index as u16).into(),
             ipv6_address: Some((Ipv6Addr::from_bits(u128::MAX / 2 - index as u128), 4433).into()),
-            origin: format!("{:064x}", 0).parse().ok().filter(|_| index > 0),
+            origin: format!("{:064x}", index - index % MAX_CACHES)
+                .parse()
+                .ok()
+                .filter(|_| !index.is_multiple_of(MAX_CACHES)),
             rate_bps: u64::MAX,
             key: format!("{index:064x}").parse().unwrap(),
             title_prefix: "t".repeat(MAX_LINK_NAME).parse().ok(),

@@ -11,6 +11,8 @@ use crate::relay::RelayKey;
 
 /// The most relays in a map.
 pub const MAX_RELAYS: usize = 2048;
+/// The most caches that have one origin, so that they fit in its report.
+pub(super) const MAX_CACHES: usize = 256;
 
 /// A machine that serves the homes below one link by unicast.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -70,8 +72,9 @@ impl NetworkMap {
     pub fn with_relays(self, all: Vec<Relay>) -> Result<Self, MapError> {
         let (mut relays, mut names, mut addresses) =
             (Relays::default(), BTreeSet::new(), BTreeSet::new());
-        let origins =
-            BTreeSet::from_iter(all.iter().filter(|it| it.origin.is_none()).map(|it| it.key));
+        let mut caches = BTreeMap::from_iter(
+            all.iter().filter(|it| it.origin.is_none()).map(|it| (it.key, 0..MAX_CACHES)),
+        );
         let is_unreachable =
             |it: &SocketAddr| it.ip().is_unspecified() || it.ip().is_multicast() || it.port() == 0;
         for (place, relay) in all.iter().enumerate() {
@@ -89,8 +92,14 @@ impl NetworkMap {
                 format!("the rate of \"{name}\" must be above 0")
             } else if relay.ipv6_address.is_some_and(|it| it.is_ipv4() || address.is_ipv6()) {
                 format!("\"{name}\" can have an IPv6 `ipv6_address` only beside an IPv4 `address`")
-            } else if relay.origin.is_some_and(|origin| !origins.contains(&origin)) {
+            } else if relay.origin.is_some_and(|origin| !caches.contains_key(&origin)) {
                 format!("the origin of \"{name}\" is not the key of a relay in the map")
+            } else if relay
+                .origin
+                .and_then(|it| caches.get_mut(&it))
+                .is_some_and(|left| left.next().is_none())
+            {
+                format!("the origin of \"{name}\" has {MAX_CACHES} caches already")
             } else if let Some(address) = relay.addresses().find(is_unreachable) {
                 format!("{address} is not an address at which a relay can be reached")
             } else if let Some(address) = relay.addresses().find(|it| !addresses.insert(*it)) {
@@ -113,11 +122,12 @@ impl NetworkMap {
 
     /// The relay that has a key. A cache's key gives it no standing with the fleet.
     pub fn relay(&self, key: RelayKey) -> Option<&Relay> {
-        self.relays
-            .by_key
-            .get(&key)
-            .map(|place| &self.relays.all[*place])
-            .filter(|it| it.origin.is_none())
+        self.relay_or_cache(key).filter(|it| it.origin.is_none())
+    }
+
+    /// The relay or the cache that has a key.
+    pub fn relay_or_cache(&self, key: RelayKey) -> Option<&Relay> {
+        self.relays.by_key.get(&key).map(|place| &self.relays.all[*place])
     }
 
     /// The relays at the lower end of a link.

@@ -117,9 +117,10 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "1GB");
         let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
-        let _nginx = start_cache(bridge, &work);
+        let mut nginx = start_cache(bridge, &work);
         let hash = work.publish("patch", OBJECT as usize + 1234);
-        wait_to_hold(&work, 0, &["patch"]);
+        // The cache comes after both relays in the map.
+        wait_to_hold(&work, 2, &["patch"]);
 
         let sent =
             || [edge_unicast(&work), bridge.bytes(RELAYS[0], SENT), bridge.bytes(CACHE, SENT)];
@@ -134,6 +135,8 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
         assert!(edge < 0.1 && relay > 0.9 && cache > 0.9, "{edge} {relay} {cache}");
         let [edge, relay, cache] = download(12, || (), "--unicast-only");
         assert!(edge < 0.1 && relay < 0.1 && cache > 0.9, "{edge} {relay} {cache}");
+        let consoles = || work.status()["relays"][2]["state"]["consoles"].as_u64();
+        wait_for("the cache's consoles to be counted", || consoles() > Some(0));
 
         // A revoked console goes on with its last ticket, for a chunk that is cached.
         let mut console =
@@ -142,7 +145,8 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
         let (asked, _revoke) = (Instant::now(), work.start("revoke --fleet fleet home-13"));
         assert!(!console.end().success() && console.printed().contains("revoked"));
         let log = fs::read_to_string(work.path("requests")).unwrap();
-        let (path, ticket) = log.lines().last().unwrap().split_once(' ').unwrap();
+        let (path, ticket) =
+            log.lines().rfind(|it| it.contains("Bearer")).unwrap().split_once(' ').unwrap();
         let status = |host: u8, ticket: &str| {
             let url = format!("https://{}:4433{path}", bridge.address(host));
             let field = format!("Authorization: {ticket}");
@@ -164,6 +168,11 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
             statuses == ["403"; 2]
         });
         assert!(last_served < Some(Duration::from_secs(25)), "{last_served:?}");
+
+        nginx.stop(Signal::KILL);
+        wait_for("the cache to show as down", || {
+            work.run("status --fleet fleet").contains("down, a cache of relay-5")
+        });
     });
 }
 
