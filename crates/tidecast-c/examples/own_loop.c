@@ -10,12 +10,17 @@
 #include <winsock2.h>
 #include <ws2tcpip.h>
 #define close closesocket
+#define MSG_NOSIGNAL 0
+#define stop_blocking(socket) ioctlsocket(socket, FIONBIO, &(u_long){1})
 #else
 #define _DEFAULT_SOURCE
+#include <fcntl.h>
 #include <netdb.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/select.h>
 #include <unistd.h>
+#define stop_blocking(socket) fcntl(socket, F_SETFL, O_NONBLOCK)
 typedef int SOCKET;
 #endif
 
@@ -28,7 +33,7 @@ typedef int SOCKET;
 #include <string.h>
 #include <time.h>
 
-enum { MAX_GROUPS = 40, MAX_SOURCES = 16, MAX_ROW = 16409 };
+enum { MAX_GROUPS = 40, MAX_SOURCES = 16, MAX_CONNECTIONS = 8, MAX_ROW = 16409 };
 
 static tidecast_receiver *receiver;
 static tidecast_title title;
@@ -245,13 +250,62 @@ static void resolve(const char *host, uint16_t port) {
     freeaddrinfo(found);
 }
 
-// Waits up to `wait` microseconds, takes a datagram from each socket that has one, and says if any had.
+// TCP, for relays and for a home that blocks UDP.
+
+static struct connection {
+    uint32_t number;
+    SOCKET socket;
+    int is_connected;
+} connections[MAX_CONNECTIONS];
+static size_t connection_count;
+
+static void end_connection(uint32_t number) {
+    check(tidecast_receiver_tcp_received(receiver, now(), number, NULL, 0));
+}
+
+static void act_on_connection(const tidecast_action *action) {
+    struct connection *it = connections;
+    while (it < connections + connection_count && it->number != action->connection) it++;
+    if (action->kind == TIDECAST_ACTION_KIND_TCP_CONNECT && action->address.version == 4 &&
+        connection_count < MAX_CONNECTIONS) {
+        struct sockaddr_in to = to_system(&action->address);
+        connections[connection_count++] = (struct connection){action->connection, socket(AF_INET, SOCK_STREAM, 0), 0};
+        setsockopt(it->socket, IPPROTO_TCP, TCP_NODELAY, (char *)&(int){1}, sizeof(int));
+        stop_blocking(it->socket);
+        // A failure shows at the first send or read.
+        (void)connect(it->socket, (struct sockaddr *)&to, sizeof to);
+    } else if (it == connections + connection_count) {
+        end_connection(action->connection);
+    } else if (action->kind == TIDECAST_ACTION_KIND_TCP_CLOSE) {
+        close(it->socket);
+        *it = connections[--connection_count];
+    } else if (send(it->socket, (const char *)action->bytes, (int)action->length, MSG_NOSIGNAL) != (int)action->length) {
+        end_connection(it->number);
+    }
+}
+
+static void serve_connection(struct connection *it, fd_set *readable, fd_set *writable) {
+    static uint8_t bytes[1 << 16];
+    if (FD_ISSET(it->socket, writable)) {
+        it->is_connected = 1;
+        check(tidecast_receiver_tcp_connected(receiver, it->number));
+    }
+    if (!FD_ISSET(it->socket, readable)) return;
+    long length = recv(it->socket, (char *)bytes, sizeof bytes, 0);
+    check(tidecast_receiver_tcp_received(receiver, now(), it->number, bytes, length > 0 ? (size_t)length : 0));
+}
+
+// Waits up to `wait` microseconds, reads once from each socket that is ready, and says if any was.
 static int receive(uint64_t wait) {
-    fd_set ready;
+    fd_set ready, connected;
     FD_ZERO(&ready);
+    FD_ZERO(&connected);
     FD_SET(unicast, &ready);
     for (size_t at = 0; at < group_count; at++) FD_SET(groups[at].socket, &ready);
-    if (select(FD_SETSIZE, &ready, NULL, NULL, &(struct timeval){0, (long)wait}) <= 0) return 0;
+    for (size_t at = 0; at < connection_count; at++)
+        FD_SET(connections[at].socket, connections[at].is_connected ? &ready : &connected);
+    if (select(FD_SETSIZE, &ready, &connected, NULL, &(struct timeval){0, (long)wait}) <= 0) return 0;
+    for (size_t at = 0; at < connection_count; at++) serve_connection(connections + at, &ready, &connected);
 
     uint8_t bytes[2048];
     long length;
@@ -292,6 +346,9 @@ static void act(const tidecast_action *action) {
         if (interface_address.s_addr == INADDR_ANY) find_interface(to);
         sendto(unicast, (const char *)action->bytes, (int)action->length, 0, (struct sockaddr *)&to, sizeof to);
         break;
+    case TIDECAST_ACTION_KIND_TCP_CONNECT:
+    case TIDECAST_ACTION_KIND_TCP_SEND:
+    case TIDECAST_ACTION_KIND_TCP_CLOSE: act_on_connection(action); break;
     case TIDECAST_ACTION_KIND_RESOLVE: resolve(action->host, action->address.port); break;
     case TIDECAST_ACTION_KIND_JOIN: set_group(&action->address, action->sources, action->length); break;
     case TIDECAST_ACTION_KIND_LEAVE: set_group(&action->address, NULL, 0); break;
@@ -330,6 +387,7 @@ int main(int count, char **arguments) {
     path = arguments[4];
     tidecast_options options = {.size = sizeof options, .name = arguments[3], .token = token};
     check(tidecast_receiver_new(profile, profile_length, &options, now(), &receiver));
+    check(tidecast_receiver_allow_tcp(receiver));
     check(tidecast_receiver_restrain(receiver, count == 6 ? 1000000 * strtoull(arguments[5], NULL, 10) : 0, 0));
     unicast = open_socket((struct sockaddr_in){.sin_family = AF_INET});
 

@@ -141,6 +141,13 @@ enum tidecast_action_kind
     TIDECAST_ACTION_KIND_EVENT = 10,
     // Every block has been proven and handed over.
     TIDECAST_ACTION_KIND_DONE = 11,
+    // Begin a TCP `connection` to `address`, with no Nagle delay, and don't wait for it. Call
+    // `tidecast_receiver_tcp_connected` once it is made.
+    TIDECAST_ACTION_KIND_TCP_CONNECT = 12,
+    // Send `bytes` on a `connection`. They are few, so if its buffer is full, say that it has ended.
+    TIDECAST_ACTION_KIND_TCP_SEND = 13,
+    // Close a `connection`. This comes for each, even if it has failed or ended.
+    TIDECAST_ACTION_KIND_TCP_CLOSE = 14,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -278,7 +285,7 @@ typedef struct tidecast_storage {
     const char *scratch_path;
 } tidecast_storage;
 
-// An IP address and a UDP port. This struct never grows.
+// An IP address and a port. This struct never grows.
 typedef struct tidecast_address {
     // In network order. An IPv4 address has the first four.
     uint8_t bytes[16];
@@ -301,7 +308,7 @@ typedef struct tidecast_action {
     uint64_t until;
     // A place in the title.
     uint64_t offset;
-    // A datagram, block or row.
+    // A datagram, block or row, or a connection's next bytes.
     const uint8_t *bytes;
     // How many `bytes` or `sources` there are.
     size_t length;
@@ -313,10 +320,10 @@ typedef struct tidecast_action {
     const struct tidecast_title *title;
     // What happened.
     const struct tidecast_event *event;
-    // An edge, or a multicast group.
+    // An edge, a relay, or a multicast group.
     struct tidecast_address address;
-    // It is 0.
-    uint32_t reserved;
+    // The number of a TCP connection. None is used twice.
+    uint32_t connection;
 } tidecast_action;
 
 #ifdef __cplusplus
@@ -481,6 +488,21 @@ tidecast_status tidecast_receiver_multicast(struct tidecast_receiver *receiver,
                                             uint64_t arrived,
                                             uint8_t *bytes,
                                             size_t length);
+
+// Says, before the first poll, that you carry out the `TCP_` actions. The receiver does its own TLS.
+// Without them, a home that blocks UDP can't download, and no cache is used.
+tidecast_status tidecast_receiver_allow_tcp(struct tidecast_receiver *receiver);
+
+// Says that a TCP connection has been made.
+tidecast_status tidecast_receiver_tcp_connected(struct tidecast_receiver *receiver,
+                                                uint32_t connection);
+
+// Passes in a TCP connection's next bytes. A `length` of 0 says that it has failed or ended.
+tidecast_status tidecast_receiver_tcp_received(struct tidecast_receiver *receiver,
+                                               uint64_t now,
+                                               uint32_t connection,
+                                               const uint8_t *bytes,
+                                               size_t length);
 
 // Adds an edge to try, at any time.
 tidecast_status tidecast_receiver_add_edge(struct tidecast_receiver *receiver,

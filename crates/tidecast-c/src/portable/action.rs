@@ -10,7 +10,7 @@ use crate::event::Event;
 use crate::status::Result;
 use crate::title::Title;
 
-/// An IP address and a UDP port. This struct never grows.
+/// An IP address and a port. This struct never grows.
 #[repr(C)]
 #[derive(Clone, Copy, Default)]
 pub struct Address {
@@ -36,7 +36,7 @@ pub struct Action {
     pub until: u64,
     /// A place in the title.
     pub offset: u64,
-    /// A datagram, block or row.
+    /// A datagram, block or row, or a connection's next bytes.
     pub bytes: *const u8,
     /// How many `bytes` or `sources` there are.
     pub length: usize,
@@ -48,10 +48,10 @@ pub struct Action {
     pub title: *const Title,
     /// What happened.
     pub event: *const Event,
-    /// An edge, or a multicast group.
+    /// An edge, a relay, or a multicast group.
     pub address: Address,
-    /// It is 0.
-    pub reserved: u32,
+    /// The number of a TCP connection. None is used twice.
+    pub connection: u32,
 }
 
 /// The kinds of action. The numbers never change, and a kind that you don't know can be ignored.
@@ -85,11 +85,18 @@ pub enum ActionKind {
     Event = 10,
     /// Every block has been proven and handed over.
     Done = 11,
+    /// Begin a TCP `connection` to `address`, with no Nagle delay, and don't wait for it. Call
+    /// `tidecast_receiver_tcp_connected` once it is made.
+    TcpConnect = 12,
+    /// Send `bytes` on a `connection`. They are few, so if its buffer is full, say that it has ended.
+    TcpSend = 13,
+    /// Close a `connection`. This comes for each, even if it has failed or ended.
+    TcpClose = 14,
 }
 
 // SAFETY: integers and nullable pointers that fill whole words, and a kind that may be 0.
 unsafe impl Growable for Action {
-    const FIRST_SIZE: usize = offset_of!(Self, reserved) + size_of::<u32>();
+    const FIRST_SIZE: usize = offset_of!(Self, connection) + size_of::<u32>();
 }
 
 impl Action {
@@ -107,7 +114,7 @@ impl Action {
             title: ptr::null(),
             event: ptr::null(),
             address: Address::default(),
-            reserved: 0,
+            connection: 0,
         }
     }
 

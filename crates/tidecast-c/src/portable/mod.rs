@@ -4,3 +4,4 @@ mod action;
 mod decoder;
 mod receiver;
 mod row;
+mod tcp;

@@ -19,6 +19,7 @@ use tidecast_wire::time::Time;
 use super::action::{Action, ActionKind, Address};
 use super::decoder::read_outcome;
 use super::row;
+use super::tcp::Connections;
 use crate::arguments::{
     array, array_mut, create, invalid, read_struct, required, size, text, write_struct,
 };
@@ -45,6 +46,7 @@ pub struct Receiver {
     /// The datagrams in `datagrams`, and how many of its bytes have been given out.
     sending: Option<(Transmit, usize)>,
     datagrams: Vec<u8>,
+    tcp: Connections,
     outcome: Option<Result<()>>,
     is_closed: bool,
     lent: Lent,
@@ -149,6 +151,40 @@ pub unsafe extern "C" fn tidecast_receiver_multicast(
         // SAFETY: the header's rules.
         let bytes = unsafe { array_mut(bytes, length, "bytes") }?;
         required(receiver, "receiver")?.client.handle_multicast(time(arrived), bytes);
+        Ok(())
+    })
+}
+
+/// Says, before the first poll, that you carry out the `TCP_` actions. The receiver does its own TLS.
+/// Without them, a home that blocks UDP can't download, and no cache is used.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidecast_receiver_allow_tcp(receiver: Option<&mut Receiver>) -> Status {
+    guard(|| required(receiver, "receiver").map(|it| it.client.allow_https(false)))
+}
+
+/// Says that a TCP connection has been made.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidecast_receiver_tcp_connected(
+    receiver: Option<&mut Receiver>,
+    connection: u32,
+) -> Status {
+    guard(|| required(receiver, "receiver").map(|it| it.tcp.connected(connection)))
+}
+
+/// Passes in a TCP connection's next bytes. A `length` of 0 says that it has failed or ended.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidecast_receiver_tcp_received(
+    receiver: Option<&mut Receiver>,
+    now: u64,
+    connection: u32,
+    bytes: *const u8,
+    length: usize,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's rules.
+        let (it, bytes) =
+            (required(receiver, "receiver")?, unsafe { array(bytes, length, "bytes") }?);
+        it.tcp.receive(time(now), connection, bytes, &mut it.client);
         Ok(())
     })
 }
@@ -298,7 +334,7 @@ pub extern "C" fn tidecast_receiver_free(receiver: Option<Box<Receiver>>) {
 impl Receiver {
     fn new(client: Client, expected: Option<ObjectId>, unresolved: Vec<(String, u16)>) -> Self {
         let (layout, hashes, holdings, discards, decodes, has_run) = Default::default();
-        let (sending, datagrams, outcome, is_closed, lent) = Default::default();
+        let (sending, datagrams, tcp, outcome, is_closed, lent) = Default::default();
         Self {
             client,
             expected,
@@ -311,6 +347,7 @@ impl Receiver {
             has_run,
             sending,
             datagrams,
+            tcp,
             outcome,
             is_closed,
             lent,
@@ -349,7 +386,9 @@ impl Receiver {
                 return Ok(action);
             }
         }
-        if let Some(action) = self.next_datagram(now) {
+        if let Some(action) =
+            self.next_datagram(now).or_else(|| self.tcp.poll(now, &mut self.client))
+        {
             return Ok(action);
         }
         match self.outcome.clone() {
@@ -357,7 +396,11 @@ impl Receiver {
                 self.client.close(now);
                 self.poll(now)
             }
-            Some(outcome) => outcome.map(|()| Action::of(ActionKind::Done)),
+            Some(outcome) => {
+                self.tcp.close();
+                let last = self.tcp.poll(now, &mut self.client);
+                last.map_or_else(|| outcome.map(|()| Action::of(ActionKind::Done)), Ok)
+            }
             None => {
                 self.has_run = false;
                 let until = self.client.poll_timeout().0.as_nanos().div_ceil(1000);
