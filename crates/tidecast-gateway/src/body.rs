@@ -1,6 +1,6 @@
 //! Sends an object's bytes in order, while they arrive in any order.
 //!
-//! A response that wants little of an object, or whose client is slow, has its next bytes fetched by
+//! A response that wants little of an object, or whose client is being timed, has its next bytes fetched by
 //! unicast. Any other waits for channels, which prove their first block hours from now, while a client
 //! gives up on a silent server within a minute. So it holds back what it has left before a missing
 //! block, and *drips* that out. It asks for a block by unicast only when it is running dry.
@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Gateway;
 use crate::demand::ClientName;
+use crate::limit::Limit;
 use crate::object::{Lease, State};
 use crate::pace::Pace;
 use crate::problem::Problem;
@@ -43,11 +44,10 @@ const CHANNELS_FIRST: Duration = Duration::from_secs(4);
 /// in each such time, which bounds the unicast at about 3 Mbit/s.
 const SLICE_BYTES: u64 = 2 << 20;
 const SLICE_WAIT: Duration = Duration::from_secs(5);
-/// How far ahead of its client a response has bytes fetched in order, and one whose client is slow.
+/// How far ahead of its client a response has bytes fetched in order.
 const AHEAD: u64 = 8 << 20;
-const SLOW_AHEAD: u64 = 2 << 20;
-/// A shorter response is not worth a trial of its client's pace. A trial has this share of its
-/// response, or these bytes, and begins this soon.
+/// A shorter response is not worth a trial of its client's pace. The first has this share of its
+/// response, or these bytes, and begins this soon. Later ones have those bytes.
 const SHORTEST_TRIED: u64 = 16 << 20;
 const TRIAL: (u64, u64) = (2000, 2 << 20);
 const TRIAL_BEGINS: Duration = Duration::from_secs(2);
@@ -184,11 +184,10 @@ impl Writer {
             if is_overdue && !self.is_hurried {
                 self.is_hurried = self.lease.object().demand().may_hurry_slice(SLICE_WAIT);
             }
-            let is_in_order = self.state_need(reader.as_ref());
+            let held = self.state_need(reader.as_ref());
             let length = match () {
                 () if proven_to >= rest.end || failure.is_some() => ahead,
-                () if is_in_order && ahead > LOW => ahead - LOW,
-                () if ahead > RESERVE => ahead - RESERVE,
+                () if ahead > held => ahead - held,
                 () if now >= next_drip => ahead.min(DRIP),
                 () => 0,
             };
@@ -214,13 +213,11 @@ impl Writer {
         Ok(())
     }
 
-    /// Tells the object what this response needs, and returns whether that comes in order.
-    fn state_need(&mut self, reader: Option<&ProvenReader>) -> bool {
+    /// Tells the object what this response needs, and returns how much to hold back before a gap.
+    fn state_need(&mut self, reader: Option<&ProvenReader>) -> u64 {
         let now = Instant::now();
-        let mut is_slow = self.lease.object().demand().is_slow(&self.client);
-        if now >= self.pace.next_look() && self.pace.look(now, self.ends.unread(), is_slow) {
-            self.lease.object().demand().note_slow(&self.client);
-            is_slow = true;
+        if now >= self.pace.next_look() {
+            self.look(now);
         }
         let gap = |range: &Range<u64>| {
             reader.map_or(range.start, |it| it.proven_until(range.start))..range.end
@@ -231,39 +228,66 @@ impl Writer {
             if !self.is_scan {
                 self.lease.set_awaited(0);
             }
-            return true;
+            return 0;
         };
         let lacking: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
         let ahead = if first.end == next.end { first.start - next.start } else { u64::MAX };
-        // A client's limit would let it catch up after a wait, so a trial comes first or not at all.
-        if self.pace.is_untried()
-            && now - self.began < TRIAL_BEGINS
-            && (lacking >= SHORTEST_TRIED && ahead <= RESERVE && !self.is_hurried)
-            && self.lease.is_whole()
-            && self.lease.object().demand().may_begin_trial(&self.client)
-        {
-            self.pace.begin_trial((lacking / TRIAL.0).max(TRIAL.1.min(lacking / 16)));
+        let may_try = lacking >= SHORTEST_TRIED && ahead <= RESERVE && !self.is_hurried;
+        let trial = (lacking / TRIAL.0).max(TRIAL.1.min(lacking / 16));
+        if may_try && !self.pace.is_on_trial() && !self.pace.is_paused() && self.lease.is_whole() {
+            let is_new = now - self.began < TRIAL_BEGINS;
+            let bytes = if is_new { trial } else { trial.min(TRIAL.1) };
+            let received = self.lease.object().control.progress().received_bytes;
+            let begun = self.limit(|limit| limit.begin_trial(now, received, (bytes, is_new)));
+            begun.into_iter().for_each(|bytes| self.pace.begin_trial(now, bytes));
         }
+        let (is_slow, cap_bps) = self.limit(|limit| (limit.is_slow(), limit.cap_bps()));
+        // Only with no cap can a client show that it has lifted its limit, so channels stop meanwhile.
+        let is_timed = is_slow || (cap_bps.is_some() && self.pace.is_on_trial());
         let awaited = match () {
-            () if is_slow || self.pace.is_paused() => 0,
+            () if is_timed || self.pace.is_paused() => 0,
             () if self.is_scan => self.lease.object().layout.length() - first.start,
             () => lacking,
         };
         // Whether the object is fetched whole depends on what this response awaits.
         self.lease.set_awaited(awaited);
         let window = match self.pace.trial_left() {
-            _ if is_slow => SLOW_AHEAD,
+            _ if is_timed && (is_slow || self.pace.trial_left() > 0) => {
+                trial.max(TRIAL.1).saturating_sub(self.pace.backlog())
+            }
             _ if self.is_hurried || (awaited > 0 && !self.lease.is_whole()) => AHEAD,
             0 => 0,
-            left => left + LOW,
+            left => left.min(AHEAD) + LOW,
         };
         let is_dry = ahead < LOW && now >= self.wanted_from;
         let wants = match window {
             0 => Vec::from_iter(is_dry.then(|| first.start..first.start + 1)),
             _ => first_bytes(&self.rest, window),
         };
-        self.lease.set_wants(wants);
-        window > 0
+        self.lease.set_wants(wants, cap_bps.filter(|_| !is_timed && self.lease.is_whole()));
+        match window {
+            0 => RESERVE,
+            // Sent at once, a trial's bytes show a limit that is near the line's rate too.
+            _ if !is_timed && !self.is_hurried && self.pace.trial_left() > 0 && ahead < window => {
+                ahead
+            }
+            _ => LOW,
+        }
+    }
+
+    /// Finds out how much the client has read, and what that shows of its limit.
+    fn look(&mut self, now: Instant) {
+        let (is_slow, is_on_trial) = (self.limit(|it| it.is_slow()), self.pace.is_on_trial());
+        let look = self.pace.look(now, self.ends.unread(), is_slow);
+        if is_slow || is_on_trial {
+            let progress = self.lease.object().control.progress();
+            let may_end = progress.total_bytes - progress.received_bytes >= SHORTEST_TRIED;
+            self.limit(|limit| limit.note(now, &look, may_end));
+        }
+    }
+
+    fn limit<T: Default>(&self, with: impl FnOnce(&mut Limit) -> T) -> T {
+        self.lease.object().demand().limit(&self.client).map(with).unwrap_or_default()
     }
 
     /// Ends a download under another name of the same bytes, which the fleet has stopped serving, and

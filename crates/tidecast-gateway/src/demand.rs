@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use hyper::header::HeaderValue;
 use tidecast_console::Progress;
 
-use crate::pace::KEEPING_UP;
+use crate::limit::Limit;
 
 /// While the object is fetched whole, short ranges still come at once, until they add up to this
 /// share of the object, or these bytes.
@@ -25,8 +25,8 @@ const SCAN: (u64, u64) = (400, 8 << 20);
 const MAX_RUNS: usize = 64;
 /// Channels go on this long after the last response that needed them, for a client's next request.
 const LINGER: Duration = Duration::from_secs(3);
-/// How often a client's pace may be tried.
-const TRIAL_INTERVAL: Duration = Duration::from_secs(30);
+/// Clients whose limits are remembered. Any more are served as if they had none.
+const MAX_CLIENTS: usize = 64;
 
 pub(crate) struct Demand {
     length: u64,
@@ -40,9 +40,7 @@ pub(crate) struct Demand {
     runs: Vec<Run>,
     /// When a slice was last fetched for having waited long.
     slice_hurried: Instant,
-    /// When each client last began a trial, and was last found slow.
-    trials: HashMap<ClientName, Instant>,
-    slow: HashMap<ClientName, Instant>,
+    limits: HashMap<ClientName, Limit>,
 }
 
 /// What one response asks for now.
@@ -52,6 +50,8 @@ pub(crate) struct Need {
     pub wants: Vec<Range<u64>>,
     /// The bytes that its client is waiting for, or will ask for next. A slow client waits for none.
     pub awaited: u64,
+    /// The most that its client lets the line carry.
+    pub cap_bps: Option<u64>,
 }
 
 /// A client's address and `User-Agent`. A limit on its rate is usually for all its connections.
@@ -75,8 +75,7 @@ impl Demand {
             short_ranges_left: (length / SHORT_RANGES.0).max(SHORT_RANGES.1),
             runs: Vec::new(),
             slice_hurried: now,
-            trials: HashMap::new(),
-            slow: HashMap::new(),
+            limits: HashMap::new(),
         }
     }
 
@@ -159,20 +158,18 @@ impl Demand {
         is_due.then(|| self.slice_hurried = Instant::now()).is_some()
     }
 
-    /// Whether a response may spend unicast on finding out its client's pace.
-    pub fn may_begin_trial(&mut self, client: &ClientName) -> bool {
-        self.trials.retain(|_, at| at.elapsed() < TRIAL_INTERVAL);
-        !self.trials.contains_key(client)
-            && self.trials.insert(client.clone(), Instant::now()).is_none()
+    /// What is known of a client's limit.
+    pub fn limit(&mut self, client: &ClientName) -> Option<&mut Limit> {
+        if self.limits.len() == MAX_CLIENTS && !self.limits.contains_key(client) {
+            self.limits.extract_if(|_, limit| limit.is_spent(Instant::now().into())).next()?;
+        }
+        Some(self.limits.entry(client.clone()).or_default())
     }
 
-    pub fn note_slow(&mut self, client: &ClientName) {
-        self.slow.retain(|_, at| at.elapsed() < KEEPING_UP);
-        self.slow.insert(client.clone(), Instant::now());
-    }
-
-    pub fn is_slow(&self, client: &ClientName) -> bool {
-        self.slow.get(client).is_some_and(|at| at.elapsed() < KEEPING_UP)
+    /// The download's cap, if any response is asking for bytes. Those serve all, so the highest holds.
+    pub fn cap_bps(&self) -> Option<Option<u64>> {
+        let asking = self.needs.values().filter(|need| need.awaited > 0 || !need.wants.is_empty());
+        asking.map(|need| need.cap_bps).max_by_key(|cap| cap.unwrap_or(u64::MAX))
     }
 }
 

@@ -9,6 +9,7 @@ mod body;
 mod demand;
 mod fleet;
 mod hosts;
+mod limit;
 mod names;
 mod object;
 mod pace;

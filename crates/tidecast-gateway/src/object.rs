@@ -107,6 +107,11 @@ impl Object {
     pub fn steer(&self) {
         let demand = self.demand();
         self.control.want(demand.wants());
+        if let Some(cap_bps) = demand.cap_bps() {
+            self.control.set_cap(cap_bps);
+            // It would leave most of the line idle while other titles wait.
+            self.control.set_priority(-i32::from(cap_bps.is_some()));
+        }
         self.control.set_only_wanted(!demand.needs_all(&self.control.progress()));
     }
 
@@ -212,9 +217,9 @@ impl Lease {
         self.change(|need| need.awaited = awaited);
     }
 
-    /// Replaces the ranges that this response wants by unicast.
-    pub fn set_wants(&self, wants: Vec<Range<u64>>) {
-        self.change(|need| need.wants = wants);
+    /// Replaces the ranges that this response wants by unicast, and its client's limit.
+    pub fn set_wants(&self, wants: Vec<Range<u64>>, cap_bps: Option<u64>) {
+        self.change(|need| (need.wants, need.cap_bps) = (wants, cap_bps));
     }
 
     fn change(&self, change: impl FnOnce(&mut Need)) {

@@ -1,8 +1,7 @@
-//! Finds out whether a client has paused, or limits its rate.
+//! Finds out whether the client of one response has paused, or reads slowly.
 //!
 //! While channels bring a title its client gets next to nothing, so a limit would never show. A long
-//! response therefore begins with a *trial*: its first bytes come at once, by unicast. A client that
-//! falls behind on those is *slow*, and is served in order at its own pace until it keeps up.
+//! response therefore has *trials*, in which its next bytes come at once, by unicast.
 
 use std::time::Duration;
 
@@ -13,12 +12,16 @@ const BEHIND: Duration = Duration::from_millis(300);
 const PAUSED: Duration = Duration::from_secs(3);
 /// A trial goes on this long after its last byte, and a client is slow until it has kept up for as long.
 pub(crate) const KEEPING_UP: Duration = Duration::from_millis(1500);
+/// The longest wait that limiters let a client make up for. A trial that takes longer shows nothing.
+pub(crate) const CATCHING_UP: Duration = Duration::from_secs(12);
 /// How often the socket is looked at while that decides anything, and otherwise.
 const LOOKS: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(500));
 
 pub(crate) struct Pace {
-    state: State,
+    trial: Option<Trial>,
     sent: u64,
+    taken: u64,
+    backlog: u64,
     /// A count of sent bytes that the client had not taken at the last look, and since when.
     pending: Option<(u64, Instant)>,
     last_look: Instant,
@@ -26,35 +29,59 @@ pub(crate) struct Pace {
     is_tested: bool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum State {
-    Untried,
-    /// Until `sent` has reached this.
-    Trial(u64),
-    TrialSent(Instant),
-    Tried,
+#[derive(Clone, Copy)]
+enum Trial {
+    /// Until `sent` has reached this, and since when.
+    Sending(u64, Instant),
+    Sent(Instant),
+}
+
+/// What one look at the socket has shown.
+pub(crate) struct Look {
+    /// The bytes that the client has taken since the last.
+    pub taken: u64,
+    /// Whether it is behind, in a trial or while it was known to be slow.
+    pub is_behind: bool,
+    /// Whether it has just kept up with a whole trial.
+    pub has_passed: bool,
 }
 
 impl Pace {
     pub fn new(now: Instant) -> Self {
-        Self { state: State::Untried, sent: 0, pending: None, last_look: now, is_tested: false }
+        Self {
+            trial: None,
+            sent: 0,
+            taken: 0,
+            backlog: 0,
+            pending: None,
+            last_look: now,
+            is_tested: false,
+        }
     }
 
-    pub fn is_untried(&self) -> bool {
-        self.state == State::Untried
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.is_some()
     }
 
-    pub fn begin_trial(&mut self, bytes: u64) {
-        (self.state, self.is_tested) = (State::Trial(self.sent + bytes), true);
+    pub fn begin_trial(&mut self, now: Instant, bytes: u64) {
+        (self.trial, self.is_tested) = (Some(Trial::Sending(self.sent + bytes, now)), true);
     }
 
     /// The bytes that the trial has yet to send.
     pub fn trial_left(&self) -> u64 {
-        if let State::Trial(until) = self.state { until.saturating_sub(self.sent) } else { 0 }
+        match self.trial {
+            Some(Trial::Sending(until, _)) => until.saturating_sub(self.sent),
+            _ => 0,
+        }
     }
 
     pub fn is_paused(&self) -> bool {
         self.pending.is_some_and(|(_, since)| self.last_look - since >= PAUSED)
+    }
+
+    /// The bytes that the client had not taken at the last look.
+    pub fn backlog(&self) -> u64 {
+        self.backlog
     }
 
     pub fn note_sent(&mut self, bytes: u64) {
@@ -65,65 +92,21 @@ impl Pace {
         self.last_look + if self.is_tested { LOOKS.0 } else { LOOKS.1 }
     }
 
-    /// Takes in how many of the bytes sent are still `unread`, and returns whether that shows the
-    /// client to be slow. Outside a trial it can only show that of one that `is_slow` already.
-    pub fn look(&mut self, now: Instant, unread: u64, is_slow: bool) -> bool {
-        let taken = self.sent.saturating_sub(unread);
-        self.pending.take_if(|(sent, _)| taken >= *sent);
-        self.pending = self.pending.or((taken < self.sent).then_some((self.sent, now)));
-        self.last_look = now;
-        self.state = match self.state {
-            State::Trial(_) if self.trial_left() == 0 => State::TrialSent(now),
-            State::TrialSent(at) if now - at >= KEEPING_UP => State::Tried,
-            state => state,
+    /// Takes in how many of the bytes sent are still `unread`, and whether the client `is_slow`.
+    pub fn look(&mut self, now: Instant, unread: u64, is_slow: bool) -> Look {
+        let taken = self.sent.saturating_sub(unread).saturating_sub(self.taken);
+        (self.taken, self.backlog, self.last_look) = (self.taken + taken, unread, now);
+        self.pending.take_if(|(sent, _)| self.taken >= *sent);
+        self.pending = self.pending.or((self.taken < self.sent).then_some((self.sent, now)));
+        let is_behind = self.is_tested && self.pending.is_some_and(|(_, at)| now - at >= BEHIND);
+        let has_passed = matches!(self.trial, Some(Trial::Sent(at)) if now - at >= KEEPING_UP);
+        self.trial = match self.trial {
+            _ if is_slow || is_behind || has_passed => None,
+            Some(Trial::Sending(..)) if self.trial_left() == 0 => Some(Trial::Sent(now)),
+            Some(Trial::Sending(_, since)) if now - since > CATCHING_UP => None,
+            trial => trial,
         };
-        self.is_tested = is_slow || matches!(self.state, State::Trial(_) | State::TrialSent(_));
-        self.is_tested && self.pending.is_some_and(|(_, since)| now - since >= BEHIND)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Plays a trial on a line of 6 MB/s, with a client that reads so many bytes in each look. Returns
-    /// for each second whether it was slow, and whether it had paused.
-    fn play(reads: impl Fn(u64) -> u64) -> Vec<(bool, bool)> {
-        let start = Instant::now();
-        let (mut pace, mut unread, mut slow_until) = (Pace::new(start), 0, start);
-        pace.begin_trial(2 << 20);
-        let look = |look: u64| {
-            let now = start + LOOKS.0 * look as u32;
-            let room = if now < slow_until {
-                (2_u64 << 20).saturating_sub(unread)
-            } else {
-                pace.trial_left()
-            };
-            let sent = room.clamp(128, 600_000);
-            pace.note_sent(sent);
-            unread = (unread + sent).saturating_sub(reads(look / 10));
-            if pace.look(now, unread, now < slow_until) {
-                slow_until = now + KEEPING_UP;
-            }
-            (now < slow_until, pace.is_paused())
-        };
-        (0..120).map(look).skip(9).step_by(10).collect()
-    }
-
-    #[test]
-    fn a_limit_shows_in_the_trial_and_is_forgotten_once_it_is_lifted() {
-        let seconds = play(|second| if second < 6 { 100_000 } else { u64::MAX });
-        assert_eq!(
-            (&seconds[..6], &seconds[8..]),
-            (&[(true, false); 6][..], &[(false, false); 4][..])
-        );
-    }
-
-    #[test]
-    fn a_fast_client_that_stops_for_a_moment_is_not_slow_and_one_that_stays_stopped_has_paused() {
-        let seconds = play(|second| if matches!(second, 3 | 6..10) { 0 } else { u64::MAX });
-        assert!(seconds.iter().all(|(is_slow, _)| !is_slow));
-        let paused: Vec<_> = (0..12).filter(|second| seconds[*second].1).collect();
-        assert_eq!(paused, [9]);
+        self.is_tested = is_slow || is_behind || self.trial.is_some();
+        Look { taken, is_behind, has_passed }
     }
 }

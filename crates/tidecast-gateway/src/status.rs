@@ -83,7 +83,17 @@ impl Metrics {
                 None if state.reader.is_none() => "checking what is on disk".into(),
                 None if object.control.is_waiting_for_turn() => "waiting for its turn".into(),
                 None if object.control.is_decoding() => "decoding".into(),
-                None => format!("on {} layers", object.control.progress().channels),
+                None => {
+                    let cap = object.demand().cap_bps().flatten();
+                    let cap = cap.map(|bps| {
+                        format!(", at its client's limit of {:.1} Mbit/s", bps as f64 / 1e6)
+                    });
+                    format!(
+                        "on {} layers{}",
+                        object.control.progress().channels,
+                        cap.unwrap_or_default()
+                    )
+                }
             };
             let received = proven.max(object.control.progress().received_bytes);
             let _infallible =

@@ -6,7 +6,7 @@ use std::net::{Shutdown, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::json;
@@ -219,6 +219,28 @@ fn a_clients_pause_and_its_limit_reach_the_line() {
     // The line would have carried 75 MB. The client has taken 6, and buffers hold some more.
     let carried = gateway.wait_for_quiet() - before;
     assert!(carried < 30_000_000, "{carried}");
+}
+
+#[test]
+fn a_client_with_a_limit_gets_channels_at_that_limit() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 100_000_000);
+    let gateway = Gateway::start(&work, "--max-rate 40Mbit");
+    let mut client = TcpStream::connect(gateway.url[7..].trim_end_matches('/')).unwrap();
+    client.write_all(b"GET /patch HTTP/1.0\r\n\r\n").unwrap();
+    // It reads 1 MB/s at most, until the gateway ends.
+    std::thread::spawn(move || {
+        while client.read_exact(&mut [0; 50_000]).is_ok() {
+            sleep(Duration::from_millis(50));
+        }
+    });
+    wait_for("the limit", || gateway.request("", &[]).text().contains("client's limit"));
+    let carried =
+        || ["multicast", "unicast"].map(|way| gateway.metric(&format!("{way}_bytes_total")));
+    let (began, [multicast, unicast]) = (Instant::now(), carried());
+    wait_for("channels", || carried()[0] > multicast + 8_000_000);
+    assert!(began.elapsed() > Duration::from_secs(6), "{:?}", began.elapsed());
+    assert!(carried()[1] < unicast + 3_000_000, "{unicast} and then {:?}", carried());
 }
 
 #[test]
