@@ -28,25 +28,23 @@ use crate::lock;
 pub(crate) const CACHE_FIELD: &str = "tidecast-cache";
 const REFUSAL: &[u8; 12] = b"HTTP/1.1 403";
 
-/// The caches that are up, each with the tickets that it has asked about and when those end.
+/// The caches that are up, each with the holders that it has asked about and when their tickets end.
 #[derive(Default)]
-pub(crate) struct Caches(Mutex<BTreeMap<RelayKey, HashMap<(u64, u64), Time>>>);
+pub(crate) struct Caches(Mutex<BTreeMap<RelayKey, HashMap<u64, Time>>>);
 
 impl Caches {
     /// Notes a good ticket. Anyone can name a cache, but only for their own ticket.
     pub fn note_ticket(&self, cache: RelayKey, ticket: &Ticket, until: Time) {
-        if let Some(tickets) = lock(&self.0).get_mut(&cache) {
-            tickets.insert((ticket.sequence, ticket.holder), until);
+        if let Some(holders) = lock(&self.0).get_mut(&cache) {
+            holders.insert(ticket.holder, until);
         }
     }
 
-    /// Those that are up, and their consoles. A console is a new holder in each epoch.
+    /// Those that are up, and their consoles.
     pub fn report(&self, now: Time) -> Vec<(RelayKey, u32)> {
-        let consoles = |(key, tickets): (&RelayKey, &mut HashMap<(u64, u64), Time>)| {
-            tickets.retain(|_, until| now < *until);
-            let mut by_epoch = BTreeMap::new();
-            tickets.keys().for_each(|(epoch, _)| *by_epoch.entry(epoch).or_default() += 1);
-            (*key, by_epoch.into_values().max().unwrap_or(0))
+        let consoles = |(key, holders): (&RelayKey, &mut HashMap<u64, Time>)| {
+            holders.retain(|_, until| now < *until);
+            (*key, holders.len() as u32)
         };
         lock(&self.0).iter_mut().map(consoles).collect()
     }

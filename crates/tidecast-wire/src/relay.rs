@@ -13,7 +13,7 @@ use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::Epoch;
+use crate::catalogue::{Epoch, Title};
 use crate::ids::{BlockIndex, ConsoleId, Name};
 use crate::layout::Layout;
 use crate::proof::Node;
@@ -94,7 +94,8 @@ pub struct Ticket {
     /// The epoch's sequence number.
     #[n(0)]
     pub sequence: u64,
-    /// Stands for the console's identity, which the relay is not told.
+    /// Stands for the console's identity, which the relay is not told. It stays the same from epoch
+    /// to epoch, so that a console takes one place there.
     #[n(1)]
     pub holder: u64,
     /// The edge's signature.
@@ -123,10 +124,12 @@ impl TicketKey {
         Self { sequence: epoch.sequence, secret }
     }
 
-    /// A console's ticket for an object.
-    pub fn issue(&self, console: &ConsoleId, layout: &Layout, rate_bps: u64) -> Ticket {
-        let hash = blake3::keyed_hash(self.secret.expose(), console.as_str().as_bytes());
-        let holder = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32 bytes"));
+    /// A console's ticket for a title.
+    pub fn issue(&self, console: &ConsoleId, title: &Title, rate_bps: u64) -> Ticket {
+        let Title { incarnation, layout, .. } = title;
+        let parts = [incarnation.expose(), console.as_str().as_bytes()];
+        let hash = Secret::derive("tidecast ticket holder 1", &parts);
+        let holder = u64::from_le_bytes(*hash.expose().first_chunk().expect("it has 32 bytes"));
         Ticket {
             sequence: self.sequence,
             holder,
@@ -362,6 +365,7 @@ mod tests {
     use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 
     use super::*;
+    use crate::catalogue::Plan;
     use crate::ids::ObjectId;
     use crate::proof::{lone_block_hash, prove_all};
 
@@ -374,7 +378,14 @@ mod tests {
     #[test]
     fn a_ticket_is_good_for_one_epoch_relay_object_holder_and_rate() {
         let layout = |object| Layout::new(ObjectId([object; 32]), 1 << 20, 14).unwrap();
-        let ticket = key(1, 1).issue(&"console".parse().unwrap(), &layout(1), 1);
+        let title = Title::new(layout(1), Plan::default(), Secret::new([7; 32]));
+        let issue =
+            |epoch, console: &str| key(epoch, 1).issue(&console.parse().unwrap(), &title, 1);
+        let ticket = issue(1, "console");
+        assert!(
+            issue(2, "console").holder == ticket.holder
+                && issue(1, "other").holder != ticket.holder
+        );
         assert!(!key(1, 1).has_signed(&Ticket { rate_bps: 2, ..ticket }, &layout(1)));
         assert!(key(1, 1).has_signed(&ticket, &layout(1)));
         assert!(!key(2, 1).has_signed(&Ticket { sequence: 2, ..ticket }, &layout(1)));

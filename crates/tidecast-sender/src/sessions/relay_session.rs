@@ -149,7 +149,7 @@ impl NearRelays {
             let share_bps = attachment.relay_share_bps(link);
             let ticket = TicketKey::new(epoch?, origin.unwrap_or(key)).issue(
                 &identity.console,
-                &title.layout,
+                title,
                 share_bps,
             );
             Some(NamedRelay { address, key, ticket, is_cache: origin.is_some(), prefers_https })
