@@ -13,7 +13,7 @@ use crate::pace::{CATCHING_UP, KEEPING_UP, Look};
 const TRIAL_INTERVAL: Duration = Duration::from_secs(30);
 /// Before the next trial, the download receives this many times what the client took in the last.
 /// The second is for a client with a limit, whose user would miss a change sooner.
-const TRIAL_GAP: (u64, u64) = (1000, 30);
+const TRIAL_GAP: (u64, u64) = (1000, 40);
 /// A rate is measured over at least this time and these bytes.
 const MEASUREMENT: (Duration, u64) = (Duration::from_secs(4), 2 << 20);
 /// What a byte of a title takes on the line, with its packet's headers.
