@@ -37,6 +37,8 @@ pub(super) struct Fetches {
     blocks: VecDeque<(BlockIndex, Option<Read<Arc<ProvenBlock>>>)>,
     /// How many bytes of the first block have gone.
     offset: usize,
+    /// Whether its last turn finished a block, after which it makes way for others.
+    has_finished_one: bool,
     /// Whether it shortens proofs, as a relay does, and if so the last block that has gone whole.
     pub shortens_proofs: bool,
     last: Option<BlockIndex>,
@@ -72,6 +74,7 @@ impl Fetches {
         Self {
             layout,
             shortens_proofs: false,
+            has_finished_one: false,
             last: None,
             hashes,
             blocks,
@@ -92,6 +95,12 @@ impl Fetches {
     /// When the console's own rate allows its next turn.
     pub fn due(&self) -> Time {
         self.pacer.free_at()
+    }
+
+    /// Whether it has begun to read or send a block, and finished none in its last turn.
+    pub fn is_mid_block(&self) -> bool {
+        let has_begun = |(_, read): &(_, Option<_>)| self.offset > 0 || read.is_some();
+        !self.has_finished_one && self.blocks.front().is_some_and(has_begun)
     }
 
     pub fn class(&self) -> Class {
@@ -179,10 +188,12 @@ impl Fetches {
         self.recent = (self.recent.0 * (-age).exp(), now);
         self.serve_hashes(bytes, store, &mut served, send);
         let left = bytes.saturating_sub(served.hash_bytes);
+        let blocks = self.blocks.len();
         let unavailable = match self.hashes {
             None => self.serve_blocks(left, store, &mut served, send),
             Some(_) => false,
         };
+        self.has_finished_one = self.blocks.len() < blocks;
         let sent = served.hash_bytes + served.block_bytes;
         self.sent += sent as u64;
         self.recent.0 += sent as f64;

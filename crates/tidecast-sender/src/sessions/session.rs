@@ -298,6 +298,10 @@ impl Session {
         (!self.fetches.is_empty()).then(|| self.fetches.due())
     }
 
+    pub fn is_mid_block(&self) -> bool {
+        self.fetches.is_mid_block()
+    }
+
     /// Books a turn of unicast, and takes it if it has come. Returns when to call again at the soonest.
     pub fn serve(
         &mut self,

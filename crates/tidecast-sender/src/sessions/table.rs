@@ -551,7 +551,7 @@ impl SessionTable {
         if let Some(Entry::Admitted(session)) = &self.entries[session_id]
             && let Some(due) = session.due()
         {
-            self.turns.push(session_id, due.max(earliest));
+            self.turns.push(session_id, due.max(earliest), session.is_mid_block());
         }
     }
 

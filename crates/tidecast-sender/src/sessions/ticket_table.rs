@@ -172,7 +172,11 @@ impl TicketTable {
         if let Some(Entry { visit: Some(visit), .. }) = &self.entries[session_id]
             && !visit.fetches.is_empty()
         {
-            self.turns.push(session_id, visit.fetches.due().max(earliest));
+            self.turns.push(
+                session_id,
+                visit.fetches.due().max(earliest),
+                visit.fetches.is_mid_block(),
+            );
         }
     }
 }
