@@ -21,7 +21,7 @@ pub(crate) fn edge_address_v4(edge: usize) -> SocketAddrV4 {
 }
 
 /// The edge that an address would belong to. The caller checks that there is one.
-pub(crate) fn edge_of(address: Ipv4Addr) -> usize {
+pub fn edge_of(address: Ipv4Addr) -> usize {
     address.to_bits().wrapping_sub(FIRST_EDGE) as usize
 }
 

@@ -18,7 +18,7 @@ mod topology;
 
 use std::io;
 
-pub use address::edge_address;
+pub use address::{edge_address, edge_of};
 pub use change::{Change, ChangeId, Target};
 pub use counters::{Counters, GroupCounters, Health, LineCounters, LinkCounters, Series};
 pub use fabric::{Fabric, Placement};

@@ -16,6 +16,8 @@ use tidecast_wire::time::Time;
 pub enum Event {
     /// The object became known, or more of it was received or proven.
     Progress(Progress),
+    /// The console has connected to this edge, and left any other.
+    Connected(SocketAddr),
     /// An edge turned the console away.
     Refused {
         /// Why, unless the edge was too busy to say.

@@ -15,7 +15,7 @@ use crate::monitor::Observations;
 use crate::scenario::{LinkCopy, Scenario};
 
 const MAGIC: &[u8] = b"tidecast record\n";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 const MAX_UNPACKED_BYTES: usize = 1 << 30;
 
 /// One host's part of a run.
@@ -99,6 +99,8 @@ pub struct ConsoleRecord {
     pub upstream_packets: u64,
     /// Those of them that it sent before its object's release.
     pub waiting_packets: u64,
+    /// The second at which it connected to each edge in turn, and that edge's number.
+    pub connections: Vec<(f32, u16)>,
     /// Its joins and leaves.
     pub membership_changes: u64,
     /// The mean time that a small packet would have waited in its line's queue.

@@ -103,6 +103,7 @@ impl RecordBuilder {
             LogEntry::BadRows(rows) => record.bad_rows += rows,
             LogEntry::WaitedToDecode(time) => self.decode_wait += time,
             LogEntry::Refused { retry_after } => monitor.refused(at, retry_after),
+            LogEntry::Connected(edge) => record.connections.push((at.as_secs_f32(), edge)),
             LogEntry::Joined(join) => {
                 monitor.joined(at, ChannelId(join.channel));
                 self.joined.insert(join.channel);

@@ -45,6 +45,8 @@ pub(super) enum LogEntry {
     Refused {
         retry_after: Option<Duration>,
     },
+    /// It connected to the edge with this number.
+    Connected(u16),
     Joined(Join),
     Left {
         channel: [u8; 8],

@@ -2,11 +2,13 @@
 
 use std::io;
 use std::mem;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use nix::sys::resource::{UsageWho, getrusage};
 use tidecast_console::{Event, Progress};
+use tidecast_fabric::edge_of;
 use tidecast_net::now;
 use tidecast_wire::time::Time;
 
@@ -67,9 +69,12 @@ impl Recorder {
         self.state().failure.take().map_or(Ok(()), Err)
     }
 
-    /// Takes joins and keys as the library makes them, however far behind its application is.
+    /// Takes connections, joins and keys as the library makes them, however far behind its application is.
     pub fn observe(&self, event: &Event) {
         self.note(&match event.clone() {
+            Event::Connected(SocketAddr::V4(edge)) => {
+                LogEntry::Connected(edge_of(*edge.ip()) as u16)
+            }
             Event::Joined { channel, group, sources } => {
                 LogEntry::Joined(Join { channel: channel.0, group, sources })
             }

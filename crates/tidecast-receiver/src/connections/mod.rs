@@ -379,6 +379,7 @@ impl Connections {
                     self.close_current(now);
                     self.dialer.set_need(now, None);
                     download.connected(now);
+                    download.tell_application(Event::Connected(edge));
                     self.current = Some(Current {
                         connection: attempt,
                         heard: now,

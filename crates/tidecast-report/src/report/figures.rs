@@ -44,6 +44,7 @@ tables! {
         channels: Channels,
         promises: Promises,
         fabric: Fabric,
+        lost_edge: LostEdge,
         healthy_hosts: HealthyHosts,
         breakdown: Breakdown,
     }
@@ -79,6 +80,8 @@ tables! {
     }
     /// All relays.
     Relays { served_bytes: u64, fill_multicast_bytes: u64, fill_unicast_bytes: u64, cpu_s: f64 }
+    /// The consoles whose edge was killed, and the rest.
+    LostEdge { consoles: u64, stretch: Percentiles, stretch_of_others: Percentiles }
     /// The consoles of the hosts that had CPU to spare.
     HealthyHosts {
         hosts: u64, consoles: u64, complete: u64, incomplete: u64, stretch: Percentiles,
@@ -149,6 +152,7 @@ impl Figures {
                 unchecked_packets: merged.packets.unchecked.values().sum(),
                 missing_hosts: u64::from(merged.hosts) - merged.hosts_heard.len() as u64,
             },
+            lost_edge: LostEdge::new(rows),
             healthy_hosts: HealthyHosts::new(merged, rows),
             breakdown: Breakdown::new(rows),
         }
@@ -322,6 +326,17 @@ impl Relays {
             fill_multicast_bytes: total(|relay| relay.fill_multicast_bytes),
             fill_unicast_bytes: total(|relay| relay.fill_unicast_bytes),
             cpu_s: merged.relays.values().fold(0.0, |sum, relay| sum + seconds(relay.cpu)),
+        }
+    }
+}
+
+impl LostEdge {
+    fn new(rows: &[Row]) -> Self {
+        let (hit, others): (Vec<_>, Vec<_>) = rows.iter().partition(|row| row.lost_edge);
+        Self {
+            consoles: hit.len() as u64,
+            stretch: Percentiles::of_stretch(&hit),
+            stretch_of_others: Percentiles::of_stretch(&others),
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::population::Console;
-use crate::record::{Confirmation, EventRecord};
+use crate::record::{Confirmation, ConsoleRecord, EventRecord};
 use crate::scenario::{Action, Scenario, Target};
 
 /// The events that found a target, by their place in the scenario.
@@ -51,6 +51,16 @@ impl PlayedEvents {
             .into_iter()
             .filter(|p| all_down(p.start))
             .collect()
+    }
+
+    /// Whether an edge was killed while this console was connected to it.
+    pub fn killed_its_edge(&self, scenario: &Scenario, console: &ConsoleRecord) -> bool {
+        self.0.iter().any(|(event, PlayedEvent { span, edges, .. })| {
+            let current = console.connections.iter().rfind(|(at, _)| f64::from(*at) < span.start);
+            matches!(scenario.events[*event].action, Action::Kill { .. })
+                && span.start < console.end.as_secs_f64()
+                && current.is_some_and(|(_, edge)| edges.contains(edge))
+        })
     }
 
     /// What the events did to the console with this number.

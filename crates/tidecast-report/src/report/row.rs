@@ -84,6 +84,8 @@ pub struct Row {
     pub switches_without_key: u64,
     /// Times that it left its channels for want of a key.
     pub evictions: u32,
+    /// Whether an edge was killed while it was connected to that.
+    pub lost_edge: bool,
     /// Verified bytes handed to the application.
     pub delivered_bytes: u64,
     /// User and kernel time.
@@ -108,7 +110,8 @@ pub(super) fn rows(scenario: &Scenario, merged: &mut Merged) -> Vec<Row> {
             end: console.arrives.max(merged.ended),
             ..ConsoleRecord::default()
         });
-        Row { recorded, ..Row::new(scenario, console, record, &effects) }
+        let lost_edge = merged.played.killed_its_edge(scenario, &record);
+        Row { recorded, lost_edge, ..Row::new(scenario, console, record, &effects) }
     };
     (0..).zip(&Population::new(scenario).consoles).map(row).collect()
 }
@@ -172,6 +175,7 @@ impl Row {
             cpu_s: seconds(record.cpu),
             ideal_s,
             time_s: record.time_spent,
+            lost_edge: false,
             recorded: true,
         }
     }

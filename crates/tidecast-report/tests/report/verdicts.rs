@@ -100,6 +100,20 @@ fn a_member_without_a_key_at_a_switch_is_caught() {
 }
 
 #[test]
+fn only_those_on_an_edge_as_it_is_killed_have_lost_it() {
+    let report = report(&event("at = '25s'; do = 'kill'; edge = 1; for = '5s'"), |run| {
+        run.events.push(played(0, 25.0, 30.0, &[1], &[]));
+        // The first has finished by then, and the next two are on the other edge.
+        run.consoles[0].connections = vec![(0.1, 1)];
+        run.consoles[50].connections = vec![(0.1, 1), (20.0, 0)];
+        run.consoles[51].connections = vec![(0.1, 0), (31.0, 1)];
+        run.consoles[59].connections = vec![(0.1, 0), (20.0, 1), (29.0, 0)];
+    });
+    let lost = &report.figures.lost_edge;
+    assert_eq!((lost.consoles, lost.stretch.max, lost.stretch_of_others.max), (1, 1.6, 2.0));
+}
+
+#[test]
 fn a_member_that_leaves_in_time_is_an_eviction() {
     let report = report("", member(|monitor| monitor.left(s(9.9), CHANNEL, true)));
     assert_eq!((report.exit_code(), report.figures.channels.evictions), (0, 1));
