@@ -289,6 +289,7 @@ impl DownloadState {
     pub fn disconnected(&mut self) {
         (self.connection, self.announce) = (None, None);
         self.release_wait = None;
+        self.note_unanswered(None);
         self.reporter.disconnected();
         self.stall.disconnected();
         self.outbox.disconnect();
@@ -363,7 +364,7 @@ impl DownloadState {
             (self.awake_since, self.counted_from) = (now, now - self.waited(last_run));
         }
         let due = self.run_transfer(now).unwrap_or(now + LONGEST_SLEEP);
-        self.transfer.iter().for_each(|transfer| self.stall.note_block(transfer.last_progress));
+        self.transfer.iter().for_each(|transfer| self.stall.note_progress(transfer.last_progress));
         if let Some(left) = self.stall.take_hold(now, now - self.last_news()) {
             self.refused(now, Refusal::Congested, left);
         }
@@ -400,6 +401,11 @@ impl DownloadState {
     /// Its line's rate, and the queue on it.
     pub(crate) fn line(&self) -> Option<(f64, Duration)> {
         self.transfer.as_ref().map(|transfer| (transfer.line_bps(), transfer.queue()))
+    }
+
+    /// Takes in since when its edge has owed an acknowledgement.
+    pub(crate) fn note_unanswered(&mut self, since: Option<Time>) {
+        self.transfer.iter_mut().for_each(|transfer| transfer.breaker.unanswered_since = since);
     }
 
     pub(crate) fn is_fetching_blocks(&self) -> bool {
@@ -516,15 +522,15 @@ impl DownloadState {
         let named = renewal.or((!reason.is_final()).then_some(retry_after));
         // An edge sends some refusals unasked, and they are no news to a console that is getting blocks.
         let unasked = matches!(reason, Refusal::Unheard | Refusal::Congested);
-        if !unasked || now - self.last_news() >= WORTH_TELLING {
+        let is_cut_off = self.transfer.as_ref().is_some_and(|it| it.breaker.is_open());
+        if !unasked || is_cut_off || now - self.last_news() >= WORTH_TELLING {
             self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
             self.stall.refused(now, named.unwrap_or(retry_after));
-        } else if reason == Refusal::Congested {
-            self.stall.untold_hold = Some(now + retry_after);
         }
         match reason {
             Refusal::Congested => {
-                self.congested_at = now;
+                (self.congested_at, self.stall.untold_hold) = (now, Some(now + retry_after));
+                self.transfer.iter_mut().for_each(|it| it.breaker.blame_link());
                 self.outbox.commands.push_back(Command::HoldOff(retry_after));
             }
             Refusal::Unheard => self.outbox.commands.push_back(Command::Answer),

@@ -6,6 +6,7 @@
 
 mod account;
 mod blocks;
+mod breaker;
 mod client;
 mod connections;
 mod download;

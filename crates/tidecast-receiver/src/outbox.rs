@@ -67,6 +67,8 @@ pub enum Command {
     Admitted,
     /// The edge has asked for a packet, or has shown that it hears the console.
     Answer,
+    /// Ask the edge for an acknowledgement.
+    Ping,
     /// The edge is congested: send little for this long.
     HoldOff(Duration),
     /// The edge is full, so the next should be asked whether it has room before a handshake.

@@ -65,7 +65,8 @@ impl Reporter {
         }
         // A layer is sent only once some member has said that it may join it.
         let needs_more = self.told.is_some_and(|told| transfer.layers_in_reach > told.layers);
-        if now >= self.next_report || needs_more {
+        let was_jammed = self.told.is_some_and(|told| told.jammed);
+        if now >= self.next_report || needs_more || was_jammed != transfer.breaker.is_open() {
             self.report(now, transfer, outbox);
         }
     }

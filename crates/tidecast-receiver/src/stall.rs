@@ -28,8 +28,8 @@ pub(super) struct StallTimer {
     unanswered: Option<Time>,
     /// When the last refusal's retry time ended, or else the start.
     pub waiting_since: Time,
-    refused_at: Time,
-    /// When a hold ends that the application has not been told of, as blocks were coming.
+    last_block: Time,
+    /// When the last hold ends. The application is told of it if blocks stop before then.
     pub untold_hold: Option<Time>,
 }
 
@@ -40,7 +40,7 @@ impl StallTimer {
             last: now,
             unanswered: None,
             waiting_since: now,
-            refused_at: now,
+            last_block: now,
             untold_hold: None,
         }
     }
@@ -61,13 +61,13 @@ impl StallTimer {
 
     /// The application has been told to expect nothing for so long.
     pub fn wait(&mut self, now: Time, span: Duration) {
-        (self.refused_at, self.waiting_since) = (now, now + span);
+        self.waiting_since = now + span;
     }
 
     /// A block that comes after a refusal ends the wait that it named, so silence counts from then.
-    pub fn note_block(&mut self, at: Time) {
-        if at > self.refused_at {
-            self.waiting_since = self.waiting_since.min(at);
+    pub fn note_progress(&mut self, last_block: Time) {
+        if std::mem::replace(&mut self.last_block, last_block) < last_block {
+            self.waiting_since = self.waiting_since.min(last_block);
         }
     }
 

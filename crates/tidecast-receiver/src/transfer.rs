@@ -11,10 +11,11 @@ use tidecast_wire::time::Time;
 
 use crate::account::Account;
 use crate::blocks::{Fetches, Holdings, Ledger, Source};
+use crate::breaker::Breaker;
 use crate::edge_fault::EdgeFault;
 use crate::event::{Event, PathEstimate, Progress, TimeSpent};
 use crate::membership::{Channel, Heard, Listener, Membership};
-use crate::outbox::{Outbox, Output};
+use crate::outbox::{Command, Outbox, Output};
 use crate::path::{Gateway, Monitor};
 use crate::policy::{
     Conditions, LineUse, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
@@ -36,6 +37,7 @@ pub(crate) struct Transfer {
     pub monitor: Monitor,
     gateway: Gateway,
     rate: RateController,
+    pub breaker: Breaker,
     pub account: Account,
     spare_rows: Vec<Vec<u8>>,
     /// What was decided at the last turn, and when the next is.
@@ -79,6 +81,7 @@ impl Transfer {
             monitor: Monitor::default(),
             gateway: Gateway::default(),
             rate: RateController::new(now, slowest, layout.packet_bits() as f64),
+            breaker: Breaker::default(),
             account,
             spare_rows: Vec::new(),
             is_by_unicast: false,
@@ -106,6 +109,7 @@ impl Transfer {
 
     pub fn take_status(&mut self, status: ChannelStatus) {
         self.fetches.sources.has_relays = status.has_relays;
+        self.breaker.hear_edge(status.jammed);
         self.status = status;
         self.hurry();
     }
@@ -235,6 +239,7 @@ impl Transfer {
             line_bps: self.rate.line_bps().unwrap_or(0.0) as u64,
             channel_bps: channel.map_or(0.0, Channel::joined_bps) as u64,
             layers: self.layers_in_reach,
+            jammed: self.breaker.is_open(),
             silent: channel.is_some_and(|channel| channel.silence(heard_until) > 2 * SILENCE),
         }
     }
@@ -276,6 +281,7 @@ impl Transfer {
         let result = read(channel, &mut |heard: Heard<'_>| match heard {
             Heard::Arrival(arrival) => {
                 self.account.lost = (self.account.lost + arrival.advance).saturating_sub(1);
+                self.breaker.note_packet(arrival.lateness);
                 self.monitor.note(arrival);
             }
             Heard::Row(row) if self.ledger.add_row(row) => {
@@ -351,7 +357,9 @@ impl Transfer {
         self.membership.choose(now, index.filter(|_| is_active && !goes_first), outbox);
         let is_refused = now < self.membership.refused_until;
         let was_by_unicast = self.is_by_unicast;
-        self.hold_layers(now, awake_since, menu, outbox);
+        if let Some(menu) = self.pass_breaker(now, menu, outbox) {
+            self.hold_layers(now, awake_since, menu, outbox);
+        }
         self.is_by_unicast =
             is_active && (index.is_none() || is_refused || self.rate.unicast_bps().is_some());
         if was_by_unicast && !self.is_by_unicast {
@@ -391,6 +399,30 @@ impl Transfer {
         if self.gateway.is_small() { menu } else { menu.first(plan.ordinary_layers()) }
     }
 
+    /// What the circuit breaker leaves of a menu. While that is open, the console holds no layer.
+    /// What it has come to believe on a jammed link is wrong, so it forgets that.
+    fn pass_breaker(&mut self, now: Time, mut menu: Menu, outbox: &mut Outbox) -> Option<Menu> {
+        let packet_bits = self.layout.packet_bits() as f64;
+        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
+        let plan = self.membership.plan();
+        let lowest_bps = plan.layers.first().map_or(0, |_| plan.rate_bps(&self.layout, 0) + 1);
+        let least = menu.least_bps.max(lowest_bps as f64);
+        let heard_until = self.membership.read_delay.heard_until(now);
+        if self.breaker.review(heard_until, joined_bps / packet_bits, least / packet_bits) {
+            outbox.commands.push_back(Command::Ping);
+        }
+        if self.breaker.is_open() {
+            if self.breaker.blames_link() {
+                self.rate = RateController::new(now, self.lines.0, packet_bits);
+            }
+            self.monitor.forget();
+            self.membership.granted_mut()?.hold(now, |_| false, (&self.gateway, false), outbox);
+            return None;
+        }
+        menu.limit_bps = menu.limit_bps.min(self.breaker.limit(least / packet_bits) * packet_bits);
+        Some(menu)
+    }
+
     fn hold_layers(&mut self, now: Time, awake_since: Time, menu: Menu, outbox: &mut Outbox) {
         let heard_until = self.membership.read_delay.heard_until(now);
         let is_clear =
@@ -422,7 +454,7 @@ impl Transfer {
         wanted: &mut Wanted,
         outbox: &mut Outbox,
     ) {
-        if allowed.paused {
+        if allowed.paused || self.breaker.is_open() || self.breaker.blames_link() {
             return self.fetches.cancel(outbox);
         }
         let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);

@@ -247,6 +247,7 @@ impl Session {
                 channel_bps: number,
                 layers: number as u8,
                 silent: rng.random(),
+                jammed: number.is_multiple_of(3),
             }),
             12 => Request::Hashes { from: number as u32 },
             13 | 14 => Request::Fetch(vec![last_block; 40]),

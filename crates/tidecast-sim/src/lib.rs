@@ -6,6 +6,7 @@
 mod application;
 pub mod bench;
 mod check;
+mod collapse;
 mod console;
 mod disk;
 mod edge;

@@ -15,7 +15,7 @@ use crate::scenario::pick;
 use crate::{Breach, Disk, Fault, Mode, Outcome, Scenario, Trouble, Vice, run};
 
 /// The seconds after the last trouble in which a console must have its share.
-const JUDGED: Range<usize> = 15..25;
+pub(crate) const JUDGED: Range<usize> = 15..25;
 /// The part of its line that a console's channels must then fill.
 const SHARE: f64 = 0.9;
 /// The part that must be bytes that it needs, which leaves out headers.
@@ -29,11 +29,7 @@ const HOMES: [&str; 8] =
 
 pub(crate) fn trial(seed: u64, trace: bool) -> Result<Outcome, Breach> {
     let scenario = scenario(seed);
-    let outcome = run(&scenario, trace)?;
-    let is_expected = |breach: &&Breach| matches!(breach, Breach::Incomplete { .. });
-    if let Some(breach) = outcome.breaches.iter().find(|breach| !is_expected(breach)) {
-        return Err(breach.clone());
-    }
+    let outcome = run_unfinished(&scenario, trace)?;
     let calm = scenario.healed().as_secs_f64().ceil() as usize;
     for (console, customer) in scenario.customers.iter().enumerate() {
         let seconds = outcome.intake[console].iter().skip(calm + JUDGED.start).take(JUDGED.len());
@@ -48,6 +44,13 @@ pub(crate) fn trial(seed: u64, trace: bool) -> Result<Outcome, Breach> {
         }
     }
     Ok(outcome)
+}
+
+/// Runs a measured scenario that ends before its downloads do. Any other breach fails it.
+pub(crate) fn run_unfinished(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
+    let outcome = run(scenario, trace)?;
+    let breach = outcome.breaches.iter().find(|it| !matches!(it, Breach::Incomplete { .. }));
+    breach.cloned().map_or(Ok(outcome), Err)
 }
 
 fn scenario(seed: u64) -> Scenario {

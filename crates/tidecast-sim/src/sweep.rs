@@ -32,6 +32,8 @@ pub enum Trial {
     Mixed,
     /// Troubles in the middle of a long download, after which every console must have its share again.
     Recovery,
+    /// A crowd whose shared link all but fails. A seed takes seconds.
+    Collapse,
     /// Hostile members, whose cost is judged against the same seed without them.
     Hostile,
     /// A console whose edge and channels send extreme values.
@@ -48,6 +50,7 @@ impl Trial {
             Self::Large => run(&Scenario::large(seed).with_faults(), trace),
             Self::Mixed => run(&Scenario::calm(seed).with_faults().with_other_faults(), trace),
             Self::Recovery => crate::recovery::trial(seed, trace),
+            Self::Collapse => crate::collapse::trial(seed, trace),
             Self::OddEdge | Self::OddConsole => {
                 let victim = if self == Self::OddEdge { Victim::Client } else { Victim::Server };
                 let tape = SmallRng::seed_from_u64(seed).random_iter().take(TAPE).collect();

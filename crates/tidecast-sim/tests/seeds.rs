@@ -42,6 +42,12 @@ fn every_console_has_its_share_again_soon_after_any_trouble() {
 }
 
 #[test]
+fn a_crowd_is_kept_told_while_its_link_all_but_fails() {
+    let (_, failures) = sweep(Trial::Collapse, 0..16, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn extreme_values_crash_neither_a_console_nor_an_edge() {
     for trial in [Trial::OddEdge, Trial::OddConsole] {
         let (outcomes, failures) = sweep(trial, 0..150, 2, false);

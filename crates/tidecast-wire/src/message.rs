@@ -169,6 +169,9 @@ pub struct Measurements {
     /// Whether it has been joined for over a second, and hears no channel packet.
     #[n(7)]
     pub silent: bool,
+    /// Whether its circuit breaker is open. The edge answers with `Congested` or a [`ChannelStatus`].
+    #[cbor(n(8), default)]
+    pub jammed: bool,
 }
 
 /// What an edge says beyond the draft.
@@ -339,6 +342,9 @@ pub struct ChannelStatus {
     /// Whether a relay near the console holds the title.
     #[cbor(n(3), default)]
     pub has_relays: bool,
+    /// Whether a link between the edge and the console is jammed.
+    #[cbor(n(4), default)]
+    pub jammed: bool,
 }
 
 /// Tidecast's additions in one direction.

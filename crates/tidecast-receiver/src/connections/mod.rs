@@ -162,6 +162,7 @@ impl Connections {
                 sources.round_trip = connection.round_trip();
             }
         }
+        download.note_unanswered(self.retries.unanswered_since());
         if let Some(fault) = fault {
             tracing::debug!(fault, "moving to another edge");
             self.close_current(now);
@@ -183,6 +184,7 @@ impl Connections {
                 Command::LearnEdges(edges) => self.dialer.learn(&edges),
                 Command::Admitted => self.dialer.admitted(),
                 Command::Answer => self.retries.earn(now),
+                Command::Ping => self.current.iter_mut().for_each(|it| it.connection.ping()),
                 Command::HoldOff(time) => self.retries.hold(now, time),
                 Command::Queue => {
                     self.dialer.crowded_out(now);

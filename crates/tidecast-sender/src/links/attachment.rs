@@ -53,7 +53,7 @@ pub(crate) struct Needs {
     pub demand_bps: u64,
     /// Whether those are all that it gets.
     pub relies_on_unicast: bool,
-    /// Whether it acknowledges little of what it is sent, or is holding off because it did.
+    /// Whether it acknowledges little of what it is sent, or has just tripped its circuit breaker.
     pub is_deaf: bool,
     pub reception: Reception,
     /// Set while it gets most of its bytes from a relay.
@@ -230,7 +230,8 @@ impl Attachment {
             self.is_jammed |= state.is_jammed();
             self.is_recovering |= state.is_recovering();
             self.fair_rate_bps = self.fair_rate_bps.min(state.fair_rate_bps());
-            // Links above see only what this one lets through.
+            // Links above see only what this one lets through, and are not to blame for its jam.
+            part.link.deaf &= u32::from(!state.is_jammed());
             part.title.wanted = part.title.wanted.min(opening[0]);
             part.title.crowd &= u32::from(opening[0] > 0);
             part.link.demand_bps = (part.link.demand_bps as f64 * state.met()).ceil() as u64;

@@ -17,7 +17,7 @@ use super::status::LinkStatus;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tally::Tally;
 use crate::base::tuning::{
-    BURST, BUSY_REVIEW, EVEN_SHARE, HANDSHAKE_SHARE, IDLE_REVIEW, JAMMED, LINK_MEMORY,
+    BURST, BUSY_REVIEW, EVEN_SHARE, HANDSHAKE_SHARE, HOLD, IDLE_REVIEW, JAMMED, LINK_MEMORY,
 };
 
 /// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
@@ -41,6 +41,8 @@ pub(super) struct LinkState {
     /// This edge's demand as it told the others at its last two reviews.
     told_bps: [u64; 2],
     handshakes: Pacer,
+    /// When its jam ends, unless that shows again.
+    jam_ends: Option<Time>,
     /// Set from a jam until the link carries this edge's unicast again.
     slow_start: Option<SlowStart>,
     /// When it was last reviewed, and how many consoles this edge had then.
@@ -120,9 +122,9 @@ impl LinkState {
         self.unicast_bps / u64::from(self.total.fetching.max(1)) >= self.slowest_line_bps
     }
 
-    /// Whether so many of its consoles are deaf that the fault is not in their own lines.
+    /// Whether so many of its consoles have lately been deaf that the fault is not in their own lines.
     pub fn is_jammed(&self) -> bool {
-        self.total.deaf >= JAMMED.0.max(self.total.consoles / JAMMED.1)
+        self.jam_ends.is_some()
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -159,7 +161,10 @@ impl LinkState {
     pub fn charge_handshake(&mut self, now: Time) {
         let rate_bps = self.rate_bps as f64 * HANDSHAKE_SHARE / self.edges();
         let cost = time_to_send(HANDSHAKE_BITS, rate_bps as u64);
-        self.handshakes.spend(now, if self.is_jammed() { cost.max(BURST) } else { cost }, BURST);
+        match self.is_jammed() {
+            true => self.handshakes.spend(now, HOLD.mul_f64(self.edges()), Duration::ZERO),
+            false => self.handshakes.spend(now, cost, BURST),
+        }
         if self.own.fetching > 0 {
             self.queue.book(now, Class::Bulk, HANDSHAKE_BITS);
         }
@@ -227,6 +232,18 @@ impl LinkState {
         })
     }
 
+    /// A jam lasts as long as a hold after its last sign, so that slow leaves take effect and the
+    /// queue drains before any console starts again.
+    fn look_for_jam(&mut self, now: Time) {
+        if self.total.deaf >= JAMMED.0.max(self.total.consoles / JAMMED.1) {
+            if self.jam_ends.replace(now + HOLD).is_none() {
+                self.charge_handshake(now);
+            }
+        } else if self.jam_ends.take_if(|end| now >= *end).is_some() {
+            self.handshakes = Pacer::default();
+        }
+    }
+
     fn follow_jam(&mut self, elapsed: Duration) {
         if self.is_jammed() {
             self.slow_start.get_or_insert_default();
@@ -239,6 +256,7 @@ impl LinkState {
         let signs = (self.has_spare_unicast(), self.is_jammed());
         self.total = self.own;
         self.others.values().for_each(|(_, usage)| self.total.add(usage));
+        self.look_for_jam(now);
         let titles = Vec::from_iter(self.titles.values().map(|t| (t.cost.clone(), t.total())));
         let division = divide((self.rate_bps, self.has_multicast), &self.total, &titles);
         (self.multicast_bps, self.unicast_bps) = (division.multicast_bps, division.unicast_bps);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-/// The rate that needs no acknowledgement while the jam lasts. It is about a packet a second.
+/// The rate that needs no acknowledgement, a second after the jam. It is about a packet a second.
 const LEAST_BPS: f64 = 10e3;
 
 #[derive(Default)]
@@ -31,8 +31,10 @@ impl SlowStart {
         self.limit_bps()
     }
 
-    /// Twice what gets through, and a little more that doubles with each second of calm.
+    /// While the jam lasts, little more than gets through. After it, twice that, and a little more
+    /// that doubles with each second.
     pub fn limit_bps(&self) -> u64 {
-        (2.0 * self.delivered_bps + LEAST_BPS * self.calm.as_secs_f64().exp2()) as u64
+        let gain = if self.calm.is_zero() { 1.25 } else { 2.0 };
+        (gain * self.delivered_bps + LEAST_BPS * (self.calm.as_secs_f64().exp2() - 1.0)) as u64
     }
 }

@@ -31,7 +31,7 @@ pub struct LinkUsage {
     /// The rate at which they have been sent unicast lately.
     #[n(7)]
     pub unicast_bps: u64,
-    /// How many acknowledge little of what they are sent.
+    /// How many acknowledge little of what they are sent, or have just tripped their circuit breakers.
     #[n(8)]
     pub deaf: u32,
     /// The rate at which relays have been sending to them.

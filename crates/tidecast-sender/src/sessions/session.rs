@@ -52,6 +52,7 @@ pub(super) struct Session {
     pub contact: Contact,
     /// What its last channel status said, and when.
     told: (Opening, (bool, bool), Time),
+    was_told_of_jam: bool,
     is_edge_stuttering: bool,
     /// When it was invited to another edge.
     invited: Option<Time>,
@@ -136,6 +137,7 @@ impl Session {
             contact: Contact::new(now),
             told: Default::default(),
             is_edge_stuttering: fleet_view.is_stuttering,
+            was_told_of_jam: false,
             invited: None,
             joins: Pacer::default(),
             messages: Pacer::default(),
@@ -391,6 +393,9 @@ impl Session {
         let Context { moment, shared, fleet_view } = context;
         let (layout, open_bps) = (self.grants.title().layout, self.attachment.open_bps());
         shared.stats.reports.add(1);
+        if measured.jammed {
+            self.answer_jam(moment, tell);
+        }
         let (by_channels, by_unicast) =
             self.progress.report(moment.now, measured, &layout, open_bps);
         // The edge has already counted its own unicast.
@@ -412,6 +417,18 @@ impl Session {
             self.invited = Some(moment.now);
             shared.stats.invitations.add(1);
             tell(ToConsole::Own(Notice::HomeEdge(*address)));
+        }
+    }
+
+    /// Tells a console whose circuit breaker is open to hold off, or else that it may start again.
+    fn answer_jam(&mut self, moment: Moment<'_>, tell: Tell<'_>) {
+        if !self.progress.latest().0.jammed {
+            self.contact.note_trip(moment.now);
+        }
+        if self.attachment.is_jammed() {
+            tell(ToConsole::Own(self.contact.hold_for_jam(moment.now)));
+        } else {
+            self.send_channel_status(moment, tell);
         }
     }
 
@@ -438,7 +455,7 @@ impl Session {
             line_bps,
             // A console on unicast may allow any rate, and leave the rest to congestion control.
             demand_bps: if is_fetching { self.fetches.rate_bps().min(2 * line_bps) } else { 0 },
-            is_deaf: self.contact.is_deaf || now < self.contact.jammed_until,
+            is_deaf: self.contact.shows_jam(now),
             relies_on_unicast: is_fetching && self.fetches.class() == Class::Bulk && is_unreached,
             relayed: relay.map(|link| Relayed { link, rate_bps: self.progress.unicast_bps }),
             reception: self.progress.reception,
@@ -464,6 +481,9 @@ impl Session {
         let (told, told_spare, then) = self.told;
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
         let wait = match (opening, self.unicast()) {
+            // Its reports are answered, and on a jammed link there is no room for more.
+            _ if self.progress.latest().0.jammed => return,
+            _ if self.was_told_of_jam != self.attachment.is_jammed() => SWEEP,
             _ if usable(opening) != usable(told) => SWEEP,
             // Its first relay takes these fetches off the edge.
             (_, (_, true)) if !told_spare.1 && !self.fetches.is_empty() => SWEEP,
@@ -497,12 +517,14 @@ impl Session {
     fn channel_status(&mut self, moment: Moment<'_>) -> ChannelStatus {
         let (opening, (spare_unicast, has_relays)) = (self.attachment.opening(), self.unicast());
         self.told = (opening, (spare_unicast, has_relays), moment.now);
+        self.was_told_of_jam = self.attachment.is_jammed();
         let open_layers = opening[..self.grants.title().plan.channels.len()].to_vec();
         ChannelStatus {
             at: moment.fleet_now.unwrap_or_default(),
             open_layers,
             spare_unicast,
             has_relays,
+            jammed: self.was_told_of_jam,
         }
     }
 

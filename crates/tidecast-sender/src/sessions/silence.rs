@@ -28,6 +28,8 @@ pub(super) struct Contact {
     pub is_link_jammed: bool,
     /// Until when it is sent no data for that reason.
     pub jammed_until: Time,
+    /// Until when its circuit breaker's last trip is a sign of a jam.
+    tripped_until: Time,
     /// Whether it has sent something since the last look, at a time when the edge was swamped.
     pub sent_in_flood: bool,
     /// The interval between reports that it says it keeps.
@@ -47,6 +49,7 @@ impl Contact {
             is_deaf,
             is_link_jammed,
             jammed_until,
+            tripped_until: Time::default(),
             sent_in_flood,
             expected: CALM_REPORTS,
             told,
@@ -58,6 +61,22 @@ impl Contact {
     /// Takes in how far apart it says its reports will be.
     pub fn expect_reports(&mut self, interval: Duration) {
         self.expected = interval.clamp(PROMPT_REPORTS, CALM_REPORTS);
+    }
+
+    pub fn note_trip(&mut self, now: Time) {
+        self.tripped_until = now + REMINDER;
+    }
+
+    /// Whether it is a sign that one of its links is jammed. One that holds off answers so seldom
+    /// that a lossy line would make it seem deaf, and the jam would never end.
+    pub fn shows_jam(&self, now: Time) -> bool {
+        now < self.tripped_until || (self.is_deaf && now >= self.jammed_until)
+    }
+
+    /// Stops its data, and returns what to tell it.
+    pub fn hold_for_jam(&mut self, now: Time) -> Notice {
+        (self.told, self.held_until, self.jammed_until) = (now, now + HOLD, now + HOLD);
+        hold_off()
     }
 
     pub fn is_held(&self, now: Time) -> bool {
@@ -118,7 +137,8 @@ impl Silence {
     pub fn review(&mut self, now: Time, session_id: SessionId, contact: &mut Contact) -> Verdict {
         let silent = contact.is_silent(now);
         let held = now < contact.held_until;
-        let is_jammed = contact.is_deaf && contact.is_link_jammed;
+        let is_jammed =
+            contact.is_link_jammed && (contact.is_deaf || silent || now < contact.tripped_until);
         let outage = std::mem::take(&mut contact.sent_in_flood)
             || is_jammed
             || (silent && now < self.outage_until)

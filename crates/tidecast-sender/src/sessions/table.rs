@@ -519,12 +519,16 @@ impl SessionTable {
         }
         session.contact.is_deaf =
             connections.is_deaf(session_id, now) && !session.contact.may_be_gone(now);
-        match self.silence.review(now, session_id, &mut session.contact) {
+        let verdict = self.silence.review(now, session_id, &mut session.contact);
+        if now < session.contact.jammed_until {
+            connections.expect_silence(session_id, session.contact.jammed_until);
+            if session.drop_fetches() {
+                connections.drop_data(session_id);
+            }
+        }
+        match verdict {
             Verdict::Nothing => {}
             Verdict::Hold => {
-                if now < session.contact.jammed_until && session.drop_fetches() {
-                    connections.drop_data(session_id);
-                }
                 connections.expect_silence(session_id, now + HOLD);
                 connections.tell(session_id, &ToConsole::Own(hold_off()));
             }

@@ -1,0 +1,261 @@
+//! A circuit breaker (RFC 8084) for a shared link that carries far less than its layers.
+//!
+//! A link carries every layer that any console below it holds. One console of a crowd that misjudges
+//! a collapse therefore keeps the link so full that no key or refusal gets through to the rest. The
+//! breaker makes no judgement of whose congestion it is, so all of them get out of the way.
+//!
+//! It *trips* when little multicast gets through and the edge does not answer either. A home that
+//! only caps multicast is thus left to rate control. The breaker is then *open*: the console holds
+//! no layer and fetches nothing, until its edge says that no link is jammed. After that it limits
+//! the layers for a while, as slow start does.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
+use crate::stall::STALL;
+use crate::tuning::{CLOCK_DRIFT, DOUBT};
+
+/// The path is judged at intervals of at least this long, in which so many packets were due.
+const INTERVAL: Duration = Duration::from_millis(400);
+const PACKETS: f64 = 6.0;
+/// A path is overloaded if it loses this share behind a queue, and severely if it carries no more.
+const OVERLOAD: f64 = 0.3;
+/// Seconds of delay that are a queue. Within these bounds, that is the time for [`PACKETS`].
+const QUEUE: RangeInclusive<f64> = 0.015..=0.03;
+
+/// Rates are in packets a second.
+#[derive(Default)]
+pub(crate) struct Breaker {
+    state: State,
+    interval: Interval,
+    /// The lateness of a packet that meets no queue. Rate control has its own, which it may raise.
+    base: Option<f64>,
+    /// The share that is lost with no queue, which is no sign of overload.
+    own_loss: f64,
+    /// It trips at 1. That takes three severe intervals, since an outage makes two, or else
+    /// [`STALL`] of milder ones, which outlasts a console's own overshoot and its slow leave.
+    heat: f64,
+    /// Whether the edge says that a link is jammed.
+    is_link_jammed: bool,
+    /// How much longer the trip is put down to a link, as the edge has confirmed it.
+    blame: Duration,
+    /// Since when the edge has owed an acknowledgement.
+    pub unanswered_since: Option<Time>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    #[default]
+    Closed,
+    Open {
+        limit: f64,
+    },
+    Limiting {
+        limit: f64,
+        age: Duration,
+    },
+}
+
+#[derive(Default)]
+struct Interval {
+    length: Duration,
+    until: Time,
+    due: f64,
+    came: f64,
+    least_lateness: Option<f64>,
+}
+
+impl Breaker {
+    /// Counts a channel packet that came so many seconds after it was due.
+    pub fn note_packet(&mut self, lateness: f64) {
+        let Interval { came, least_lateness: least, .. } = &mut self.interval;
+        (*came, *least) = (*came + 1.0, Some(least.map_or(lateness, |it| it.min(lateness))));
+    }
+
+    /// Takes in whether the edge says that one of the console's links is jammed.
+    pub fn hear_edge(&mut self, is_link_jammed: bool) {
+        self.is_link_jammed = is_link_jammed;
+        match self.state {
+            _ if is_link_jammed => self.blame_link(),
+            State::Open { limit } => self.state = State::Limiting { limit, age: Duration::ZERO },
+            _ => {}
+        }
+    }
+
+    /// Notes that the edge has told the console to hold off.
+    pub fn blame_link(&mut self) {
+        if self.state != State::Closed {
+            self.blame = DOUBT;
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open { .. })
+    }
+
+    /// Whether the edge has confirmed that the fault is a link's, and not the console's own line's.
+    pub fn blames_link(&self) -> bool {
+        !self.blame.is_zero()
+    }
+
+    /// The most that the console may hold, where `least` is what is worth holding.
+    pub fn limit(&self, least: f64) -> f64 {
+        match self.state {
+            State::Closed => f64::INFINITY,
+            State::Open { .. } => 0.0,
+            State::Limiting { limit, .. } => limit.max(least),
+        }
+    }
+
+    /// Every packet up to `until` has been counted, and the console has held layers of this `rate`.
+    /// Returns whether to ping the edge, to find out if that still gets through.
+    pub fn review(&mut self, until: Time, rate: f64, least: f64) -> bool {
+        let (is_open, interval) = (self.is_open(), &mut self.interval);
+        // A console that was asleep has missed packets through no fault of the path's.
+        let step = (until - std::mem::replace(&mut interval.until, until)).min(INTERVAL);
+        interval.length += step;
+        interval.due += rate * step.as_secs_f64();
+        if is_open || interval.length >= INTERVAL && (interval.due >= PACKETS || rate == 0.0) {
+            let ended = std::mem::replace(interval, Interval { until, ..Interval::default() });
+            return !is_open && self.judge(&ended, least) && self.heat > 0.5;
+        }
+        false
+    }
+
+    /// Returns whether the path was overloaded.
+    fn judge(&mut self, interval: &Interval, least: f64) -> bool {
+        let Interval { length, due, came, .. } = *interval;
+        let has_queue = self.has_queue(interval);
+        let loss = if self.state == State::Closed { OVERLOAD } else { OVERLOAD / 2.0 };
+        // With no queue it may be a policer, but chance on a lossy line must not pass for one. With
+        // no packet at all it is an outage.
+        let is_overloaded = (has_queue && came < (1.0 - loss) * (1.0 - self.own_loss) * due)
+            || (came > 0.0 && came + PACKETS < OVERLOAD * due);
+        let warmth = length.div_duration_f64(STALL).min(1.0);
+        if self.state == State::Closed && !has_queue && !is_overloaded && came > 0.0 {
+            self.own_loss += warmth * ((1.0 - came / due.max(came)) - self.own_loss);
+        }
+        self.heat += match is_overloaded {
+            true if came < OVERLOAD * due => 1.0 / 2.9,
+            true => warmth,
+            false if came == 0.0 && due > 0.0 => 0.0,
+            false => -warmth.min(self.heat),
+        };
+        let cut = (1.0 - OVERLOAD) * came / length.as_secs_f64();
+        self.heat = self.heat.min(1.0);
+        let is_unheard = self.unanswered_since.is_some_and(|at| interval.until - at > INTERVAL / 2);
+        let trips = (self.heat == 1.0 && is_unheard)
+            || (self.is_link_jammed && (self.heat > 0.0 || self.state != State::Closed))
+            || (is_overloaded && self.blames_link() && cut < least);
+        self.state = match self.state {
+            _ if trips => {
+                tracing::debug!(came, due, has_queue, "the circuit breaker tripped");
+                self.heat = 0.0;
+                State::Open { limit: cut }
+            }
+            State::Limiting { limit, age } if age < STALL || self.blames_link() => {
+                let limit = match (is_overloaded, has_queue) {
+                    (true, _) => limit.min(cut),
+                    (false, true) => limit,
+                    // Twice the rate is a little short of the next layer.
+                    (false, false) => limit.max((2.0 + OVERLOAD) * came / length.as_secs_f64()),
+                };
+                State::Limiting { limit, age: age + length }
+            }
+            _ => State::Closed,
+        };
+        self.blame = self.blame.saturating_sub(length);
+        is_overloaded
+    }
+
+    fn has_queue(&mut self, interval: &Interval) -> bool {
+        let Some(lateness) = interval.least_lateness else { return false };
+        let seconds = interval.length.as_secs_f64();
+        let base = self.base.map_or(lateness, |base| lateness.min(base + CLOCK_DRIFT * seconds));
+        self.base = Some(base);
+        lateness - base > (PACKETS * seconds / interval.due).clamp(*QUEUE.start(), *QUEUE.end())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Plays so many tenths of a second in which a console holds up to 500 packets a second, of
+    /// which `carried` says how many come, behind a queue of so many seconds.
+    fn play(breaker: &mut Breaker, tenths: u32, queue: f64, carried: impl Fn(f64) -> f64) {
+        let mut owed = 0.0;
+        for _ in 0..tenths {
+            let rate = breaker.limit(8.0).min(500.0);
+            owed += carried(rate) / 10.0;
+            while owed >= 1.0 {
+                breaker.note_packet(queue);
+                owed -= 1.0;
+            }
+            breaker.review(breaker.interval.until + Duration::from_millis(100), rate, 8.0);
+        }
+    }
+
+    fn calm() -> Breaker {
+        let mut breaker = Breaker::default();
+        play(&mut breaker, 21, 0.0, |rate| rate);
+        breaker.unanswered_since = Some(breaker.interval.until);
+        breaker
+    }
+
+    #[test]
+    fn a_cap_on_multicast_does_not_trip_it_while_the_edge_answers() {
+        let mut breaker = Breaker { unanswered_since: None, ..calm() };
+        play(&mut breaker, 600, 0.5, |rate| rate.min(30.0));
+        assert_eq!(breaker.limit(8.0), f64::INFINITY);
+    }
+
+    #[test]
+    fn an_outage_a_lossy_line_and_a_brief_overshoot_do_not_trip_it() {
+        for (tenths, queue, share) in
+            [(7, 0.0, 0.0), (50, 0.0, 0.0), (600, 0.0, 0.4), (35, 0.2, 0.4)]
+        {
+            let mut breaker = calm();
+            play(&mut breaker, tenths, queue, |rate| share * rate);
+            play(&mut breaker, 10, 0.0, |rate| rate);
+            assert_eq!(breaker.limit(8.0), f64::INFINITY, "{share} for {tenths}");
+        }
+    }
+
+    #[test]
+    fn a_collapse_opens_it_until_the_edge_says_otherwise_and_then_it_starts_slowly() {
+        for queue in [0.0, 0.5] {
+            let mut breaker = calm();
+            play(&mut breaker, 16, queue, |rate| rate.min(30.0));
+            breaker.hear_edge(true);
+            play(&mut breaker, 600, 0.0, |rate| rate);
+            assert!(breaker.is_open());
+            breaker.hear_edge(false);
+            assert!(breaker.limit(8.0) < 30.0 && breaker.blames_link());
+            play(&mut breaker, 170, 0.0, |rate| rate);
+            assert!(breaker.limit(8.0) == f64::INFINITY && !breaker.blames_link());
+        }
+    }
+
+    #[test]
+    fn a_milder_overload_trips_it_in_time_and_at_once_on_a_jammed_link() {
+        for (is_link_jammed, tenths) in [(false, 55), (true, 8)] {
+            let mut breaker = calm();
+            breaker.hear_edge(is_link_jammed);
+            play(&mut breaker, tenths, 0.2, |rate| rate / 2.0);
+            assert!(breaker.is_open());
+        }
+    }
+
+    #[test]
+    fn a_limit_ends_even_if_no_packet_comes_again() {
+        let mut breaker = calm();
+        play(&mut breaker, 16, 0.5, |rate| rate.min(30.0));
+        breaker.blame_link();
+        breaker.hear_edge(false);
+        play(&mut breaker, 170, 0.0, |_| 0.0);
+        assert!(!breaker.blames_link());
+    }
+}
