@@ -1,7 +1,7 @@
 //! When a console reports to its edge.
 //!
-//! A report is the console's heartbeat, and the edge answers it with any new key. It goes at a calm
-//! pace while a channel delivers, and at a prompt one otherwise.
+//! A report is the console's heartbeat. It goes at a calm pace while a channel delivers, and at a
+//! prompt one otherwise. The edge sends a new key just before one is due, or else in answer to it.
 
 use std::time::Duration;
 
@@ -62,6 +62,14 @@ impl Reporter {
         {
             let jitter = Duration::from_millis(self.rng.random_range(0..300));
             self.next_report = self.next_report.min(now + jitter);
+        }
+        // The key must be acknowledged, so a report that is nearly due goes in the same packet.
+        let latest = transfer.membership.granted().and_then(|channel| channel.last_sequence());
+        if self.confirmed.is_some()
+            && latest > self.confirmed
+            && self.next_report - now < CALM_REPORTS / 2
+        {
+            self.next_report = now;
         }
         // A layer is sent only once some member has said that it may join it.
         let needs_more = self.told.is_some_and(|told| transfer.layers_in_reach > told.layers);

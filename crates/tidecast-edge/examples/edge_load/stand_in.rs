@@ -172,6 +172,10 @@ impl StandIn {
                 }
                 Message::Own(Notice::Epoch { sequence, end, .. }) => {
                     self.unconfirmed = Some(sequence);
+                    if self.measurements.elapsed_ms > 0 && self.next_report - now < CALM_REPORTS / 2
+                    {
+                        self.next_report = now;
+                    }
                     self.keys_end = Some(self.began + (end - self.offered));
                 }
                 Message::Draft(Frame::Join(join)) => {

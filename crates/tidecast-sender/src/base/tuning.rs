@@ -82,8 +82,8 @@ pub const TURNS_AT_ONCE: usize = 128;
 
 // Keys.
 
-/// A member gets each new key with the answer to its next report, which saves two packets. If none
-/// has come, it is sent the key between these two times before the key's epoch.
+/// A member gets each new key just before its next report, which then acknowledges it, or else with
+/// the answer to that. If none has come, it is sent the key between these times before its epoch.
 pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(6500)..=millis(8500);
 
 // Consoles that wait for a release.

@@ -272,7 +272,11 @@ impl Session {
         let Context { moment, shared, fleet_view } = context;
         self.grants.count_lateness(moment, shared);
         let (latest, earliest) = UNASKED_KEY_LEAD.into_inner();
-        self.rotate(latest + (earliest - latest).mul_f32(turn), context, tell);
+        let lead = match self.contact.will_report_within(moment.now, 2 * SWEEP) {
+            true => EPOCH_LEAD,
+            false => latest + (earliest - latest).mul_f32(turn),
+        };
+        self.rotate(lead, context, tell);
         self.follow_sources(fleet_view, Urgency::Soon, tell);
     }
 

@@ -79,6 +79,11 @@ impl Contact {
         hold_off()
     }
 
+    /// Whether its next report is due within this long.
+    pub fn will_report_within(&self, now: Time, span: Duration) -> bool {
+        (now..=now + span).contains(&(self.heard + self.expected))
+    }
+
     pub fn is_held(&self, now: Time) -> bool {
         now < self.held_until
     }

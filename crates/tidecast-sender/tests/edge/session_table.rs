@@ -62,6 +62,17 @@ fn a_new_key_comes_with_the_first_report_after_its_commit_and_only_once() {
 }
 
 #[test]
+fn a_calm_member_gets_a_new_key_in_the_second_before_its_report_is_due() {
+    let mut shard = TestShard::new(room_for(1));
+    shard.enrol(0);
+    shard.consoles = 0;
+    shard.run_until(3000);
+    assert_eq!(shard.report(0, 1), []);
+    assert_eq!(shard.run_until(6900), []);
+    assert_eq!(shard.run_until(7700), [(0, Told::Key(3))]);
+}
+
+#[test]
 fn members_that_do_not_report_get_the_key_once_spread_over_seconds_and_6_s_early() {
     let mut shard = TestShard::new(room_for(20));
     (0..20).for_each(|session_id| shard.enrol(session_id));
