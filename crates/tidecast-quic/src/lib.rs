@@ -19,6 +19,7 @@ mod stream;
 
 use std::net::SocketAddr;
 
+pub use acks::DATA_BYTES;
 pub use connection::Connection;
 pub use connection_id::{is_from_newcomer, shard_of};
 pub use endpoint::{Arrival, Availability, Delivery, Endpoint, PROBE};

@@ -19,7 +19,7 @@ use crate::outbox::{Command, Failure, Outbox, Output};
 use crate::policy::{LineUse, Wanted};
 use crate::release::ReleaseWait;
 use crate::reporter::Reporter;
-use crate::stall::StallTimer;
+use crate::stall::{HOPELESS, STALL, StallTimer};
 use crate::token::Token;
 use crate::transfer::{Allowed, Transfer};
 use tidecast_wire::block_set::BlockSet;
@@ -35,14 +35,9 @@ use tidecast_wire::receipt::Receipt;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
-/// Waking costs more than the work, so it waits this long for a packet to wake it.
+/// Waking costs more than the work, so it waits this long for a packet to wake it. A console that
+/// has not run for twice as long was paused, and blames no one for that time.
 const LONGEST_SLEEP: Duration = Duration::from_millis(500);
-/// A console that has not run for this long was paused, and blames no one for that time.
-const ASLEEP: Duration = Duration::from_millis(1000);
-/// An edge that has sent no block for this long is left for another.
-const HOPELESS: Duration = Duration::from_secs(20);
-/// Enough to find that an edge is silent, and to get keys from another.
-const TIME_TO_MOVE: Duration = Duration::from_millis(4500);
 /// The application hears why it waits once it has had no block for this long.
 pub const WORTH_TELLING: Duration = Duration::from_secs(2);
 /// A crowd that starts together asks for its hash lists over this share of the download. A large
@@ -360,7 +355,7 @@ impl DownloadState {
         let last_run = std::mem::replace(&mut self.last_run, now);
         // Until an edge has made an offer, it waits for the fleet and not for its turn.
         let is_idle = self.transfer.as_ref().is_some_and(|it| it.is_idle(&self.wanted));
-        if now - last_run > ASLEEP || self.paused || is_idle {
+        if now - last_run > 2 * LONGEST_SLEEP || self.paused || is_idle {
             (self.awake_since, self.counted_from) = (now, now - self.waited(last_run));
         }
         let due = self.run_transfer(now).unwrap_or(now + LONGEST_SLEEP);
@@ -390,7 +385,7 @@ impl DownloadState {
     /// Whether it can do without its edge for now: blocks are coming, and its keys will last.
     pub(crate) fn is_served_by_channels(&self, now: Time) -> bool {
         let keys_end = self.transfer.as_ref().and_then(|t| t.membership.keys_end());
-        self.waited(now) < WORTH_TELLING && keys_end.is_some_and(|end| now + TIME_TO_MOVE <= end)
+        self.waited(now) < WORTH_TELLING && keys_end.is_some_and(|end| now + STALL <= end)
     }
 
     /// Whether the next keys should have come by now.

@@ -6,20 +6,23 @@ use std::time::Duration;
 use tidecast_wire::message::TOO_LONG;
 use tidecast_wire::time::Time;
 
-/// With no block for this long the console says so, and again after each `REPEAT`.
-pub(super) const STALL: Duration = Duration::from_millis(4500);
-const REPEAT: Duration = Duration::from_millis(1100);
 /// The longest silence that promise 3 allows.
-const LONGEST_SILENCE: Duration = Duration::from_secs(10);
-/// Once it is owed an answer it asks this often, and faster as its time runs out: a bad line can
-/// lose twenty packets in a row. They also get lost ones sent again, while QUIC's timers back off.
+pub(super) const LONGEST_SILENCE: Duration = Duration::from_secs(10);
+/// The longest that a console lets any trouble run before it acts. It leaves as long again to get
+/// an answer, from another edge if need be. With no block for this long, the console says so.
+pub(super) const STALL: Duration = Duration::from_millis(4500);
+/// How long it waits for an answer or a block before it tries again, looks for another edge, or
+/// tells the application.
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// The same for a handshake, and when time is short. It outlasts any round trip.
+pub(super) const SHORT_PATIENCE: Duration = Duration::from_millis(700);
+/// An edge that has been no use for this long is left, and one that may be dead is tried again.
+pub(super) const HOPELESS: Duration = Duration::from_secs(20);
+/// So many tries get through a burst of loss. A console fits them into the time that it has left.
+pub(super) const TRIES: u32 = 24;
+/// Once it is owed an answer it asks this often, and faster as its time runs out. That also gets
+/// lost packets sent again, while QUIC's timers back off.
 const INSIST: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_millis(300);
-/// It asks at a pace that would fit this many more into the time that is left.
-const TRIES_IN_HAND: u32 = 24;
-/// An edge that owes a block or a refusal is left for another after this long.
-const ANSWER_PATIENCE: Duration = Duration::from_millis(1500);
-/// It is kept until the console's silence is this long, as it may yet beat a handshake.
-const LAST_CHANCE: Duration = Duration::from_millis(7600);
 
 pub(super) struct StallTimer {
     next: Time,
@@ -89,7 +92,8 @@ impl StallTimer {
         let repeated =
             waited >= STALL && self.unanswered.is_some() && self.insist(now, self.last, waited);
         if fresh {
-            (self.next, self.last) = (now + REPEAT, now);
+            // The second complaint is the first that the edge must answer.
+            (self.next, self.last) = (now + (TOO_LONG - STALL), now);
         }
         self.unanswered = self.unanswered.or(fresh.then_some(now)).filter(|_| waited >= TOO_LONG);
         fresh || repeated
@@ -107,9 +111,7 @@ impl StallTimer {
     /// The time between two such requests.
     pub fn pace(&self, now: Time, waited: Duration) -> Duration {
         let left = LONGEST_SILENCE.checked_sub(self.silence(now, waited));
-        left.map_or(*INSIST.end(), |left| {
-            (left / TRIES_IN_HAND).clamp(*INSIST.start(), *INSIST.end())
-        })
+        left.map_or(*INSIST.end(), |left| (left / TRIES).clamp(*INSIST.start(), *INSIST.end()))
     }
 
     /// Whether haste could still keep the silence within its limit.
@@ -119,8 +121,8 @@ impl StallTimer {
 
     /// Whether the edge has had its chance to answer.
     pub fn edge_is_mute(&self, now: Time, waited: Duration) -> bool {
-        self.unanswered.is_some_and(|since| now - since > ANSWER_PATIENCE)
-            && self.silence(now, waited) > LAST_CHANCE
+        self.unanswered.is_some_and(|since| now - since > PATIENCE)
+            && self.silence(now, waited) > TOO_LONG + PATIENCE
     }
 
     fn silence(&self, now: Time, waited: Duration) -> Duration {

@@ -7,4 +7,4 @@ pub(crate) const STRIDE: Duration = Duration::from_millis(200);
 /// The longest that a console then waits for another packet before it acknowledges.
 pub(super) const LONGEST_GAP: Duration = Duration::from_millis(80);
 /// A packet this large carries data.
-pub(super) const DATA_BYTES: usize = 1000;
+pub const DATA_BYTES: usize = 1000;

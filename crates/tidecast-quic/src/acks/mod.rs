@@ -9,6 +9,7 @@ mod bounds;
 mod hold;
 mod wait;
 
+pub use self::bounds::DATA_BYTES;
 pub(crate) use self::bounds::STRIDE;
 pub(crate) use self::hold::AckHold;
 pub(crate) use self::wait::AckWait;

@@ -8,7 +8,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::Rng;
-use tidecast_quic::{Arrival, Availability, Connection, ConnectionEvent, Endpoint, Transmit};
+use tidecast_quic::{
+    Arrival, Availability, Connection, ConnectionEvent, DATA_BYTES, Endpoint, Transmit,
+};
 use tidecast_wire::message::Notice;
 use tidecast_wire::time::Time;
 
@@ -17,29 +19,18 @@ pub use self::retries::Retries;
 use crate::download::DownloadState;
 use crate::event::{Event, Wait};
 use crate::outbox::{Command, Failure};
+use crate::stall::{PATIENCE, SHORT_PATIENCE, STALL};
 
 /// How long one handshake may take before it is abandoned.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
-/// Without the reserve, a handshake's packet is repeated after this long, and then at gaps that
-/// double. Each packet from the edge earns this many in return.
-const HANDSHAKE_REPEAT: Duration = Duration::from_millis(700);
+/// Each packet of an edge's handshake earns this many in return. Without those or the reserve, a
+/// packet is repeated at gaps that double.
 const FLIGHT_PACKETS: u8 = 2;
-/// How long an edge may leave the console's packets unanswered before it looks for another.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// The same while channels serve it, and its keys will last. It outlasts the time that a congested
-/// edge takes to say so.
-const SERVED_PATIENCE: Duration = Duration::from_millis(4500);
-/// The same for this long after its edge was congested, as it is most likely congested again.
+/// For this long after its edge was congested, a console that channels serve puts silence down to that.
 const RELAPSE: Duration = Duration::from_secs(30);
-/// The same for a console whose silence is nearing its limit, or whose next keys are overdue.
-const PRESSED_PATIENCE: Duration = Duration::from_millis(700);
-/// A packet this large carries blocks. Smaller ones may be QUIC's repeats, which a congested edge
-/// sends to every console, so they earn no answer.
-const DATA_BYTES: usize = 1000;
 /// Acknowledgements are usually few. Over these packets of a run of blocks they are prompt, since the
-/// edge's window starts small. A pause this long ends a run.
+/// edge's window starts small.
 const PROMPT_ANSWERS: RangeInclusive<u32> = 4..=64;
-const RUN_GAP: Duration = Duration::from_millis(500);
 /// A console tries to move no more often than this, so edges that disagree can't pass it around.
 const MOVE_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -119,10 +110,11 @@ impl Connections {
             self.current.as_mut().filter(|current| current.connection.handle() == handle)
         {
             current.heard = arrived;
+            // Smaller ones may be QUIC's repeats, which a congested edge sends to every console.
             if datagram.len() >= DATA_BYTES {
                 self.retries.on_data(arrived);
                 let (packets, last, answered) = current.run;
-                let goes_on = arrived - last < RUN_GAP;
+                let goes_on = arrived - last < SHORT_PATIENCE;
                 current.run =
                     if goes_on { (packets + 1, arrived, answered) } else { (1, arrived, 0) };
             }
@@ -220,9 +212,10 @@ impl Connections {
         let pressed = download.is_pressed(now);
         self.is_served = download.is_served_by_channels(now);
         let patience = match pressed || download.is_key_overdue(now) {
-            true => PRESSED_PATIENCE,
+            true => SHORT_PATIENCE,
             false if self.is_served && self.retries.was_held_within(now, RELAPSE) => RELAPSE,
-            false if self.is_served => SERVED_PATIENCE,
+            // That outlasts the time that a congested edge takes to say so.
+            false if self.is_served => STALL,
             false => PATIENCE,
         };
         let held = self.retries.is_held(now);
@@ -285,7 +278,7 @@ impl Connections {
                 }
                 self.uplink_free = now + self.line_delay;
                 attempt.credit = attempt.credit.saturating_sub(1);
-                attempt.next_repeat = now + HANDSHAKE_REPEAT.max(now - attempt.began);
+                attempt.next_repeat = now + SHORT_PATIENCE.max(now - attempt.began);
                 return Some(transmit);
             }
         }
@@ -419,7 +412,7 @@ impl Connections {
 /// on the way down. An uplink is often a tenth as fast as its line, and this allows for a fifteenth.
 fn handshake_delay((line_bps, queue): (f64, Duration)) -> Duration {
     let sending = Duration::from_secs_f64(15.0 * 8.0 * 1200.0 / line_bps.max(1.0));
-    (sending + queue).min(HANDSHAKE_REPEAT)
+    (sending + queue).min(SHORT_PATIENCE)
 }
 
 /// Hands the download its edge's messages, and returns why the connection is over, if it is.

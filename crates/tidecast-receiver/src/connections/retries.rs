@@ -15,18 +15,11 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_wire::time::Time;
 
-/// A message and one repeat go at once, unless blocks are coming. This is the wait before each
-/// further packet.
-const GAP: Duration = Duration::from_secs(2);
-/// A console that holds off while blocks are coming sends no more than it would with no trouble.
-const SERVED_GAP: Duration = Duration::from_millis(4500);
+use crate::stall::{LONGEST_SILENCE, PATIENCE, STALL};
+
 /// Enough packets to get through a third lost, in bursts, within promise 3's ten seconds.
 const RESERVE: u32 = 150;
 const REFILL_AN_ANSWER: u32 = 10;
-/// How long an edge that has been heard is taken to be within reach: promise 3's limit.
-const REACHED: Duration = Duration::from_secs(10);
-/// How long word of an overload is believed.
-const BLAME: Duration = Duration::from_millis(4500);
 /// A console that has never heard from the fleet has its reserve only this long after its start, as
 /// its ten seconds run out. Newcomers would otherwise bury an edge that stalls for a moment.
 const NEWCOMER_HURRIES: Range<Duration> = Duration::from_secs(7)..Duration::from_millis(9700);
@@ -134,12 +127,12 @@ impl Retries {
 
     /// An edge has said that it or the way to it is overloaded.
     pub fn blame_fleet(&mut self, now: Time) {
-        self.blamed_until = now + BLAME;
+        self.blamed_until = now + STALL;
     }
 
     /// An edge is within reach and keeping up, and the console has no reason to wait past `from`.
     pub fn reached(&mut self, from: Time) {
-        self.reached_until = from + REACHED;
+        self.reached_until = from + LONGEST_SILENCE;
     }
 
     pub fn hold(&mut self, now: Time, time: Duration) {
@@ -177,11 +170,12 @@ impl Retries {
             .then_some(unanswered.next)
     }
 
-    /// The connection sent a packet. A console `is_served` while blocks are coming.
+    /// The connection sent a packet. A message and one repeat go at once, unless the console
+    /// `is_served` with blocks. One that holds off then sends no more than it would with no trouble.
     pub fn sent(&mut self, now: Time, is_served: bool) {
         let jitter = self.rng.random_range(0.7..1.3);
         if !std::mem::take(&mut self.held_turn.1) {
-            let gap = if is_served { SERVED_GAP } else { GAP };
+            let gap = if is_served { STALL } else { PATIENCE };
             self.held_turn.0 = now + gap.mul_f32(jitter);
         }
         let Some(mut unanswered) = self.unanswered.take() else { return };
@@ -190,10 +184,10 @@ impl Retries {
                 self.spend_reserve();
             }
             if std::mem::replace(&mut unanswered.has_sent, true) {
-                unanswered.next = now + GAP.mul_f32(jitter);
+                unanswered.next = now + PATIENCE.mul_f32(jitter);
             } else if is_served {
                 // An edge that is merely late would get a whole crowd's repeats, and stay late.
-                unanswered.next = now + GAP.mul_f32(jitter) / 4;
+                unanswered.next = now + PATIENCE.mul_f32(jitter) / 4;
             }
         }
         self.unanswered = Some(unanswered);

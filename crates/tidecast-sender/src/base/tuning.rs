@@ -17,29 +17,27 @@ pub const LINK_FILL: f64 = 0.97;
 /// Kept for each console's keys, refusals and acknowledgements, which never wait for a link. They
 /// usually take a third of this, and a console that holds off takes about half.
 pub const CONTROL_BPS: f64 = 1000.0;
-/// Consoles that have only unicast keep their even share of a link against channels, up to this
-/// much of it. More would slow the many that a channel serves at once for the sake of a few.
-pub const MOST_KEPT_FOR_UNICAST: f64 = 0.25;
+/// The most of a link that handshakes may take, and that consoles with only unicast keep against
+/// channels. More would slow the many that a channel serves at once for the sake of a few.
+pub const MINORITY_SHARE: f64 = 0.25;
 /// On a full link, a title's rate goes with its crowd to this power. At 0 every console would get
 /// one speed, and at 0.5 the mean time would be least.
 pub const CROWD_WEIGHT: f64 = 0.25;
 /// How often a link is divided afresh while it is over half full, and otherwise.
 pub const BUSY_REVIEW: Duration = millis(200);
 pub const IDLE_REVIEW: Duration = millis(1000);
-/// What another edge said of a link is believed for this long, which outlasts two lost reviews.
-pub const LINK_MEMORY: Duration = millis(3500);
 /// Edges divide a link's unicast by their demand, but for this much, which they divide evenly.
 /// An edge whose demand the others have yet to hear of can then start.
 pub const EVEN_SHARE: f64 = 0.1;
-/// Handshakes may take this share of a link, so that a crowd's arrival leaves room for those who
-/// have arrived. They may run [`BURST`] ahead of that.
-pub const HANDSHAKE_SHARE: f64 = 0.25;
 
 // Rationing unicast.
 
 /// A console is sent this much of its rate at a time, and a queue saves up as much in a lull.
 /// Any home's buffer takes it.
 pub const QUANTUM: Duration = millis(10);
+/// About a packet a second. However little a console allows, this keeps its queue from hanging for
+/// ever, and a link starts from this after a jam.
+pub const LEAST_UNICAST_BPS: u64 = 16_000;
 /// Hash lists and small fetches get this share of a queue ahead of bulk, which so never stops.
 pub const PROMPT_SHARE: f64 = 0.75;
 /// Fetches are small while this many blocks are waiting at most,
@@ -102,9 +100,6 @@ pub const BURST: Duration = millis(2000);
 pub const MESSAGE_COST: (Duration, Duration) = (Duration::from_micros(500), millis(20_000));
 /// Each new token costs a signature check, so it may show one a second, and five at once.
 pub const RENEWAL_COST: (Duration, Duration) = (millis(1000), millis(4000));
-/// A stalled console is told to wait a third of its stall so far, within these bounds, so a starved
-/// crowd asks ever less. One that is refused a channel for want of room waits the least.
-pub const BUSY_RETRY: RangeInclusive<Duration> = millis(2000)..=millis(6000);
 /// How long a console has to shake hands and say hello, and to read a refusal. One that has waited
 /// for a release is refused if it has had no offer this long after it.
 pub const HELLO_PATIENCE: Duration = millis(8000);
@@ -117,24 +112,19 @@ pub const OVERDUE: (f32, Duration) = (1.2, millis(1100));
 /// Rebuilding a crowd's connections would cost a handshake each.
 pub const PATIENCE: Duration = millis(10_000);
 pub const PATIENCE_IN_OUTAGE: Duration = millis(80_000);
-/// An outage takes this many silent consoles, and one in so many of all. If they are a half,
+/// Fewer consoles than this say nothing of a common cause. While the silent are this few, half are
+/// called in each round. Answers are load, so more take turns.
+pub const FEW: usize = 8;
+/// An outage takes twice as many silent consoles, and one in so many of all. If they are a half,
 /// the rest will soon be silent too.
-pub const FEWEST_FOR_OUTAGE: usize = 16;
 pub const OUTAGE_ONE_IN: usize = 8;
-/// A link is jammed while this many consoles below it are deaf, and one in so many of all.
-pub const JAMMED: (u32, u32) = (8, 3);
-/// An outage is over once it has not shown for this long, so that stragglers can come back.
-/// Consoles that are heard hold off only for the second time.
-pub const OUTAGE_LINGERS: (Duration, Duration) = (millis(10_000), millis(3000));
+/// A link is jammed when one in so many of the consoles below it is deaf.
+pub const JAM_ONE_IN: u32 = 3;
 /// How long consoles are told to hold off, and how often. They are told twice, as one may be lost.
 pub const HOLD: Duration = millis(6000);
 pub const REMINDER: Duration = millis(2500);
 /// A line can lose a hundred packets in a row, so a silent console is called this often.
 pub const CALL_INTERVAL: Duration = millis(25);
-/// Answers are load, so the silent take turns. While they are this few, half go in each round.
-pub const FEW_TO_CALL: usize = 6;
-/// When many are late at once, an outage is likely to begin. Calls wait this long for it to show.
-pub const CALLS_WAIT: Duration = millis(1500);
 /// One thread of a relay, or of any HTTPS server, begins a handshake this often at most, with bursts of
 /// up to the second. That takes under a third of a core.
 pub const NEWCOMER_COST: (Duration, Duration) =

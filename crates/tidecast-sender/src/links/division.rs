@@ -12,9 +12,7 @@ use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Plan};
 use tidecast_wire::layout::Layout;
 
 use super::usage::{LinkUsage, TitleUsage};
-use crate::base::tuning::{
-    CHANNEL_FILL, CONTROL_BPS, CROWD_WEIGHT, LINK_FILL, MOST_KEPT_FOR_UNICAST,
-};
+use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, CROWD_WEIGHT, LINK_FILL, MINORITY_SHARE};
 
 /// For each of a title's channels, how many of its first layers are open.
 pub type Opening = [LayerIndex; MAX_CHANNELS];
@@ -78,7 +76,7 @@ pub fn divide(
     let control = (consoles * CONTROL_BPS).min(rate / 2.0);
     let relying = f64::from(usage.relying);
     let relying_demand = usage.demand_bps as f64 * relying / f64::from(usage.fetching.max(1));
-    let kept = relying_demand.min(rate * (relying / consoles).min(MOST_KEPT_FOR_UNICAST));
+    let kept = relying_demand.min(rate * (relying / consoles).min(MINORITY_SHARE));
 
     let mut openings = vec![Opening::default(); titles.len()];
     if has_multicast {

@@ -17,7 +17,7 @@ use super::status::LinkStatus;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tally::Tally;
 use crate::base::tuning::{
-    BURST, BUSY_REVIEW, EVEN_SHARE, HANDSHAKE_SHARE, HOLD, IDLE_REVIEW, JAMMED, LINK_MEMORY,
+    BURST, BUSY_REVIEW, EVEN_SHARE, FEW, HOLD, IDLE_REVIEW, JAM_ONE_IN, MINORITY_SHARE,
 };
 
 /// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
@@ -159,7 +159,7 @@ impl LinkState {
     /// Charges for a handshake, which does not wait, to the unicast that does. A jammed link takes
     /// few, since its consoles would all try other edges, and find them no better.
     pub fn charge_handshake(&mut self, now: Time) {
-        let rate_bps = self.rate_bps as f64 * HANDSHAKE_SHARE / self.edges();
+        let rate_bps = self.rate_bps as f64 * MINORITY_SHARE / self.edges();
         let cost = time_to_send(HANDSHAKE_BITS, rate_bps as u64);
         match self.is_jammed() {
             true => self.handshakes.spend(now, HOLD.mul_f64(self.edges()), Duration::ZERO),
@@ -235,7 +235,7 @@ impl LinkState {
     /// A jam lasts as long as a hold after its last sign, so that slow leaves take effect and the
     /// queue drains before any console starts again.
     fn look_for_jam(&mut self, now: Time) {
-        if self.total.deaf >= JAMMED.0.max(self.total.consoles / JAMMED.1) {
+        if self.total.deaf >= (FEW as u32).max(self.total.consoles / JAM_ONE_IN) {
             if self.jam_ends.replace(now + HOLD).is_none() {
                 self.charge_handshake(now);
             }
@@ -295,9 +295,11 @@ impl LinkState {
     }
 
     fn forget(&mut self, now: Time) {
-        self.others.retain(|_, (heard, _)| now - *heard < LINK_MEMORY);
+        // What another edge said outlasts two lost reviews.
+        let is_fresh = |heard: &Time| now - *heard < IDLE_REVIEW * 7 / 2;
+        self.others.retain(|_, (heard, _)| is_fresh(heard));
         self.titles.retain(|_, title| {
-            title.others.retain(|_, (heard, _)| now - *heard < LINK_MEMORY);
+            title.others.retain(|_, (heard, _)| is_fresh(heard));
             title.wanted.consoles() > 0 || title.is_told || !title.others.is_empty()
         });
     }

@@ -6,8 +6,7 @@
 
 use std::time::Duration;
 
-/// The rate that needs no acknowledgement, a second after the jam. It is about a packet a second.
-const LEAST_BPS: f64 = 10e3;
+use crate::base::tuning::LEAST_UNICAST_BPS;
 
 #[derive(Default)]
 pub(super) struct SlowStart {
@@ -35,6 +34,7 @@ impl SlowStart {
     /// that doubles with each second.
     pub fn limit_bps(&self) -> u64 {
         let gain = if self.calm.is_zero() { 1.25 } else { 2.0 };
-        (gain * self.delivered_bps + LEAST_BPS * (self.calm.as_secs_f64().exp2() - 1.0)) as u64
+        (gain * self.delivered_bps
+            + LEAST_UNICAST_BPS as f64 * (self.calm.as_secs_f64().exp2() - 1.0)) as u64
     }
 }

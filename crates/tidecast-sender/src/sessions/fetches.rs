@@ -19,15 +19,13 @@ use tidecast_wire::time::Time;
 use super::connections::Tell;
 use crate::base::blocks::{Blocks, Read};
 use crate::base::tuning::{
-    ENOUGH_COPIES, HASHES_BESIDE_CHANNEL, MOST_COPIES, QUANTUM, READ_AHEAD, SMALL_FETCH_BLOCKS,
-    SMALL_FETCH_BYTES,
+    ENOUGH_COPIES, HASHES_BESIDE_CHANNEL, LEAST_UNICAST_BPS, MOST_COPIES, QUANTUM, READ_AHEAD,
+    SMALL_FETCH_BLOCKS, SMALL_FETCH_BYTES,
 };
 use crate::links::Class;
 
 /// A turn's bytes: what fills two packets, and what fills one batched send.
 const TURN_BYTES: RangeInclusive<usize> = 2560..=57_344;
-/// However little a console allows, this much keeps its queue from hanging for ever.
-const LEAST_ALLOWANCE_BPS: u64 = 16_000;
 
 pub(super) struct Fetches {
     layout: Layout,
@@ -115,7 +113,7 @@ impl Fetches {
         let rate_bps = match self.hashes {
             None => self.allowed_bps,
             Some(_) if self.channel_bps > 0 && self.blocks.is_empty() => {
-                ((self.channel_bps as f64 * HASHES_BESIDE_CHANNEL) as u64).max(LEAST_ALLOWANCE_BPS)
+                ((self.channel_bps as f64 * HASHES_BESIDE_CHANNEL) as u64).max(LEAST_UNICAST_BPS)
             }
             Some(_) => self.allowed_bps.max(self.slowest_line_bps),
         };
@@ -133,7 +131,7 @@ impl Fetches {
     /// Sets the rate that the console asks for. A higher one also shortens the wait for its next turn.
     pub fn allow(&mut self, now: Time, bps: u64) {
         let before_bps = self.rate_bps();
-        self.allowed_bps = bps.max(LEAST_ALLOWANCE_BPS);
+        self.allowed_bps = bps.max(LEAST_UNICAST_BPS);
         if self.pacer.free_at() > now {
             let wait = std::mem::take(&mut self.pacer).free_at() - now;
             let share = before_bps as f64 / self.rate_bps().max(before_bps).max(1) as f64;

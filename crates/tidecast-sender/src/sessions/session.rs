@@ -8,7 +8,8 @@ use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Stack};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{
-    ChannelStatus, Measurements, Message, Notice, Offer, Request, TOO_LONG, ToConsole, ToEdge,
+    ChannelStatus, Measurements, Message, Notice, Offer, PROMPT_REPORTS, Request, TOO_LONG,
+    ToConsole, ToEdge,
 };
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::processor::prefetch;
@@ -29,7 +30,7 @@ use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
 use crate::base::tuning::{
-    BURST, BUSY_RETRY, JOIN_COST, MESSAGE_COST, PATIENCE, RECHECK, SWEEP, UNASKED_KEY_LEAD,
+    BURST, HOLD, JOIN_COST, MESSAGE_COST, PATIENCE, RECHECK, SWEEP, UNASKED_KEY_LEAD,
 };
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
@@ -95,12 +96,11 @@ pub(super) struct Context<'a> {
     pub fleet_view: &'a FleetView,
 }
 
-/// Tells a console that has waited too long when to ask again.
+/// Tells a console that has waited too long when to ask again. A starved crowd asks ever less.
 pub(super) fn answer_complaint(waited: Duration, shared: &SharedState, tell: Tell<'_>) {
     if waited >= TOO_LONG {
         shared.stats.count_refusal(Refusal::Busy);
-        let (reason, retry_after) =
-            (Refusal::Busy, (waited / 3).clamp(*BUSY_RETRY.start(), *BUSY_RETRY.end()));
+        let (reason, retry_after) = (Refusal::Busy, (waited / 3).clamp(PROMPT_REPORTS, HOLD));
         tell(ToConsole::Own(Notice::Refused { reason, retry_after, edges: Vec::new() }));
     }
 }
@@ -387,7 +387,7 @@ impl Session {
             if !is_open {
                 self.send_channel_status(moment, tell);
             }
-            let retry_after = if is_open { *BUSY_RETRY.start() } else { Duration::ZERO };
+            let retry_after = if is_open { PROMPT_REPORTS } else { Duration::ZERO };
             tell(ToConsole::Own(Notice::JoinRefused { channel, retry_after }));
         }
         Ok(())

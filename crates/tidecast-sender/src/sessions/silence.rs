@@ -15,8 +15,7 @@ use tidecast_wire::time::Time;
 
 use super::connections::SessionId;
 use crate::base::tuning::{
-    CALL_INTERVAL, CALLS_WAIT, FEW_TO_CALL, FEWEST_FOR_OUTAGE, HOLD, OUTAGE_LINGERS, OUTAGE_ONE_IN,
-    OVERDUE, PATIENCE, PATIENCE_IN_OUTAGE, REMINDER,
+    CALL_INTERVAL, FEW, HOLD, OUTAGE_ONE_IN, OVERDUE, PATIENCE, PATIENCE_IN_OUTAGE, REMINDER, SWEEP,
 };
 
 /// One console's part of it.
@@ -178,15 +177,17 @@ impl Silence {
 
     pub fn end_sweep(&mut self, now: Time) {
         let (all, silent) = std::mem::take(&mut self.counted);
-        let many_are_late = self.late.0 > FEW_TO_CALL && self.late.0 * OUTAGE_ONE_IN >= all;
+        let many_are_late = self.late.0 > FEW && self.late.0 * OUTAGE_ONE_IN >= all;
         if many_are_late && !self.late.1 {
-            self.next_calls = now + CALLS_WAIT;
+            // An outage is likely to begin, so calls wait until the late would be found silent.
+            self.next_calls = now + OVERDUE.1 + SWEEP;
         }
         self.late = (0, many_are_late);
-        if silent >= FEWEST_FOR_OUTAGE && silent * OUTAGE_ONE_IN >= all {
-            self.outage_until = now + OUTAGE_LINGERS.0;
+        if silent >= 2 * FEW && silent * OUTAGE_ONE_IN >= all {
+            // It lingers so that stragglers can come back. Those that are heard hold off less long.
+            self.outage_until = now + PATIENCE;
             if 2 * silent >= all {
-                self.total_until = now + OUTAGE_LINGERS.1;
+                self.total_until = now + HOLD / 2;
             }
         }
     }
@@ -197,7 +198,7 @@ impl Silence {
             return Vec::new();
         }
         self.next_calls = now + CALL_INTERVAL;
-        let least = if self.to_call.len() <= FEW_TO_CALL { FEW_TO_CALL / 2 } else { 1 };
+        let least = if self.to_call.len() <= FEW { FEW / 2 } else { 1 };
         let most = (consoles / 200).max(least);
         self.to_call.drain(..self.to_call.len().min(most)).collect()
     }

@@ -16,33 +16,26 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::Availability;
 use tidecast_wire::time::Time;
 
+use crate::stall::{HOPELESS, TRIES};
 use crate::{Failure, Wait};
 
 /// Probes go round the whole fleet in this long, so one live edge is found within promise 3's time.
 const ROUND: Duration = Duration::from_secs(4);
-/// The first gaps between probes, and those between handshakes, double from this.
+/// The first gaps between probes, and those between handshakes, double from this. Consoles that
+/// lose one edge come back spread over as long.
 const FIRST_GAP: Duration = Duration::from_millis(300);
-/// The gap between probes on a lossy line.
+/// The gap between probes on a lossy line. Once the reserve is spent it is twice this, which is
+/// what each console of a fleet of 24 keeps anyway.
 const HURRIED_GAP: Duration = Duration::from_millis(80);
-/// The longest gap while the line may lose a run of probes. It is the gap in a fleet of 24, so no
-/// edge of a smaller one gets more probes from each of its consoles than one of those does.
-const PERSISTENT_GAP: Duration = Duration::from_millis(167);
 /// A console that full edges turn away asks again after a quarter of the time that it has waited,
-/// within these bounds, or when the edge tells it to if that is later.
+/// within these bounds, or when the edge tells it to if that is later. No other rest is longer than
+/// the least of these, which keeps its silence short.
 const QUEUE_REST: RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from_secs(12);
 /// The gaps after its unanswered probes, in milliseconds. An edge that is out of CPU answers late,
-/// and must not be asked more for that.
+/// and must not be asked more for that. Then, as its 10 s run out, it hurries.
 const QUEUE_GAPS: [u64; 6] = [1500, 1500, 1500, 1500, 750, 500];
-/// Then, as its 10 s run out, it hurries this many, which get through a burst of loss.
-const QUEUE_HURRIED: usize = 30;
-/// Once probes are known to pass, a handshake with an edge that has not answered is this rare.
-const BLIND_GAP: Duration = Duration::from_secs(20);
 /// If another edge is overloaded, the console's own probably is too, and has this long to say so.
 pub(super) const OVERLOADED_GRACE: Duration = Duration::from_millis(2500);
-/// Consoles that lose one edge come back spread over this long.
-const JITTER: Duration = Duration::from_millis(400);
-/// The longest that a console holds off by its own choice, which keeps its silence short.
-const LONGEST_BACKOFF: Duration = Duration::from_secs(3);
 const MAX_EDGES: usize = 256;
 
 /// Why a console wants a new connection.
@@ -154,7 +147,7 @@ impl Dialer {
         }
         self.edges.iter_mut().for_each(|edge| edge.answered = None);
         // Consoles that met one fault together don't start together.
-        let spread = if need == Some(Need::Connection) { Duration::ZERO } else { JITTER };
+        let spread = if need == Some(Need::Connection) { Duration::ZERO } else { FIRST_GAP };
         let start = self.resting_until.max(now + spread.mul_f32(self.rng.random()));
         self.search = need.map(|need| Search {
             need,
@@ -199,11 +192,11 @@ impl Dialer {
         search.is_pressed = pace == Pace::Pressed;
         search.began_pressed |= search.probes == 0 && search.is_pressed;
         let is_late = search.began_pressed && (search.probes as usize) < count;
-        let longest = if self.persists { PERSISTENT_GAP } else { ROUND };
+        let longest = if self.persists { 2 * HURRIED_GAP } else { ROUND };
         let gap = match pace {
             _ if self.is_queueing => match QUEUE_GAPS.get(search.probes as usize) {
                 Some(millis) => Duration::from_millis(*millis),
-                None if (search.probes as usize) < QUEUE_GAPS.len() + QUEUE_HURRIED => HURRIED_GAP,
+                None if (search.probes as usize) < QUEUE_GAPS.len() + TRIES as usize => HURRIED_GAP,
                 None => ROUND / count as u32,
             },
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
@@ -292,7 +285,7 @@ impl Dialer {
 
     /// The connection was lost.
     pub fn lost(&mut self, now: Time) {
-        let jitter = JITTER.mul_f32(self.rng.random());
+        let jitter = FIRST_GAP.mul_f32(self.rng.random());
         self.restart(now + jitter);
     }
 
@@ -300,7 +293,7 @@ impl Dialer {
     pub fn rebuffed(&mut self, now: Time, retry_after: Option<Duration>) {
         (self.rebuffs, self.is_queueing) = (self.rebuffs.saturating_add(1), false);
         let least = if retry_after.is_some() { 25 } else { 250 };
-        let backoff = Duration::from_millis(least << self.rebuffs.min(8)).min(LONGEST_BACKOFF);
+        let backoff = Duration::from_millis(least << self.rebuffs.min(8)).min(*QUEUE_REST.start());
         let backoff = backoff.mul_f32(self.rng.random_range(0.5..1.0));
         self.restart(now + backoff.max(retry_after.unwrap_or_default()));
     }
@@ -336,12 +329,12 @@ impl Dialer {
             self.usable().filter_map(|(index, edge)| Some((edge.dialled, index, edge.answered?)));
         if let Some((_, index, ready)) = answered.min() {
             let gap = handshakes.checked_sub(1).map_or(Duration::ZERO, doubled);
-            return Some((index, ready.max(last + gap.min(LONGEST_BACKOFF))));
+            return Some((index, ready.max(last + gap.min(*QUEUE_REST.start()))));
         }
         let gap = match (need, handshakes) {
             (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,
-            _ if self.probes_pass => BLIND_GAP,
-            _ => doubled(handshakes + 1).min(BLIND_GAP / 2),
+            _ if self.probes_pass => HOPELESS,
+            _ => doubled(handshakes + 1).min(HOPELESS / 2),
         };
         let (_, index) = self.usable().map(|(index, edge)| (edge.dialled, index)).min()?;
         Some((index, last + gap))
