@@ -3,6 +3,8 @@
 //!
 //!     cargo run --release -p tidecast-console --example storage_load -- FILE MEGABYTES THREADS
 //!
+//! With `begin` after those, it only keeps the first 2 GB of rows, so the title may exceed the disk.
+//!
 //! Every generation has the same bytes and so the same rows, which lets one generation's worth of
 //! memory stand for a title of any size. The decoder does not know that.
 
@@ -21,11 +23,12 @@ use tidecast_wire::proof::{block_hash, level_above, lone_block_hash, root_hash};
 
 const SPAN: usize = 1 << 20;
 const GENERATION: usize = 48 * SPAN;
+const BEGINNING: usize = 2_000_000_000;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = env::args().skip(1).collect();
     let [path, megabytes, threads, step @ ..] = &arguments[..] else {
-        return Err("usage: storage_load FILE MEGABYTES THREADS [receive|decode]".into());
+        return Err("usage: storage_load FILE MEGABYTES THREADS [begin]".into());
     };
     let length = (megabytes.parse::<usize>()? * 1_000_000).next_multiple_of(GENERATION);
     if step.is_empty() {
@@ -44,13 +47,14 @@ fn main() -> Result<(), Box<dyn Error>> {
         Storage::open(&mut sink, layout, &settings, Arc::new(move || _ = wake.send(())))?;
     clock.report("open", length);
 
-    if step[0] == "receive" {
+    if step[0] != "decode" {
         let bytes: Vec<u8> = (0..GENERATION / SPAN).flat_map(span).collect();
         let one =
             Precoded::of(&Layout::new(lone_block_hash(&bytes), bytes.len() as u64, 18)?, &bytes);
         drop(bytes);
-        let clock = Clock::start();
-        for id in (FIRST_CODED_ROW..).take((coding.rows(0) + coding.surplus(0)) as usize) {
+        let (clock, all) = (Clock::start(), (coding.rows(0) + coding.surplus(0)) as usize);
+        let rounds = if step[0] == "begin" { all * BEGINNING / length.max(BEGINNING) } else { all };
+        for id in (FIRST_CODED_ROW..).take(rounds) {
             let mut row = one.row(0, id).received(layout.symbol_size(), u16::MAX);
             for generation in 0..coding.generations() {
                 row.generation = generation;
@@ -58,7 +62,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             }
         }
         drop((storage, sink));
-        clock.report("receive", length);
+        clock.report("receive", length * rounds / all);
         return Ok(());
     }
 

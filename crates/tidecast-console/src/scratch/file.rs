@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, fallocate};
 use tidecast_wire::code::{
-    Coding, HashList, MAX_CHANGED_ROWS, OLD_ROW, OLD_ROW_SURPLUS, ROW_BYTES,
+    Coding, HashList, MAX_CHANGED_ROWS, MAX_ROWS, OLD_ROW, OLD_ROW_SURPLUS, ROW_BYTES,
 };
 use tidecast_wire::pages::Pages;
 use tidecast_wire::proof::{NO_SIBLING, Node};
@@ -30,7 +30,9 @@ use crate::{Generation, Layout, ReceivedRow, RowId, lock};
 /// Rows are gathered into aligned writes, which cost the system half as much from 64 KiB on. All
 /// generations' buffers together take at most this, and each one is between these sizes.
 const GATHERED: usize = 16 << 20;
-const WRITE: (usize, usize) = (16 << 10, 128 << 10);
+const WRITE: (usize, usize) = (16 << 10, 256 << 10);
+/// Until the first decode, those buffers have the decoder's memory too.
+const LENT: usize = MAX_ROWS as usize * ROW_BYTES;
 /// Rows stay in memory for no longer than this, while more come.
 const GATHER_TIME: Duration = Duration::from_secs(1);
 /// Room is set aside this much at a time, or else the generations would be interleaved row by row.
@@ -47,21 +49,28 @@ pub struct ScratchFile {
     /// The hash list of the version that the rows are of, while that is not this one.
     old_hashes: Mutex<Option<HashList>>,
     regions: Vec<Mutex<Region>>,
-    write_len: usize,
+    /// The size of each buffer from the first decode on.
+    later_write_len: OnceLock<usize>,
     last_flush: Mutex<Instant>,
 }
 
 #[derive(Default)]
 struct Region {
     tally: Tally,
-    /// Its last bytes, from the start of a page, since the system would first read a page that is
-    /// written in part. `None` until it is first added to.
-    tail: Option<Vec<u8>>,
-    /// Whether the file lacks any of those.
+    /// `None` until it is first added to.
+    tail: Option<Tail>,
+    /// Whether the file lacks any of that.
     is_dirty: bool,
     reserved: u64,
     /// How many times it has been emptied.
     discards: u32,
+}
+
+/// A region's last bytes, from the start of a page, since the system would first read a page that is
+/// written in part.
+struct Tail {
+    buffer: Pages,
+    len: usize,
 }
 
 impl ScratchFile {
@@ -90,9 +99,6 @@ impl ScratchFile {
             file.file().set_len(0).map_err(naming("can't empty", file.path()))?;
         }
         let (symbol_size, old_hashes) = (layout.symbol_size() as u16, old_hashes.into());
-        let share = GATHERED / coding.generations().max(1) as usize;
-        let (write_len, last_flush) =
-            (1 << share.clamp(WRITE.0, WRITE.1).ilog2(), Instant::now().into());
         let mut scratch = Self {
             file,
             direct: OnceLock::new(),
@@ -101,8 +107,8 @@ impl ScratchFile {
             symbol_size,
             old_hashes,
             regions: Vec::new(),
-            write_len,
-            last_flush,
+            later_write_len: OnceLock::new(),
+            last_flush: Instant::now().into(),
         };
         let mut buffer = Pages::new(scan::BUFFER);
         let recover = |generation| scratch.recover(generation, &mut buffer).into();
@@ -152,20 +158,40 @@ impl ScratchFile {
         (0..self.coding.generations()).map(flush).collect()
     }
 
+    fn write_len(&self) -> usize {
+        let first = || share_of(GATHERED + LENT, self.regions.len());
+        self.later_write_len.get().copied().unwrap_or_else(first)
+    }
+
+    /// Gives the decoder its memory, and shares the rest among the generations that need many rows.
+    fn shrink_tails(&self) -> io::Result<()> {
+        let is_unfilled = |&generation: &Generation| {
+            self.bytes_of(generation) < u64::from(self.coding.rows(generation)) * ROW_BYTES as u64
+        };
+        let unfilled = (0..self.coding.generations()).filter(is_unfilled).count();
+        self.later_write_len.get_or_init(|| share_of(GATHERED, unfilled));
+        for (generation, region) in (0..).zip(&self.regions) {
+            let mut region = lock(region);
+            self.write_tail(generation, &mut region)?;
+            region.tail = None;
+        }
+        Ok(())
+    }
+
     /// Writes a region's tail, and keeps only its last page, if that is not full.
     fn write_tail(&self, generation: Generation, region: &mut Region) -> io::Result<()> {
         let end = u64::from(region.tally.bytes);
         if region.is_dirty {
             self.reserve(generation, region, end);
         }
-        let (Some(tail), true) = (&mut region.tail, region.is_dirty) else { return Ok(()) };
-        let length = tail.len();
-        tail.resize(length.next_multiple_of(PAGE), 0);
-        let written = self.write(tail, self.format.region(generation).start + end - length as u64);
-        tail.truncate(length);
-        written?;
-        tail.drain(..length - length % PAGE);
-        region.is_dirty = false;
+        let (Some(Tail { buffer, len }), true) = (&mut region.tail, region.is_dirty) else {
+            return Ok(());
+        };
+        let pages = &mut buffer[..len.next_multiple_of(PAGE)];
+        pages[*len..].fill(0);
+        self.write(pages, self.format.region(generation).start + end - *len as u64)?;
+        buffer.copy_within(*len - *len % PAGE..*len, 0);
+        (*len, region.is_dirty) = (*len % PAGE, false);
         Ok(())
     }
 
@@ -177,20 +203,19 @@ impl ScratchFile {
     ) -> io::Result<()> {
         while !bytes.is_empty() {
             let end = region.tally.bytes as usize;
-            let tail = region.tail.get_or_insert_with(|| {
-                let mut tail = Vec::with_capacity(self.write_len);
-                tail.resize(end % PAGE, 0);
-                let offset = self.format.region(generation).start + (end - end % PAGE) as u64;
-                let _costs_one_row = self.file.file().read_exact_at(&mut tail, offset);
-                tail
-            });
-            let room = self.write_len - end % self.write_len;
-            let (piece, rest) = bytes.split_at(room.min(bytes.len()));
-            tail.extend_from_slice(piece);
-            (region.tally.bytes, region.is_dirty, bytes) = ((end + piece.len()) as u32, true, rest);
-            if piece.len() == room {
+            if region.tail.as_ref().is_some_and(|tail| end.is_multiple_of(tail.buffer.len())) {
                 self.write_tail(generation, region)?;
             }
+            let Tail { buffer, len } = region.tail.get_or_insert_with(|| {
+                let (mut buffer, len) = (Pages::new(self.write_len()), end % PAGE);
+                let offset = self.format.region(generation).start + (end - len) as u64;
+                let _costs_one_row = self.file.file().read_exact_at(&mut buffer[..len], offset);
+                Tail { buffer, len }
+            });
+            let (piece, rest) = bytes.split_at(bytes.len().min(buffer.len() - end % buffer.len()));
+            buffer[*len..][..piece.len()].copy_from_slice(piece);
+            *len += piece.len();
+            (region.tally.bytes, region.is_dirty, bytes) = ((end + piece.len()) as u32, true, rest);
         }
         Ok(())
     }
@@ -223,6 +248,9 @@ impl ScratchFile {
 
     /// The pieces of a generation's rows, each with what is to be added to its rows' ids.
     fn pieces(&self, generation: Generation) -> io::Result<Vec<(Range<u64>, u64, RowId)>> {
+        if self.later_write_len.get().is_none() {
+            self.shrink_tails()?;
+        }
         let mut region = lock(&self.regions[generation as usize]);
         self.write_tail(generation, &mut region)?;
         region.tail = None;
@@ -290,7 +318,7 @@ impl ScratchFile {
         let wanted = end.next_multiple_of(RESERVATION).min(needed);
         if wanted > region.reserved && self.regions.len() > 1 {
             let start =
-                region.reserved.max(end.saturating_sub(self.write_len as u64)).min(wanted - 1);
+                region.reserved.max(end.saturating_sub(self.write_len() as u64)).min(wanted - 1);
             let offset = self.format.region(generation).start + start;
             // The write that follows reports whatever matters, such as a full disk.
             let _ = fallocate(self.file.file(), FallocateFlags::empty(), offset, wanted - start);
@@ -307,6 +335,11 @@ impl ScratchFile {
         let start = self.format.region(generation).start;
         start..start + self.bytes_of(generation)
     }
+}
+
+/// The size of each buffer, if so many generations share `memory`.
+fn share_of(memory: usize, generations: usize) -> usize {
+    1 << (memory / generations.max(1)).clamp(WRITE.0, WRITE.1).ilog2()
 }
 
 impl Drop for ScratchFile {
