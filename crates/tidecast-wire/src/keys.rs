@@ -3,12 +3,11 @@
 //! This layer knows nothing of numbering, so it can't prevent nonce reuse. Edges send only through
 //! [`Sealer`](crate::packet::Sealer).
 
-use aws_lc_rs::aead::{self, NONCE_LEN, quic};
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey, quic};
 use aws_lc_rs::hkdf;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::aead::{Cipher, Nonce};
 use crate::catalogue::Plan;
 use crate::ids::{ChannelId, LayerIndex, layer_id};
 use crate::secret::Secret;
@@ -126,8 +125,8 @@ fn mask_number(packet: &mut [u8], number_at: usize, mask: &[u8; 5]) -> usize {
 
 /// Encrypts and authenticates a packet's payload.
 pub struct PacketKey {
-    key: Cipher,
-    iv: Zeroizing<Nonce>,
+    key: LessSafeKey,
+    iv: Zeroizing<[u8; NONCE_LEN]>,
 }
 
 impl PacketKey {
@@ -135,19 +134,22 @@ impl PacketKey {
     pub fn new(suite: Suite, secret: &Secret) -> Self {
         let (algorithm, _) = suite.algorithms();
         let key = expand_label(secret, b"quic key", algorithm.key_len());
-        let iv = expand_label(secret, b"quic iv", NONCE_LEN);
-        let iv = Zeroizing::new(iv.iter().fold(0, |iv, &byte| iv << 8 | Nonce::from(byte)));
-        Self { key: Cipher::new(algorithm, &key), iv }
+        let key = UnboundKey::new(algorithm, &key).expect("the key has the right length");
+        let mut iv = Zeroizing::new([0; NONCE_LEN]);
+        iv.copy_from_slice(&expand_label(secret, b"quic iv", NONCE_LEN));
+        Self { key: LessSafeKey::new(key), iv }
     }
 
     /// Seals in place a packet that holds its header, its payload and room for the tag.
     pub fn seal(&self, number: u64, packet: &mut [u8], header_len: usize) {
         let (header, body) = packet.split_at_mut(header_len);
         let (payload, room) = body.split_at_mut(body.len() - TAG_LEN);
-        room.copy_from_slice(&self.key.seal(self.nonce(number), header, payload));
+        let tag =
+            self.key.seal_in_place_separate_tag(self.nonce(number), Aad::from(header), payload);
+        room.copy_from_slice(tag.expect("a packet is far below the cipher's limit").as_ref());
     }
 
-    /// Opens a packet in place and gives its payload. A failure may leave the payload scrambled.
+    /// Opens a packet in place and gives its payload. A failure leaves the payload scrambled.
     pub fn open<'a>(
         &self,
         number: u64,
@@ -155,11 +157,14 @@ impl PacketKey {
         header_len: usize,
     ) -> Option<&'a [u8]> {
         let (header, body) = packet.split_at_mut_checked(header_len)?;
-        self.key.open(self.nonce(number), header, body)
+        Some(self.key.open_in_place(self.nonce(number), Aad::from(header), body).ok()?)
     }
 
     fn nonce(&self, number: u64) -> Nonce {
-        *self.iv ^ Nonce::from(number)
+        let mut nonce = *self.iv;
+        let tail = nonce.last_chunk_mut().expect("a nonce is longer than a number");
+        *tail = (u64::from_be_bytes(*tail) ^ number).to_be_bytes();
+        Nonce::assume_unique_for_key(nonce)
     }
 }
 

@@ -1,7 +1,6 @@
 //! What both ends of the Tidecast protocol share: blocks, proofs, keys, packets and messages.
 //! It has no I/O, clock or global randomness.
 
-mod aead;
 pub mod block_set;
 pub mod catalogue;
 pub mod code;

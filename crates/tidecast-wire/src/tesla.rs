@@ -10,9 +10,8 @@
 
 use std::time::Duration;
 
-use aws_lc_rs::aead::AES_128_GCM;
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
-use crate::aead::{Cipher, Nonce};
 use crate::code::ROW_BYTES;
 use crate::ids::{ChannelId, LayerIndex};
 use crate::layout::Layout;
@@ -159,7 +158,7 @@ impl Chain {
 /// Makes tags. It keeps the cipher of the latest interval, since packets come in order of interval.
 pub struct Tagger {
     channel: ChannelId,
-    latest: Option<((u64, ChainKey), Cipher)>,
+    latest: Option<((u64, ChainKey), LessSafeKey)>,
 }
 
 impl Tagger {
@@ -180,10 +179,15 @@ impl Tagger {
         self.latest.take_if(|(made_for, _)| *made_for != (interval, key));
         let (_, cipher) = self.latest.get_or_insert_with(|| {
             let bytes: [u8; 16] = hash(Purpose::Tag, self.channel, interval, key);
-            ((interval, key), Cipher::new(&AES_128_GCM, &bytes))
+            let cipher = UnboundKey::new(&AES_128_GCM, &bytes).expect("it has the right length");
+            ((interval, key), LessSafeKey::new(cipher))
         });
-        let nonce = Nonce::from(layer) << 64 | Nonce::from(number);
-        prefix(&cipher.seal(nonce, symbol, &mut []))
+        let mut nonce = [0; NONCE_LEN];
+        nonce[3] = layer;
+        nonce[4..].copy_from_slice(&number.to_be_bytes());
+        let nonce = Nonce::assume_unique_for_key(nonce);
+        let tag = cipher.seal_in_place_separate_tag(nonce, Aad::from(symbol), &mut []);
+        prefix(tag.expect("a symbol is far below the cipher's limit").as_ref())
     }
 }
 
