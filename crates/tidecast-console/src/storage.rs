@@ -3,6 +3,7 @@
 //! `Sink::write` gets each block at most once, whether it was fetched, decoded or found. A
 //! generation's rows are released only after the sink has all of its blocks.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::sync::Arc;
@@ -29,8 +30,8 @@ pub struct Settings {
 pub struct Storage {
     /// First, so that it has ended before the scratch space is let go.
     worker: Option<Worker>,
-    /// Tasks that the worker has not finished.
-    tasks: usize,
+    /// Tasks that wait for a worker of their own.
+    tasks: VecDeque<Task>,
     wake: Wake,
     threads: usize,
     layout: Layout,
@@ -100,7 +101,7 @@ impl Storage {
         }
         Ok(Self {
             worker: None,
-            tasks: 0,
+            tasks: VecDeque::new(),
             wake,
             threads: settings.threads,
             layout,
@@ -208,10 +209,9 @@ impl Storage {
                 self.conclude(generation, outcome, used_blocks)?
             }
         };
-        self.tasks -= 1;
-        // One thread is for a host with many downloads, whose memory should not lie idle.
-        if self.tasks == 0 && self.threads == 1 {
+        if self.takes_turns() {
             self.worker = None;
+            self.start_task()?;
         }
         Ok(Some(finding))
     }
@@ -283,7 +283,19 @@ impl Storage {
         })
     }
 
+    /// One thread is for a host with many downloads. Each task then gives its thread and memory back,
+    /// so that none lies idle, and the host can let the downloads take turns.
+    fn takes_turns(&self) -> bool {
+        self.threads == 1
+    }
+
     fn submit(&mut self, task: Task) -> Result<(), SinkError> {
+        self.tasks.push_back(task);
+        if self.takes_turns() && self.worker.is_some() { Ok(()) } else { self.start_task() }
+    }
+
+    fn start_task(&mut self) -> Result<(), SinkError> {
+        let Some(task) = self.tasks.pop_front() else { return Ok(()) };
         if self.worker.is_none() {
             let inputs = Inputs {
                 layout: self.layout,
@@ -295,8 +307,12 @@ impl Storage {
             };
             self.worker = Some(Worker::start(inputs, self.wake.clone())?);
         }
-        self.tasks += 1;
-        self.worker.as_ref().expect("it has just started").submit(task);
+        let takes_turns = self.takes_turns();
+        let worker = self.worker.as_mut().expect("it has just started");
+        worker.submit(task);
+        if takes_turns {
+            worker.retire();
+        }
         Ok(())
     }
 

@@ -61,7 +61,8 @@ pub(crate) struct Inputs {
 
 /// Dropping it ends the thread and frees its memory. No storage is used after that.
 pub(crate) struct Worker {
-    channels: Option<(Sender<Task>, Receiver<Yield>)>,
+    tasks: Option<Sender<Task>>,
+    results: Option<Receiver<Yield>>,
     is_stopped: Arc<AtomicBool>,
     spare: Spare,
     thread: Option<JoinHandle<()>>,
@@ -82,7 +83,7 @@ impl Worker {
         let (tasks, queue) = mpsc::channel();
         let waiting = if inputs.threads == 1 { WAITING.0 } else { WAITING.1 };
         let span_len = Coding::new(&inputs.layout).span_range(0).end.max(1 << 18);
-        let (yields, results) = mpsc::sync_channel((waiting / span_len) as usize);
+        let (yields, results) = mpsc::sync_channel((waiting / span_len).max(2) as usize);
         let (is_stopped, spare) = (Arc::new(AtomicBool::new(false)), Spare::default());
         let buffers = Pages::new(inputs.threads * BUFFER).into();
         let shift = Shift {
@@ -100,11 +101,17 @@ impl Worker {
             wake();
             outcome.unwrap_or_else(|cause| panic::resume_unwind(cause));
         })?;
-        Ok(Self { channels: Some((tasks, results)), is_stopped, spare, thread: Some(thread) })
+        let (tasks, results, thread) = (Some(tasks), Some(results), Some(thread));
+        Ok(Self { tasks, results, is_stopped, spare, thread })
     }
 
     pub fn submit(&self, task: Task) {
-        let _shows_in_poll = self.channels.as_ref().map(|(tasks, _)| tasks.send(task));
+        let _shows_in_poll = self.tasks.as_ref().map(|tasks| tasks.send(task));
+    }
+
+    /// Lets the thread end as soon as it has done its tasks. Don't poll past their last result.
+    pub fn retire(&mut self) {
+        self.tasks = None;
     }
 
     /// Takes back a block that it has yielded.
@@ -113,7 +120,7 @@ impl Worker {
     }
 
     pub fn poll(&self) -> Option<Yield> {
-        match self.channels.as_ref()?.1.try_recv() {
+        match self.results.as_ref()?.try_recv() {
             Ok(result) => Some(result),
             Err(TryRecvError::Empty) => None,
             Err(TryRecvError::Disconnected) => panic!("the decoding thread has panicked"),
@@ -124,7 +131,7 @@ impl Worker {
 impl Drop for Worker {
     fn drop(&mut self) {
         self.is_stopped.store(true, Ordering::Relaxed);
-        self.channels = None;
+        (self.tasks, self.results) = (None, None);
         let _shows_in_poll = self.thread.take().map(JoinHandle::join);
     }
 }
@@ -174,9 +181,12 @@ impl Shift {
             Err(rows) => return Ok(Decoded::Short(rows)),
         };
         // The last generation's rows must have been released before more room is asked for.
-        let (mark, passed) = mpsc::channel();
-        self.deliver(Yield::Mark(mark));
-        let _is_only_dropped = passed.recv();
+        // One thread has a worker for each generation, so they are.
+        if self.inputs.threads > 1 {
+            let (mark, passed) = mpsc::channel();
+            self.deliver(Yield::Mark(mark));
+            let _is_only_dropped = passed.recv();
+        }
         scratch.iter().try_for_each(|scratch| scratch.make_room(generation))?;
         let spans = Vec::from_iter(solved.spans());
         let proven = self.store_spans(&spans, |span, buffer| solved.prove(span, buffer))?;

@@ -1,8 +1,11 @@
 //! Limits how many of a host's consoles decode at once.
 //!
 //! A decode takes a generation's memory. When thousands of consoles finish together, the host has too
-//! little for all. So each takes a slot, which is a lock on a file. A wait for one counts in the
-//! console's time and silence, as a wait for a core would, and is named as the cause.
+//! little for all. So each takes a slot, which is a lock on a file, for one generation at a time. A wait
+//! for one counts in the console's time and silence, as a wait for a core would, and is named as the cause.
+//!
+//! A console that is kept from its packets takes a larger batch, which is cheaper, and still makes
+//! progress. One that is kept from decoding makes none. So a decode goes first, where the system allows.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -11,12 +14,17 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use rustix::process::{getpriority_process, setpriority_process};
 use serde::{Deserialize, Serialize};
 use tidecast_wire::code::{Coding, ROW_BYTES};
 use tidecast_wire::layout::Layout;
 
-/// The memory that decodes may take for each of the host's cores. Fewer slots would starve them of
-/// CPU, as the scheduler gives a decode no more than it gives each of the consoles that are awake.
+/// Slots for each core, and the steps of niceness by which their holders go ahead of the lab itself.
+/// Together they weigh as much as the crowd. So few also keep using the same memory, which is cheap.
+const PER_CORE: usize = 4;
+const LEAD: i32 = 3;
+/// Where decodes can't go first, only their number gets them CPU. They may then take this much memory
+/// for each core.
 const BYTES_PER_CORE: usize = 512 << 20;
 /// What a decode takes besides its generation.
 const BUFFER_BYTES: usize = 6 << 20;
@@ -24,7 +32,7 @@ const BUFFER_BYTES: usize = 6 << 20;
 const TRIES: usize = 32;
 
 thread_local! {
-    /// The library ends a decoding thread, and frees its memory, once it has nothing to decode.
+    /// The library ends a decoding thread, and frees its memory, after each generation.
     static HELD: RefCell<Option<File>> = const { RefCell::new(None) };
 }
 
@@ -34,17 +42,28 @@ pub(super) struct DecodeSlots {
     pub count: NonZero<usize>,
     /// The slot that this console waits for if all are taken.
     pub own: usize,
+    /// That of a thread which decodes, if it can go first.
+    pub niceness: Option<i32>,
 }
 
 impl DecodeSlots {
-    /// How many slots a host has for these objects.
-    pub fn count_for<'a>(
+    /// The slots of a host with these objects.
+    pub fn new<'a>(
+        folder: PathBuf,
         layouts: impl Iterator<Item = &'a Layout>,
         cores: usize,
-    ) -> NonZero<usize> {
+    ) -> Self {
         let rows = layouts.filter(|it| it.length() > 0).map(|it| Coding::new(it).rows(0)).max();
         let bytes = rows.unwrap_or(0) as usize * ROW_BYTES + BUFFER_BYTES;
-        NonZero::new(cores * BYTES_PER_CORE / bytes).unwrap_or(NonZero::<usize>::MIN)
+        let niceness = niceness_ahead();
+        let count =
+            if niceness.is_some() { cores * PER_CORE } else { cores * BYTES_PER_CORE / bytes };
+        Self {
+            folder,
+            count: NonZero::new(count).unwrap_or(NonZero::<usize>::MIN),
+            own: 0,
+            niceness,
+        }
     }
 
     /// Takes a slot, which this thread then holds until it ends. Returns how long it had to wait.
@@ -52,6 +71,7 @@ impl DecodeSlots {
         if HELD.with_borrow(Option::is_some) {
             return Ok(None);
         }
+        self.niceness.map(|niceness| setpriority_process(None, niceness)).transpose()?;
         let (slot, waited) = self.take()?;
         HELD.set(Some(slot));
         Ok(waited)
@@ -76,6 +96,15 @@ impl DecodeSlots {
     }
 }
 
+/// Lowering niceness takes a privilege, which a thread of no other use tries out.
+fn niceness_ahead() -> Option<i32> {
+    let attempt = || {
+        let niceness = getpriority_process(None).ok()? - LEAD;
+        setpriority_process(None, niceness).ok().map(|()| niceness)
+    };
+    std::thread::spawn(attempt).join().ok()?
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Barrier;
@@ -88,7 +117,8 @@ mod tests {
     fn as_many_threads_as_there_are_slots_decode_at_once_and_no_more() {
         let folder = tempfile::tempdir().unwrap();
         let count = NonZero::new(3).unwrap();
-        let slots = |own| DecodeSlots { folder: folder.path().to_owned(), count, own };
+        let slots =
+            |own| DecodeSlots { folder: folder.path().to_owned(), count, own, niceness: None };
         let (inside, together) = (AtomicUsize::new(0), Barrier::new(3));
         thread::scope(|scope| {
             // Each takes its slot before the next looks, since a look locks a slot for a moment.
@@ -119,7 +149,7 @@ mod tests {
     fn a_wait_for_a_slot_is_told_once() {
         let folder = tempfile::tempdir().unwrap();
         let count = NonZero::<usize>::MIN;
-        let slots = DecodeSlots { folder: folder.path().to_owned(), count, own: 0 };
+        let slots = DecodeSlots { folder: folder.path().to_owned(), count, own: 0, niceness: None };
         // The holder can't see that the other thread is waiting, so it holds ever longer.
         let waited = (0..12).find_map(|doublings| {
             let (held, _) = slots.take().unwrap();

@@ -65,14 +65,16 @@ impl Launcher {
     pub fn start(launch: &Arc<LaunchSetup>, results: &mpsc::Sender<Input>) -> Self {
         let threads = cores().min(MAX_THREADS);
         let niceness = niceness(launch.own.len());
+        let layouts = launch.precoded.iter().map(|it| &it.layout);
+        let slots = DecodeSlots::new(launch.event_logs.clone(), layouts, cores());
         let start_thread = |_| {
-            let (launch, results) = (launch.clone(), results.clone());
+            let (launch, results, slots) = (launch.clone(), results.clone(), slots.clone());
             // It holds each console once at most.
             let (queue, consoles) = mpsc::channel();
             let thread = thread::spawn(move || {
                 share_addresses();
                 for console in consoles {
-                    let process = launch.spawn(console, niceness);
+                    let process = launch.spawn(console, niceness, &slots);
                     if results.send(Input::Launched(Launched { console, process })).is_err() {
                         break;
                     }
@@ -108,12 +110,13 @@ impl LaunchSetup {
         self.event_logs.join(format!("{console}.stall"))
     }
 
-    fn spawn(&self, console: u32, niceness: i32) -> io::Result<Process> {
+    fn spawn(&self, console: u32, niceness: i32, slots: &DecodeSlots) -> io::Result<Process> {
         let path = self.event_log(console);
         let is_new = !path.exists();
         let event_log = EventLog::open(&path)?;
         if is_new {
-            event_log.write(&LogEntry::ConsoleSetup(Box::new(self.setup(console, niceness)?)))?;
+            event_log
+                .write(&LogEntry::ConsoleSetup(Box::new(self.setup(console, niceness, slots)?)))?;
         }
         event_log.write(&LogEntry::Started)?;
         let (log, level) = match &self.own_logs {
@@ -130,13 +133,12 @@ impl LaunchSetup {
         Process::spawn(child::command(Part::Console, &path, log).env("TIDECAST_LOG", level))
     }
 
-    fn setup(&self, number: u32, niceness: i32) -> io::Result<ConsoleSetup> {
+    fn setup(&self, number: u32, niceness: i32, slots: &DecodeSlots) -> io::Result<ConsoleSetup> {
         let console = &self.population.consoles[number as usize];
         let (name, object) = (console.name(&self.scenario), &self.scenario.objects[console.object]);
         let mut profile = self.profile.clone();
         profile.network = self.fabric.console_network(number as usize);
         let stalls = self.scenario.events.iter().any(|event| event.action == Action::StallReader);
-        let slots = DecodeSlots::count_for(self.precoded.iter().map(|it| &it.layout), cores());
         let console_cores = NonZero::new(CONSOLE_CORES.min(cores())).unwrap_or(ONE);
         Ok(ConsoleSetup {
             profile,
@@ -150,11 +152,7 @@ impl LaunchSetup {
             } else {
                 ONE
             },
-            decode_slots: DecodeSlots {
-                folder: self.event_logs.clone(),
-                count: slots,
-                own: number as usize,
-            },
+            decode_slots: DecodeSlots { own: number as usize, ..slots.clone() },
             precoded: self.precoded[console.object].clone(),
             expected: match &object.file {
                 Some(file) => ExpectedBytes::File(std::path::absolute(file)?),
