@@ -33,7 +33,6 @@ pub(crate) struct PrecodedFile {
     coding: Coding,
     pub file: File,
     precoder: OnceLock<Precoder>,
-    map: OnceLock<Option<memmap2::Mmap>>,
     /// Each generation's checks, once a row of it has been read.
     checks: Vec<Mutex<Option<Arc<[RowCheck]>>>>,
 }
@@ -66,14 +65,7 @@ impl PrecodedFile {
         let _ = fadvise(&file, 0, None, Advice::Random);
         let coding = Coding::new(layout);
         let checks = (0..coding.generations()).map(|_| Mutex::default()).collect();
-        Self {
-            layout: *layout,
-            coding,
-            file,
-            precoder: OnceLock::new(),
-            map: OnceLock::new(),
-            checks,
-        }
+        Self { layout: *layout, coding, file, precoder: OnceLock::new(), checks }
     }
 
     /// Takes all the room that the file needs.
@@ -110,11 +102,6 @@ impl PrecodedFile {
             for &place in sum.terms() {
                 let _ = fadvise(&self.file, offset(place), ROW.try_into().ok(), Advice::WillNeed);
             }
-        }
-        if let Some(map) = self.map().filter(|_| matches!(wait, Wait::Never)) {
-            let row = |place| map[offset(place) as usize..].first_chunk().expect("it is sealed");
-            return (sum.make(|place| (row(place), checks[usize::from(place)])))
-                .map_err(|rotten| io::Error::new(io::ErrorKind::InvalidData, rotten));
         }
         let read = |place, row: &mut Row| {
             wait.read(&self.file, row, offset(place)).map(|()| checks[usize::from(place)])
@@ -175,12 +162,6 @@ impl PrecodedFile {
         self.file.write_all_at(&checks, self.checks_offset(generation))?;
         lock(&self.checks[generation as usize]).take();
         Ok(())
-    }
-
-    #[allow(unsafe_code, reason = "mapping a file")]
-    fn map(&self) -> Option<&memmap2::Mmap> {
-        // SAFETY: each sum is checked after it is made. A file that shrinks kills the process.
-        self.map.get_or_init(|| unsafe { memmap2::Mmap::map(&self.file) }.ok()).as_ref()
     }
 
     fn precoder(&self) -> &Precoder {

@@ -7,7 +7,6 @@ use crate::code::{CodedRow, ROW_BYTES};
 use crate::descriptor::Descriptor;
 use crate::ids::LayerIndex;
 use crate::layout::Layout;
-use crate::processor::prefetch;
 use crate::schedule::Schedule;
 use crate::tesla::{Chain, ChainKey, DISCLOSURE_LAG, Tagger};
 
@@ -78,8 +77,6 @@ impl Sealer {
         let from_column = &row[usize::from(schedule.place(number).column) * size..];
         if let Some(bytes) = from_column.get(..size) {
             symbol.copy_from_slice(bytes);
-            // A row that was made ahead has left the cache. Its next symbol loads during this one's cipher.
-            prefetch(&from_column[size..from_column.len().min(2 * size)]);
         } else {
             let (end_of_row, after) = symbol.split_at_mut(from_column.len());
             let (disclosed, padding) = after.split_at_mut(size_of::<ChainKey>());
