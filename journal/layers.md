@@ -68,7 +68,11 @@ The goal of 6 is missed: the best single run was 4.9. I expected far more from k
 Of about 38 µs for a row, 12 go to reading 3.6 precoded rows from the page cache, 10 to sending, and 16 to user space, where tags and packet protection take about a quarter each. A title on gigabit lines needs 4.5 Gbit/s at most, from up to three edges.
 
 Mapping the precoded file was tried later, in turn with reading it, on a machine that ran nothing else. Nine runs of each gave 4.4 to 6.5, with a median of 5.0, against 3.4 to 4.0, with a median of 3.6. Ten minutes
-before, reading had given 4.4 to 4.6 there. The map was not kept, or committed. It still misses the goal, a bad sector or a withdrawn title would kill the process with a signal, and a row that is not in memory would stall every layer.
+before, reading had given 4.4 to 4.6 there. The map was not kept. Its median still misses the goal, a bad sector or a withdrawn title would kill the process with a signal, and a row that is not in memory would stall every layer.
+
+Both were built again and run in turn on a busy machine, nine runs each. Reading gave 3.0 to 5.1 (median 3.3), and the map (304343f) 4.2 to 6.7 (median 4.4).
+Loading a row's next symbol during the cipher (967ccf6), which helped the carousel, gave 3.0 to 4.8 (median 3.4). That machine dropped idle pages from its cache, so a third of the layers were reading ahead.
+Of the time, 27% went to reading from the page cache, 18% to the ciphers and 13% to copying and zeroing cold rows.
 
 ## One thread was too few
 
