@@ -253,7 +253,7 @@ impl Writer {
         self.lease.set_awaited(awaited);
         let window = match self.pace.trial_left() {
             _ if is_timed && (is_slow || self.pace.trial_left() > 0) => {
-                trial.max(TRIAL.1).saturating_sub(self.pace.backlog())
+                (2 * trial.max(TRIAL.1)).saturating_sub(self.pace.backlog())
             }
             _ if self.is_hurried || (awaited > 0 && !self.lease.is_whole()) => AHEAD,
             0 => 0,

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::pace::{CATCHING_UP, KEEPING_UP, Look};
+use crate::pace::{BEHIND, CATCHING_UP, Look};
 
 /// The least time between trials.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(30);
 /// Before the next trial, the download receives this many times what the client took in the last.
 /// The second is for a client with a limit, whose user would miss a change sooner.
 const TRIAL_GAP: (u64, u64) = (1000, 40);
-/// A rate is measured over at least this time and these bytes.
+/// A rate is measured over at least this time and these bytes. A client that keeps up for as long has no limit.
 const MEASUREMENT: (Duration, u64) = (Duration::from_secs(4), 2 << 20);
 /// What a byte of a title takes on the line, with its packet's headers.
 const BITS_PER_BYTE: f64 = 8.0 * 1.06;
@@ -81,9 +81,9 @@ impl Limit {
             self.bytes_per_second.take_if(|_| look.has_passed);
             return;
         };
-        if now - slow.last_behind >= KEEPING_UP {
+        if now - slow.last_behind >= MEASUREMENT.0 {
             (self.slow, self.bytes_per_second) = (None, None);
-        } else if look.taken > 0 && now - slow.last_behind < KEEPING_UP / 10 {
+        } else if look.taken > 0 && now - slow.last_behind < BEHIND / 2 {
             // Some clients read in bursts, so a measurement runs from the start of one to another's.
             let (since, then) = *slow.measured_from.get_or_insert((now, self.cost - look.taken));
             let (time, bytes) = (now - since, self.cost - look.taken - then);

@@ -8,10 +8,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// A client is behind if it has left bytes unread for this long, and has paused after the second.
-const BEHIND: Duration = Duration::from_millis(300);
+pub(crate) const BEHIND: Duration = Duration::from_millis(300);
 const PAUSED: Duration = Duration::from_secs(3);
-/// A trial goes on this long after its last byte, and a client is slow until it has kept up for as long.
-pub(crate) const KEEPING_UP: Duration = Duration::from_millis(1500);
+/// A trial goes on this long after its last byte.
+const KEEPING_UP: Duration = Duration::from_millis(1500);
 /// The longest wait that limiters let a client make up for. A trial that takes longer shows nothing.
 pub(crate) const CATCHING_UP: Duration = Duration::from_secs(12);
 /// How often the socket is looked at while that decides anything, and otherwise.
