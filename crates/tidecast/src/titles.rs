@@ -95,7 +95,7 @@ impl Publish {
         eprintln!(
             "{news}: {} on {}, {}",
             DecimalBytes(title.bytes),
-            counted(title.channels as u64, "channel"),
+            counted(title.channels as u64, "multicast group"),
             state(title)
         );
         Ok(say!("{}  {}", title.object, title.name)?)
@@ -202,7 +202,7 @@ pub fn print_titles(titles: &[TitleStatus]) -> Result<()> {
             title.object.clone(),
         ]
     });
-    print_table(["TITLE", "STATE", "SIZE", "CHANNELS", "COPIES", "OBJECT"], rows)
+    print_table(["TITLE", "STATE", "SIZE", "GROUPS", "COPIES", "OBJECT"], rows)
 }
 
 fn listed(TitleStatus { name, object, release_at, .. }: &TitleStatus) -> Change {

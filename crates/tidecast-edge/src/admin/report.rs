@@ -76,7 +76,7 @@ pub struct TitleStatus {
     pub object: String,
     /// The object's length.
     pub bytes: u64,
-    /// How many channels it has.
+    /// How many multicast groups its channels have.
     pub channels: usize,
     /// Seconds since 1970 before which consoles are told to come back.
     pub release_at: Option<u64>,

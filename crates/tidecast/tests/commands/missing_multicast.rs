@@ -100,7 +100,7 @@ fn get_joins_toward_the_edges_and_says_why_when_nothing_comes() {
                 Some(cause) => {
                     assert!(said.len() == 1 && said[0].contains(cause), "{cause}: {printed}");
                     assert!(
-                        !printed.contains("on 1 channel") && !printed.contains(" channels\n"),
+                        !printed.contains("on 1 layer") && !printed.contains(" layers\n"),
                         "{printed}"
                     );
                 }
