@@ -37,3 +37,9 @@ A console maker brings its own sockets, threads and storage, so `Client` itself 
 
 Valgrind reported an uninitialised jump in the receiver's `Gateway::max_groups`. The optimiser had compared the time inside an
 `Option<(usize, Time)>` before its tag, which is harmless. A plain pair removed the report, so the library still needs no suppression.
+
+## TCP for a receiver
+
+A console maker's homes block UDP as often as anyone's, and without TCP a receiver also costs a relay twice the CPU and can't use a cache. The Rust `Client` hands its caller a `rustls` config, which C can't use.
+Giving C the plain bytes would have each maker pin relays' keys in its own TLS stack. So the library does the TLS, and the program only connects, sends and receives. It holds its first bytes until it is told
+that the connection is made, so the program needs no queue. It is asked for by a call, since a program that ignored the new actions would lose 0.7 s at its first relay.

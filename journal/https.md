@@ -19,7 +19,7 @@ Three ways to choose between UDP and the tunnel failed on paper.
 - Changing over after a silence: an outage looks the same, and a fleet whose firewall admits no TCP would lose those consoles.
 
 So datagrams go by UDP until a tunnel has been accepted, and the handshake then starts again. The tests block UDP both ways, each way alone, above 40 bytes, and in the middle of a download.
-The C library's portable calls have no tunnel, since their caller owns the sockets.
+The C library's portable calls at first had no tunnel, since their caller owns the sockets. See [the C library](c-library.md#tcp-for-a-receiver).
 
 ## What a cache keeps
 
@@ -43,6 +43,8 @@ The plan was to keep QUIC for every home that can use it. The measurements ended
 
 QUIC's profile is flat: about a quarter in quinn, a seventh in copies and the allocator, and over a quarter in the kernel. Nothing there would double it. Part of the lead over nginx is the cipher's,
 as its OpenSSL 3.0 took 30% of the core and has no code for this processor's wide AES instructions. This kernel has no TLS of its own.
+
+Four later pairs of the second row, on a busier machine, gave the relay 9.5, 4.7, 6.8 and 5.5, and nginx 6.5, 7.7, 7.6 and 7.0. The relay's profile was 55% kernel, 9% cipher and 5% checksums, with nothing else over 3%.
 
 **A wrong result.** The first runs gave QUIC 19 Gbit/s a core, and 35 on slow lines. They counted bytes on the wire, and the consoles that the relay could not keep up with had gone to the edge, on other cores.
 The script now subtracts the edge's bytes.

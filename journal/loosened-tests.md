@@ -30,3 +30,18 @@ parity, trains and link estimates. These ask for less than they did:
 | A fleet of 0.1 opens | Its edges served at once | They are held, and resumed | An archive is an old backup. That left an upgrade in place untested, so a test of that was added |
 
 The storage tests' allowance for surplus rows had gone from 12 to 24 in c7783ae, with no reason given. It is 12 again.
+
+## With the present controller
+
+`tests/own_line.rs` in the simulation succeeded the old controller's tests. Those of a halved line and of random loss are as strict. That of a steady line is not, because it leaves out the start, where the old controller
+measured with trains and this one overshoots. These are its six lines at 6f33b02:
+
+| Seconds | Full, with a bound of 0.95 | Dropped, with a bound of 0.3% |
+|---|---|---|
+| The first 20, as in 02b85f4 | 0.913 to 0.977 | 1.5 to 4.8% |
+| 6 to 60 | 0.989 or more | 0.41 and 0.46% on the two policers, and at most 0.04% elsewhere |
+| 10 to 70, as it is now | 0.986 or more | At most 0.04% |
+
+Its bound on the queue is also for the mean of 60 s, where it was for the mean of each second's longest. The old tests of leaves that lose no packet, and of taking the line back from another download, have no successor there.
+
+The test of missing multicast looked for the word "channel" in `get`'s progress, which had come to say "layer", so that check could not fail. It has the present word.

@@ -90,7 +90,66 @@ They rested and tried again as consoles do, while real consoles of 25 Mbit/s wer
 Even a refusal needs the handshake's first keys, so refusing a crowd took seconds, and meanwhile the relay's own consoles judged it slow and left too. The limit leaves them two thirds of a core, and the third row is what happens when they need more.
 The first run with TCP showed a relay that was not disturbed at all, but no newcomer had connected either. The stand-ins' 2,560 addresses were on the relay's own subnet, which probably overflowed its table of neighbours. They are now behind a route.
 
-Not measured: that crowd's orders at the edges, while it waits for a place. Those go through the edge's usual budget.
+### Real consoles
+
+`scripts/relay-loss` has real consoles of 3 Mbit/s on HTTPS, a near and a far relay and an edge, all on four cores. Each row is one run.
+
+| Fault | Consoles | Time lost: median, worst | From the edge afterwards |
+|---|---|---|---|
+| The near relay is killed | 500 | 0.6 s, 1.2 s | None |
+| Its packets are dropped | 500 | 1.5 s, 2.7 s | None |
+| Both relays' are | 4 of 25 Mbit/s | 2.4 s, 2.4 s | All |
+| | 100 | 2.4 s, 2.5 s | All |
+| | 500 | 5.5 s, 8.6 s | All |
+
+The last row asks for 1.5 Gbit/s of QUIC with both ends on those cores, and is probably their limit. The 3 s hold only while the next source has room.
+
+The script's first run showed 1,000 consoles at a relay that had 500. A ticket's holder was a hash under the epoch's key, so over HTTPS each console took a second place at each new epoch, and kept the
+first for 5 s. A relay that was over half full would have refused its own consoles. The hash is now under the title's own secret. Counting places for each epoch apart was the other option, and
+would have let newcomers take the places of those who had yet to renew.
+
+### At an edge
+
+If 100,000 consoles have no relay left, each of 24 edges gets about 4,000. A copy of `edge_load` had that many of its 20,000 stand-ins keep six blocks on order, all from within 250 ms. The edge had one shard.
+
+| Run | Members lost | The shard's core | Unicast | Longest gap in one's bytes |
+|---|---|---|---|---|
+| Title on tmpfs | 0 | 92% | 214 Mbit/s | 4.7 s |
+| The same, under `perf` | 0 | 87% | 101 Mbit/s | 11.6 s |
+| Title on ext4 | 0 | 93% | 160 Mbit/s | 10.9 s |
+
+So members keep their channels, and the stranded get a trickle. Turns were two packets each, and the profile was flat. Stand-ins don't complain of a stall, so the gaps don't show whether promise 3 held.
+An earlier run, whose stand-ins arrived at 2,000 a second with their hash lists, admitted only 3,085 and is left out. 100,000 real consoles have not been run.
+
+## A pause is not slowness
+
+`one_relay_serves_both_families` failed once, with its relay sending too little. 40 runs of its steps, eight at once on one core or four, did not repeat that, though a starved core often had a console call its relay slow.
+Stopping the relay did:
+
+| Pause | Copies that the relay sent to two consoles |
+|---|---|
+| 0.5 s, 0.8 s | 2.03 |
+| 1.0 s, 1.5 s | 0.42, 0.41 |
+
+The mean over 1.25 s falls under half before the 1.1 s of silence are up. So every silent relay was slow and not dead, and was shunned for 16 to 48 s where a dead one rests for 2 to 6. A home's Wi-Fi would have done the same.
+A relay is now slow only once its slow steps have cost 1.25 s. The first version let each good step cancel its own length of that, and a relay that sent for one step in three then cost 4.9 s.
+
+Reading found a second way to the same failure. An edge that learnt of a console's first relay just after its offer told it only 10 s later. It now does so at once, if the console is fetching.
+Which of the two the test had met is not known.
+
+## Caches in status
+
+| Option | Verdict |
+|---|---|
+| Edges count the consoles that say they use a cache | Shows nothing before a release, which is when it matters |
+| `status` probes them | An operator's machine may not reach them, and the alerts would not know |
+| **The origin probes them, and reports for them** | A request with no ticket goes through the cache to the origin, so it tests both. Edges then treat a cache like any relay |
+
+A cache's rate is still not known, since hits never reach the origin.
+
+## The unit
+
+The relay's unit was emulated with `setpriv`: no root, one ambient capability, port 443, a read-only config and no writable code. It filled, served over HTTPS with BBR, and reported. It has not run under systemd itself.
 
 ## A thousand relays
 
