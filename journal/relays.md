@@ -117,8 +117,9 @@ If 100,000 consoles have no relay left, each of 24 edges gets about 4,000. A cop
 | Title on tmpfs | 0 | 92% | 214 Mbit/s | 4.7 s |
 | The same, under `perf` | 0 | 87% | 101 Mbit/s | 11.6 s |
 | Title on ext4 | 0 | 93% | 160 Mbit/s | 10.9 s |
+| The same at a8418dc, after the edge's work on overload | 0, 0 | 99%, 100% | 842, 1,186 Mbit/s | 12.2 s, 9.1 s |
 
-So members keep their channels, and the stranded get a trickle. Turns were two packets each, and the profile was flat. Stand-ins don't complain of a stall, so the gaps don't show whether promise 3 held.
+So members keep their channels, and the stranded get a trickle. In the last two runs no key ran out, and four real consoles that came meanwhile were each on layers within 3 s. Stand-ins don't complain of a stall, so the gaps don't show whether promise 3 held.
 An earlier run, whose stand-ins arrived at 2,000 a second with their hash lists, admitted only 3,085 and is left out. 100,000 real consoles have not been run.
 
 ## A pause is not slowness
@@ -133,6 +134,7 @@ Stopping the relay did:
 
 The mean over 1.25 s falls under half before the 1.1 s of silence are up. So every silent relay was slow and not dead, and was shunned for 16 to 48 s where a dead one rests for 2 to 6. A home's Wi-Fi would have done the same.
 A relay is now slow only once its slow steps have cost 1.25 s. The first version let each good step cancel its own length of that, and a relay that sent for one step in three then cost 4.9 s.
+A pause of 1.0 s now gives 2.03 copies. One of 1.5 s is a death, as it should be, and gives 1.22, so the test can still fail on a host that stops its relay for that long.
 
 Reading found a second way to the same failure. An edge that learnt of a console's first relay just after its offer told it only 10 s later. It now does so at once, if the console is fetching.
 Which of the two the test had met is not known.
