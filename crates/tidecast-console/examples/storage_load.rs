@@ -100,9 +100,8 @@ fn span(place: usize) -> Vec<u8> {
 
 fn hash_list(length: usize) -> Result<HashList, Box<dyn Error>> {
     let (generations, mut nodes) = (length / GENERATION, Vec::new());
-    let spans = Vec::from_iter((0..GENERATION / SPAN).map(span));
-    for bytes in spans.iter().cycle().take(generations * spans.len()) {
-        nodes.push(block_hash((nodes.len() * SPAN) as u64, bytes));
+    for bytes in (0..GENERATION / SPAN).map(span) {
+        (0..generations).for_each(|_| nodes.push(block_hash((nodes.len() * SPAN) as u64, &bytes)));
     }
     let mut top = nodes.clone();
     while top.len() > 2 {

@@ -19,8 +19,8 @@ const GENERATION_COST: u32 = 8;
 
 /// An object's spans and generations, which follow from its length alone.
 ///
-/// A span is an aligned run of the object, and a subtree of its hash. A generation is a run of
-/// consecutive spans, and the first few have one more than the others.
+/// A span is an aligned run of the object, and a subtree of its hash. Span `s` is in generation
+/// `s % generations`, so any long run of the object counts evenly towards every generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Coding {
     length: u64,
@@ -70,8 +70,7 @@ impl Coding {
 
     /// The generation that a block is in.
     pub fn generation_of(&self, block: BlockIndex) -> Generation {
-        let (span, (each, longer)) = (self.span_of(block), self.deal());
-        (span / (each + 1)).max(span.saturating_sub(longer) / each)
+        self.span_of(block) % self.generations
     }
 
     /// A generation's blocks, in rising order.
@@ -89,8 +88,7 @@ impl Coding {
     /// The ids of a block's source rows in its generation.
     pub fn rows_of(&self, block: BlockIndex) -> Range<u32> {
         let within = (u64::from(block) << self.block_log2) % (1 << self.span_log2);
-        let first = (self.span_of(block) - self.first_span(self.generation_of(block)))
-            * self.rows_per_span();
+        let first = self.span_of(block) / self.generations * self.rows_per_span();
         let first = first + rows_for(0..within);
         first..first + self.rows_in(block)
     }
@@ -110,7 +108,8 @@ impl Coding {
         &self,
         generation: Generation,
     ) -> impl DoubleEndedIterator<Item = u32> + ExactSizeIterator + use<> {
-        self.first_span(generation)..self.first_span(generation.saturating_add(1))
+        let first = if generation < self.generations { generation } else { self.spans() };
+        (first..self.spans()).step_by(self.generations.max(1) as usize)
     }
 
     /// The offsets that a span covers.
@@ -134,16 +133,6 @@ impl Coding {
     /// How many levels above the blocks the spans are, in the object's tree.
     pub fn span_height(&self) -> u32 {
         (self.span_log2 - self.block_log2).into()
-    }
-
-    /// The spans in each generation, and how many generations have one more.
-    fn deal(&self) -> (u32, u32) {
-        (self.spans() / self.generations.max(1), self.spans() % self.generations.max(1))
-    }
-
-    fn first_span(&self, generation: Generation) -> u32 {
-        let (each, longer) = self.deal();
-        generation.min(self.generations) * each + generation.min(longer)
     }
 
     fn rows_per_span(&self) -> u32 {
