@@ -43,11 +43,3 @@ pub use tidecast_wire::refusal::Refusal;
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
-
-pub(crate) fn x(name: &str) -> Option<usize> {
-    static V: std::sync::OnceLock<Vec<(String, String)>> = std::sync::OnceLock::new();
-    V.get_or_init(|| std::env::vars().filter(|it| it.0.starts_with("X")).collect())
-        .iter()
-        .find(|it| it.0 == name)
-        .map(|it| it.1.parse().unwrap())
-}

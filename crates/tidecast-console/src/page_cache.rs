@@ -18,7 +18,7 @@ pub fn is_too_large(length: u64) -> bool {
         let kib = figures.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?;
         Some(kib.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
     };
-    crate::x("XLARGE").is_some() || available().is_some_and(|bytes| length > bytes / 2)
+    available().is_some_and(|bytes| length > bytes / 2)
 }
 
 /// Lets go of the pages that are synced.

@@ -99,8 +99,7 @@ impl Checkpoints {
 
     pub fn attach(&self, file: Arc<ScratchFile>) -> Arc<dyn Scratch> {
         lock(&self.shared.state).scratch = Some(file.clone());
-        let most_doubles =
-            crate::x("XDOUBLES").unwrap_or(file.symbols().len() / GENERATIONS_PER_DOUBLE);
+        let most_doubles = file.symbols().len() / GENERATIONS_PER_DOUBLE;
         Arc::new(CheckpointedScratch { file, shared: self.shared.clone(), most_doubles })
     }
 
@@ -162,9 +161,7 @@ impl State {
     /// When the next checkpoint starts, if there is work for one.
     fn due(&self) -> Option<Instant> {
         let Work { claims, claims_since, rows_since, released, .. } = &self.waiting;
-        let is_urgent = released.len() >= crate::x("XGROUP").unwrap_or(1)
-            || (self.is_flushing && !released.is_empty())
-            || claims.len() >= MAX_UNCLAIMED;
+        let is_urgent = !released.is_empty() || claims.len() >= MAX_UNCLAIMED;
         let blocks = claims_since.map(|since| since + BLOCK_INTERVAL);
         let first = blocks.into_iter().chain(rows_since.map(|since| since + ROW_INTERVAL)).min();
         if is_urgent || (self.is_flushing && first.is_some()) {

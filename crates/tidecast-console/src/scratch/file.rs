@@ -144,7 +144,7 @@ impl ScratchFile {
 
     /// Lets the page cache drop synced rows.
     pub(crate) fn leave_cache(&self) {
-        self.direct.get_or_init(|| self.file.open_direct(File::options().read(true).write(true)));
+        self.direct.get_or_init(|| self.file.open_direct(File::options().read(true)));
         page_cache::release(self.file.file());
     }
 
@@ -159,7 +159,7 @@ impl ScratchFile {
     }
 
     fn write_len(&self) -> usize {
-        let first = || crate::x("XLEN").unwrap_or(share_of(GATHERED + LENT, self.regions.len()));
+        let first = || share_of(GATHERED + LENT, self.regions.len());
         self.later_write_len.get().copied().unwrap_or_else(first)
     }
 
@@ -189,16 +189,7 @@ impl ScratchFile {
         };
         let pages = &mut buffer[..len.next_multiple_of(PAGE)];
         pages[*len..].fill(0);
-        let at = self.format.region(generation).start + end - *len as u64;
-        if crate::x("XDIRECT").is_some() {
-            self.direct
-                .get_or_init(|| self.file.open_direct(File::options().read(true).write(true)))
-                .as_ref()
-                .unwrap()
-                .write_all_at(pages, at)?;
-        } else {
-            self.write(pages, at)?;
-        }
+        self.write(pages, self.format.region(generation).start + end - *len as u64)?;
         buffer.copy_within(*len - *len % PAGE..*len, 0);
         (*len, region.is_dirty) = (*len % PAGE, false);
         Ok(())
@@ -251,12 +242,7 @@ impl ScratchFile {
     }
 
     fn scan(&self, generation: Generation, range: Range<u64>) -> Scan<'_> {
-        let file = self
-            .direct
-            .get()
-            .and_then(Option::as_ref)
-            .filter(|_| crate::x("XAHEAD").is_none())
-            .unwrap_or(self.file.file());
+        let file = self.direct.get().and_then(Option::as_ref).unwrap_or(self.file.file());
         Scan { file, format: &self.format, generation, range }
     }
 
@@ -432,19 +418,6 @@ impl Scratch for ScratchFile {
                 each(&self.rows_in(generation, piece, buffer));
             }
         });
-        if crate::x("XAHEAD").is_some() && generation + 1 < self.coding.generations() {
-            let (r, file) = (self.used(generation + 1), self.file.file().clone());
-            std::thread::spawn(move || {
-                for at in r.step_by(1 << 20) {
-                    let _ = rustix::fs::fadvise(
-                        &*file,
-                        at,
-                        std::num::NonZero::new(1 << 20),
-                        rustix::fs::Advice::WillNeed,
-                    );
-                }
-            });
-        }
         Ok(())
     }
 
