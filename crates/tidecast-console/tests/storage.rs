@@ -75,10 +75,14 @@ impl<'a> Run<'a, FileSink> {
 }
 
 impl<'a, S: Sink> Run<'a, S> {
-    fn new(title: &'a Title, mut sink: S) -> Self {
+    fn new(title: &'a Title, sink: S) -> Self {
+        Self::on_threads(title, sink, 2)
+    }
+
+    fn on_threads(title: &'a Title, mut sink: S, threads: usize) -> Self {
         thread_local!(static RUNS: Cell<u64> = const { Cell::new(2) });
         let (wake, woken) = mpsc::channel();
-        let settings = Settings { uses_channels: true, threads: 2, old_versions: Vec::new() };
+        let settings = Settings { uses_channels: true, threads, old_versions: Vec::new() };
         let wake = Arc::new(move || _ = wake.send(()));
         let storage = Storage::open(&mut sink, title.layout, &settings, wake).unwrap();
         // No two runs get the same rows, as on a channel.
@@ -327,6 +331,21 @@ fn a_download_that_ends_at_any_step_of_a_decode_does_not_wait_for_it_and_keeps_i
         while run.woken.recv_timeout(Duration::from_millis(100)).is_ok() {}
     }
     assert_eq!(complete(&title, folder.path()), 0);
+}
+
+#[test]
+fn one_thread_decodes_every_generation_that_is_waiting() {
+    let (title, folder) = (Title::new(200 * SPAN), TempDir::new().unwrap());
+    let mut run = Run::on_threads(&title, FileSink::new(folder.path().join("game")).unwrap(), 1);
+    let generations = 0..title.coding.generations();
+    assert!(generations.len() > 1);
+    generations.clone().for_each(|it| run.receive(it, title.coding.rows(it) + SURPLUS));
+    generations.clone().for_each(|it| run.storage.decode(it).unwrap());
+    for generation in generations {
+        assert!(matches!(run.finding(), Finding::Decoded(it, Decoded::Proven) if it == generation));
+    }
+    run.sink.finish().unwrap();
+    assert!(fs::read(folder.path().join("game")).unwrap() == title.bytes);
 }
 
 #[test]

@@ -248,9 +248,6 @@ impl ScratchFile {
 
     /// The pieces of a generation's rows, each with what is to be added to its rows' ids.
     fn pieces(&self, generation: Generation) -> io::Result<Vec<(Range<u64>, u64, RowId)>> {
-        if self.later_write_len.get().is_none() {
-            self.shrink_tails()?;
-        }
         let mut region = lock(&self.regions[generation as usize]);
         self.write_tail(generation, &mut region)?;
         region.tail = None;
@@ -373,7 +370,11 @@ impl Scratch for ScratchFile {
         self.write(hashes.nodes().as_flattened(), self.format.hash_list)
     }
 
+    /// A decode asks this first, before it takes its memory.
     fn changed_spans(&self, generation: Generation) -> Vec<u32> {
+        if self.later_write_len.get().is_none() {
+            let _the_next_write_reports_a_failure = self.shrink_tails();
+        }
         let changed = lock(&self.regions[generation as usize]).tally.changed;
         let spans = self.coding.spans_of(generation).enumerate();
         spans
