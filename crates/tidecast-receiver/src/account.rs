@@ -1,12 +1,10 @@
 //! Accounts for a download's time.
 
 use crate::event::TimeSpent;
+use crate::tuning::FULL;
 use tidecast_wire::code::ROW_BYTES;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::time::Time;
-
-/// A line this well used counts as full.
-const FULL: f64 = 0.9;
 
 /// Packets by what became of them, and time with the line part empty.
 #[derive(Default)]

@@ -12,6 +12,10 @@ const fn millis(millis: u64) -> Duration {
 
 /// A sample lasts this long and has this many packets, so that its quickest packet met no burst.
 pub const SAMPLE: (Duration, u32) = (millis(40), 6);
+/// A rate is measured on this many packets, if they come soon enough.
+pub const PACKETS: u32 = 300;
+/// A train of packets lasts this long, which is more than a shaper's timer errs by, and less than a sender's burst.
+pub const TRAIN: Duration = Duration::from_micros(400);
 /// A delay of this long, and of this many packets' time, is a queue and not jitter.
 pub const QUEUE: (f64, f64) = (0.007, 2.5);
 /// Two quartz clocks drift apart by less than this, so the path's least delay may rise as fast.
@@ -21,6 +25,8 @@ pub const BASE_MEMORY: Duration = millis(12_000);
 /// Loss counts as congestion once it is this far above the line's own, besides chance.
 pub const LOSS: f64 = 0.02;
 
+/// A queue stands if more than this share of samples meet it.
+pub const MOSTLY: f64 = 0.6;
 /// A judgement of a state that lasts is made on this long.
 pub const STEADY_SPAN: Duration = millis(1000);
 
@@ -37,9 +43,7 @@ pub const MARGIN: f64 = 0.005;
 /// Congestion must last this long before a console that did not cause it cuts its rate. The line is
 /// full meanwhile, and a neighbour's probe is over sooner.
 pub const PATIENCE: Duration = millis(1200);
-/// A queue is drained in this many seconds.
-pub const DRAIN_TIME: f64 = 1.0;
-/// That gives up at least and at most these shares. The least outweighs the error of a measurement.
+/// Draining a queue gives up at least and at most these shares. The least outweighs the error of a measurement.
 pub const DRAIN_SHARE: (f64, f64) = (0.03, 0.3);
 /// The first step of a probe, on a line that is at its best, and on one that has slowed.
 pub const PROBE_STEP: (f64, f64) = (0.05, 0.15);
@@ -48,27 +52,28 @@ pub const STEP_GAIN: f64 = 4.0;
 /// A line has slowed if it carries this share less than its best, which is forgotten after [`MEMORY`].
 pub const SLOWED: f64 = 0.05;
 pub const MEMORY: Duration = millis(600_000);
+/// The seconds of queue that a line usually has room for.
+pub const BUFFER: f64 = 0.1;
 /// The deepest token bucket that a probe waits out, in seconds of the line.
 pub const DEEPEST_BUCKET: f64 = 0.4;
-/// The seconds between probes, at least and at most, on a line that is at its best and on one that has slowed.
-pub const PROBE_PAUSE: (f64, f64) = (8.0, 64.0);
-pub const SLOWED_PAUSE: (f64, f64) = (1.0, 4.0);
-/// Probes that fail may waste this share of a line that is at its best.
-pub const PROBE_BUDGET: f64 = 0.003;
+/// The least and the most between probes on a line that is at its best. The most keeps a calm line
+/// under two joins and leaves a minute.
+pub const PROBE_PAUSE: (Duration, Duration) = (millis(8000), millis(180_000));
+/// Probes keep joins and leaves this far apart on average.
+pub const CHANGE_GAP: Duration = millis(1150);
 
 // Sharing.
 
 /// What a console keeps of its line beside another download.
 pub const FAIR_SHARE: f64 = 0.51;
-/// More cuts than this, with no [`ALONE_AFTER`] between them, are the work of another download.
+/// More cuts than this, with no long calm between them, are the work of another download.
 pub const CUTS: u32 = 2;
-pub const ALONE_AFTER: Duration = millis(5000);
-/// A search goes on while a step brings this share more.
-pub const SEARCH_GAIN: f64 = 0.12;
+/// A console that overfills its line gets at least this share of it, whatever else is on it.
+pub const LEAST_SHARE: f64 = 0.2;
+/// What a console takes while it looks for the path's least delay. At 0.7, Reno refills the queue before it has emptied.
+pub const PAUSE_SHARE: f64 = 0.3;
 /// The consoles of a link that overflows lower their ceiling this often. It outlasts a slow leave.
 pub const ROUND: Duration = millis(2800);
-/// An overflow that is mild, and outlasts so many rounds, is another download's.
-pub const MILD_ROUNDS: u32 = 4;
 /// A path is jammed if the last packet before a silence met this many seconds of queue.
 pub const JAM: f64 = 0.06;
 /// Loss past this is more than another download causes.
@@ -80,16 +85,12 @@ pub const DOUBT: Duration = millis(15_000);
 
 /// Packets a second that a console takes however bad its line. They make a row in under 2 s.
 pub const FEWEST_PACKETS: f64 = 8.0;
-/// A change of layers must pay for itself within this many seconds.
-pub const HORIZON: f64 = 30.0;
 /// Each join or leave must gain this share, on a line that is at its best and on one that has slowed.
 pub const CHANGE_COST: (f64, f64) = (0.002, 0.008);
 /// Groups to use until a join fails, and the fewest that a single failure is taken to show.
 pub const GROUPS: (usize, usize) = (8, 4);
 /// Plain IGMP forwards a group for 2 s after a leave (RFC 3376, section 8.8).
 pub const SLOW_LEAVE: Duration = millis(2100);
-/// A leave that takes effect sooner than this is a fast one.
-pub const FAST_LEAVE: Duration = millis(800);
 /// A layer that brings nothing for this long has failed. It outlasts a failover and a brief cut,
 /// after which a whole crowd would otherwise join again at once.
 pub const SILENCE: Duration = millis(600);
@@ -105,5 +106,3 @@ pub const CAP_TEST: f64 = 0.3;
 
 /// The last of a title may go by unicast, up to this share, when few of a channel's packets bring it.
 pub const TOP_UP: f64 = 2e-4;
-/// A title that the slowest line carries in this many seconds is not worth a channel's startup.
-pub const SMALL_TITLE: f64 = 1.0;

@@ -17,8 +17,12 @@ fn shaper(bucket_ms: u64, queue_ms: u64) -> LineKind {
 /// Plays the first `seconds` of a download that begins at second 1.
 fn play(line: &LineKind, faults: &[Fault], seconds: usize) -> Outcome {
     let mode = Mode::Measured { until: Duration::from_secs(seconds as u64) };
-    let mut scenario =
-        Scenario { length: 1 << 29, faults: faults.to_vec(), mode, ..Scenario::steady(1, 1) };
+    let mut scenario = Scenario {
+        length: 1 << if seconds > 200 { 31 } else { 29 },
+        faults: faults.to_vec(),
+        mode,
+        ..Scenario::steady(1, 1)
+    };
     (scenario.provider.slowest_line_bps, scenario.provider.fastest_line_bps) =
         (4_000_000, 50_000_000);
     (scenario.customers[0].rate_bps, scenario.customers[0].line) = (LINE_BPS as u64, line.clone());
@@ -51,6 +55,30 @@ fn any_line_is_filled_and_not_overfilled() {
         let queue = play(&line, &[], 60).lines[0].queue_delay;
         assert!(queue < Duration::from_millis(15), "{queue:?} on {line:?}");
     }
+}
+
+/// Joins and leaves a minute in this span of a download.
+fn changes(line: &LineKind, faults: &[Fault], seconds: Range<usize>) -> f64 {
+    let [before, after] = [seconds.start, seconds.end]
+        .map(|until| play(line, faults, until).lines[0].membership_changes);
+    60.0 * (after - before) as f64 / seconds.len() as f64
+}
+
+#[test]
+fn a_calm_line_changes_groups_at_most_twice_a_minute_once_it_is_known() {
+    let changes = changes(&shaper(40, 100), &[], 120..600);
+    assert!(changes > 0.0 && changes <= 2.0, "{changes}");
+}
+
+#[test]
+fn a_line_that_keeps_changing_changes_groups_less_than_once_a_second() {
+    let step = |nth: u32| Fault {
+        at: Duration::from_secs(5) * nth,
+        lasts: Duration::from_secs(5),
+        trouble: Trouble::Line(0, Change::Rate { factor: [0.8, 0.45, 0.6][nth as usize % 3] }),
+    };
+    let changes = changes(&shaper(40, 100), &Vec::from_iter((1..40).map(step)), 40..200);
+    assert!(changes <= 60.0, "{changes}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Runs the first few hundred seeds. Each failure is printed with the command that replays it.
 
-use tidecast_sim::{Trial, sweep};
+use tidecast_sim::{Trial, in_parallel, sweep};
 
 #[test]
 fn the_promises_hold_under_random_faults() {
@@ -76,4 +76,15 @@ fn seeds_that_once_broke_a_promise_keep_them_all() {
     let seeds = faults.map(|seed| (Trial::Faults, seed)).into_iter().chain(others);
     let failures = seeds.flat_map(|(trial, seed)| sweep(trial, seed..seed + 1, 1, false).1);
     assert_eq!(Vec::from_iter(failures), [""; 0]);
+}
+
+#[test]
+fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
+    let seeds = [
+        1026, 1099, 1181, 1280, 1290, 2014, 2018, 2037, 2059, 2064, 2088, 2229, 2231, 2233, 2255,
+        2467, 2480, 2578, 2598,
+    ];
+    let failures =
+        in_parallel(&seeds, 2, |&seed| sweep(Trial::Recovery, seed..seed + 1, 1, false).1);
+    assert_eq!(failures.concat(), [""; 0]);
 }

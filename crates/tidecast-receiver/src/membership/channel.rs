@@ -23,10 +23,7 @@ use super::sources::Sources;
 use crate::event::Event;
 use crate::outbox::{Outbox, Output};
 use crate::path::{Arrival, Gateway};
-use crate::tuning::{DOUBT, HEAVY_LOSS, RETRY, SILENCE, SLOW_LEAVE};
-
-/// A layer under this share of the console's rate is too slow to wait for.
-const MINOR: f64 = 0.02;
+use crate::tuning::{DOUBT, HEAVY_LOSS, LEAST_STEP, RETRY, SILENCE, SLOW_LEAVE};
 
 /// What a channel's packets turn out to be.
 pub(crate) enum Heard<'a> {
@@ -183,7 +180,7 @@ impl Channel {
                 others.fold((0, 0.0), |(count, bps), (_, it)| (count + 1, bps + it.rate_bps));
             let leaving = if gateway.is_small() { leaving } else { 0 };
             let has_room = self.joined().count() + leaving < gateway.max_groups(now)
-                && (overfill || leaving_bps <= MINOR * self.joined_bps());
+                && (overfill || leaving_bps <= LEAST_STEP * self.joined_bps());
             if has_room || layer.is_some_and(is_leaving) {
                 self.join(now, index, outbox);
             }
@@ -194,7 +191,8 @@ impl Channel {
     pub fn settled(&self, wanted: impl Fn(LayerIndex) -> bool) -> Option<Time> {
         let rate = |index| self.plan.rate_bps(&self.layout, index) as f64;
         let layers = (0..self.layers.len() as LayerIndex).filter(|index| wanted(*index));
-        let least_bps = MINOR * layers.clone().map(rate).sum::<f64>();
+        // A layer that adds less than a step is too slow to wait for.
+        let least_bps = LEAST_STEP * layers.clone().map(rate).sum::<f64>();
         let mut major = layers.filter(|index| rate(*index) >= least_bps);
         major.try_fold(Time::default(), |settled, index| {
             let layer = self.layers[usize::from(index)].as_ref().filter(|it| it.left.is_none())?;

@@ -38,6 +38,11 @@ impl Gateway {
         if self.leaves_fast == Some(true) { Duration::ZERO } else { SLOW_LEAVE }
     }
 
+    /// A leave seemed fast or slow. Congestion may end by chance just after one, so a single fast leave only casts doubt on slow ones.
+    pub fn left(&mut self, was_fast: bool) {
+        self.leaves_fast = Some(was_fast).filter(|_| !was_fast || self.leaves_fast != Some(false));
+    }
+
     /// How long a join may bring nothing.
     pub fn patience(&self) -> Duration {
         SILENCE.max(self.join_delay * 2)

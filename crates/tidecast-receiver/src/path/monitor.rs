@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use super::window::{Sample, Window};
-use crate::tuning::{BASE_MEMORY, CLOCK_DRIFT, SAMPLE, SILENCE};
+use crate::tuning::{BASE_MEMORY, CLOCK_DRIFT, FULL, PACKETS, SAMPLE, SILENCE, TRAIN};
 
 /// Seconds of delay that are more than another path adds, and less than a jump of the clock.
 const SHIFT: Range<f64> = 0.04..4.0;
@@ -28,11 +28,13 @@ pub(crate) struct Arrival {
 #[derive(Default)]
 pub(crate) struct Monitor {
     /// Oldest first, for as long as [`BASE_MEMORY`].
-    samples: VecDeque<Sample>,
+    samples: Vec<Sample>,
     open: Option<Sample>,
     /// The lateness of a packet that meets no queue.
     base: Option<f64>,
     last_arrival: Time,
+    /// When the latest [`PACKETS`] came.
+    arrivals: VecDeque<Time>,
     /// Seconds of queue that the latest packet met.
     pub last_queue: f64,
 }
@@ -49,6 +51,10 @@ impl Monitor {
             self.forget();
         }
         self.last_queue = queue;
+        self.arrivals.push_back(at);
+        if self.arrivals.len() > PACKETS as usize {
+            self.arrivals.pop_front();
+        }
         self.last_arrival = self.last_arrival.max(at);
         let is_full = |open: &mut Sample| {
             let age = at - open.began;
@@ -80,13 +86,29 @@ impl Monitor {
     }
 
     /// The samples that began at `time` or later.
-    pub fn since(&mut self, time: Time) -> Window<'_> {
-        Window::new(self.samples.make_contiguous(), self.base.unwrap_or_default()).since(time)
+    pub fn since(&self, time: Time) -> Window<'_> {
+        Window::new(&self.samples, self.base.unwrap_or_default()).since(time)
+    }
+
+    /// The packets a second that a busy bottleneck carries for all its flows, if that shows. Packets that
+    /// stood together in its queue come just so fast, and so many short trains have one speed.
+    pub fn train_speed(&self) -> Option<f64> {
+        let elapsed = *self.arrivals.back()? - *self.arrivals.front()?;
+        let gaps = 1 + (TRAIN * PACKETS).div_duration_f64(elapsed.max(TRAIN)) as usize;
+        let trains = self.arrivals.iter().zip(self.arrivals.iter().skip(gaps));
+        let mut seconds =
+            Vec::from_iter(trains.map(|(first, last)| (*last - *first).as_secs_f64()));
+        seconds.sort_by(f64::total_cmp);
+        let spread = |alike: &[f64]| alike[alike.len() - 1] / alike[0].max(f64::MIN_POSITIVE);
+        // The slower half of them had other packets in between, or a pause of the sender's.
+        let quarters = seconds[..seconds.len() / 2].windows(seconds.len() / 4 + 1);
+        let alike = quarters.min_by(|a, b| spread(a).total_cmp(&spread(b)))?;
+        (spread(alike) * FULL * FULL < 1.0).then(|| gaps as f64 / alike[alike.len() / 2])
     }
 
     /// Seconds of queue in the latest sample.
     pub fn queue(&self) -> f64 {
-        self.samples.back().zip(self.base).map_or(0.0, |(last, base)| last.lateness - base)
+        self.samples.last().zip(self.base).map_or(0.0, |(last, base)| last.lateness - base)
     }
 
     /// Whether packets have been coming so often that a pause in them means something.
@@ -96,12 +118,10 @@ impl Monitor {
     }
 
     fn close(&mut self, sample: Sample) {
-        let elapsed = self.samples.back().map_or(Duration::ZERO, |last| sample.began - last.began);
+        let elapsed = self.samples.last().map_or(Duration::ZERO, |last| sample.began - last.began);
         let drifted = self.base.map(|base| base + CLOCK_DRIFT * elapsed.as_secs_f64());
         self.base = Some(drifted.map_or(sample.lateness, |base| base.min(sample.lateness)));
-        while self.samples.front().is_some_and(|first| sample.began - first.began > BASE_MEMORY) {
-            self.samples.pop_front();
-        }
-        self.samples.push_back(sample);
+        self.samples.retain(|kept| sample.began - kept.began <= BASE_MEMORY);
+        self.samples.push(sample);
     }
 }

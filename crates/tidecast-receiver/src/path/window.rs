@@ -83,6 +83,11 @@ impl<'a> Window<'a> {
         self.samples.last().map_or(0.0, |last| last.lateness - self.base)
     }
 
+    /// The median of its samples' lateness. Unlike a queue, that holds when the base falls.
+    pub fn usual_lateness(&self) -> f64 {
+        median(self.samples.iter().map(|sample| sample.lateness)).unwrap_or(self.base)
+    }
+
     /// The share of its samples with a queue of over `seconds`.
     pub fn queued(&self, seconds: f64) -> f64 {
         let queued = self.samples.iter().filter(|sample| sample.lateness - self.base > seconds);
@@ -145,12 +150,16 @@ impl<'a> Window<'a> {
             ((next.began - sample.began).as_secs_f64(), sample.sent.into(), sample.received.into())
         };
         let all = || self.samples.array_windows().map(totals);
-        let mut rates: Vec<f64> =
-            all().map(|(seconds, _, received): (f64, f64, f64)| received / seconds).collect();
-        rates.sort_by(f64::total_cmp);
-        let usual = rates.get(rates.len() / 2).copied().unwrap_or_default();
+        let rates = all().map(|(seconds, _, received): (f64, f64, f64)| received / seconds);
+        let usual = median(rates).unwrap_or_default();
         let is_usual =
             |(seconds, _, received): &(f64, f64, f64)| *received > 0.85 * usual * seconds - 2.5;
         all().filter(is_usual).fold((0.0, 0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))
     }
+}
+
+fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
 }

@@ -3,7 +3,7 @@
 use tidecast_wire::catalogue::{LayerIndex, MAX_LAYERS};
 use tidecast_wire::ids::ChannelIndex;
 
-use crate::tuning::{CHANGE_COST, HORIZON};
+use crate::tuning::{CHANGE_COST, DOUBT};
 
 /// With less than this left, the decode is shorter than a change of part, unless leaves are known
 /// to be slow, and if they are.
@@ -32,6 +32,11 @@ impl LayerSet {
     /// Lowest first.
     pub fn iter(self) -> impl DoubleEndedIterator<Item = LayerIndex> {
         (0..MAX_LAYERS as LayerIndex).filter(move |layer| self.contains(*layer))
+    }
+
+    /// The joins and leaves that it takes to hold `other` instead.
+    pub fn changes_to(self, other: Self) -> u32 {
+        (self.0 ^ other.0).count_ones()
     }
 
     fn len(self) -> usize {
@@ -205,7 +210,8 @@ impl Menu {
         }
         let worth = |(set, sum): (LayerSet, f64)| {
             let (left, joined) = (held.without(set), set.without(held));
-            let wasted = self.rate(left) * self.leave_delay / HORIZON;
+            // A change must pay for itself before the rate is likely to move again.
+            let wasted = self.rate(left) * self.leave_delay / (2 * DOUBT).as_secs_f64();
             (set, sum - wasted - change_bps * (left.len() + joined.len()) as f64)
         };
         let best = sets.into_iter().skip(1).map(worth).max_by(|a, b| a.1.total_cmp(&b.1));

@@ -1,13 +1,13 @@
 //! The rule for unicast. The edge rations whatever is asked of it, so this only says when to ask.
 
-use crate::tuning::{SMALL_TITLE, TOP_UP};
+use crate::tuning::{STEADY_SPAN, TOP_UP};
 
 /// A channel is a poor way to finish once fewer than this share of its rows are needed.
 const FEW_NEEDED: f64 = 0.25;
 
 /// Whether so few blocks are missing that they come sooner than a channel could start.
 pub(crate) fn is_small(unproven_bytes: u64, slowest_line_bps: f64) -> bool {
-    8.0 * unproven_bytes as f64 <= SMALL_TITLE * slowest_line_bps
+    8.0 * unproven_bytes as f64 <= STEADY_SPAN.as_secs_f64() * slowest_line_bps
 }
 
 /// Whether to fetch the last `bytes` that a channel has to bring, when only `needy` of its

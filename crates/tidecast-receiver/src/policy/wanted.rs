@@ -13,10 +13,8 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::time::Time;
 
 use crate::blocks::Ledger;
+use crate::tuning::{FAIR_SHARE, STEADY_SPAN};
 
-/// Channels give up enough to bring what is wanted in this long, and at most this share of the line.
-const HURRY: Duration = Duration::from_secs(1);
-const MOST_ROOM: f64 = 0.5;
 /// Each change of room is a change of layers, so room is kept this long after it was last needed.
 const LINGER: Duration = Duration::from_millis(1500);
 
@@ -133,7 +131,7 @@ impl Wanted {
     /// Asks for the room to hurry so many bytes.
     pub fn ask_for_room(&mut self, now: Time, bytes: usize) {
         let ((asked_bps, until), needed_bps) =
-            (self.room, 8.0 * bytes as f64 / HURRY.as_secs_f64());
+            (self.room, 8.0 * bytes as f64 / STEADY_SPAN.as_secs_f64());
         self.is_hurrying = bytes > 0;
         if needed_bps > asked_bps || now >= until {
             self.room = (needed_bps, now + LINGER);
@@ -142,11 +140,12 @@ impl Wanted {
         }
     }
 
-    /// What channels are to leave of `available_bps`, and the share of that which is other titles'.
+    /// What channels are to leave of `available_bps`, which is no more than beside another download, and
+    /// the share of that which is other titles'.
     pub fn room(&self, available_bps: f64) -> (f64, f64) {
         let Turn::Own { others_want_bps, .. } = self.turn else { return (0.0, 0.0) };
         let asked_bps = self.room.0 + others_want_bps as f64;
-        (asked_bps.min(available_bps * MOST_ROOM), others_want_bps as f64 / asked_bps.max(1.0))
+        (asked_bps.min(available_bps * FAIR_SHARE), others_want_bps as f64 / asked_bps.max(1.0))
     }
 }
 

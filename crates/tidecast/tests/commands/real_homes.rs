@@ -26,11 +26,7 @@ const TCP_OVERHEAD: f64 = 1514.0 / 1448.0;
 #[test]
 fn shaped_lines_with_slow_leaves_are_served_by_multicast() {
     Bridge::run("192.0.2.", "/24", |bridge| {
-        let Outcome { unicast, homes } = release(bridge, Trouble::None);
-        assert!(unicast < 0.05, "{unicast} of the bytes went by unicast");
-        for home in homes {
-            assert!(home.carried < 1.25, "the line carried {} copies", home.carried);
-        }
+        release(bridge, Trouble::None).assert_within(0.05, 1.25)
     });
 }
 
@@ -47,13 +43,7 @@ fn a_tcp_download_keeps_its_share_of_the_line() {
 
 #[test]
 fn lines_that_slow_and_recover_stay_on_multicast() {
-    Bridge::run("192.0.2.", "/24", |bridge| {
-        let Outcome { unicast, homes } = release(bridge, Trouble::Dip);
-        assert!(unicast < 0.01, "{unicast} of the bytes went by unicast");
-        for home in homes {
-            assert!(home.carried < 1.3, "the line carried {} copies", home.carried);
-        }
-    });
+    Bridge::run("192.0.2.", "/24", |bridge| release(bridge, Trouble::Dip).assert_within(0.01, 1.3));
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -70,6 +60,15 @@ struct Outcome {
     /// What the edge sent by unicast, over what all homes wanted.
     unicast: f64,
     homes: Vec<Home>,
+}
+
+impl Outcome {
+    fn assert_within(&self, most_unicast: f64, most_copies: f64) {
+        assert!(self.unicast < most_unicast, "{} of the bytes went by unicast", self.unicast);
+        for home in &self.homes {
+            assert!(home.carried < most_copies, "the line carried {} copies", home.carried);
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -125,6 +124,7 @@ fn release(bridge: &Bridge, trouble: Trouble) -> Outcome {
     });
     for (index, console) in consoles.iter_mut().enumerate() {
         console.succeed();
+        println!("{}", console.printed());
         assert_eq!(work.hash(&format!("copy-{index}")), hash);
     }
     let home = |((line_before, rival_before), (line, rival)): ((f64, f64), (f64, f64))| Home {

@@ -5,9 +5,9 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use super::ceiling::Ceiling;
-use super::gauge::{Congestion, chance};
+use super::gauge::{Congestion, Gauge, chance};
 use crate::path::Window;
-use crate::tuning::{DEEPEST_BUCKET, DOUBT, LOSS, MEMORY, SLOWED, STEADY_SPAN};
+use crate::tuning::{DEEPEST_BUCKET, DOUBT, FULL, LOSS, MEMORY, SLOWED, STEADY_SPAN};
 
 /// A finding that is tested again, after twice as long each time.
 #[derive(Clone, Copy, Default)]
@@ -23,7 +23,7 @@ impl Doubt {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Beliefs {
     /// What the console may take.
     pub available_bps: f64,
@@ -33,8 +33,6 @@ pub(super) struct Beliefs {
     /// What the line carries with no other download on it, or 0, and when to search for that again.
     pub alone_bps: f64,
     pub search: Doubt,
-    /// The path's least delay at the first congestion, and when that was, while a queue may yet prove to have been part of it.
-    pub first_base: Option<(f64, Time)>,
     /// Cuts since the line was last calm for long, and when the last of them was.
     pub cuts: (u32, Time),
     /// Seconds of the line that its token bucket holds.
@@ -69,23 +67,19 @@ impl Beliefs {
     /// That may not have been full, so an earlier and deeper reading fades slowly.
     pub fn measure_bucket(&mut self, end: Congestion, rise: &Window<'_>, packet_bits: f64) {
         let burst = rise.burst(end.carried_bps * (1.0 - self.own_loss) / packet_bits);
-        self.bucket = burst.clamp(0.8 * self.bucket, DEEPEST_BUCKET);
+        self.bucket = burst.clamp(FULL * FULL * self.bucket, DEEPEST_BUCKET);
     }
 
     pub fn accept_loss(&mut self, now: Time, loss: f64) {
-        self.own_loss = (self.own_loss + loss).clamp(0.0, 0.9);
+        self.own_loss = (self.own_loss + loss).clamp(0.0, FULL);
         self.own_loss_doubt.put_off(now, DOUBT);
     }
 
-    /// Forgets the first delay once the samples that it came from have gone.
-    pub fn limit_first_base(&mut self, samples: &Window<'_>) {
-        self.first_base.take_if(|(_, at)| samples.before(*at).len() == 0);
-    }
-
     /// The line's own loss is no more than all that it has just lost.
-    pub fn limit_own_loss(&mut self, samples: &Window<'_>) {
+    pub fn limit_own_loss(&mut self, samples: &Window<'_>, gauge: Gauge) {
         if self.own_loss > 0.0
-            && let Some(latest) = samples.last(2 * STEADY_SPAN)
+            && let Some(latest) =
+                samples.last(gauge.time_to_lose(self.own_loss).max(STEADY_SPAN / 2))
         {
             let loss = latest.loss();
             self.own_loss = self.own_loss.min(loss + 2.0 * chance(loss, &latest));
@@ -94,7 +88,7 @@ impl Beliefs {
 
     /// Forgets a ceiling, and a loss that is large enough to hide congestion, when their time has come.
     pub fn expire(&mut self, now: Time) {
-        if self.own_loss > 1.5 * LOSS && now >= self.own_loss_doubt.at {
+        if self.own_loss > 2.0 * LOSS && now >= self.own_loss_doubt.at {
             self.own_loss = 0.0;
         }
         self.ceiling.take_if(|ceiling| now - ceiling.set > 3 * DOUBT);

@@ -5,19 +5,24 @@
 
 use std::time::Duration;
 
+use super::RateController;
 use super::beliefs::Beliefs;
+use super::gauge::Congestion;
+use super::state::State;
 use super::view::View;
 use crate::policy::layers::LayerSet;
-use crate::tuning::{CAP_TEST, DOUBLING, HEAVY_LOSS, LOSS, RETRY, STEADY_SPAN};
+use crate::tuning::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Capped {
     pub stage: Stage,
     /// The layers that pass the cap, and what they brought with no unicast beside them.
     pub within: LayerSet,
-    pub within_bps: f64,
+    within_bps: f64,
+    /// What they and unicast last brought together.
+    pub total_bps: f64,
     /// The bytes that had come by unicast when this stage began.
-    pub unicast_bytes: u64,
+    unicast_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,63 +35,86 @@ pub(super) enum Stage {
     Retry,
 }
 
-pub(super) enum Outcome {
-    Next(Stage, LayerSet),
-    /// It is the line that is full, or a link.
-    NoCap,
-    /// The cap has gone, or has risen.
-    Lifted,
-}
-
 impl Capped {
-    /// Whether a console that holds this `share` of all its layers should test for a cap. Near the
-    /// top of them, a limit with no queue is more likely the sender's.
-    pub fn is_suspected(beliefs: &Beliefs, share: f64, is_starved: bool) -> bool {
-        let is_low = is_starved || (share < 0.5 && !beliefs.has_slowed());
-        (beliefs.is_policed && is_low) || beliefs.own_loss > HEAVY_LOSS
-    }
-
     /// How much unicast is to come beside the layers.
     pub fn unicast_bps(&self) -> f64 {
         if self.stage == Stage::Test { CAP_TEST * self.within_bps } else { f64::MAX }
     }
+}
 
-    pub fn review(&self, view: &View<'_>) -> Option<Outcome> {
-        let (View { gauge, window, age, .. }, rate) = (view, view.rate_bps());
-        let unicast_bits = 8.0 * (view.unicast_bytes - self.unicast_bytes) as f64;
-        let fill = Outcome::Next(Stage::Fill, self.within);
-        match self.stage {
+impl RateController {
+    /// Starts on unicast if what the layers bring may be a cap, and returns whether it has.
+    pub(super) fn test_for_cap(&mut self, reading: Congestion, spare_unicast: bool) -> bool {
+        let (beliefs, most_bps) = (self.beliefs, self.menu.most_bps());
+        let within_bps = reading.carried_bps * (1.0 - beliefs.own_loss);
+        // No line on sale is this slow, unless the application or the edge holds the console back.
+        let is_starved = |bps: f64| bps < (1.0 - CAP_TEST) * self.slowest_line_bps.min(most_bps);
+        // Near the top of the layers, a limit with no queue is more likely the sender's.
+        let is_low =
+            is_starved(within_bps) || (self.rate() < most_bps / 2.0 && !beliefs.has_slowed());
+        let is_suspected = beliefs.is_policed && is_low;
+        let was_never_better = self.line_bps().is_some_and(is_starved);
+        if self.now < beliefs.cap_test.at || !(was_never_better || is_suspected && spare_unicast) {
+            return false;
+        }
+        let (stage, pause) =
+            if is_starved(within_bps) { (Stage::Fill, DOUBT) } else { (Stage::Test, 8 * DOUBT) };
+        self.beliefs.cap_test.put_off(self.now, pause);
+        let capped =
+            Capped { stage, within: self.layers, within_bps, total_bps: 0.0, unicast_bytes: 0 };
+        self.enter_stage(capped, stage, self.layers);
+        true
+    }
+
+    pub(super) fn review_cap(&mut self, mut capped: Capped, view: &View<'_>) {
+        let (View { gauge, window, age, .. }, rate) = (view, self.rate());
+        let unicast_bits = 8.0 * (self.unicast_bytes - capped.unicast_bytes) as f64;
+        let Capped { within, within_bps, .. } = capped;
+        match capped.stage {
             Stage::Test => {
                 // Enough to empty the bucket, and then to cause loss that shows.
                 let seconds = view.beliefs.bucket + 10.0 * gauge.threshold();
                 let limit = Duration::from_secs_f64(2.0 * seconds / CAP_TEST) + STEADY_SPAN / 2;
-                let is_full = window.last(gauge.span(3)).is_some_and(|it| !gauge.is_calm(&it));
-                if is_full || *age > limit {
-                    return Some(Outcome::NoCap);
+                if *age > limit || window.last(gauge.span(3)).is_some_and(|it| !gauge.is_calm(&it))
+                {
+                    self.settle(within);
+                } else if unicast_bits >= seconds * rate && window.covers(gauge.span(6)) {
+                    self.enter_stage(capped, Stage::Fill, within);
                 }
-                (unicast_bits >= seconds * rate && window.covers(gauge.span(6))).then_some(fill)
             }
             Stage::Fill => {
-                let latest = window.last(STEADY_SPAN).filter(|_| *age >= RETRY)?;
-                let total_bps = gauge.read(&latest).carried_bps + unicast_bits / age.as_secs_f64();
-                if total_bps < (1.0 + CAP_TEST / 2.0) * self.within_bps {
-                    return Some(Outcome::NoCap);
-                }
+                let Some(latest) = window.last(STEADY_SPAN).filter(|_| *age >= RETRY) else {
+                    return;
+                };
+                let channel_bps = gauge.read(&latest).carried_bps * (1.0 - gauge.own_loss);
+                capped.total_bps = channel_bps + unicast_bits / age.as_secs_f64();
+                let has_room = capped.total_bps > (1.0 + CAP_TEST / 2.0) * within_bps;
                 // The cap's own buffer would hide a small step for long.
-                let raise =
-                    |gain| view.menu.raise(self.within, rate * gain, rate * (1.0 + DOUBLING));
-                Some(match raise(1.8).or_else(|| raise(1.0 + CAP_TEST)) {
-                    Some(more) => Outcome::Next(Stage::Retry, more),
-                    None if gauge.is_lossy(&latest, LOSS) => fill,
-                    None => Outcome::NoCap,
-                })
+                let raise = |gain| view.menu.raise(within, rate * gain, rate * (1.0 + DOUBLING));
+                let is_lossy = latest.loss() > HEAVY_LOSS / 2.0;
+                match raise(2.0 * FULL).or_else(|| raise(1.0 + CAP_TEST)) {
+                    Some(more) if has_room => self.enter_stage(capped, Stage::Retry, more),
+                    None if has_room && is_lossy => self.enter_stage(capped, Stage::Fill, within),
+                    _ => self.settle(within),
+                }
             }
-            Stage::Retry => {
-                let latest = window.last(STEADY_SPAN / 2).filter(|_| window.covers(STEADY_SPAN))?;
-                let gained = gauge.read(&latest).carried_bps - self.within_bps;
-                let is_lifted = gained > CAP_TEST * (rate - view.menu.rate(self.within));
-                Some(if is_lifted { Outcome::Lifted } else { fill })
+            Stage::Retry if window.covers(STEADY_SPAN) => {
+                let latest = window.last(STEADY_SPAN / 2).unwrap_or(*window);
+                let gained = gauge.read(&latest).carried_bps - within_bps;
+                if gained < CAP_TEST * (rate - view.menu.rate(within)) {
+                    return self.enter_stage(capped, Stage::Fill, within);
+                }
+                let Beliefs { line_bps, line_seen, .. } = self.beliefs;
+                self.beliefs =
+                    Beliefs { available_bps: rate, line_bps, line_seen, ..Beliefs::default() };
+                self.restart();
             }
+            Stage::Retry => {}
         }
+    }
+
+    fn enter_stage(&mut self, capped: Capped, stage: Stage, layers: LayerSet) {
+        let unicast_bytes = self.unicast_bytes;
+        self.enter(State::Capped(Capped { stage, unicast_bytes, ..capped }), layers);
     }
 }

@@ -5,10 +5,13 @@
 
 use std::time::Duration;
 
+use super::RateController;
+use super::drain::{Cause, Drain};
 use super::gauge::Congestion;
+use super::state::State;
 use super::view::View;
 use crate::policy::layers::{LayerSet, Menu};
-use crate::tuning::{DOUBLING, FULL, HEAVY_LOSS, LEAST_STEP, LOSS, RETRY, STEADY_SPAN, STEP_GAIN};
+use crate::tuning::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Climb {
@@ -21,15 +24,11 @@ pub(super) struct Climb {
     pub step: f64,
 }
 
-pub(super) enum Outcome {
-    Carried,
-    Full(Congestion),
-}
-
 impl Climb {
     /// A climb from next to nothing.
-    pub const START: Self =
-        Self { origin: LayerSet::NONE, origin_bps: 0.0, previous: LayerSet::NONE, step: DOUBLING };
+    pub fn start() -> Self {
+        Self { origin: LayerSet::NONE, origin_bps: 0.0, previous: LayerSet::NONE, step: DOUBLING }
+    }
 
     /// A climb from `held`, and the layers of its first step, which brings over `origin_bps`.
     pub fn begin(
@@ -58,28 +57,89 @@ impl Climb {
         let is_less = congestion.queue > 0.0 && (FULL - 1.0..-LEAST_STEP / 2.0).contains(&change);
         change < LEAST_STEP && !is_less
     }
+}
 
-    pub fn review(&self, view: &View<'_>) -> Option<Outcome> {
+impl RateController {
+    pub(super) fn review_climb(&mut self, climb: Climb, view: &View<'_>) {
         let View { gauge, window, .. } = view;
-        let added = view.rate_bps() / view.menu.rate(self.previous).max(1.0) - 1.0;
+        let added = view.rate_bps() / view.menu.rate(climb.previous).max(1.0) - 1.0;
         // A large step that is not carried loses far more than the line does by itself.
         let least_loss = (added * HEAVY_LOSS / 2.0).clamp(LOSS, HEAVY_LOSS / 2.0);
         let span = gauge.span(5);
         // Under heavy loss a new layer may never be heard.
         let congestion = gauge.congestion(window, span, least_loss);
         if let Some(congestion) = congestion.filter(|it| view.is_settled || it.loss > HEAVY_LOSS) {
-            return Some(Outcome::Full(congestion));
+            return self.end_climb(climb, congestion, view);
         }
         // A step is carried once it would have emptied the bucket, and made a queue that shows clearly.
-        let slack = 1.2 * view.beliefs.bucket + 3.0 * gauge.threshold();
+        let slack = view.beliefs.bucket / FULL + 3.0 * gauge.threshold();
         let hold = Duration::from_secs_f64(slack / added.max(LEAST_STEP));
         // Near the top of its layers a large step may add little, and is not worth waiting on.
-        let hold = hold.min(if self.step < DOUBLING / 4.0 { RETRY } else { STEADY_SPAN });
+        let hold = hold.min(if climb.step < DOUBLING / 4.0 { RETRY } else { STEADY_SPAN });
         let is_suspect = window.queue() > gauge.threshold()
-            || view.last_queue > 2.0 * gauge.threshold()
+            || view.monitor.last_queue > 2.0 * gauge.threshold()
             || gauge.is_lossy(&window.last(span).unwrap_or(*window), least_loss);
-        let is_carried =
-            window.length().is_some_and(|length| length >= hold) && !is_suspect && view.is_settled;
-        is_carried.then_some(Outcome::Carried)
+        if window.length().is_some_and(|length| length >= hold) && !is_suspect && view.is_settled {
+            self.go_on(climb);
+        }
+    }
+
+    /// Takes the next step, after one that was carried.
+    fn go_on(&mut self, climb: Climb) {
+        let ceiling = self.beliefs.ceiling.filter(|ceiling| !ceiling.is_below(self.layers));
+        let menu = ceiling.map_or(self.menu, |ceiling| self.menu.first(ceiling.layers));
+        let (next, rate) = (climb.next(&menu, self.layers), self.rate());
+        // A deep bucket may yet be hiding the line's limit.
+        let hold = if ceiling.is_some() { STEADY_SPAN } else { 2 * STEADY_SPAN };
+        if next.is_none() && self.now - self.changed < hold {
+            return;
+        }
+        let beliefs = &mut self.beliefs;
+        (beliefs.available_bps, beliefs.is_policed, beliefs.ceiling) = (rate, false, ceiling);
+        match next {
+            Some((climb, layers)) => self.enter(State::Climb(climb), layers),
+            None => {
+                beliefs.carried(self.now, rate);
+                self.settle(menu.settle(rate * (1.0 + LEAST_STEP), self.layers));
+            }
+        }
+    }
+
+    fn end_climb(&mut self, climb: Climb, mut congestion: Congestion, view: &View<'_>) {
+        if self.line_bps().is_none() {
+            // The step before may have been too much already.
+            let was_over = self.menu.rate(climb.previous) > congestion.carried_bps;
+            let loaded = if was_over { self.changed_before } else { self.changed };
+            let before = view.samples.before(loaded);
+            if let Some(search) = self.first_search(congestion, &before) {
+                return self.push(search, view);
+            }
+        }
+        self.measure_bucket(congestion, view);
+        // What the line is known to carry can be no link's share.
+        let is_link = self.beliefs.ceiling.is_some_and(|it| it.explains(self.layers, congestion))
+            && (congestion.carried_bps / self.beliefs.line_bps - 1.0).abs() > LEAST_STEP;
+        let (layers, available_bps) = match climb.gained_nothing(congestion) {
+            true => (climb.origin, climb.origin_bps),
+            false if is_link => (climb.previous, self.menu.rate(climb.previous)),
+            false => return self.cut(congestion, Cause::Rise, climb.previous),
+        };
+        // The step goes on filling the queue until its leave takes effect.
+        if congestion.queue > 0.0 {
+            congestion.queue += self.menu.waste(self.layers, layers).min(BUFFER);
+        }
+        self.beliefs.available_bps = available_bps;
+        // What the console leaves free drains a short queue, which saves a leave and a join.
+        let is_short =
+            (f64::MIN_POSITIVE..3.0 * view.gauge.threshold()).contains(&congestion.queue);
+        if is_short && congestion.carried > FULL {
+            return self.settle(layers);
+        }
+        self.drain(Drain::new(congestion, Cause::Rise, layers, layers));
+    }
+
+    /// Learns the depth of the line's token bucket from a rise that has met congestion.
+    pub(super) fn measure_bucket(&mut self, end: Congestion, view: &View<'_>) {
+        self.beliefs.measure_bucket(end, &view.samples.since(self.rising_since), self.packet_bits);
     }
 }

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use super::gauge::{Congestion, Gauge};
-use super::view::View;
+use tidecast_wire::time::Time;
+
+use super::RateController;
+use super::ceiling::Ceiling;
+use super::gauge::Congestion;
+use super::overflow::Overflow;
+use super::state::State;
+use super::view::{Conditions, View};
 use crate::path::Window;
 use crate::policy::layers::{LayerSet, Menu};
-use crate::tuning::{
-    DRAIN_SHARE, DRAIN_TIME, FAST_LEAVE, FULL, LOSS, MARGIN, SAMPLE, SLOW_LEAVE, STEADY_SPAN,
-};
+use crate::tuning::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Drain {
@@ -24,16 +28,13 @@ pub(super) struct Drain {
 /// What brought the congestion on.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Cause {
-    /// The console's first rise, or a later one.
-    Start,
+    /// The console's own.
     Rise,
     Other,
 }
 
 pub(super) enum Outcome {
     Cured,
-    /// Another download had filled the queue beforehand: the delay fell below the path's least, or a deep cut left a queue.
-    Uncovered,
     /// Less gets through than before the cut, so the line has slowed again.
     Worse(Congestion),
     /// The delay is the path's own, since no queue stays so still when its load changes.
@@ -52,55 +53,38 @@ impl Drain {
     }
 
     /// The layers to hold meanwhile.
-    pub fn layers(&self, menu: &Menu, gauge: Gauge, available_bps: f64) -> LayerSet {
-        let queue = self.congestion.queue;
-        let share = match self.cause {
-            Cause::Start if gauge.may_hide_queue(self.congestion) => DRAIN_SHARE.1,
-            _ if queue == 0.0 => return self.then,
-            Cause::Start => queue / DRAIN_TIME,
-            // All that it gives up is wasted for as long as leaves take.
-            _ => queue / (DRAIN_TIME + menu.leave_delay),
-        };
+    fn layers(&self, menu: &Menu, held: LayerSet, available_bps: f64) -> LayerSet {
+        if self.congestion.queue == 0.0 {
+            return self.then;
+        }
+        // All that it gives up is wasted for as long as leaves take, unless a rise has it leave layers anyway.
+        let is_moving = self.cause == Cause::Rise && self.before != self.then;
+        let leave = if is_moving { 0.0 } else { menu.leave_delay };
+        let share = self.congestion.queue / (STEADY_SPAN.as_secs_f64() + leave);
         let share = share.clamp(DRAIN_SHARE.0, DRAIN_SHARE.1);
         let excess_bps = menu.rate(self.then) - available_bps * (1.0 - share);
-        if excess_bps > 0.0 { menu.ease(self.then, excess_bps) } else { self.then }
+        let eased = if excess_bps > 0.0 { menu.ease(self.then, excess_bps) } else { self.then };
+        // To swap a large layer for smaller ones and back would waste seconds, so the margin must do.
+        let is_swap = menu.waste(held, eased) > menu.waste(held, self.then) + 1.0;
+        if is_swap && menu.waste(eased, self.then) > 1.0 { self.then } else { eased }
     }
 
     /// Whether the console has kept a higher layer than it had before its own rise.
-    pub fn has_raised(&self) -> bool {
+    fn has_raised(&self) -> bool {
         self.cause != Cause::Other && self.then.height() > self.before.height()
     }
 
     /// Whether leaves are fast, if this cure shows. Congestion that it did not cause may have ended by itself.
-    pub fn shows_fast_leaves(&self) -> Option<bool> {
-        let is_shown = self.cause != Cause::Other && self.congestion.carried < 1.0 - LOSS;
-        let quickest = FAST_LEAVE + Duration::from_secs_f64(self.congestion.queue.min(0.5));
-        self.relief.filter(|_| is_shown).map(|relief| relief < quickest)
+    fn shows_fast_leaves(&self) -> Option<bool> {
+        let is_shown = self.cause != Cause::Other && self.congestion.carried < FULL;
+        self.relief.filter(|_| is_shown).map(|relief| self.congestion.is_prompt(relief))
     }
 
     pub fn review(&mut self, view: &View<'_>) -> Option<Outcome> {
         let (View { gauge, window, age, .. }, Congestion { queue, loss, .. }) =
             (view, self.congestion);
-        // It takes about 50 lost packets to tell that the loss has halved.
-        let span = match queue > 0.0 {
-            true => SAMPLE.0 * 3,
-            false => gauge.packet_time().mul_f64(50.0 / loss.max(LOSS)).min(2 * STEADY_SPAN),
-        };
+        let span = if queue > 0.0 { SAMPLE.0 * 3 } else { gauge.time_to_lose(loss) };
         let latest = window.last(span)?;
-        if view.beliefs.first_base.is_some_and(|(base, _)| window.base() < base - gauge.threshold())
-        {
-            return Some(Outcome::Uncovered);
-        }
-        // A hidden queue must be given time to show. The layers that it has left may be taking all the loss.
-        let is_hidden = self.cause == Cause::Start && gauge.may_hide_queue(self.congestion);
-        if is_hidden && *age < SLOW_LEAVE + STEADY_SPAN {
-            return None;
-        }
-        let is_refilled =
-            |end: Window<'_>| gauge.queued(&end) > 0.0 && gauge.read(&end).carried > FULL;
-        if is_hidden && window.last(STEADY_SPAN / 2).is_some_and(is_refilled) {
-            return Some(Outcome::Uncovered);
-        }
         let has_less_loss = queue > 0.0 || gauge.loss(&latest) < loss / 2.0;
         if has_less_loss && gauge.queued(&latest) == 0.0 {
             self.relief.get_or_insert(age.saturating_sub(latest.length()?));
@@ -108,16 +92,23 @@ impl Drain {
         }
         let span = span.max(STEADY_SPAN / 3);
         let latest = window.last(span)?;
+        // A longer look can see the slow fall that the margin alone brings.
+        let falls = |end: Window<'_>| {
+            let least = MARGIN / 2.0 / end.length().unwrap_or_default().as_secs_f64().min(1.0);
+            end.growth() < -least && !gauge.is_lossy(&end, LOSS)
+        };
         let is_draining =
-            queue > 0.0 && latest.growth() < -2.0 * MARGIN && !gauge.is_lossy(&latest, LOSS);
+            queue > 0.0 && (falls(latest) || window.last(2 * STEADY_SPAN).is_some_and(falls));
         if is_draining {
             self.relief.get_or_insert(age.saturating_sub(latest.length()?));
         }
         // Once it has undone its own rise it allows for slow leaves, in case it was wrong about those.
         let is_undone = self.cause != Cause::Other && !self.has_raised();
         let leave = if is_undone { SLOW_LEAVE.as_secs_f64() } else { view.menu.leave_delay };
-        let wait = Duration::from_secs_f64(1.4 * leave + queue.min(1.0)) + STEADY_SPAN / 2;
-        if *age < wait || (is_draining && *age < 3 * (wait + STEADY_SPAN)) {
+        let wait =
+            Duration::from_secs_f64(leave * ROUND.div_duration_f64(SLOW_LEAVE) + queue.min(1.0))
+                + STEADY_SPAN / 2;
+        if *age < wait || is_draining {
             return None;
         }
         let (least, most) = latest.queue_range();
@@ -126,7 +117,7 @@ impl Drain {
             Outcome::Worse(still)
         } else if gauge.is_overflowing(&latest) {
             Outcome::Overflowing(still)
-        } else if gauge.queued(&latest) < 0.3 {
+        } else if gauge.queued(&latest) < 1.0 - MOSTLY {
             Outcome::Loss(gauge.loss(window))
         } else if most.max(queue) - least.min(queue) < gauge.threshold() / 2.0 {
             // A link that overflows may drop only its higher layers.
@@ -140,5 +131,79 @@ impl Drain {
         } else {
             Outcome::Queued(Congestion { queue: latest.queue().max(gauge.threshold()), ..still })
         })
+    }
+}
+
+impl RateController {
+    /// Takes just under what was carried. The console held `before` until the congestion, or its own rise.
+    pub(super) fn cut(&mut self, congestion: Congestion, cause: Cause, before: LayerSet) {
+        self.beliefs.available_bps = congestion.carried_bps * (1.0 - MARGIN);
+        if self.line_bps().is_none() {
+            self.beliefs.carried(self.now, self.beliefs.available_bps);
+        }
+        self.drain(Drain::new(congestion, cause, before, self.fit()));
+    }
+
+    pub(super) fn drain(&mut self, drain: Drain) {
+        self.enter(
+            State::Drain(drain),
+            drain.layers(&self.menu, self.layers, self.beliefs.available_bps),
+        );
+    }
+
+    pub(super) fn drained(
+        &mut self,
+        drain: Drain,
+        outcome: Outcome,
+        conditions: &mut Conditions<'_>,
+    ) {
+        let (now, is_own) = (self.now, drain.cause == Cause::Rise);
+        let restored_bps = self.menu.rate(drain.before).max(self.beliefs.available_bps);
+        match outcome {
+            Outcome::Cured => {
+                self.learn_leaves(conditions.gateway, drain.shows_fast_leaves());
+                // Only now is it known that the line, and not a link, carried that much.
+                self.beliefs.carried(now, self.beliefs.available_bps);
+                let queued = self.gauge().queued(&conditions.monitor.since(Time::default()));
+                // A loss that it did not cause may have been the sender's stall.
+                self.beliefs.is_policed = is_own && queued < LOSS && drain.congestion.queue == 0.0;
+                self.settle(drain.then);
+            }
+            Outcome::Delay(seconds) => {
+                conditions.monitor.raise_base(seconds);
+                self.accept_loss(0.0, restored_bps);
+            }
+            Outcome::Loss(loss) => self.accept_loss(loss, restored_bps),
+            // What seemed the line's own loss may be this queue's overflow.
+            Outcome::Queued(mut still) | Outcome::Overflowing(mut still)
+                if still.queue > 0.0 && self.beliefs.own_loss > 2.0 * LOSS =>
+            {
+                still.carried_bps *= 1.0 - std::mem::take(&mut self.beliefs.own_loss);
+                self.cut(still, Cause::Other, drain.before);
+            }
+            // The first measurement may have been a little high, or a small flow may have begun.
+            Outcome::Queued(still) if self.beliefs.cuts.0 < CUTS => {
+                self.beliefs.cuts = (CUTS, now);
+                self.cut(still, Cause::Other, self.layers);
+            }
+            Outcome::Queued(_) => self.share(),
+            // Its own rise took the link's one layer too many.
+            Outcome::Overflowing(_) if drain.has_raised() => {
+                let carried = Some(drain.congestion.carried);
+                self.beliefs.ceiling =
+                    Some(Ceiling { layers: drain.then.height(), set: now, carried });
+                self.lower_ceiling(Overflow::new(self.menu.rate(drain.then)), 1.0);
+            }
+            // The layers that it left may still be on the line.
+            Outcome::Worse(_) if is_own && conditions.gateway.leaves_fast == Some(true) => {
+                conditions.gateway.leaves_fast = None;
+            }
+            // Its rise has been undone, so this is new.
+            Outcome::Overflowing(still) | Outcome::Worse(still) if is_own => {
+                self.cut(still, Cause::Other, self.layers)
+            }
+            Outcome::Worse(still) => self.cut(still, Cause::Other, drain.before),
+            Outcome::Overflowing(still) => self.overflow(drain.before, still.carried),
+        }
     }
 }

@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use crate::path::Window;
-use crate::tuning::{HEAVY_LOSS, JAM, LOSS, QUEUE, SAMPLE, STEADY_SPAN};
-
-/// A rate is measured on this many packets, if they come soon enough.
-const PACKETS: u32 = 300;
+use crate::tuning::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Congestion {
@@ -18,6 +15,13 @@ pub(super) struct Congestion {
     pub queue: f64,
     /// Loss past the line's own.
     pub loss: f64,
+}
+
+impl Congestion {
+    /// Whether relief that came so long after a leave shows that leaves are fast.
+    pub fn is_prompt(&self, relief: Duration) -> bool {
+        relief < SLOW_LEAVE / 3 + Duration::from_secs_f64(self.queue).min(SILENCE)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -42,10 +46,14 @@ impl Gauge {
         QUEUE.0.max(QUEUE.1 * self.packet_time().as_secs_f64())
     }
 
-    /// Whether this may have had a longer queue than it shows. One that has been full since the first
-    /// packet passes for the path's own delay.
-    pub fn may_hide_queue(&self, congestion: Congestion) -> bool {
-        congestion.queue < 2.0 * self.threshold()
+    /// Whether its queue is long enough to show another download, even if part of it is hidden.
+    pub fn is_long(&self, congestion: Congestion) -> bool {
+        congestion.queue > 2.0 * self.threshold()
+    }
+
+    /// How long it takes to tell that this much loss has halved.
+    pub fn time_to_lose(&self, loss: f64) -> Duration {
+        self.packet_time().mul_f64(1.0 / LOSS / loss.max(LOSS)).min(2 * STEADY_SPAN)
     }
 
     /// The share of samples with a queue.
@@ -71,7 +79,7 @@ impl Gauge {
         let own_loss = self.own_loss.min(window.loss());
         let throughput_bps = window.throughput() * self.packet_bits / (1.0 - own_loss);
         let carried = (throughput_bps / self.rate_bps.max(1.0)).clamp(0.01, 1.0);
-        let is_queued = self.queued(window) > 0.6;
+        let is_queued = self.queued(window) > MOSTLY;
         Congestion {
             carried_bps: carried * self.rate_bps,
             carried,
@@ -89,7 +97,7 @@ impl Gauge {
         least_loss: f64,
     ) -> Option<Congestion> {
         let whole = window.last(span)?;
-        if whole.first_queue() > self.threshold() && self.queued(&whole) > 0.6 {
+        if whole.first_queue() > self.threshold() && self.queued(&whole) > MOSTLY {
             let reading = self.read(&whole.last(span.min(STEADY_SPAN))?);
             return Some(reading).filter(|it| it.queue > 0.0);
         }
@@ -100,7 +108,7 @@ impl Gauge {
 
     /// The congestion at a window's end, if its queue is longer than any download makes, and little gets through.
     pub fn jam(&self, window: &Window<'_>) -> Option<Congestion> {
-        let is_long = window.queue() > 10.0 * JAM;
+        let is_long = window.queue() > SILENCE.as_secs_f64();
         let reading = self.read(&window.last(SAMPLE.0).filter(|_| is_long)?);
         (reading.carried < HEAVY_LOSS).then_some(reading)
     }
@@ -109,14 +117,10 @@ impl Gauge {
     /// where another download lets it fall every few round trips.
     pub fn is_overflowing(&self, window: &Window<'_>) -> bool {
         let reading = self.read(window);
-        let is_full = window.is_pinned() && reading.loss > LOSS;
-        reading.carried < 1.0 - LOSS
-            && if reading.queue > 0.0 {
-                is_full
-            } else {
-                reading.loss > self.own_loss.max(LOSS)
-                    && reading.loss + self.own_loss > HEAVY_LOSS / 2.0
-            }
+        match reading.queue > 0.0 {
+            true => window.is_pinned() && reading.loss > LOSS && reading.carried < 1.0 - LOSS,
+            false => reading.carried < FULL,
+        }
     }
 
     /// Whether a window has neither a queue nor loss.

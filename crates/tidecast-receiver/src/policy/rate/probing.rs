@@ -1,24 +1,28 @@
 //! When a console next tries a higher rate, and by how much.
 
-use std::time::Duration;
-
 use tidecast_wire::time::Time;
 
 use super::beliefs::Beliefs;
 use super::climb::Climb;
 use crate::policy::layers::{LayerSet, Menu};
-use crate::tuning::{
-    DOUBLING, DRAIN_SHARE, PROBE_BUDGET, PROBE_PAUSE, PROBE_STEP, SLOWED, SLOWED_PAUSE,
-};
+use crate::tuning::*;
 
 #[derive(Default)]
 pub(super) struct Probing {
     pub next: Time,
     /// When the available rate last moved far, and to what.
     moved: (Time, f64),
+    /// When the joins and leaves so far will have had their share of time.
+    paid: Time,
 }
 
 impl Probing {
+    /// Counts joins and leaves. Probes wait while those come faster than a gateway should have to bear.
+    pub fn count(&mut self, now: Time, changes: u32) {
+        let paid = self.paid.max(now - 2 * DOUBT) + CHANGE_GAP * changes;
+        self.paid = paid.min(now + PROBE_PAUSE.0);
+    }
+
     /// The first step of a probe from `held`, unless there is no more to take. It goes above a
     /// ceiling only when nothing is left below.
     pub fn first_step(menu: &Menu, beliefs: &Beliefs, held: LayerSet) -> Option<(Climb, LayerSet)> {
@@ -33,30 +37,24 @@ impl Probing {
         beliefs.ceiling.and_then(|it| begin(menu.first(it.layers))).or_else(|| begin(*menu))
     }
 
-    /// Sets the time of the next probe. They are rarer the longer that nothing has changed, and the
-    /// more that one wastes if it fails, but a line that has slowed will probably recover.
+    /// Sets the time of the next probe. It waits for as long as nothing has changed, but a line that has
+    /// slowed will probably recover, and so will a link.
     pub fn pause(&mut self, now: Time, menu: &Menu, beliefs: &Beliefs, held: LayerSet) {
         if (self.moved.1 / beliefs.available_bps - 1.0).abs() > SLOWED {
             self.moved = (now, beliefs.available_bps);
         }
         let more = Self::first_step(menu, beliefs, held).map_or(held, |(_, more)| more);
-        let eased = menu.ease(held, DRAIN_SHARE.0 * menu.rate(held));
-        let leaves = [(held, more), (more, held), (held, eased)];
-        let waste: f64 = leaves.iter().map(|(from, to)| menu.waste(*from, *to)).sum();
-        let is_higher = more.height() > held.height();
+        let is_above_ceiling = more.height() > held.height() && beliefs.ceiling.is_some();
+        let (later, latest) = PROBE_PAUSE;
+        let soon = later / 2;
         let (least, most) = match beliefs.has_slowed() {
-            true if waste > 0.0 || (is_higher && beliefs.ceiling.is_some()) => {
-                (SLOWED_PAUSE.1, 2.0 * SLOWED_PAUSE.1)
-            }
-            true => SLOWED_PAUSE,
-            false => {
-                // A policer drops the whole excess, from whoever's packets come.
-                let waste = waste + if beliefs.is_policed { PROBE_STEP.0 } else { 0.0 };
-                let least = (waste / PROBE_BUDGET).clamp(PROBE_PAUSE.0, 2.0 * PROBE_PAUSE.1);
-                (least, least.max(PROBE_PAUSE.1))
-            }
+            _ if is_above_ceiling => (soon, later),
+            // A probe that fails is wasted for as long as its leave takes.
+            true if menu.leave_delay > 0.0 => (soon, later),
+            true => (STEADY_SPAN, soon),
+            false if menu.leave_delay > 0.0 || beliefs.is_policed => (2 * DOUBT, latest),
+            false => (later, latest),
         };
-        let pause = ((now - self.moved.0).as_secs_f64() / 2.0).clamp(least, most);
-        self.next = now + Duration::from_secs_f64(pause);
+        self.next = self.paid.max(now + (now - self.moved.0).clamp(least, most));
     }
 }

@@ -1,95 +1,155 @@
 //! Measuring a line that may have another download on it.
 //!
 //! That download makes a queue at any rate, so congestion says nothing of the line. The console
-//! doubles its rate until that brings no more, which holds the other back for a second or two.
+//! overfills the line, whose rate then shows in the speed of trains of packets. Where packets come in
+//! batches, it doubles its rate until that brings no more, which holds the other back for a second or two.
 
 use std::time::Duration;
 
-use super::gauge::{Congestion, chance};
+use super::RateController;
+use super::drain::Cause;
+use super::gauge::Congestion;
+use super::state::State;
 use super::view::View;
 use crate::path::Window;
 use crate::policy::layers::LayerSet;
-use crate::tuning::{DOUBLING, FULL, HEAVY_LOSS, LOSS, SEARCH_GAIN, STEADY_SPAN};
+use crate::tuning::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Search {
-    /// What the last step carried, and whether another download has shown.
+    /// What the last step carried.
     pub last: Congestion,
-    pub has_rival: bool,
-    /// The best measure of the line so far.
-    pub line_bps: f64,
-    /// What was lost before the first congestion, if this follows that.
-    pub prior_loss: f64,
+    /// The most that any step has.
+    pub most_bps: f64,
+    /// The speed of trains of packets, if they showed one.
+    pub train_bps: Option<f64>,
+    /// How the download began, unless this is a later search.
+    pub start: Option<Start>,
 }
 
-pub(super) enum Outcome {
-    Rise(Search, LayerSet),
-    Measured(Search),
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Start {
+    /// The path's delay before the console loaded it, and its loss, unless that may be chance.
+    pub lateness: f64,
+    pub loss: f64,
+    /// What got through when the line was first full, if it has been.
+    carried_bps: Option<f64>,
 }
 
-impl Search {
-    /// Whether the first congestion may be less than the line's limit, given the samples `before` the
-    /// step that met it. Another download causes some at any rate, and any line carries the slowest on sale.
-    pub fn is_needed(
-        view: &View<'_>,
-        first: Congestion,
-        before: &Window<'_>,
-        slowest_line_bps: f64,
-    ) -> bool {
-        let was_troubled = view.gauge.queued(before) > 0.2
-            || before.loss() > 2.0 * LOSS + chance(2.0 * LOSS, before);
-        first.carried > FULL || was_troubled || first.carried_bps < FULL * slowest_line_bps
+impl RateController {
+    /// The search that the `first` congestion calls for, given the samples `before` it. None is needed if
+    /// the console's own step made a long queue on an idle path, and any line carries as much.
+    pub(super) fn first_search(&self, first: Congestion, before: &Window<'_>) -> Option<Search> {
+        let (Congestion { carried, carried_bps, .. }, gauge) = (first, self.gauge());
+        let loss = if gauge.is_lossy(before, LOSS) { before.loss() } else { 0.0 };
+        let start =
+            Start { lateness: before.usual_lateness(), loss, carried_bps: Some(carried_bps) };
+        let was_idle = gauge.queued(before) < MOSTLY && loss == 0.0;
+        let is_past_limit = gauge.is_long(first) && (carried < FULL || self.doubled().is_none());
+        let is_plain = was_idle && is_past_limit && carried_bps > FULL * self.slowest_line_bps;
+        let search =
+            Search { last: first, most_bps: carried_bps, train_bps: None, start: Some(start) };
+        (!is_plain).then_some(search)
     }
 
-    pub fn new(last: Congestion) -> Self {
-        Self { last, has_rival: false, line_bps: last.carried_bps, prior_loss: 0.0 }
-    }
-
-    /// A search after the first congestion, which the samples `before` led up to.
-    pub fn first(last: Congestion, before: &Window<'_>) -> Self {
-        let loss = before.loss();
-        Self { prior_loss: loss - chance(loss, before) / 2.0, ..Self::new(last) }
-    }
-
-    /// The next step from `held`, or the result if there is no more to take.
-    pub fn rise(self, view: &View<'_>) -> Outcome {
+    /// Takes a search's next step, or ends it if there is no more to take.
+    pub(super) fn push(&mut self, search: Search, view: &View<'_>) {
         // So much loss is push enough, and more would silence a TCP download for many seconds.
-        if self.last.carried < 2.0 * HEAVY_LOSS {
-            return Outcome::Rise(self, view.layers);
+        let more = match search.last.carried < 2.0 * HEAVY_LOSS {
+            true => Some(self.layers),
+            false => self.doubled(),
+        };
+        match more {
+            Some(layers) => self.enter(State::Search(search), layers),
+            None => self.end_search(search, view),
         }
-        let rate = view.rate_bps();
-        let more =
-            view.menu.raise(view.layers, rate * (1.0 + SEARCH_GAIN), rate * (1.0 + DOUBLING));
-        more.map_or(Outcome::Measured(self), |layers| Outcome::Rise(self, layers))
     }
 
-    pub fn review(&self, view: &View<'_>) -> Option<Outcome> {
-        // The other download takes a round trip to give way, and BBR ten if the queue overflows.
-        let span = STEADY_SPAN / 3;
-        let yielding = if self.last.loss > 2.0 * LOSS { STEADY_SPAN } else { Duration::ZERO };
-        let queue = Duration::from_secs_f64(view.window.queue().clamp(0.0, 0.5));
-        let latest =
-            view.window.last(span).filter(|_| view.window.covers(span + queue.max(yielding)))?;
+    pub(super) fn review_search(&mut self, search: Search, view: &View<'_>) {
+        let (last, span) = (search.last, STEADY_SPAN / 3);
+        let Some(latest) = view.window.last(span) else { return };
         let reading = view.gauge.read(&latest);
         if !view.is_settled && reading.loss < HEAVY_LOSS {
-            return None;
+            return;
+        }
+        let is_busy =
+            reading.carried < FULL && (reading.queue > 0.0 || reading.loss > HEAVY_LOSS / 2.0);
+        // Far faster trains show only a wire's speed, on a line that hands packets over in batches.
+        let is_likely =
+            |bps: &f64| (LEAST_SHARE..1.0 / FULL).contains(&(reading.carried_bps / bps));
+        let train_bps = view.train_bps().filter(|bps| is_busy && is_likely(bps));
+        let most_bps = search.most_bps.max(reading.carried_bps);
+        let mut search = Search { last: reading, most_bps, train_bps, ..search };
+        if let Some(start) = &mut search.start {
+            // If a higher rate loses no larger a share, the line was not yet full.
+            let has_risen = self.rate() * FULL > last.carried_bps / last.carried;
+            if has_risen
+                && reading.queue == 0.0
+                && reading.carried > FULL * last.carried
+                && reading.carried > MOSTLY
+            {
+                (start.loss, start.carried_bps) = (reading.loss.min(last.loss).max(0.0), None);
+            } else {
+                start.carried_bps.get_or_insert(reading.carried_bps);
+            }
+        }
+        if train_bps.is_some() && search.start.is_none_or(|start| start.carried_bps.is_some()) {
+            return self.end_search(search, view);
+        }
+        // The other download takes a round trip to give way, and BBR ten if the queue overflows.
+        let yielding = if last.loss > 2.0 * LOSS { STEADY_SPAN } else { Duration::ZERO };
+        let queue = Duration::from_secs_f64(view.window.queue().clamp(0.0, SILENCE.as_secs_f64()));
+        if !view.window.covers(span + queue.max(yielding)) {
+            return;
         }
         let chance = 2.0 / (latest.packets() * reading.carried).sqrt();
-        let has_gained =
-            reading.carried_bps > (1.0 + SEARCH_GAIN.max(chance)) * self.last.carried_bps;
-        // A line that was full can give more only at another download's cost.
-        let has_rival = self.has_rival
-            || (has_gained
-                && (self.last.queue > 0.0 || reading.carried < FULL * self.last.carried));
-        let line_bps = self.line_bps.max(reading.carried_bps);
-        let search = Self { last: reading, has_rival, line_bps, ..*self };
-        Some(match search.rise(view) {
+        let has_gained = reading.carried_bps > (1.0 + (1.0 - FULL).max(chance)) * last.carried_bps;
+        match (has_gained, reading.carried > FULL) {
+            (false, false) => self.end_search(search, view),
             // With no more to take, it stays for as long as the other goes on giving way.
-            Outcome::Measured(_) if has_gained && reading.carried < FULL => {
-                Outcome::Rise(search, view.layers)
+            (true, false) if self.doubled().is_none() => {
+                self.enter(State::Search(search), self.layers)
             }
-            rise if has_gained || reading.carried > FULL => rise,
-            _ => Outcome::Measured(search),
-        })
+            _ => self.push(search, view),
+        }
+    }
+
+    fn end_search(&mut self, search: Search, view: &View<'_>) {
+        self.measure_bucket(search.last, view);
+        if self.line_bps().is_none() {
+            self.beliefs.carried(self.now, search.last.carried_bps * (1.0 - MARGIN));
+        }
+        match view.gauge.is_long(search.last) {
+            true => self.conclude(search, true, false),
+            false => self.pause(search, view),
+        }
+    }
+
+    /// Shares the line or takes it all. A policer is never `busy`, and passes trains at the speed of the link before it.
+    pub(super) fn conclude(&mut self, search: Search, is_busy: bool, was_queued: bool) {
+        let Search { mut last, most_bps, train_bps, start } = search;
+        let unlost = 1.0 - start.map_or(0.0, |start| start.loss);
+        let line_bps = match train_bps {
+            Some(bps) if is_busy && FULL * unlost * bps > last.carried_bps => bps,
+            Some(_) => last.carried_bps,
+            None => most_bps,
+        };
+        self.beliefs.alone_bps = line_bps;
+        self.beliefs.search.put_off(self.now, 2 * DOUBT);
+        // A line that was full can give more only at another download's cost.
+        let is_alone = |start: &Start| {
+            !was_queued && start.carried_bps.is_none_or(|bps| bps > FULL * line_bps)
+        };
+        let Some(start) = start.filter(is_alone) else { return self.share() };
+        // Unless its own line made a queue, the loss may be a full link's.
+        if start.loss > 0.0 && last.queue > 0.0 {
+            self.beliefs.accept_loss(self.now + 3 * DOUBT, start.loss);
+            last.carried_bps /= 1.0 - start.loss;
+        }
+        self.cut(last, Cause::Rise, LayerSet::NONE);
+    }
+
+    fn doubled(&self) -> Option<LayerSet> {
+        self.menu.raise(self.layers, self.rate() / FULL, self.rate() * (1.0 + DOUBLING))
     }
 }

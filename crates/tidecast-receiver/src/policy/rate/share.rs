@@ -1,50 +1,59 @@
 //! Keeping a fair share of the line beside another download.
 
-use tidecast_wire::time::Time;
-
+use super::RateController;
+use super::climb::Climb;
 use super::search::Search;
+use super::state::State;
 use super::view::View;
-use crate::tuning::{BASE_MEMORY, FAIR_SHARE, FULL, HEAVY_LOSS, LOSS, ROUND, SLOWED, STEADY_SPAN};
+use crate::tuning::*;
 
-pub(super) enum Outcome {
-    /// The other download has gone.
-    Alone,
-    /// So many seconds of what seemed its queue are the path's own delay.
-    Delay(f64),
-    /// It is time to measure the line.
-    Search(Search),
-    /// The console's share is now this rate.
-    Rate(f64),
-    /// Steady flows keep the bottleneck overflowing, and this share gets through.
-    Overflow(f64),
-}
+impl RateController {
+    pub(super) fn share(&mut self) {
+        let (fair_bps, search) = (FAIR_SHARE * self.beliefs.alone_bps, &mut self.beliefs.search);
+        // A search would make things worse if this proves to be a link, and is seldom urgent.
+        search.at = if fair_bps > 0.0 { search.at.max(self.now + DOUBT) } else { self.now };
+        self.beliefs.ceiling = None;
+        self.hold(State::Share, if fair_bps > 0.0 { fair_bps } else { self.rate() });
+    }
 
-pub(super) fn review(view: &View<'_>, now: Time) -> Option<Outcome> {
-    let View { gauge, beliefs, clear, .. } = view;
-    if now >= beliefs.search.at {
-        let last = gauge.read(&view.window.last(STEADY_SPAN / 2)?);
-        // A search may end early by chance, so it lowers the last result only a little.
-        let (has_rival, line_bps) = (beliefs.alone_bps > 0.0, FULL * beliefs.alone_bps);
-        return Some(Outcome::Search(Search { has_rival, line_bps, ..Search::new(last) }));
+    /// Returns any seconds of what seemed the other's queue that are the path's own delay.
+    pub(super) fn review_share(&mut self, view: &View<'_>) -> Option<f64> {
+        let View { gauge, beliefs, clear, .. } = view;
+        if self.now >= beliefs.search.at {
+            let last = gauge.read(&view.window.last(STEADY_SPAN / 2)?);
+            // A search may end early by chance, so it lowers the last result only a little.
+            self.push(
+                Search { last, most_bps: FULL * beliefs.alone_bps, train_bps: None, start: None },
+                view,
+            );
+            return None;
+        }
+        // BBR lets its queue empty every 10 s, so a long look tells it from a queue that is never seen or never falls.
+        let (latest, long) = (clear.last(ROUND)?, clear.last(BASE_MEMORY - STEADY_SPAN));
+        let (reading, is_lossy) = (gauge.read(&latest), gauge.is_lossy(&latest, LOSS));
+        let looked = |is_brief| if is_brief { Some(latest) } else { long };
+        let standing = long.filter(|it| it.loss() < LOSS / 2.0).map(|it| it.queue_range().0);
+        // Its share is of what gets through.
+        let fair_bps = FAIR_SHARE * beliefs.alone_bps / reading.carried.max(MOSTLY);
+        let has_rival = view.has_rival(reading);
+        // The clocks' drift may have hidden part of its queue again.
+        let least_queue = gauge.threshold() / if has_rival { 2.0 } else { 1.0 };
+        let is_idle = looked(!is_lossy).is_some_and(|it| it.queued(least_queue) == 0.0);
+        let is_overflowing =
+            looked(reading.carried < HEAVY_LOSS).is_some_and(|it| gauge.is_overflowing(&it));
+        if is_idle {
+            self.beliefs.cuts = (0, self.now);
+            match Climb::begin(&self.menu, self.layers, DOUBLING / 2.0, self.rate()) {
+                Some((climb, layers)) => self.enter(State::Climb(climb), layers),
+                None => self.settle(self.layers),
+            }
+        } else if is_overflowing && !has_rival {
+            self.overflow(self.layers, reading.carried);
+        } else if standing.is_some_and(|seconds| seconds > gauge.threshold() / 2.0) {
+            return standing;
+        } else if (fair_bps / beliefs.available_bps - 1.0).abs() > 1.0 - FULL {
+            self.hold(State::Share, fair_bps);
+        }
+        None
     }
-    // BBR lets its queue empty every 10 s, so a long look tells it from a queue that is never seen or never falls.
-    let (latest, long) = (clear.last(ROUND)?, clear.last(BASE_MEMORY - STEADY_SPAN));
-    let (reading, is_lossy) = (gauge.read(&latest), gauge.is_lossy(&latest, LOSS));
-    if if is_lossy { long } else { Some(latest) }.is_some_and(|it| gauge.queued(&it) == 0.0) {
-        return Some(Outcome::Alone);
-    }
-    let judged = if reading.loss > HEAVY_LOSS { Some(latest) } else { long };
-    if judged.is_some_and(|it| gauge.is_overflowing(&it)) {
-        return Some(Outcome::Overflow(reading.carried));
-    }
-    let standing = long.filter(|long| long.loss() < LOSS / 2.0).map(|long| long.queue_range().0);
-    if let Some(seconds) = standing.filter(|seconds| *seconds > gauge.threshold() / 2.0) {
-        return Some(Outcome::Delay(seconds));
-    }
-    // Its share is of what gets through. A download that causes much loss also ignores it, and so
-    // kept part of the line while that was measured.
-    let fair_bps =
-        FAIR_SHARE * beliefs.alone_bps * (1.0 + 6.0 * (reading.loss - LOSS)).clamp(1.0, 1.6);
-    let is_off = (fair_bps / beliefs.available_bps - 1.0).abs() > 1.6 * SLOWED;
-    is_off.then_some(Outcome::Rate(fair_bps))
 }

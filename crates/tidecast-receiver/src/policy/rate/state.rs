@@ -4,6 +4,7 @@ use super::capped::Capped;
 use super::climb::Climb;
 use super::drain::Drain;
 use super::overflow::Overflow;
+use super::pause::Pause;
 use super::search::Search;
 use crate::policy::layers::LayerSet;
 
@@ -13,6 +14,7 @@ pub(super) enum State {
     Steady,
     Drain(Drain),
     Search(Search),
+    Pause(Pause),
     Share,
     Overflow(Overflow),
     Capped(Capped),

@@ -1,22 +1,54 @@
 //! Taking what is available, and watching for that to change.
 
+use super::RateController;
+use super::drain::{Cause, Drain};
 use super::gauge::Congestion;
+use super::probing::Probing;
+use super::state::State;
 use super::view::View;
-use crate::tuning::{ALONE_AFTER, LOSS, PATIENCE};
+use crate::tuning::*;
 
-pub(super) enum Outcome {
-    Congested(Congestion),
-    /// There is no congestion now, and perhaps there has been no queue for long.
-    Calm {
-        is_long: bool,
-    },
-}
-
-pub(super) fn review(view: &View<'_>) -> Option<Outcome> {
-    let View { gauge, clear, .. } = view;
-    if let Some(congestion) = gauge.congestion(clear, PATIENCE, LOSS) {
-        return Some(Outcome::Congested(congestion));
+impl RateController {
+    pub(super) fn review_steady(&mut self, view: &View<'_>, spare_unicast: bool) {
+        let (View { gauge, clear, .. }, now) = (view, self.now);
+        let Some(latest) = clear.last(gauge.span(3)) else { return };
+        let congestion = gauge.congestion(clear, PATIENCE, LOSS);
+        let is_calm = congestion.is_none() && gauge.is_calm(&latest);
+        if (is_calm || self.has_no_less()) && self.test_for_cap(gauge.read(&latest), spare_unicast)
+        {
+            return;
+        }
+        if !is_calm {
+            return congestion.into_iter().for_each(|it| self.congested(it));
+        }
+        let beliefs = &mut self.beliefs;
+        beliefs.expire(now);
+        let is_long = clear.last(RETRY / 2).is_some_and(|long| gauge.queued(&long) == 0.0);
+        if is_long && now - beliefs.cuts.1 > RETRY {
+            beliefs.carried(now, beliefs.available_bps);
+            (beliefs.cuts.0, beliefs.alone_bps) = (0, beliefs.available_bps);
+            beliefs.search.at = now + 2 * DOUBT;
+        }
+        if now >= self.probing.next {
+            match Probing::first_step(&self.menu, beliefs, self.layers) {
+                Some((climb, layers)) => self.enter(State::Climb(climb), layers),
+                None => self.settle(self.layers),
+            }
+        }
     }
-    let is_long = clear.last(ALONE_AFTER / 2).is_some_and(|long| gauge.queued(&long) == 0.0);
-    gauge.is_calm(&clear.last(gauge.span(3))?).then_some(Outcome::Calm { is_long })
+
+    fn congested(&mut self, congestion: Congestion) {
+        // Cuts converge beside a small steady flow, and another download takes up each one.
+        self.beliefs.cuts = (self.beliefs.cuts.0 + 1, self.now);
+        let is_losing =
+            self.beliefs.cuts.0 > CUTS && self.beliefs.available_bps < FULL * self.beliefs.line_bps;
+        match is_losing && congestion.queue > 0.0 && congestion.loss < HEAVY_LOSS / 2.0 {
+            true => self.share(),
+            // All of it got through, so the queue is left over from something that has passed.
+            false if congestion.carried > 1.0 - MARGIN && self.beliefs.cuts.0 == 1 => {
+                self.drain(Drain::new(congestion, Cause::Other, self.layers, self.layers));
+            }
+            false => self.cut(congestion, Cause::Other, self.layers),
+        }
+    }
 }

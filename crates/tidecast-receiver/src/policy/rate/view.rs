@@ -5,9 +5,10 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use super::beliefs::Beliefs;
-use super::gauge::Gauge;
+use super::gauge::{Congestion, Gauge};
 use crate::path::{Gateway, Monitor, Window};
-use crate::policy::layers::{LayerSet, Menu};
+use crate::policy::layers::Menu;
+use crate::tuning::*;
 
 /// What the controller is told at each turn.
 pub(crate) struct Conditions<'a> {
@@ -26,25 +27,46 @@ pub(crate) struct Conditions<'a> {
 
 /// What it makes of that, for its state to read.
 pub(super) struct View<'a> {
-    pub menu: &'a Menu,
-    pub beliefs: &'a Beliefs,
+    pub menu: Menu,
+    pub beliefs: Beliefs,
     pub gauge: Gauge,
-    /// The layers that the console holds, and how long ago it chose them or entered this state.
-    pub layers: LayerSet,
+    /// How long ago the console chose its layers or entered this state.
     pub age: Duration,
-    /// Whether they have all brought a packet, or have had ample time to.
+    /// Whether the layers have all brought a packet, or have had ample time to.
     pub is_settled: bool,
+    /// All the samples that are kept.
+    pub samples: Window<'a>,
     /// The samples since those layers all came on the line.
     pub window: Window<'a>,
     /// Those of them since the layers that it left went off the line.
     pub clear: Window<'a>,
-    /// Seconds of queue that the very last packet met.
-    pub last_queue: f64,
-    /// All the bytes that have come by unicast.
-    pub unicast_bytes: u64,
+    pub monitor: &'a Monitor,
 }
 
 impl View<'_> {
+    /// What a busy bottleneck carries for all its flows, if that shows.
+    pub fn train_bps(&self) -> Option<f64> {
+        self.monitor.train_speed().map(|packets| packets * self.gauge.packet_bits)
+    }
+
+    /// Whether others are using the console's own line, which is as fast as ever. Only behind a token
+    /// bucket do trains tell that from a full link, as a plain wire gives every train its own speed.
+    pub fn has_rival(&self, reading: Congestion) -> bool {
+        let Beliefs { alone_bps, line_bps, bucket, .. } = self.beliefs;
+        let Some(train_bps) = self.train_bps() else { return false };
+        let is_line =
+            [alone_bps, line_bps].iter().any(|bps| (bps / train_bps - 1.0).abs() < SLOWED);
+        is_line && bucket > self.gauge.threshold() && reading.carried_bps < FULL * train_bps
+    }
+
+    /// The line's rate, if a cut has left a queue that another download on that line keeps up.
+    pub fn shared_line_bps(&self) -> Option<f64> {
+        let latest = self.window.last(STEADY_SPAN / 3)?;
+        let reading = self.gauge.read(&latest);
+        let is_shared = reading.queue > 0.0 && latest.growth() > -LOSS && self.has_rival(reading);
+        is_shared.then(|| self.train_bps())?
+    }
+
     pub fn rate_bps(&self) -> f64 {
         self.gauge.rate_bps
     }
