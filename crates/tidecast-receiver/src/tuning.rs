@@ -74,8 +74,6 @@ pub const LEAST_SHARE: f64 = 0.2;
 pub const PAUSE_SHARE: f64 = 0.3;
 /// The consoles of a link that overflows lower their ceiling this often. It outlasts a slow leave.
 pub const ROUND: Duration = millis(2800);
-/// A path is jammed if the last packet before a silence met this many seconds of queue.
-pub const JAM: f64 = 0.06;
 /// Loss past this is more than another download causes.
 pub const HEAVY_LOSS: f64 = 0.3;
 /// What a console has found out by one test, it doubts after this long, and later each time.

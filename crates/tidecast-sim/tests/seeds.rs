@@ -70,8 +70,10 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn seeds_that_once_broke_a_promise_keep_them_all() {
-    let faults =
-        [17939, 33496, 35353, 46371, 52865, 60778, 61700, 66492, 70245, 70420, 70988, 80881, 81011];
+    let faults = [
+        5433, 17939, 33496, 35353, 46371, 52865, 60778, 61700, 66492, 70245, 70420, 70988, 80881,
+        81011,
+    ];
     let others = [(Trial::Mixed, 60698), (Trial::Recovery, 2126), (Trial::Collapse, 47)];
     let seeds = faults.map(|seed| (Trial::Faults, seed)).into_iter().chain(others);
     let failures = seeds.flat_map(|(trial, seed)| sweep(trial, seed..seed + 1, 1, false).1);

@@ -106,13 +106,6 @@ impl Gauge {
         halves.iter().all(|half| self.is_lossy(half, least_loss)).then(|| self.read(&halves[1]))
     }
 
-    /// The congestion at a window's end, if its queue is longer than any download makes, and little gets through.
-    pub fn jam(&self, window: &Window<'_>) -> Option<Congestion> {
-        let is_long = window.queue() > SILENCE.as_secs_f64();
-        let reading = self.read(&window.last(SAMPLE.0).filter(|_| is_long)?);
-        (reading.carried < HEAVY_LOSS).then_some(reading)
-    }
-
     /// Whether steady flows are too much for the bottleneck. They keep its queue full,
     /// where another download lets it fall every few round trips.
     pub fn is_overflowing(&self, window: &Window<'_>) -> bool {

@@ -106,7 +106,7 @@ impl RateController {
     }
 
     pub fn is_silent(&self) -> bool {
-        matches!(self.state, State::Silent { .. })
+        self.state == State::Silent
     }
 
     /// Whether the line is to be over full anyway, so that a join need not wait for a slow leave.
@@ -118,8 +118,7 @@ impl RateController {
     pub fn unicast_bps(&self) -> Option<f64> {
         match self.state {
             State::Capped(capped) => Some(capped.unicast_bps()),
-            State::Silent { is_jammed: true } if self.now - self.changed < 2 * DOUBT => None,
-            State::Silent { .. } => Some(f64::MAX),
+            State::Silent => Some(f64::MAX),
             _ => None,
         }
     }
@@ -128,7 +127,7 @@ impl RateController {
     pub fn reach_bps(&self) -> f64 {
         match self.state {
             State::Climb(Climb { step: DOUBLING.., .. }) | State::Search(_) => f64::MAX,
-            State::Silent { .. } => self.slowest_line_bps,
+            State::Silent => self.slowest_line_bps,
             _ => (1.0 + 2.0 * PROBE_STEP.1) * self.beliefs.line_bps.max(self.rate()),
         }
     }
@@ -145,15 +144,10 @@ impl RateController {
         if is_silent
             && !matches!(
                 self.state,
-                State::Silent { .. }
-                    | State::Capped(Capped { stage: Stage::Fill | Stage::Retry, .. })
+                State::Silent | State::Capped(Capped { stage: Stage::Fill | Stage::Retry, .. })
             )
         {
-            let is_jammed = conditions.monitor.last_queue > JAM + self.gauge().threshold();
-            if is_jammed {
-                self.beliefs.available_bps = 0.0;
-            }
-            self.enter(State::Silent { is_jammed }, self.least_layers());
+            self.enter(State::Silent, self.least_layers());
         }
         self.review(&mut conditions);
         self.layers
@@ -179,13 +173,6 @@ impl RateController {
             clear: samples.since(since.max(self.clear_at)),
             monitor: conditions.monitor,
         };
-        // Whatever it was doing must wait, or no key or refusal will get through.
-        if let Some(jam) = view.gauge.jam(&samples.since(self.changed))
-            && !matches!(self.state, State::Capped(_) | State::Silent { .. })
-            && !self.has_no_less()
-        {
-            return self.cut(jam, Cause::Other, LayerSet::NONE);
-        }
         match self.state {
             State::Steady | State::Share | State::Capped(_) if !view.is_settled => {}
             State::Drain(Drain { cause: Cause::Other, .. }) | State::Overflow(_)
@@ -208,12 +195,12 @@ impl RateController {
             }
             State::Overflow(overflow) => self.review_overflow(overflow, &view),
             State::Capped(capped) => self.review_cap(capped, &view),
-            State::Silent { .. } if conditions.silence >= SILENCE => {}
-            State::Silent { is_jammed } => {
+            State::Silent if conditions.silence >= SILENCE => {}
+            State::Silent => {
                 match view.window.last(SAMPLE.0).map(|latest| view.gauge.read(&latest)) {
                     Some(it) if it.loss < 2.0 * HEAVY_LOSS => self.restart(),
                     // A trickle is no reason to stop unicast, but the layers must fit it.
-                    Some(it) if !is_jammed && !self.has_no_less() => {
+                    Some(it) if !self.has_no_less() => {
                         self.beliefs.available_bps = it.carried_bps;
                         self.enter(self.state, self.least_layers());
                     }
@@ -269,7 +256,7 @@ impl RateController {
         let fit = |set| if menu.allows(set) { set } else { menu.settle(menu.rate(set), set) };
         self.state.refit(fit);
         let layers = match self.state {
-            State::Silent { .. } => self.least_layers(),
+            State::Silent => self.least_layers(),
             state if state.is_at_rest() => self.fit(),
             _ if self.layers.is_empty() => self.least_layers(),
             // A probe that the application has cut short says nothing of the line.

@@ -18,11 +18,8 @@ pub(super) enum State {
     Share,
     Overflow(Overflow),
     Capped(Capped),
-    /// No multicast arrives. The console stays on a little, to notice when some does. If the last
-    /// packets met a long queue, the path is jammed, and unicast would only jam it further.
-    Silent {
-        is_jammed: bool,
-    },
+    /// No multicast arrives. The console stays on a little, to notice when some does.
+    Silent,
 }
 
 impl State {
