@@ -43,8 +43,13 @@ impl Capped {
 }
 
 impl RateController {
-    /// Starts on unicast if what the layers bring may be a cap, and returns whether it has.
-    pub(super) fn test_for_cap(&mut self, reading: Congestion, spare_unicast: bool) -> bool {
+    /// Starts on unicast if this `reading` may be a cap that the layers `within` pass, and returns whether it has.
+    pub(super) fn test_for_cap(
+        &mut self,
+        reading: Congestion,
+        within: LayerSet,
+        spare_unicast: bool,
+    ) -> bool {
         let (beliefs, most_bps) = (self.beliefs, self.menu.most_bps());
         let within_bps = reading.carried_bps * (1.0 - beliefs.own_loss);
         // No line on sale is this slow, unless the application or the edge holds the console back.
@@ -60,9 +65,8 @@ impl RateController {
         let (stage, pause) =
             if is_starved(within_bps) { (Stage::Fill, DOUBT) } else { (Stage::Test, 8 * DOUBT) };
         self.beliefs.cap_test.put_off(self.now, pause);
-        let capped =
-            Capped { stage, within: self.layers, within_bps, total_bps: 0.0, unicast_bytes: 0 };
-        self.enter_stage(capped, stage, self.layers);
+        let capped = Capped { stage, within, within_bps, total_bps: 0.0, unicast_bytes: 0 };
+        self.enter_stage(capped, stage, within);
         true
     }
 
@@ -88,7 +92,9 @@ impl RateController {
                 };
                 let channel_bps = gauge.read(&latest).carried_bps * (1.0 - gauge.own_loss);
                 capped.total_bps = channel_bps + unicast_bits / age.as_secs_f64();
-                let has_room = capped.total_bps > (1.0 + CAP_TEST / 2.0) * within_bps;
+                // If the layers alone now bring more, it was not a cap that held them back.
+                let more_bps = (1.0 + CAP_TEST / 2.0) * within_bps;
+                let has_room = channel_bps < more_bps && capped.total_bps > more_bps;
                 // The cap's own buffer would hide a small step for long.
                 let raise = |gain| view.menu.raise(within, rate * gain, rate * (1.0 + DOUBLING));
                 let is_lossy = latest.loss() > HEAVY_LOSS / 2.0;

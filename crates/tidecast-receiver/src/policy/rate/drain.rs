@@ -182,7 +182,7 @@ impl RateController {
                 self.cut(still, Cause::Other, drain.before);
             }
             // The first measurement may have been a little high, or a small flow may have begun.
-            Outcome::Queued(still) if self.beliefs.cuts.0 < CUTS => {
+            Outcome::Queued(still) if is_own || self.beliefs.cuts.0 < CUTS => {
                 self.beliefs.cuts = (CUTS, now);
                 self.cut(still, Cause::Other, self.layers);
             }

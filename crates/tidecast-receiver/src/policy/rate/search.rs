@@ -118,6 +118,13 @@ impl RateController {
         self.measure_bucket(search.last, view);
         if self.line_bps().is_none() {
             self.beliefs.carried(self.now, search.last.carried_bps * (1.0 - MARGIN));
+            // Less than any line carries, with no sign of another download, is not worth a pause.
+            if search.train_bps.is_none()
+                && search.last.queue == 0.0
+                && self.test_for_cap(search.last, self.fit(), false)
+            {
+                return;
+            }
         }
         match view.gauge.is_long(search.last) {
             true => self.conclude(search, true, false),

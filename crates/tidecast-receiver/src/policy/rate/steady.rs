@@ -14,7 +14,8 @@ impl RateController {
         let Some(latest) = clear.last(gauge.span(3)) else { return };
         let congestion = gauge.congestion(clear, PATIENCE, LOSS);
         let is_calm = congestion.is_none() && gauge.is_calm(&latest);
-        if (is_calm || self.has_no_less()) && self.test_for_cap(gauge.read(&latest), spare_unicast)
+        if (is_calm || self.has_no_less())
+            && self.test_for_cap(gauge.read(&latest), self.layers, spare_unicast)
         {
             return;
         }
