@@ -199,10 +199,11 @@ impl RateController {
             State::Silent => {
                 match view.window.last(SAMPLE.0).map(|latest| view.gauge.read(&latest)) {
                     Some(it) if it.loss < 2.0 * HEAVY_LOSS => self.restart(),
-                    // A trickle is no reason to stop unicast, but the layers must fit it.
-                    Some(it) if !self.has_no_less() => {
-                        self.beliefs.available_bps = it.carried_bps;
-                        self.enter(self.state, self.least_layers());
+                    // A trickle is no reason to stop unicast.
+                    Some(it) if it.queue == 0.0 => {
+                        (self.beliefs.available_bps, self.beliefs.is_policed) =
+                            (it.carried_bps, true);
+                        self.test_for_cap(it, self.fit(), true);
                     }
                     _ => {}
                 }

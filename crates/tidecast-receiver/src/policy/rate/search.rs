@@ -119,7 +119,7 @@ impl RateController {
         if self.line_bps().is_none() {
             self.beliefs.carried(self.now, search.last.carried_bps * (1.0 - MARGIN));
             // Less than any line carries, with no sign of another download, is not worth a pause.
-            if search.train_bps.is_none()
+            if search.train_bps.is_none_or(|bps| MOSTLY * bps < search.last.carried_bps)
                 && search.last.queue == 0.0
                 && self.test_for_cap(search.last, self.fit(), false)
             {
