@@ -15,14 +15,11 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use crate::stall::STALL;
-use crate::tuning::{CLOCK_DRIFT, DOUBT};
+use crate::tuning::{CLOCK_DRIFT, DOUBT, HEAVY_LOSS, SAMPLE};
 
-/// The path is judged at intervals of at least this long, in which so many packets were due.
+/// The path is judged at intervals of at least this long, in which a sample's packets were due.
 const INTERVAL: Duration = Duration::from_millis(400);
-const PACKETS: f64 = 6.0;
-/// A path is overloaded if it loses this share behind a queue, and severely if it carries no more.
-const OVERLOAD: f64 = 0.3;
-/// Seconds of delay that are a queue. Within these bounds, that is the time for [`PACKETS`].
+/// Seconds of delay that are a queue. Within these bounds, that is the time for a sample's packets.
 const QUEUE: RangeInclusive<f64> = 0.015..=0.03;
 
 /// Rates are in packets a second.
@@ -117,7 +114,9 @@ impl Breaker {
         let step = (until - std::mem::replace(&mut interval.until, until)).min(INTERVAL);
         interval.length += step;
         interval.due += rate * step.as_secs_f64();
-        if is_open || interval.length >= INTERVAL && (interval.due >= PACKETS || rate == 0.0) {
+        if is_open
+            || interval.length >= INTERVAL && (interval.due >= f64::from(SAMPLE.1) || rate == 0.0)
+        {
             let ended = std::mem::replace(interval, Interval { until, ..Interval::default() });
             return !is_open && self.judge(&ended, least) && self.heat > 0.5;
         }
@@ -128,22 +127,22 @@ impl Breaker {
     fn judge(&mut self, interval: &Interval, least: f64) -> bool {
         let Interval { length, due, came, .. } = *interval;
         let has_queue = self.has_queue(interval);
-        let loss = if self.state == State::Closed { OVERLOAD } else { OVERLOAD / 2.0 };
+        let loss = if self.state == State::Closed { HEAVY_LOSS } else { HEAVY_LOSS / 2.0 };
         // With no queue it may be a policer, but chance on a lossy line must not pass for one. With
         // no packet at all it is an outage.
         let is_overloaded = (has_queue && came < (1.0 - loss) * (1.0 - self.own_loss) * due)
-            || (came > 0.0 && came + PACKETS < OVERLOAD * due);
+            || (came > 0.0 && came + f64::from(SAMPLE.1) < HEAVY_LOSS * due);
         let warmth = length.div_duration_f64(STALL).min(1.0);
         if self.state == State::Closed && !has_queue && !is_overloaded && came > 0.0 {
             self.own_loss += warmth * ((1.0 - came / due.max(came)) - self.own_loss);
         }
         self.heat += match is_overloaded {
-            true if came < OVERLOAD * due => 1.0 / 2.9,
+            true if came < HEAVY_LOSS * due => 1.0 / 2.9,
             true => warmth,
             false if came == 0.0 && due > 0.0 => 0.0,
             false => -warmth.min(self.heat),
         };
-        let cut = (1.0 - OVERLOAD) * came / length.as_secs_f64();
+        let cut = (1.0 - HEAVY_LOSS) * came / length.as_secs_f64();
         self.heat = self.heat.min(1.0);
         let is_unheard = self.unanswered_since.is_some_and(|at| interval.until - at > INTERVAL / 2);
         let trips = (self.heat == 1.0 && is_unheard)
@@ -160,7 +159,7 @@ impl Breaker {
                     (true, _) => limit.min(cut),
                     (false, true) => limit,
                     // Twice the rate is a little short of the next layer.
-                    (false, false) => limit.max((2.0 + OVERLOAD) * came / length.as_secs_f64()),
+                    (false, false) => limit.max((2.0 + HEAVY_LOSS) * came / length.as_secs_f64()),
                 };
                 State::Limiting { limit, age: age + length }
             }
@@ -175,7 +174,8 @@ impl Breaker {
         let seconds = interval.length.as_secs_f64();
         let base = self.base.map_or(lateness, |base| lateness.min(base + CLOCK_DRIFT * seconds));
         self.base = Some(base);
-        lateness - base > (PACKETS * seconds / interval.due).clamp(*QUEUE.start(), *QUEUE.end())
+        lateness - base
+            > (f64::from(SAMPLE.1) * seconds / interval.due).clamp(*QUEUE.start(), *QUEUE.end())
     }
 }
 

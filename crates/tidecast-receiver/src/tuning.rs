@@ -25,7 +25,7 @@ pub const BASE_MEMORY: Duration = millis(12_000);
 /// Loss counts as congestion once it is this far above the line's own, besides chance.
 pub const LOSS: f64 = 0.02;
 
-/// A queue stands if more than this share of samples meet it.
+/// A queue stands if more than this share of samples meet it. What is less than the rest is few.
 pub const MOSTLY: f64 = 0.6;
 /// A judgement of a state that lasts is made on this long.
 pub const STEADY_SPAN: Duration = millis(1000);
@@ -40,17 +40,14 @@ pub const DOUBLING: f64 = 2.1;
 pub const FULL: f64 = 0.9;
 /// The share of a measured capacity that is left free, so that a queue drains by itself.
 pub const MARGIN: f64 = 0.005;
-/// Congestion must last this long before a console that did not cause it cuts its rate. The line is
-/// full meanwhile, and a neighbour's probe is over sooner.
-pub const PATIENCE: Duration = millis(1200);
 /// Draining a queue gives up at least and at most these shares. The least outweighs the error of a measurement.
 pub const DRAIN_SHARE: (f64, f64) = (0.03, 0.3);
-/// The first step of a probe, on a line that is at its best, and on one that has slowed.
+/// The first step of a probe, on a line that is at its best, and on one that has slowed. A line has
+/// slowed if it is more than the smaller step below its best.
 pub const PROBE_STEP: (f64, f64) = (0.05, 0.15);
 /// Each step that is carried makes the next this many times as large.
 pub const STEP_GAIN: f64 = 4.0;
-/// A line has slowed if it carries this share less than its best, which is forgotten after [`MEMORY`].
-pub const SLOWED: f64 = 0.05;
+/// The best that a line has carried, and the worst that a relay has done, are forgotten after this long.
 pub const MEMORY: Duration = millis(600_000);
 /// The seconds of queue that a line usually has room for.
 pub const BUFFER: f64 = 0.1;
@@ -68,13 +65,12 @@ pub const CHANGE_GAP: Duration = millis(1150);
 pub const FAIR_SHARE: f64 = 0.51;
 /// More cuts than this, with no long calm between them, are the work of another download.
 pub const CUTS: u32 = 2;
-/// A console that overfills its line gets at least this share of it, whatever else is on it.
+/// A console that overfills its line gets at least this share of it, whatever else is on it. It
+/// takes as much while it looks for the least delay. At 0.7, Reno refills the queue before it has emptied.
 pub const LEAST_SHARE: f64 = 0.2;
-/// What a console takes while it looks for the path's least delay. At 0.7, Reno refills the queue before it has emptied.
-pub const PAUSE_SHARE: f64 = 0.3;
 /// The consoles of a link that overflows lower their ceiling this often. It outlasts a slow leave.
 pub const ROUND: Duration = millis(2800);
-/// Loss past this is more than another download causes.
+/// Loss past this is more than another download causes, and behind a queue it is an overload.
 pub const HEAVY_LOSS: f64 = 0.3;
 /// What a console has found out by one test, it doubts after this long, and later each time.
 pub const DOUBT: Duration = millis(15_000);
@@ -92,9 +88,7 @@ pub const SLOW_LEAVE: Duration = millis(2100);
 /// A layer that brings nothing for this long has failed. It outlasts a failover and a brief cut,
 /// after which a whole crowd would otherwise join again at once.
 pub const SILENCE: Duration = millis(600);
-/// With no packet at all for this long, unicast takes over.
-pub const OUTAGE: Duration = millis(1600);
-/// While it does, the console tries its channel again this often.
+/// While unicast stands in for it, the console tries its channel again this often.
 pub const RETRY: Duration = millis(5000);
 
 // Unicast.

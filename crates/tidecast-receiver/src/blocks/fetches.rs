@@ -17,10 +17,8 @@ use super::ledger::Ledger;
 use super::sources::{Orders, Source, Sources};
 use crate::edge_fault::EdgeFault;
 use crate::outbox::Outbox;
+use crate::tuning::STEADY_SPAN;
 
-/// Blocks are on order for as many bytes as came in about this long, so the window grows as fast
-/// as the edge's, and outlasts a burst of loss.
-const WINDOW: Duration = Duration::from_secs(1);
 const FEWEST_ON_ORDER: usize = 3;
 /// Once an edge can't read a block, it is asked for no more for this long.
 const UNAVAILABLE: Duration = Duration::from_millis(500);
@@ -89,7 +87,9 @@ impl Fetches {
 
     /// How many more blocks to order now, on a line of at least `least_bps`. They go in batches.
     pub fn room(&self, now: Time, least_bps: f64) -> usize {
-        let bytes = self.recent_bytes(now).max(least_bps / 8.0 * WINDOW.as_secs_f64() / 2.0);
+        // As much is on order as came in about a second, so the window grows as fast as the edge's,
+        // and outlasts a burst of loss.
+        let bytes = self.recent_bytes(now).max(least_bps / 8.0 * STEADY_SPAN.as_secs_f64() / 2.0);
         let blocks = bytes as usize / self.layout.block_size();
         let window = blocks.clamp(FEWEST_ON_ORDER, MAX_FETCHES / 2);
         let is_due = self.on_order() <= window * 2 / 3 && now >= self.resting_until;
@@ -277,7 +277,7 @@ impl Fetches {
     }
 
     fn recent_bytes(&self, now: Time) -> f64 {
-        self.recent.0 * (-(now - self.recent.1).div_duration_f64(WINDOW)).exp()
+        self.recent.0 * (-(now - self.recent.1).div_duration_f64(STEADY_SPAN)).exp()
     }
 
     fn close(&mut self, block: BlockIndex, ledger: &Ledger) {

@@ -16,6 +16,7 @@ use tidecast_wire::time::Time;
 
 use super::pace::{Pace, Verdict};
 use crate::outbox::Outbox;
+use crate::tuning::MEMORY;
 
 /// A relay that owes blocks is dead once it has sent nothing for this long, besides the time that
 /// so many bits take at the rate allowed.
@@ -29,7 +30,6 @@ const GRACE: Duration = Duration::from_millis(1400);
 const REST: (Duration, u32) = (Duration::from_secs(4), 3);
 /// A slow one rests this many times as long, since only using it shows whether it still is.
 const SLOW_RESTS: u32 = 8;
-const LIARS_REST: Duration = Duration::from_secs(600);
 /// How often a console looks whether a relay's time is up.
 const WATCH: Duration = Duration::from_millis(100);
 
@@ -143,7 +143,7 @@ impl Sources {
     pub fn name(&mut self, now: Time, mut named: Vec<NamedRelay>) {
         named.truncate(MAX_NAMED_RELAYS);
         named.retain(|relay| self.has_https || !relay.is_cache);
-        self.rests.retain(|_, rest| now - rest.until < LIARS_REST);
+        self.rests.retain(|_, rest| now - rest.until < MEMORY);
         let current = self.visit.as_ref().map(|visit| visit.relay.key);
         let mut better = named.iter().take_while(|it| Some(it.key) != current);
         let is_worth_a_try = |it: &NamedRelay| {
@@ -184,7 +184,7 @@ impl Sources {
         let spread = 0.5 + f32::from(relay.ticket.tag[0]) / 256.0;
         let rest = (REST.0 * (1 << failures.min(REST.1))).mul_f32(spread);
         let rest = match fault {
-            RelayFault::Lied => LIARS_REST,
+            RelayFault::Lied => MEMORY,
             RelayFault::Slow => rest * SLOW_RESTS,
             RelayFault::Unavailable => rest,
         };

@@ -20,14 +20,13 @@ use crate::download::DownloadState;
 use crate::event::{Event, Wait};
 use crate::outbox::{Command, Failure};
 use crate::stall::{PATIENCE, SHORT_PATIENCE, STALL};
+use crate::tuning::DOUBT;
 
 /// How long one handshake may take before it is abandoned.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
 /// Each packet of an edge's handshake earns this many in return. Without those or the reserve, a
 /// packet is repeated at gaps that double.
 const FLIGHT_PACKETS: u8 = 2;
-/// For this long after its edge was congested, a console that channels serve puts silence down to that.
-const RELAPSE: Duration = Duration::from_secs(30);
 /// Acknowledgements are usually few. Over these packets of a run of blocks they are prompt, since the
 /// edge's window starts small.
 const PROMPT_ANSWERS: RangeInclusive<u32> = 4..=64;
@@ -213,7 +212,8 @@ impl Connections {
         self.is_served = download.is_served_by_channels(now);
         let patience = match pressed || download.is_key_overdue(now) {
             true => SHORT_PATIENCE,
-            false if self.is_served && self.retries.was_held_within(now, RELAPSE) => RELAPSE,
+            // Soon after its edge was congested, a console that channels serve puts silence down to that.
+            false if self.is_served && self.retries.was_held_within(now, 2 * DOUBT) => 2 * DOUBT,
             // That outlasts the time that a congested edge takes to say so.
             false if self.is_served => STALL,
             false => PATIENCE,

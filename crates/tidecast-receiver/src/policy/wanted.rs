@@ -15,9 +15,6 @@ use tidecast_wire::time::Time;
 use crate::blocks::Ledger;
 use crate::tuning::{FAIR_SHARE, STEADY_SPAN};
 
-/// Each change of room is a change of layers, so room is kept this long after it was last needed.
-const LINGER: Duration = Duration::from_millis(1500);
-
 /// Whether a download has the line, which it may share with other titles.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Turn {
@@ -133,10 +130,12 @@ impl Wanted {
         let ((asked_bps, until), needed_bps) =
             (self.room, 8.0 * bytes as f64 / STEADY_SPAN.as_secs_f64());
         self.is_hurrying = bytes > 0;
+        // Each change of room is a change of layers, so room outlasts the hurry that it was made for.
+        let linger = STEADY_SPAN + STEADY_SPAN / 2;
         if needed_bps > asked_bps || now >= until {
-            self.room = (needed_bps, now + LINGER);
+            self.room = (needed_bps, now + linger);
         } else if needed_bps > asked_bps / 4.0 {
-            self.room.1 = now + LINGER;
+            self.room.1 = now + linger;
         }
     }
 

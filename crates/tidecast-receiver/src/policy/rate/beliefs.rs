@@ -7,7 +7,7 @@ use tidecast_wire::time::Time;
 use super::ceiling::Ceiling;
 use super::gauge::{Congestion, Gauge, chance};
 use crate::path::Window;
-use crate::tuning::{DEEPEST_BUCKET, DOUBT, FULL, LOSS, MEMORY, SLOWED, STEADY_SPAN};
+use crate::tuning::{DEEPEST_BUCKET, DOUBT, FULL, LOSS, MEMORY, PROBE_STEP, STEADY_SPAN};
 
 /// A finding that is tested again, after twice as long each time.
 #[derive(Clone, Copy, Default)]
@@ -48,7 +48,7 @@ pub(super) struct Beliefs {
 
 impl Beliefs {
     pub fn has_slowed(&self) -> bool {
-        self.available_bps < self.line_bps * (1.0 - SLOWED)
+        self.available_bps < self.line_bps * (1.0 - PROBE_STEP.0)
     }
 
     /// Takes this rate for what is available, as it has just been carried.

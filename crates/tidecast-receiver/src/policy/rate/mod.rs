@@ -139,7 +139,8 @@ impl RateController {
         if self.menu != menu {
             self.refit(menu);
         }
-        let outage = if self.line_bps().is_some() { OUTAGE } else { OUTAGE / 2 };
+        // Unicast takes over once a silence has outlasted a failover, and sooner if no packet has ever come.
+        let outage = (SILENCE + STEADY_SPAN) / if self.line_bps().is_some() { 1 } else { 2 };
         let is_silent = silence > outage + self.gauge().packet_time() * 8;
         if is_silent
             && !matches!(

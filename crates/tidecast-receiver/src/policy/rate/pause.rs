@@ -23,8 +23,8 @@ impl RateController {
     pub(super) fn pause(&mut self, search: Search, view: &View<'_>) {
         let full = view.window.last(view.gauge.span(3)).unwrap_or(view.window).usual_lateness();
         let threshold = view.gauge.threshold();
-        let rate_bps = PAUSE_SHARE * search.last.carried_bps;
-        let layers = self.menu.fit(rate_bps, self.layers, PAUSE_SHARE / 2.0);
+        let rate_bps = LEAST_SHARE * search.last.carried_bps;
+        let layers = self.menu.fit(rate_bps, self.layers, LEAST_SHARE);
         self.enter(State::Pause(Pause { search, full, threshold }), layers);
     }
 

@@ -40,7 +40,7 @@ impl Probing {
     /// Sets the time of the next probe. It waits for as long as nothing has changed, but a line that has
     /// slowed will probably recover, and so will a link.
     pub fn pause(&mut self, now: Time, menu: &Menu, beliefs: &Beliefs, held: LayerSet) {
-        if (self.moved.1 / beliefs.available_bps - 1.0).abs() > SLOWED {
+        if (self.moved.1 / beliefs.available_bps - 1.0).abs() > PROBE_STEP.0 {
             self.moved = (now, beliefs.available_bps);
         }
         let more = Self::first_step(menu, beliefs, held).map_or(held, |(_, more)| more);

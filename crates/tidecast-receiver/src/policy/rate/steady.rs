@@ -12,7 +12,8 @@ impl RateController {
     pub(super) fn review_steady(&mut self, view: &View<'_>, spare_unicast: bool) {
         let (View { gauge, clear, .. }, now) = (view, self.now);
         let Some(latest) = clear.last(gauge.span(3)) else { return };
-        let congestion = gauge.congestion(clear, PATIENCE, LOSS);
+        // The line is full meanwhile, and a failover or a neighbour's probe is over sooner.
+        let congestion = gauge.congestion(clear, 2 * SILENCE, LOSS);
         let is_calm = congestion.is_none() && gauge.is_calm(&latest);
         if (is_calm || self.has_no_less())
             && self.test_for_cap(gauge.read(&latest), self.layers, spare_unicast)

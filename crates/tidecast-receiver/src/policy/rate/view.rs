@@ -55,7 +55,7 @@ impl View<'_> {
         let Beliefs { alone_bps, line_bps, bucket, .. } = self.beliefs;
         let Some(train_bps) = self.train_bps() else { return false };
         let is_line =
-            [alone_bps, line_bps].iter().any(|bps| (bps / train_bps - 1.0).abs() < SLOWED);
+            [alone_bps, line_bps].iter().any(|bps| (bps / train_bps - 1.0).abs() < PROBE_STEP.0);
         is_line && bucket > self.gauge.threshold() && reading.carried_bps < FULL * train_bps
     }
 
