@@ -126,8 +126,12 @@ impl RateController {
                 return;
             }
         }
-        match view.gauge.is_long(search.last) {
-            true => self.conclude(search, true, false),
+        // A policer adds no delay, forms no trains, and loses nothing until it is overfilled.
+        let is_policed = search.train_bps.is_none()
+            && search.start.is_some_and(|start| start.loss == 0.0)
+            && view.window.usual_lateness() - view.window.base() < view.gauge.threshold() / 3.0;
+        match is_policed || view.gauge.is_long(search.last) {
+            true => self.conclude(search, !is_policed, false),
             false => self.pause(search, view),
         }
     }
