@@ -33,6 +33,8 @@ pub(super) struct Beliefs {
     /// What the line carries with no other download on it, or 0, and when to search for that again.
     pub alone_bps: f64,
     pub search: Doubt,
+    /// Whether that is only what a search won from the other download, for want of trains.
+    pub is_alone_rough: bool,
     /// Cuts since the line was last calm for long, and when the last of them was.
     pub cuts: (u32, Time),
     /// Seconds of the line that its token bucket holds.

@@ -145,7 +145,7 @@ impl RateController {
             Some(_) => last.carried_bps,
             None => most_bps,
         };
-        self.beliefs.alone_bps = line_bps;
+        (self.beliefs.alone_bps, self.beliefs.is_alone_rough) = (line_bps, train_bps.is_none());
         self.beliefs.search.put_off(self.now, 2 * DOUBT);
         // A line that was full can give more only at another download's cost.
         let is_alone = |start: &Start| {

@@ -29,7 +29,7 @@ impl RateController {
         if is_long && now - beliefs.cuts.1 > RETRY {
             beliefs.carried(now, beliefs.available_bps);
             (beliefs.cuts.0, beliefs.alone_bps) = (0, beliefs.available_bps);
-            beliefs.search.at = now + 2 * DOUBT;
+            (beliefs.search.at, beliefs.is_alone_rough) = (now + 2 * DOUBT, false);
         }
         if now >= self.probing.next {
             match Probing::first_step(&self.menu, beliefs, self.layers) {
