@@ -29,8 +29,9 @@ struct Link {
     rate_bps: u64,
     /// Whether it and every link above it forward multicast.
     has_multicast: bool,
-    /// What the relays at its lower end can send.
+    /// What the relays at its lower end can send, and how many consoles they take.
     relays_bps: f64,
+    relays_places: f64,
     /// The flows below it, and those of them that are on no lower link.
     below: Range<usize>,
     own: Range<usize>,
@@ -89,11 +90,13 @@ impl Network {
                 (std::mem::take(&mut children[usize::from(index)]), network.flows.len());
             let has_multicast = map.path(index).all(|above| map.link(above).multicast);
             let opening = [if has_multicast { network.cost.layers() } else { 0 }, 0, 0];
+            let relays_bps = map.relays_at(index).map(|relay| relay.rate_bps as f64).sum();
             network.links.push(Link {
                 index,
                 rate_bps: link.rate_bps,
                 has_multicast,
-                relays_bps: map.relays_at(index).map(|relay| relay.rate_bps as f64).sum(),
+                relays_bps,
+                relays_places: relays_bps / map.description().slowest_line_bps as f64,
                 below: children.first().map_or(start, |at| network.links[*at].below.start)..end,
                 own: start..end,
                 children,
@@ -122,8 +125,10 @@ impl Network {
                 *wanted_bps = if flow.rate_bps > 0.0 { 0.0 } else { line_bps };
             }
             let claims = &mut unicast[below.clone()];
-            let relayed_bps =
-                relay(&self.flows[below.clone()], claims, self.links[place].relays_bps);
+            let Link { relays_bps, relays_places, .. } = self.links[place];
+            // To size the relays that are lacking, all that they leave unmet must count.
+            let places = if release.adds_relays { 0.0 } else { relays_places };
+            let relayed_bps = relay(&self.flows[below.clone()], claims, (relays_bps, places));
             let room_bps;
             (multicast_bps[place], room_bps) = self.divide(place, claims, release);
             let flows = &self.flows[below];
@@ -131,7 +136,7 @@ impl Network {
             let (link, wanted_bps) = (&self.links[place], total_wanted(flows, claims));
             let is_short = wanted_bps > room_bps || link.relays_bps + link.peak.added_bps > 0.0;
             let added_bps = if release.adds_relays && is_short {
-                relay(flows, claims, wanted_bps)
+                relay(flows, claims, (wanted_bps, 0.0))
             } else {
                 0.0
             };
@@ -245,15 +250,19 @@ impl Load {
 }
 
 /// Has relays of `ports_bps` meet as much of the claims as they can, and returns how much that is.
-fn relay(flows: &[Flow], claims: &mut [Claim], ports_bps: f64) -> f64 {
+/// A console that has one of their `places` stays however slow it is, and asks for nothing further up.
+fn relay(flows: &[Flow], claims: &mut [Claim], (ports_bps, places): (f64, f64)) -> f64 {
     if ports_bps <= 0.0 {
         return 0.0;
     }
     let (before_bps, fair_bps) =
         (total_wanted(flows, claims), fair_rate(wanted(flows, claims), ports_bps));
+    let asking: f64 = wanted(flows, claims).filter(|it| it.1 > 0.0).map(|it| it.0).sum();
+    let turned_away = if asking > places { 1.0 - places / asking } else { 0.0 };
     for Claim { wanted_bps, relayed_bps } in claims {
         let given_bps = wanted_bps.min(fair_bps);
-        (*wanted_bps, *relayed_bps) = (*wanted_bps - given_bps, *relayed_bps + given_bps);
+        *wanted_bps = (*wanted_bps - given_bps).min(turned_away * *wanted_bps);
+        *relayed_bps += given_bps;
     }
     before_bps.min(ports_bps)
 }

@@ -74,6 +74,23 @@ fn homes_without_multicast_wait_for_their_link_until_it_has_relays() {
 }
 
 #[test]
+fn only_those_for_whom_a_relay_has_no_place_load_the_links_above_it() {
+    let work = with_west(&format!(
+        "rate = '10Gbit'\nmulticast = false\n[[relay]]\nname = 'one'\nlink = 'west'\n\
+         address = '192.0.2.200:4433'\nrate = '2Gbit'\nkey = '{:064}'",
+        1
+    ));
+    // It has 20 places, and these lines are twice as fast as the map's.
+    let lines = "--over 0s --repair 0 --slowest-line 200Mbit --fastest-line 200Mbit";
+    let from_edges = |consoles| {
+        let answer = plan(&work, &format!("--consoles {consoles} {lines}"));
+        link(&answer, "backbone")["unicast_bps"].clone()
+    };
+    assert!(from_edges(38).as_u64().unwrap() < 1000);
+    assert_near(&from_edges(60), 10.0 * 194e6);
+}
+
+#[test]
 fn a_given_fleets_ports_limit_its_unicast() {
     let crowd = "--consoles 100 --over 0s --without-multicast 100% --port-rate 1Gbit";
     let work = with_west("rate = '10Gbit'");
