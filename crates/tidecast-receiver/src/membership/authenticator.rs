@@ -5,14 +5,14 @@
 //! it and with the one that discloses its key. That needs no common clock, and a queue of any length may
 //! build up.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::ids::{ChannelId, LayerIndex};
+use tidecast_wire::processor::prefetch;
 use tidecast_wire::tesla::{Anchor, ChainKey, DISCLOSURE_LAG, INTERVAL, Tag, Verifier};
 use tidecast_wire::time::Time;
-
-use super::symbol_queue::SymbolQueue;
 
 /// A gigabit line brings 19 MB while a key is on its way. Past this the oldest packets are dropped.
 const MOST_BYTES: usize = 48 << 20;
@@ -42,7 +42,8 @@ pub(super) enum Verdict {
 
 pub(super) struct Authenticator {
     verifier: Verifier,
-    waiting: SymbolQueue<Packet>,
+    waiting: VecDeque<(Packet, Vec<u8>)>,
+    spare: Vec<Vec<u8>>,
     delay: Delay,
 }
 
@@ -63,7 +64,7 @@ struct Run {
 impl Authenticator {
     pub fn new(channel: ChannelId) -> Self {
         let verifier = Verifier::new(channel);
-        Self { verifier, waiting: SymbolQueue::default(), delay: Delay::default() }
+        Self { verifier, waiting: VecDeque::new(), spare: Vec::new(), delay: Delay::default() }
     }
 
     pub fn anchor(&mut self, sequence: u64, anchor: Anchor) {
@@ -71,10 +72,14 @@ impl Authenticator {
     }
 
     pub fn hold(&mut self, packet: Packet, symbol: &[u8]) {
-        if self.waiting.len() * symbol.len() >= MOST_BYTES {
-            self.waiting.pop();
-        }
-        self.waiting.push(packet, symbol);
+        let is_full = self.waiting.len() * symbol.len() >= MOST_BYTES;
+        let oldest = self.waiting.pop_front_if(|_| is_full).map(|(_, buffer)| buffer);
+        let mut buffer = oldest.or_else(|| self.spare.pop()).unwrap_or_default();
+        buffer.clear();
+        buffer.extend_from_slice(symbol);
+        self.waiting.push_back((packet, buffer));
+        // A fast line's packets wait for longer than the processor's cache keeps them.
+        self.spare.last().inspect(|next| prefetch(&next[..]));
     }
 
     /// Takes the key that a packet disclosed, and judges what it can. The console's
@@ -91,6 +96,7 @@ impl Authenticator {
             return;
         };
         while let Some((packet, symbol)) = self.waiting.front() {
+            self.waiting.get(1).inspect(|(_, next)| prefetch(&next[..]));
             let Packet { interval: its, layer, number, tag, .. } = *packet;
             let verdict = match self.verifier.verify(its, layer, number, symbol, tag) {
                 Some(false) => Verdict::Forged,
@@ -98,8 +104,8 @@ impl Authenticator {
                     let delay = self.delay.note(packet, packet_time).min(by.lateness());
                     // With little to look back on, it looks ahead. False packets there can cost only one run.
                     let ahead = if self.delay.previous.is_none() { RUN_PACKETS } else { 0 };
-                    let next = self.waiting.labels().skip(1).take(ahead);
-                    let delay = next.fold(delay, |least, it| least.min(it.lateness()));
+                    let next = self.waiting.iter().skip(1).take(ahead);
+                    let delay = next.fold(delay, |least, (it, _)| least.min(it.lateness()));
                     if packet.beat_its_key(delay) { Verdict::True } else { Verdict::TooLate }
                 }
                 None if its <= disclosed => Verdict::TooLate,
@@ -108,7 +114,7 @@ impl Authenticator {
                 None => return,
             };
             each(packet, symbol, verdict);
-            self.waiting.pop();
+            self.spare.extend(self.waiting.pop_front().map(|(_, buffer)| buffer));
         }
     }
 }
