@@ -98,10 +98,3 @@ pub const CAP_TEST: f64 = 0.3;
 
 /// The last of a title may go by unicast, up to this share, when few of a channel's packets bring it.
 pub const TOP_UP: f64 = 2e-4;
-
-/// Whether a rule is on. The variable `OFF` names one that is not, so that its gain can be measured.
-pub fn is_on(rule: &str) -> bool {
-    static OFF: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
-    *OFF != rule
-}

@@ -40,9 +40,7 @@ impl Gateway {
 
     /// A leave seemed fast or slow. Congestion may end by chance just after one, so a single fast leave only casts doubt on slow ones.
     pub fn left(&mut self, was_fast: bool) {
-        self.leaves_fast = Some(was_fast).filter(|_| {
-            !crate::tuning::is_on("two-leaves") || !was_fast || self.leaves_fast != Some(false)
-        });
+        self.leaves_fast = Some(was_fast).filter(|_| !was_fast || self.leaves_fast != Some(false));
     }
 
     /// How long a join may bring nothing.

@@ -72,8 +72,7 @@ impl RateController {
             return self.end_climb(climb, congestion, view);
         }
         // A step is carried once it would have emptied the bucket, and made a queue that shows clearly.
-        let slack = (if crate::tuning::is_on("bucket") { view.beliefs.bucket / FULL } else { 0.0 })
-            + 3.0 * gauge.threshold();
+        let slack = view.beliefs.bucket / FULL + 3.0 * gauge.threshold();
         let hold = Duration::from_secs_f64(slack / added.max(LEAST_STEP));
         // Near the top of its layers a large step may add little, and is not worth waiting on.
         let hold = hold.min(if climb.step < DOUBLING / 4.0 { RETRY } else { STEADY_SPAN });
@@ -91,11 +90,7 @@ impl RateController {
         let menu = ceiling.map_or(self.menu, |ceiling| self.menu.first(ceiling.layers));
         let (next, rate) = (climb.next(&menu, self.layers), self.rate());
         // A deep bucket may yet be hiding the line's limit.
-        let hold = if !crate::tuning::is_on("top") || ceiling.is_some() {
-            STEADY_SPAN
-        } else {
-            2 * STEADY_SPAN
-        };
+        let hold = if ceiling.is_some() { STEADY_SPAN } else { 2 * STEADY_SPAN };
         if next.is_none() && self.now - self.changed < hold {
             return;
         }
@@ -124,23 +119,20 @@ impl RateController {
         // What the line is known to carry can be no link's share.
         let is_link = self.beliefs.ceiling.is_some_and(|it| it.explains(self.layers, congestion))
             && (congestion.carried_bps / self.beliefs.line_bps - 1.0).abs() > LEAST_STEP;
-        let (layers, available_bps) =
-            match crate::tuning::is_on("nothing") && climb.gained_nothing(congestion) {
-                true => (climb.origin, climb.origin_bps),
-                false if is_link && crate::tuning::is_on("explains") => {
-                    (climb.previous, self.menu.rate(climb.previous))
-                }
-                false => return self.cut(congestion, Cause::Rise, climb.previous),
-            };
+        let (layers, available_bps) = match climb.gained_nothing(congestion) {
+            true => (climb.origin, climb.origin_bps),
+            false if is_link => (climb.previous, self.menu.rate(climb.previous)),
+            false => return self.cut(congestion, Cause::Rise, climb.previous),
+        };
         // The step goes on filling the queue until its leave takes effect.
-        if crate::tuning::is_on("buffer") && congestion.queue > 0.0 {
+        if congestion.queue > 0.0 {
             congestion.queue += self.menu.waste(self.layers, layers).min(BUFFER);
         }
         self.beliefs.available_bps = available_bps;
         // What the console leaves free drains a short queue, which saves a leave and a join.
         let is_short =
             (f64::MIN_POSITIVE..3.0 * view.gauge.threshold()).contains(&congestion.queue);
-        if is_short && crate::tuning::is_on("short") && congestion.carried > FULL {
+        if is_short && congestion.carried > FULL {
             return self.settle(layers);
         }
         self.drain(Drain::new(congestion, Cause::Rise, layers, layers));

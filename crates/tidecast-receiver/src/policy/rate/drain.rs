@@ -66,11 +66,7 @@ impl Drain {
         let eased = if excess_bps > 0.0 { menu.ease(self.then, excess_bps) } else { self.then };
         // To swap a large layer for smaller ones and back would waste seconds, so the margin must do.
         let is_swap = menu.waste(held, eased) > menu.waste(held, self.then) + 1.0;
-        if crate::tuning::is_on("swap") && is_swap && menu.waste(eased, self.then) > 1.0 {
-            self.then
-        } else {
-            eased
-        }
+        if is_swap && menu.waste(eased, self.then) > 1.0 { self.then } else { eased }
     }
 
     /// Whether the console has kept a higher layer than it had before its own rise.
@@ -101,10 +97,8 @@ impl Drain {
             let least = MARGIN / 2.0 / end.length().unwrap_or_default().as_secs_f64().min(1.0);
             end.growth() < -least && !gauge.is_lossy(&end, LOSS)
         };
-        let is_draining = queue > 0.0
-            && (falls(latest)
-                || crate::tuning::is_on("slow-fall")
-                    && window.last(2 * STEADY_SPAN).is_some_and(falls));
+        let is_draining =
+            queue > 0.0 && (falls(latest) || window.last(2 * STEADY_SPAN).is_some_and(falls));
         if is_draining {
             self.relief.get_or_insert(age.saturating_sub(latest.length()?));
         }
@@ -119,7 +113,7 @@ impl Drain {
         }
         let (least, most) = latest.queue_range();
         let still = gauge.read(&latest);
-        Some(if crate::tuning::is_on("worse") && still.carried < FULL * self.congestion.carried {
+        Some(if still.carried < FULL * self.congestion.carried {
             Outcome::Worse(still)
         } else if gauge.is_overflowing(&latest) {
             Outcome::Overflowing(still)
@@ -128,7 +122,7 @@ impl Drain {
         } else if most.max(queue) - least.min(queue) < gauge.threshold() / 2.0 {
             // A link that overflows may drop only its higher layers.
             match self.cause {
-                _ if loss <= LOSS && crate::tuning::is_on("delay") => Outcome::Delay(least),
+                _ if loss <= LOSS => Outcome::Delay(least),
                 Cause::Other => Outcome::Overflowing(self.congestion),
                 _ => Outcome::Overflowing(Congestion { queue: most, ..still }),
             }
@@ -144,7 +138,7 @@ impl RateController {
     /// Takes just under what was carried. The console held `before` until the congestion, or its own rise.
     pub(super) fn cut(&mut self, congestion: Congestion, cause: Cause, before: LayerSet) {
         self.beliefs.available_bps = congestion.carried_bps * (1.0 - MARGIN);
-        if !crate::tuning::is_on("confirm") || self.line_bps().is_none() {
+        if self.line_bps().is_none() {
             self.beliefs.carried(self.now, self.beliefs.available_bps);
         }
         self.drain(Drain::new(congestion, cause, before, self.fit()));
@@ -182,34 +176,26 @@ impl RateController {
             Outcome::Loss(loss) => self.accept_loss(loss, restored_bps),
             // What seemed the line's own loss may be this queue's overflow.
             Outcome::Queued(mut still) | Outcome::Overflowing(mut still)
-                if still.queue > 0.0
-                    && crate::tuning::is_on("forget-loss")
-                    && self.beliefs.own_loss > 2.0 * LOSS =>
+                if still.queue > 0.0 && self.beliefs.own_loss > 2.0 * LOSS =>
             {
                 still.carried_bps *= 1.0 - std::mem::take(&mut self.beliefs.own_loss);
                 self.cut(still, Cause::Other, drain.before);
             }
             // The first measurement may have been a little high, or a small flow may have begun.
-            Outcome::Queued(still)
-                if crate::tuning::is_on("again") && (is_own || self.beliefs.cuts.0 < CUTS) =>
-            {
+            Outcome::Queued(still) if is_own || self.beliefs.cuts.0 < CUTS => {
                 self.beliefs.cuts = (CUTS, now);
                 self.cut(still, Cause::Other, self.layers);
             }
             Outcome::Queued(_) => self.share(),
             // Its own rise took the link's one layer too many.
-            Outcome::Overflowing(_) if drain.has_raised() && crate::tuning::is_on("raised") => {
+            Outcome::Overflowing(_) if drain.has_raised() => {
                 let carried = Some(drain.congestion.carried);
                 self.beliefs.ceiling =
                     Some(Ceiling { layers: drain.then.height(), set: now, carried });
                 self.lower_ceiling(Overflow::new(self.menu.rate(drain.then)), 1.0);
             }
             // The layers that it left may still be on the line.
-            Outcome::Worse(_)
-                if is_own
-                    && crate::tuning::is_on("doubt-leaves")
-                    && conditions.gateway.leaves_fast == Some(true) =>
-            {
+            Outcome::Worse(_) if is_own && conditions.gateway.leaves_fast == Some(true) => {
                 conditions.gateway.leaves_fast = None;
             }
             // Its rise has been undone, so this is new.

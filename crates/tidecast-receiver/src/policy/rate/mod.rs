@@ -238,11 +238,7 @@ impl RateController {
 
     /// The layers for what is available. A line that has slowed will soon change again, so a close fit is worth less.
     fn fit(&self) -> LayerSet {
-        let cost = if crate::tuning::is_on("loose") && self.beliefs.has_slowed() {
-            CHANGE_COST.1
-        } else {
-            CHANGE_COST.0
-        };
+        let cost = if self.beliefs.has_slowed() { CHANGE_COST.1 } else { CHANGE_COST.0 };
         self.menu.fit(self.beliefs.available_bps, self.layers, cost)
     }
 

@@ -28,11 +28,7 @@ impl Probing {
     pub fn first_step(menu: &Menu, beliefs: &Beliefs, held: LayerSet) -> Option<(Climb, LayerSet)> {
         // A step that fails is wasted for as long as its leave takes.
         let step = match beliefs.has_slowed() {
-            true if crate::tuning::is_on("large")
-                && 4.0 * beliefs.available_bps < beliefs.line_bps =>
-            {
-                DOUBLING / 2.0
-            }
+            true if 4.0 * beliefs.available_bps < beliefs.line_bps => DOUBLING / 2.0,
             true if menu.leave_delay == 0.0 => PROBE_STEP.1,
             _ => PROBE_STEP.0,
         };
@@ -56,15 +52,9 @@ impl Probing {
             // A probe that fails is wasted for as long as its leave takes.
             true if menu.leave_delay > 0.0 => (soon, later),
             true => (STEADY_SPAN, soon),
-            false
-                if crate::tuning::is_on("costly")
-                    && (menu.leave_delay > 0.0 || beliefs.is_policed) =>
-            {
-                (2 * DOUBT, latest)
-            }
+            false if menu.leave_delay > 0.0 || beliefs.is_policed => (2 * DOUBT, latest),
             false => (later, latest),
         };
-        self.next = (if crate::tuning::is_on("paid") { self.paid } else { now })
-            .max(now + (now - self.moved.0).clamp(least, most));
+        self.next = self.paid.max(now + (now - self.moved.0).clamp(least, most));
     }
 }

@@ -46,13 +46,10 @@ impl RateController {
             Start { lateness: before.usual_lateness(), loss, carried_bps: Some(carried_bps) };
         let was_idle = gauge.queued(before) < MOSTLY && loss == 0.0;
         let is_past_limit = gauge.is_long(first) && (carried < FULL || self.doubled().is_none());
-        let is_plain = crate::tuning::is_on("plain")
-            && was_idle
-            && is_past_limit
-            && carried_bps > FULL * self.slowest_line_bps;
+        let is_plain = was_idle && is_past_limit && carried_bps > FULL * self.slowest_line_bps;
         let search =
             Search { last: first, most_bps: carried_bps, train_bps: None, start: Some(start) };
-        (crate::tuning::is_on("search") && !is_plain).then_some(search)
+        (!is_plain).then_some(search)
     }
 
     /// Takes a search's next step, or ends it if there is no more to take.
@@ -86,8 +83,7 @@ impl RateController {
         if let Some(start) = &mut search.start {
             // If a higher rate loses no larger a share, the line was not yet full.
             let has_risen = self.rate() * FULL > last.carried_bps / last.carried;
-            if crate::tuning::is_on("not-full")
-                && has_risen
+            if has_risen
                 && reading.queue == 0.0
                 && reading.carried > FULL * last.carried
                 && reading.carried > MOSTLY
@@ -101,11 +97,7 @@ impl RateController {
             return self.end_search(search, view);
         }
         // The other download takes a round trip to give way, and BBR ten if the queue overflows.
-        let yielding = if crate::tuning::is_on("yield") && last.loss > 2.0 * LOSS {
-            STEADY_SPAN
-        } else {
-            Duration::ZERO
-        };
+        let yielding = if last.loss > 2.0 * LOSS { STEADY_SPAN } else { Duration::ZERO };
         let queue = Duration::from_secs_f64(view.window.queue().clamp(0.0, SILENCE.as_secs_f64()));
         if !view.window.covers(span + queue.max(yielding)) {
             return;
@@ -129,21 +121,16 @@ impl RateController {
             // Less than any line carries, with no sign of another download, is not worth a pause.
             if search.train_bps.is_none_or(|bps| MOSTLY * bps < search.last.carried_bps)
                 && search.last.queue == 0.0
-                && crate::tuning::is_on("early-cap")
                 && self.test_for_cap(search.last, self.fit(), false)
             {
                 return;
             }
         }
         // A policer adds no delay, forms no trains, and loses nothing until it is overfilled.
-        let is_policed = crate::tuning::is_on("policer")
-            && search.train_bps.is_none()
+        let is_policed = search.train_bps.is_none()
             && search.start.is_some_and(|start| start.loss == 0.0)
             && view.window.usual_lateness() - view.window.base() < view.gauge.threshold() / 3.0;
-        match !crate::tuning::is_on("pause")
-            || is_policed
-            || (crate::tuning::is_on("long") && view.gauge.is_long(search.last))
-        {
+        match is_policed || view.gauge.is_long(search.last) {
             true => self.conclude(search, !is_policed, false),
             false => self.pause(search, view),
         }
@@ -166,7 +153,7 @@ impl RateController {
         };
         let Some(start) = start.filter(is_alone) else { return self.share() };
         // Unless its own line made a queue, the loss may be a full link's.
-        if crate::tuning::is_on("first-loss") && start.loss > 0.0 && last.queue > 0.0 {
+        if start.loss > 0.0 && last.queue > 0.0 {
             self.beliefs.accept_loss(self.now + 3 * DOUBT, start.loss);
             last.carried_bps /= 1.0 - start.loss;
         }

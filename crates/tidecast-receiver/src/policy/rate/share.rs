@@ -35,11 +35,8 @@ impl RateController {
         let standing = long.filter(|it| it.loss() < LOSS / 2.0).map(|it| it.queue_range().0);
         // Its share is of what gets through. A download that causes much loss also ignores it, and so
         // kept part of the line while a search measured that.
-        let carried = reading
-            .carried
-            .powi(if crate::tuning::is_on("rough") && beliefs.is_alone_rough { 4 } else { 1 });
-        let fair_bps = FAIR_SHARE * beliefs.alone_bps
-            / carried.max(if crate::tuning::is_on("through") { MOSTLY } else { 1.0 });
+        let carried = reading.carried.powi(if beliefs.is_alone_rough { 4 } else { 1 });
+        let fair_bps = FAIR_SHARE * beliefs.alone_bps / carried.max(MOSTLY);
         let has_rival = view.has_rival(reading);
         // The clocks' drift may have hidden part of its queue again.
         let least_queue = gauge.threshold() / if has_rival { 2.0 } else { 1.0 };

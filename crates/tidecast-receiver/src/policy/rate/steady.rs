@@ -44,18 +44,10 @@ impl RateController {
         self.beliefs.cuts = (self.beliefs.cuts.0 + 1, self.now);
         let is_losing =
             self.beliefs.cuts.0 > CUTS && self.beliefs.available_bps < FULL * self.beliefs.line_bps;
-        match crate::tuning::is_on("losing")
-            && is_losing
-            && congestion.queue > 0.0
-            && congestion.loss < HEAVY_LOSS / 2.0
-        {
+        match is_losing && congestion.queue > 0.0 && congestion.loss < HEAVY_LOSS / 2.0 {
             true => self.share(),
             // All of it got through, so the queue is left over from something that has passed.
-            false
-                if crate::tuning::is_on("leftover")
-                    && congestion.carried > 1.0 - MARGIN
-                    && self.beliefs.cuts.0 == 1 =>
-            {
+            false if congestion.carried > 1.0 - MARGIN && self.beliefs.cuts.0 == 1 => {
                 self.drain(Drain::new(congestion, Cause::Other, self.layers, self.layers));
             }
             false => self.cut(congestion, Cause::Other, self.layers),

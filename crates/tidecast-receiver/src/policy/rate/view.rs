@@ -46,10 +46,7 @@ pub(super) struct View<'a> {
 impl View<'_> {
     /// What a busy bottleneck carries for all its flows, if that shows.
     pub fn train_bps(&self) -> Option<f64> {
-        self.monitor
-            .train_speed()
-            .filter(|_| crate::tuning::is_on("trains"))
-            .map(|packets| packets * self.gauge.packet_bits)
+        self.monitor.train_speed().map(|packets| packets * self.gauge.packet_bits)
     }
 
     /// Whether others are using the console's own line, which is as fast as ever. Only behind a token
@@ -59,10 +56,7 @@ impl View<'_> {
         let Some(train_bps) = self.train_bps() else { return false };
         let is_line =
             [alone_bps, line_bps].iter().any(|bps| (bps / train_bps - 1.0).abs() < PROBE_STEP.0);
-        crate::tuning::is_on("line-trains")
-            && is_line
-            && bucket > self.gauge.threshold()
-            && reading.carried_bps < FULL * train_bps
+        is_line && bucket > self.gauge.threshold() && reading.carried_bps < FULL * train_bps
     }
 
     /// The line's rate, if a cut has left a queue that another download on that line keeps up.
