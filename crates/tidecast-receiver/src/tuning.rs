@@ -49,8 +49,6 @@ pub const PROBE_STEP: (f64, f64) = (0.05, 0.15);
 pub const STEP_GAIN: f64 = 4.0;
 /// The best that a line has carried, and the worst that a relay has done, are forgotten after this long.
 pub const MEMORY: Duration = millis(600_000);
-/// The seconds of queue that a line usually has room for.
-pub const BUFFER: f64 = 0.1;
 /// The deepest token bucket that a probe waits out, in seconds of the line.
 pub const DEEPEST_BUCKET: f64 = 0.4;
 /// The least and the most between probes on a line that is at its best. The most keeps a calm line

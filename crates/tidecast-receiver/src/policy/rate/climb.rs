@@ -105,7 +105,7 @@ impl RateController {
         }
     }
 
-    fn end_climb(&mut self, climb: Climb, mut congestion: Congestion, view: &View<'_>) {
+    fn end_climb(&mut self, climb: Climb, congestion: Congestion, view: &View<'_>) {
         if self.line_bps().is_none() {
             // The step before may have been too much already.
             let was_over = self.menu.rate(climb.previous) > congestion.carried_bps;
@@ -124,17 +124,7 @@ impl RateController {
             false if is_link => (climb.previous, self.menu.rate(climb.previous)),
             false => return self.cut(congestion, Cause::Rise, climb.previous),
         };
-        // The step goes on filling the queue until its leave takes effect.
-        if congestion.queue > 0.0 {
-            congestion.queue += self.menu.waste(self.layers, layers).min(BUFFER);
-        }
         self.beliefs.available_bps = available_bps;
-        // What the console leaves free drains a short queue, which saves a leave and a join.
-        let is_short =
-            (f64::MIN_POSITIVE..3.0 * view.gauge.threshold()).contains(&congestion.queue);
-        if is_short && congestion.carried > FULL {
-            return self.settle(layers);
-        }
         self.drain(Drain::new(congestion, Cause::Rise, layers, layers));
     }
 

@@ -27,11 +27,8 @@ impl Probing {
     /// ceiling only when nothing is left below.
     pub fn first_step(menu: &Menu, beliefs: &Beliefs, held: LayerSet) -> Option<(Climb, LayerSet)> {
         // A step that fails is wasted for as long as its leave takes.
-        let step = match beliefs.has_slowed() {
-            true if 4.0 * beliefs.available_bps < beliefs.line_bps => DOUBLING / 2.0,
-            true if menu.leave_delay == 0.0 => PROBE_STEP.1,
-            _ => PROBE_STEP.0,
-        };
+        let is_cheap = beliefs.has_slowed() && menu.leave_delay == 0.0;
+        let step = if is_cheap { PROBE_STEP.1 } else { PROBE_STEP.0 };
         let origin_bps = beliefs.available_bps.max(menu.rate(held));
         let begin = |menu: Menu| Climb::begin(&menu, held, step, origin_bps);
         beliefs.ceiling.and_then(|it| begin(menu.first(it.layers))).or_else(|| begin(*menu))

@@ -1,7 +1,7 @@
 //! Taking what is available, and watching for that to change.
 
 use super::RateController;
-use super::drain::{Cause, Drain};
+use super::drain::Cause;
 use super::gauge::Congestion;
 use super::probing::Probing;
 use super::state::State;
@@ -46,10 +46,6 @@ impl RateController {
             self.beliefs.cuts.0 > CUTS && self.beliefs.available_bps < FULL * self.beliefs.line_bps;
         match is_losing && congestion.queue > 0.0 && congestion.loss < HEAVY_LOSS / 2.0 {
             true => self.share(),
-            // All of it got through, so the queue is left over from something that has passed.
-            false if congestion.carried > 1.0 - MARGIN && self.beliefs.cuts.0 == 1 => {
-                self.drain(Drain::new(congestion, Cause::Other, self.layers, self.layers));
-            }
             false => self.cut(congestion, Cause::Other, self.layers),
         }
     }
