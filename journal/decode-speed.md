@@ -62,6 +62,63 @@ On the idle machine, whose memory was fresh and so dear, 2 GiB took 6.2 and 7.4,
 33% the network's thread, 23% keeping and freeing rows, and 4% the read-back. Tags are a third of the network's thread, since every symbol
 is hashed a second time, after it has left the cache.
 
+## Two more designs for the wait
+
+In a decode of 7.2 GB, a generation takes 54 ms to read, 10 to solve and 30 to prove and write. The read is slow because the disk is meanwhile
+syncing, freeing and reading back the generation before. So solving leaves the disk idle for a tenth of the time at most. We expected overlap to
+win that tenth. These are three runs each in turn, of 2.4 GB on a busy machine (655e7e2):
+
+| Design | Decode, s | CPU s/GB | Disk, over the title |
+|---|---|---|---|
+| **As it was** | 5.7, 3.7, 5.5 | 2.3, 1.7, 2.3 | 1.027 |
+| Read the next generation into the page cache while this one is solved and written | 6.0, 4.4, 5.0 | 3.1, 2.5, 2.7 | 1.027 |
+| Sync and free four generations at a time | 3.6, 5.4, 5.5 | 1.4, 2.3, 2.0 | 1.089 |
+
+Reading ahead cut the read to 16 to 21 ms, and the write grew to 60 to 85. The disk does one thing at a time, and **neither design gains anything
+that this noise would show**. The whole 7.2 GB took 16.9, 13.8 and 13.6 s there, with 1.9 to 2.2 CPU s/GB, which four cores spend in 4 s.
+No split into two parts helps either. Both parts fit in 12 s only on a disk that takes under about 1.5 s a GB, and this one takes 1.8 or more.
+
+## More designs for the CPU time
+
+A real `get` passes over each byte about 17 times. These are CPU seconds a GB in a profile of fe433b2, at 1 Gbit/s on a busy machine:
+
+| Thread | Passes | Cost |
+|---|---|---|
+| Network | The socket's copy, decrypting, a copy to wait for the key, the tag, a copy into the row | 1.9 |
+| Sink | The row's checksum, a copy into its buffer, a copy into the page cache | 0.8 |
+| Checkpoints | Writing out and freeing pages | 0.3 |
+| Decoding | Reading, the checksum, sorting into columns, 20 XORs in cache, gathering, BLAKE3, the block's checksum | 1.7 |
+| Read-back | The checksum | 0.2 |
+
+A pass that misses the cache costs 0.1 to 0.2 there, and eight or so must, since bytes wait for a key, for another thread or for the disk. An XOR of
+128 bytes costs at least 1.7 ns in a bare loop, which makes 0.27 for the solver. With the ciphers and BLAKE3, that is already about 2 on this machine.
+
+`scripts/get-cpu 2048 1000`, with builds in turn:
+
+| Design | CPU s/GB | Kept |
+|---|---|---|
+| cb3f9c1 | 4.87, 5.35, 4.59 | |
+| The decoder's changes below | 5.72, 4.69 | Yes |
+| Those, and our own AES-GCM on 512-bit vectors (9ee9d34) | 5.10, 4.06 | No |
+| All that, with rows written past the page cache, 256 KiB at a time (655e7e2) | 4.12, 4.49 | No |
+
+**All miss the 2.5.** Runs in turn differ more than the builds do. Side by side, cb3f9c1 took 7.15, 4.10 and 5.21, and fe433b2 took 7.10, 3.94 and 5.13.
+Direct writes made the download 1 to 2 s longer. They would also cost a hard disk a seek each, and a thousand generations leave memory for only 64 KiB of each.
+
+Our cipher took 35 to 45% less time to seal, open or check a packet than `aws-lc-rs`, and gave the same bytes. That is at most a tenth of a console's time,
+and only with AVX-512, which consoles lack. It was not worth a cipher that every adopter would have to review, so 980c330 took it out.
+
+| Change, side by side | Before | After | Kept |
+|---|---|---|---|
+| Stores past the cache when sorting into columns | 0.19 | 0.09 | Yes |
+| AVX-512, and loading the next slice while this one is encoded, together: solving | 0.74, 0.75 | 0.64, 0.68 | Yes |
+| Gathering with each slice loaded in runs of 1 KiB: gathering and proving | 0.37, 0.22 | 0.45, 0.59 | No |
+| Waiting symbols end to end, and not in a buffer each: the network's thread | 1.80 | 1.91 | No (985abab) |
+| A solver with no branch for each sum, in a bare loop: ns an XOR | 1.8 | 2.0 to 3.0 | No |
+
+Titles of 2 GB had hidden one cost. With a thousand generations, rows went to the page cache 16 KiB at a time. Their buffers now borrow the decoder's memory
+until the first decode, which makes that 64 KiB (7c05165). In four runs each in turn, keeping rows fell from 0.99 to 1.38 CPU s/GB to 0.70 to 0.87.
+
 ## What did not work
 
 - **XOR steps of one fixed shape**, so that no loop is mispredicted: 0.45 to 0.72 s a GB to solve, against 0.36 to 0.42. The loop waits for
@@ -86,19 +143,30 @@ with spares, four channels are six fastest lines.
 
 ## Strided or consecutive generations
 
-Only strided generations were built. Their cost on the disk was measured by writing and reading 1 GB in both orders, idle:
+Consecutive generations are 6194bef, and the next commit reverts it. We expected them to decode faster, since each is one run of the file.
+These are `storage_load FILE 2400 4` on ext4, four runs each in turn on a busy machine:
 
-| Order, three runs each | Write, s | Read, s |
+| Generations | Decode, s | CPU s/GB |
 |---|---|---|
-| Strided, in spans of 1 MiB | 0.61 to 0.65 | 0.37 to 0.39 |
-| Consecutive | 0.62 to 0.69 | 0.37 to 0.42 |
+| Strided | 5.2, 5.6, 3.3, 4.4 | 2.5, 2.5, 1.7, 2.3 |
+| Consecutive | 5.0, 3.5, 3.4, 4.6 | 2.6, 1.8, 1.6, 2.6 |
 
-A hard disk pays a seek for each MiB. In return, a run of the title that a console holds counts towards every generation. With consecutive
-ones, a channel would still give equal shares to all, so a change that falls in a tenth of them would take as long as the whole title.
+Any gain is within the noise. On an idle machine, writing and reading 1 GB in the two orders differed by under a tenth. A hard disk would pay a seek for each
+strided MiB, which was not measured.
+
+Then `get --reuse` fetched 1,258 MB on kernel multicast at 400 Mbit/s, with an old version at hand. Each figure is one run:
+
+| The old version lacks | Strided: MB received, s | Consecutive |
+|---|---|---|
+| One run of 63 MB | 90, 5.3 | 710, 19.6 |
+| 30 scattered runs of 2 MiB | 110, 5.1 | 154, 5.0 |
+| Its second half, 629 MB | 647, 16.0 | 1,270, 28.6 |
+
+A channel gives every generation an equal share, so the emptiest one sets the time. With consecutive generations, half a copy saved nothing. **Strided ones stay.**
 
 ## A library's code or our own
 
-CPU seconds a GB, idle, for 3,072 rows from coded rows alone, as the median of 15 runs. The library had one column of 1,368-byte symbols.
+CPU seconds a GB, idle, for 3,072 rows from coded rows alone, as the median of 15 runs. The library had one column of 1,368-byte symbols. cc3c966 has that benchmark.
 
 | Code | Decode |
 |---|---|
@@ -108,7 +176,12 @@ CPU seconds a GB, idle, for 3,072 rows from coded rows alone, as the median of 1
 ## The lab's consoles
 
 An eighth of `real-morning`, with titles of 96 MiB, ran on four idle cores beside 02b85f4 on four more. Its consoles took 7.9 CPU seconds a GB
-against 4.8, and its edges 64 s against 94. A third of a console's time is its decode. Most of the rest is spread thinly over its wakes.
+against 4.8, and its edges 64 s against 94. [The lab on coded channels](lab-on-coded-channels.md#a-lab-consoles-cpu) has what was done about that.
+
+## A decode that takes long
+
+While a console decodes, no edge owes it a block, so nothing told its application why no progress came. After 2 s of that, or of waiting for its disk, it now
+gets `Event::Waiting`. The lab does not count that as an answer, so a starved host still shows.
 
 ## Downloads that went by unicast
 

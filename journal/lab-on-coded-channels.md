@@ -91,3 +91,42 @@ We weighed excusing that wait, as a pause is excused. It stays in a console's si
 So the line gained nothing there: its 8,000 consoles start together, and the machine has no idle time for about 20 s as they finish. It needs more cores.
 
 A console peaks at 15 MB for 10 MiB, so `fleet-200k`'s bound of 2 MiB is missed. Memory that the host's slots own and lend would meet it in name only, and was not built.
+
+## A lab console's CPU
+
+A profile of a tenth of `real-morning`, with titles of 40 MiB, on five cores of a busy machine:
+
+| Part | CPU s/GB |
+|---|---|
+| Waking, once for each 32 kB that the fabric hands over | About 3, spread over every function, as each starts with cold caches |
+| Opening packets and checking their tags | 1.3 |
+| The library's decode | 1.2 |
+| Making rows again, their digests, and comparing bytes | 0.9 |
+| Clearing the decoder's memory | 0.3 to 2.0 |
+
+The last is the virtual machine's doing. Its host takes back memory that has been free for 2 s. Huge pages then cost 4.6 s a GB, against 0.1 if they were just freed,
+and small pages cost 0.75 either way. So it pays to keep decoding in the same memory.
+
+Checking spans on the decoding thread, making rows in the decoder's buffers and writing digests once a second went in with [the library's changes](decode-speed.md), and were not
+timed apart. Side by side, d1674e1 took 6.8 s a GB against 7.6. On an idle machine it gained 2 to 13% over six scenarios, partly from a cipher that was taken out again.
+**A coded console stays well above the carousel's 4 to 5**, since it does the same receiving and then decodes.
+
+Batches of 96 kB cut a console's CPU by 14 and 20% in two scenarios. They were not kept, since they delay what rate control sees: the worst stretch went from 1.26 to 1.33.
+
+## Decodes go first
+
+`release-morning` on a starved host had 45 s of silence. A decode got no more CPU than each of a thousand consoles that were awake, and kept its slot for a whole title.
+But a console that is kept from its packets loses nothing, and takes a larger batch for less. So it is the one that should wait.
+
+These are single runs of 2,500 of `implosion`'s consoles, with 16 MiB and no faults, on five cores that are too few for them:
+
+| Design | Longest wait, s | Stretch: median, p99 | Exit |
+|---|---|---|---|
+| 23 slots a core, at the consoles' own priority | 18.3 | 1.30, 1.62 | 1 |
+| Decodes 12 steps of niceness ahead | 10.9 | 1.18, 1.46 | 1 |
+| A slot for each generation, with all slots together weighing as much as the crowd | 10.3 | 1.13, 1.31 | 1 |
+| That, and giving a slot back without waiting for the console's main thread | 13.0 | 1.19, 1.43 | 1 |
+| **The same with 4 slots a core** (a85f3eb) | 4.2, besides refusals at the start | 1.14, 1.32 | 0 |
+
+We had thought that more slots meant shorter waits. With 116, the first decodes probably spent their time on 2 GB of fresh memory, and a queue built up behind them. With 20, no console waited
+over 0.6 s for one. Going first takes `CAP_SYS_NICE`. Without it, slots go by memory as before, a generation at a time.
