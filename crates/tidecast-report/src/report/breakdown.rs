@@ -11,6 +11,10 @@ use crate::record::Outcome;
 const BARE_BYTES: &str = "bare_bytes";
 /// What is left when the library's causes are taken from the time that the lab measured.
 const UNACCOUNTED: &str = "unaccounted";
+/// The library turns bytes into seconds at its last estimate of the line. If that was off by more than
+/// this share, as where multicast is capped, only the causes that it timed with a clock are believed.
+const MISJUDGED: f64 = 0.25;
+const CLOCKED: [&str; 3] = ["waiting", "decoding", "waiting_to_decode"];
 
 /// Over the consoles that completed.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -51,7 +55,11 @@ impl TimeAbove {
         for (stretch, row) in consoles {
             mean.stretch += stretch / count;
             let mut left = stretch - 1.0;
-            for (cause, &seconds) in row.time_s.iter().filter(|(cause, _)| *cause != BARE_BYTES) {
+            let is_off = |bare: &f32| (f64::from(*bare) / row.ideal_s - 1.0).abs() > MISJUDGED;
+            let is_misjudged = row.time_s.get(BARE_BYTES).is_some_and(is_off);
+            let counts =
+                |cause: &str| CLOCKED.contains(&cause) || !is_misjudged && cause != BARE_BYTES;
+            for (cause, &seconds) in row.time_s.iter().filter(|(cause, _)| counts(cause)) {
                 let part = f64::from(seconds) / row.ideal_s;
                 *mean.causes.entry(cause.clone()).or_default() += part / count;
                 left -= part;

@@ -203,6 +203,17 @@ fn unicast_share_leaves_out_crowds_without_full_multicast() {
 }
 
 #[test]
+fn a_console_that_misjudged_its_line_is_believed_only_where_it_used_a_clock() {
+    let report = report("", |run| {
+        let causes = [("bare_bytes", 800.0), ("headers", 50.0), ("decoding", 2.0)];
+        let causes = causes.map(|(cause, s)| (cause.to_owned(), s));
+        run.consoles.iter_mut().for_each(|console| console.time_spent = causes.clone().into());
+    });
+    let breakdown = serde_json::to_value(report.figures.breakdown).unwrap();
+    assert_eq!(breakdown["median"]["causes"], json!({ "decoding": 0.1, "unaccounted": 0.4 }));
+}
+
+#[test]
 fn the_breakdown_adds_up_to_the_stretch() {
     let report = report("", |run| {
         let causes =
