@@ -20,7 +20,7 @@ pub(super) enum Message {
     /// Lines on the sending host need these flows under these links, or no longer do.
     Interest { wanted: bool, flows: Vec<(Flow, u32)> },
     /// The sending host is running, and this many of its consoles hear each edge. A slow one has lately been short of CPU.
-    Alive { reach: Vec<u32>, slow: bool },
+    Alive { reach: Vec<u32>, slowness: u8 },
     /// What is offered to the sending host's shards of the links.
     Demand(Demand),
 }
@@ -33,12 +33,12 @@ pub(super) struct Destination {
     pub sequence: u64,
 }
 
-/// How well a host would forward multicast to others, as far as the origin knows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// How well a host would forward multicast to others, as far as the origin knows. The best is first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Fitness {
-    Silent,
-    Slow,
     Quick,
+    Slow(u8),
+    Silent,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -48,7 +48,8 @@ pub(super) struct Peers {
     /// Unicast is given this much more delay, so that gathering it shows as no jitter.
     unicast_hold: Nanos,
     unicast_timer: Every,
-    slow_until: Nanos,
+    /// Its worst slowness lately, and until when that counts.
+    slow: (u8, Nanos),
 }
 
 #[derive(Default)]
@@ -63,7 +64,7 @@ struct Peer {
     packets_received: u64,
     frames_received: u64,
     reach: Vec<u32>,
-    slow: bool,
+    slowness: u8,
     demand: Demand,
 }
 
@@ -83,7 +84,7 @@ impl Peers {
             waiting,
             unicast_hold,
             unicast_timer: Every::new(unicast_hold),
-            slow_until: 0,
+            slow: (0, 0),
         }
     }
 
@@ -92,9 +93,10 @@ impl Peers {
         (self.peers.len() as u64 * MILLISECOND / 4).max(100 * MILLISECOND)
     }
 
-    /// Whether this host should be spared forwarding multicast to others.
-    pub fn is_slow(&self, now: Nanos) -> bool {
-        now < self.slow_until
+    /// How unfit this host is to forward multicast: 1 for reading [`SLOW_READ`] late, and one more for
+    /// each doubling. A burst can make every host slow at once, and the starved must still stand out.
+    pub fn slowness(&self, now: Nanos) -> u8 {
+        if now < self.slow.1 { self.slow.0 } else { 0 }
     }
 
     /// Reads a frame from host `from`, relays it onward, and returns it with its times in this host's clock.
@@ -115,8 +117,10 @@ impl Peers {
             .map(|heard| peer.offset + (now.saturating_sub(heard) / DRIFT) as i64);
         peer.offset = drifted.map_or(sample, |drifted| drifted.min(sample));
         // This is the last hop's delay alone, so a slow host above this one does not add to it.
-        if sample.abs_diff(peer.offset) >= SLOW_READ {
-            self.slow_until = now + SLOW_FOR;
+        if let Some(doublings) = (sample.abs_diff(peer.offset) / SLOW_READ).checked_ilog2()
+            && (doublings as u8 + 1 >= self.slow.0 || now >= self.slow.1)
+        {
+            self.slow = (doublings as u8 + 1, now + SLOW_FOR);
         }
         message.rebase(|time| {
             time.saturating_add_signed(peer.offset)
@@ -128,8 +132,8 @@ impl Peers {
                 self.relay(*origin, &hosts[1..], packets);
             }
             Message::Up { sequence, packets } => peer.count_received(*sequence, packets.len()),
-            Message::Alive { reach, slow } => {
-                (peer.reach, peer.slow) = (std::mem::take(reach), *slow)
+            Message::Alive { reach, slowness } => {
+                (peer.reach, peer.slowness) = (std::mem::take(reach), *slowness)
             }
             Message::Demand(demand) => peer.demand = std::mem::take(demand),
             Message::Interest { .. } => {}
@@ -245,7 +249,7 @@ impl Peers {
                 host: host as u16,
                 fitness: match &self.peers[host] {
                     peer if !peer.heard_within(patience, now) => Fitness::Silent,
-                    peer if peer.slow => Fitness::Slow,
+                    peer if peer.slowness > 0 => Fitness::Slow(peer.slowness),
                     _ => Fitness::Quick,
                 },
                 sequence: self.peers[host].count_sent(packets.len()),

@@ -12,8 +12,8 @@ pub(super) fn branches(hosts: &[Destination]) -> Vec<Vec<Destination>> {
     let mut branches = Vec::new();
     for branch in hosts.chunks(hosts.len().div_ceil(FAN_OUT).max(1)) {
         // A slow host forwards only to hosts that are no better.
-        let first = |fitness| branch.iter().position(|host| host.fitness == fitness);
-        match first(Fitness::Quick).or_else(|| first(Fitness::Slow)) {
+        let heard = (0..branch.len()).filter(|at| branch[*at].fitness != Fitness::Silent);
+        match heard.min_by_key(|at| branch[*at].fitness) {
             Some(relay) => branches.push([&branch[relay..], &branch[..relay]].concat()),
             None => branches.extend(branch.iter().map(|&host| vec![host])),
         }

@@ -55,9 +55,10 @@ fn a_host_that_reads_late_is_slow_for_a_while_but_not_one_that_is_sent_old_packe
     let mut peers = console_host();
     peers.receive(0, SECOND, &down(0, SECOND), SECOND).unwrap();
     peers.receive(0, 2 * SECOND, &down(1, SECOND), 2 * SECOND).unwrap();
-    assert!(!peers.is_slow(2 * SECOND));
-    peers.receive(0, 3 * SECOND, &down(2, 3 * SECOND), 3 * SECOND + 2 * SLOW_READ).unwrap();
-    assert_eq!([4, 40].map(|second| peers.is_slow(second * SECOND)), [true, false]);
+    assert_eq!(peers.slowness(2 * SECOND), 0);
+    peers.receive(0, 3 * SECOND, &down(2, 3 * SECOND), 3 * SECOND + 3 * SLOW_READ).unwrap();
+    peers.receive(0, 4 * SECOND, &down(3, 4 * SECOND), 4 * SECOND + 3 * SLOW_READ / 2).unwrap();
+    assert_eq!([5, 40].map(|second| peers.slowness(second * SECOND)), [2, 0]);
 }
 
 #[test]
@@ -95,7 +96,7 @@ fn a_damaged_message_is_refused_or_names_only_what_exists() {
 fn a_thousand_hosts_are_reached_once_each_in_four_hops_and_slow_ones_hold_up_no_others() {
     let fitness = |host| match (host % 7, host % 5) {
         (0, _) => Fitness::Silent,
-        (_, 0) => Fitness::Slow,
+        (_, 0) => Fitness::Slow(1),
         _ => Fitness::Quick,
     };
     let hosts = (0..1000).map(|host| Destination { host, fitness: fitness(host), sequence: 0 });
@@ -114,6 +115,17 @@ fn a_thousand_hosts_are_reached_once_each_in_four_hops_and_slow_ones_hold_up_no_
     }
     reached.sort_unstable();
     assert_eq!(reached, Vec::from_iter(0..1000));
+}
+
+#[test]
+fn when_all_hosts_are_slow_the_least_slow_forward() {
+    let host = |host| Destination {
+        host,
+        fitness: Fitness::Slow([9, 2, 1, 3][usize::from(host % 4)]),
+        sequence: 0,
+    };
+    let sent = branches(&Vec::from_iter((0..32).map(host)));
+    assert_eq!(Vec::from_iter(sent.iter().map(|branch| branch[0].host % 4)), [2; 8]);
 }
 
 #[test]

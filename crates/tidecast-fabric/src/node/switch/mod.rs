@@ -268,8 +268,8 @@ impl Switch {
                 .interests()
                 .filter_map(|(flow, _)| self.fabric.find_edge(edge_of(flow.source)));
             let hosts = BTreeSet::from_iter(sources.chain([placement.edge_hosts.start]));
-            let (reach, slow) = (self.periodic.reach.clone(), self.peers.is_slow(now));
-            self.peers.tell(hosts, &Message::Alive { reach, slow });
+            let (reach, slowness) = (self.periodic.reach.clone(), self.peers.slowness(now));
+            self.peers.tell(hosts, &Message::Alive { reach, slowness });
         }
         let sharded = placement.edge_hosts.len() > 1 && placement.edge_hosts.contains(&self.host);
         if let Some(elapsed) = self.periodic.shares.take(now).filter(|_| sharded) {
