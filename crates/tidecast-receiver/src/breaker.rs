@@ -81,10 +81,11 @@ impl Breaker {
         }
     }
 
-    /// Notes that the edge has told the console to hold off.
+    /// Notes that the edge has told the console to hold off. That overrides an earlier word that it
+    /// may start again, which can have been long on its way.
     pub fn blame_link(&mut self) {
-        if self.state != State::Closed {
-            self.blame = DOUBT;
+        if let State::Open { limit } | State::Limiting { limit, .. } = self.state {
+            (self.state, self.blame) = (State::Open { limit }, DOUBT);
         }
     }
 
@@ -146,16 +147,19 @@ impl Breaker {
         self.heat = self.heat.min(1.0);
         let is_unheard = self.unanswered_since.is_some_and(|at| interval.until - at > INTERVAL / 2);
         let trips = (self.heat == 1.0 && is_unheard)
-            || (self.is_link_jammed && (self.heat > 0.0 || self.state != State::Closed))
-            || (is_overloaded && self.blames_link() && cut < least);
+            || (self.is_link_jammed && self.heat > 0.0)
+            || (is_overloaded && self.blames_link() && cut < least)
+            || (is_overloaded && is_unheard && self.state != State::Closed);
         self.state = match self.state {
             _ if trips => {
                 tracing::debug!(came, due, has_queue, "the circuit breaker tripped");
                 self.heat = 0.0;
                 State::Open { limit: cut }
             }
-            State::Limiting { limit, age } if age < STALL || self.blames_link() => {
-                let limit = match (is_overloaded, has_queue) {
+            State::Limiting { limit, age }
+                if age < STALL || has_queue || is_unheard || self.blames_link() =>
+            {
+                let limit = match (is_overloaded, has_queue || is_unheard) {
                     (true, _) => limit.min(cut),
                     (false, true) => limit,
                     // Twice the rate is a little short of the next layer.
@@ -233,6 +237,7 @@ mod tests {
             play(&mut breaker, 600, 0.0, |rate| rate);
             assert!(breaker.is_open());
             breaker.hear_edge(false);
+            breaker.unanswered_since = None;
             assert!(breaker.limit(8.0) < 30.0 && breaker.blames_link());
             play(&mut breaker, 170, 0.0, |rate| rate);
             assert!(breaker.limit(8.0) == f64::INFINITY && !breaker.blames_link());

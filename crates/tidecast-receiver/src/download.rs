@@ -403,6 +403,10 @@ impl DownloadState {
         self.transfer.iter_mut().for_each(|transfer| transfer.breaker.unanswered_since = since);
     }
 
+    pub(crate) fn is_breaker_open(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.breaker.is_open())
+    }
+
     pub(crate) fn is_fetching_blocks(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.fetches.on_order() > 0)
     }
@@ -517,8 +521,7 @@ impl DownloadState {
         let named = renewal.or((!reason.is_final()).then_some(retry_after));
         // An edge sends some refusals unasked, and they are no news to a console that is getting blocks.
         let unasked = matches!(reason, Refusal::Unheard | Refusal::Congested);
-        let is_cut_off = self.transfer.as_ref().is_some_and(|it| it.breaker.is_open());
-        if !unasked || is_cut_off || now - self.last_news() >= WORTH_TELLING {
+        if !unasked || self.is_breaker_open() || now - self.last_news() >= WORTH_TELLING {
             self.outbox.event(Event::Refused { reason: Some(reason), retry_after: named });
             self.stall.refused(now, named.unwrap_or(retry_after));
         }

@@ -33,7 +33,7 @@ impl Scenario {
     /// Draws the crowd, its link, and when and how far that falls.
     pub fn collapse(seed: u64) -> Self {
         let rng = &mut Self::calm(seed).generator("collapse");
-        let consoles = pick(rng, &[12, 30, 60, 100, 200]);
+        let consoles = pick(rng, &[12, 30, 60, 100, 300]);
         let mut scenario = Self { seed, ..Self::steady(pick(rng, &[1, 3, 3, 5]), consoles) };
         let slowest_bps = pick(rng, &[1, 2, 4]) * 1_000_000;
         let fastest_bps = pick(rng, &[2, 3]) * slowest_bps;

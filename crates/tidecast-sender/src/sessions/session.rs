@@ -425,13 +425,15 @@ impl Session {
     }
 
     /// Tells a console whose circuit breaker is open to hold off, or else that it may start again.
+    /// That waits for its second report, by when its neighbours have had their say.
     fn answer_jam(&mut self, moment: Moment<'_>, tell: Tell<'_>) {
-        if !self.progress.latest().0.jammed {
+        let is_new = !self.progress.latest().0.jammed;
+        if is_new {
             self.contact.note_trip(moment.now);
         }
         if self.attachment.is_jammed() {
             tell(ToConsole::Own(self.contact.hold_for_jam(moment.now)));
-        } else {
+        } else if !is_new {
             self.send_channel_status(moment, tell);
         }
     }

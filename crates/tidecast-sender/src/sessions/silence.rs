@@ -63,7 +63,7 @@ impl Contact {
     }
 
     pub fn note_trip(&mut self, now: Time) {
-        self.tripped_until = now + REMINDER;
+        self.tripped_until = now + HOLD;
     }
 
     /// Whether it is a sign that one of its links is jammed. One that holds off answers so seldom
