@@ -373,6 +373,10 @@ impl Connections {
                     tracing::debug!(%edge, "connected to an edge");
                     self.close_current(now);
                     self.dialer.set_need(now, None);
+                    // The edge is within reach, so if it now hears nothing, the line is at fault.
+                    if !self.is_served {
+                        self.retries.reached(now);
+                    }
                     download.connected(now);
                     download.tell_application(Event::Connected(edge));
                     self.current = Some(Current {
