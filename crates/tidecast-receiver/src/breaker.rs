@@ -157,7 +157,9 @@ impl Breaker {
                 State::Open { limit: cut }
             }
             State::Limiting { limit, age }
-                if age < STALL || has_queue || is_unheard || self.blames_link() =>
+                if age < if has_queue { DOUBT } else { STALL }
+                    || is_unheard
+                    || self.blames_link() =>
             {
                 let limit = match (is_overloaded, has_queue || is_unheard) {
                     (true, _) => limit.min(cut),
