@@ -72,6 +72,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | Entry | Question |
 |---|---|
 | [Retry budget](retry-budget.md) | How does an overload end when its cause does? |
+| [Circuit breaker](circuit-breaker.md) | How does a whole crowd get off a link that collapses? |
 | [Retry rules](retry-rules.md) | Which rules for retries and overload gain anything? |
 | [Waiting](waiting.md) | What does a crowd cost before a release? |
 | [Early keys](early-keys.md) | How does a member keep its keys when its edge dies? |

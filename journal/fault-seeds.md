@@ -40,3 +40,18 @@ Another 10,000 fresh seeds then all passed.
 | 35353, 60778 | An edge dies, and then a line that had looked clean loses 10 to 16 packets in a row on the way up. The simulation counts a burst in packets, so at two packets a second it lasts the whole 10 s. Only the last option above would help |
 | 66492 | A console's process is killed after 4.9 s of waiting, and the next one waits 5.1 s. The check adds the two, and the second process can't know of the first |
 | 61700 | A gateway caps multicast at an eighth of the line. The console took the cap for the line's rate, and got blocks too slowly to finish in the time allowed. Later changes redrew this seed's luck, and the cause was not mended |
+
+## A line that turns bad as its channel dies
+
+In seed 2126 of `recovery`, two edges of three die. The line then loses 30% in bursts, and is cut four times. With its channel gone the console sees no loss, so it has no reserve.
+
+At cb3f9c1 it finished a handshake, and then repeated its last packet only every 2 s. A finished handshake now frees the reserve. The seed still fails, as every probe to the live edge is lost.
+These are 120 runs of 20 consoles with the same deaths and loss, and no cuts.
+
+| Option | Runs with a breach | Seed 2126 |
+|---|---|---|
+| As it is | 1 | Fails |
+| A probe every 0.7 s once time is short | 1 | Fails, after six probes to the live edge. Not kept |
+| That, and fewer probes to the console's own edge | 23 | Fails. Not kept |
+
+Only a blind hurry would help, which is ruled out above. The seed is an ignored test that says so.

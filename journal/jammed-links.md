@@ -38,7 +38,7 @@ On one seed at 2.7 and 4 kbit/s, the hold and the reset alone gave 27 and 11.2 s
 With a threshold of an eighth, 60% loss counted as a jam, and about 60 of 200 consoles missed a key after their edge died, on each of three seeds. With a third,
 they were 1, 58 and 0.
 
-What is left at the slowest rate is multicast. The crowd kept 3 to 6 Mbit/s of layers on a link of 0.14 for 17 s.
+What is left at the slowest rate is multicast. The crowd kept 3 to 6 Mbit/s of layers on a link of 0.14 for 17 s. The [circuit breaker](circuit-breaker.md) came of that.
 
 ## Those who hear buried the rest
 

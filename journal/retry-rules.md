@@ -66,3 +66,8 @@ The rules by which edges elect senders were not switched off.
    threshold for an outage did not help. While it hears its edge, a console now waits for the new one to confirm.
 
 One console in 840 of `death-on-bad-lines` was silent for 10.4 s. Its edge died 3 s after it arrived, on a line that lost a third in bursts. That is not mended.
+
+## Fewer numbers
+
+Twenty-five constants of the console's retries and the edge's calls went in 9a9edc1. Five were all 4.5 s and meant the same, and others now follow from the timer that they must outlast.
+A few moved a little, such as the spread of returning consoles from 0.4 to 0.3 s. The simulation's tests passed unchanged.
