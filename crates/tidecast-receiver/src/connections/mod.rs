@@ -153,7 +153,9 @@ impl Connections {
                 sources.round_trip = connection.round_trip();
             }
         }
-        download.note_unanswered(self.retries.unanswered_since());
+        // While it holds off, its packets wait their turn and the edge is not to blame.
+        let is_held = self.retries.is_held(now);
+        download.note_unanswered(self.retries.unanswered_since().filter(|_| !is_held));
         if let Some(fault) = fault {
             tracing::debug!(fault, "moving to another edge");
             self.close_current(now);

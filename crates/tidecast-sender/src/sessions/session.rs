@@ -8,8 +8,8 @@ use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Stack};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{
-    ChannelStatus, Measurements, Message, Notice, Offer, PROMPT_REPORTS, Request, TOO_LONG,
-    ToConsole, ToEdge,
+    CALM_REPORTS, ChannelStatus, Measurements, Message, Notice, Offer, PROMPT_REPORTS, Request,
+    TOO_LONG, ToConsole, ToEdge,
 };
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::processor::prefetch;
@@ -398,7 +398,7 @@ impl Session {
         let (layout, open_bps) = (self.grants.title().layout, self.attachment.open_bps());
         shared.stats.reports.add(1);
         if measured.jammed {
-            self.answer_jam(moment, tell);
+            self.answer_jam(measured.elapsed_ms, moment, tell);
         }
         let (by_channels, by_unicast) =
             self.progress.report(moment.now, measured, &layout, open_bps);
@@ -426,9 +426,14 @@ impl Session {
 
     /// Tells a console whose circuit breaker is open to hold off, or else that it may start again.
     /// That waits for its second report, by when its neighbours have had their say.
-    fn answer_jam(&mut self, moment: Moment<'_>, tell: Tell<'_>) {
-        let is_new = !self.progress.latest().0.jammed;
-        if is_new {
+    fn answer_jam(&mut self, elapsed_ms: u64, moment: Moment<'_>, tell: Tell<'_>) {
+        let (last, came) = self.progress.latest();
+        let is_new = !last.jammed;
+        // An edge that has been paused reads of trips that its own silence caused, long ago.
+        let sent = came
+            + Duration::from_millis(elapsed_ms.saturating_sub(last.elapsed_ms))
+                .min(moment.now - came);
+        if is_new && moment.now - sent < CALM_REPORTS {
             self.contact.note_trip(moment.now);
         }
         if self.attachment.is_jammed() {
