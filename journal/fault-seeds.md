@@ -54,4 +54,4 @@ These are 120 runs of 20 consoles with the same deaths and loss, and no cuts.
 | A probe every 0.7 s once time is short | 1 | Fails, after six probes to the live edge. Not kept |
 | That, and fewer probes to the console's own edge | 23 | Fails. Not kept |
 
-Only a blind hurry would help, which is ruled out above. The seed is an ignored test that says so.
+Only a blind hurry would help, which is ruled out above. **The seed is known to fail**, and is not in the tests.

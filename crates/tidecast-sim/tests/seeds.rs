@@ -90,10 +90,3 @@ fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
         in_parallel(&seeds, 2, |&seed| sweep(Trial::Recovery, seed..seed + 1, 1, false).1);
     assert_eq!(failures.concat(), [""; 0]);
 }
-
-/// Two edges of three die, and then a line that had looked clean loses 30% and is cut four times.
-#[test]
-#[ignore = "it fails: every probe to the live edge is lost. See journal/fault-seeds.md"]
-fn a_line_that_turns_bad_just_after_its_channel_dies_finds_the_last_edge_in_time() {
-    assert_eq!(sweep(Trial::Recovery, 2126..2127, 1, false).1, [""; 0]);
-}
