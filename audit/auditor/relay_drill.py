@@ -127,7 +127,9 @@ class RelayDrill:
             protocol_version = "HTTP/1.1"
 
             def do_GET(self) -> None:
-                tickets[self.headers["Authorization"]] = self.path
+                # Edges check that a cache works with a request that has no ticket.
+                if ticket := self.headers["Authorization"]:
+                    tickets[ticket] = self.path
                 status, body = ask_relay(self.path, dict(self.headers))
                 self.send_response_only(status)
                 self.send_header("Content-Length", str(len(body)))
