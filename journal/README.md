@@ -2,7 +2,7 @@
 
 Each entry records one design decision: the problem, the options with their measurements, and why one won. Figures are those of the
 commit that the entry names, and names in the code may have changed since. The [manual](../docs/README.md) describes the product as
-it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time in f63eeb4, and 02b85f4 is its last release.
+it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time in 409932c, and 02b85f4 is its last release.
 
 ## Packets and proofs
 

@@ -74,7 +74,7 @@ win that tenth. These are three runs each in turn, of 2.4 GB on a busy machine (
 | Read the next generation into the page cache while this one is solved and written | 6.0, 4.4, 5.0 | 3.1, 2.5, 2.7 | 1.027 |
 | Sync and free four generations at a time | 3.6, 5.4, 5.5 | 1.4, 2.3, 2.0 | 1.089 |
 
-Reading ahead cut the read to 16 to 21 ms, and the write grew to 60 to 85. The disk does one thing at a time, and **neither design gains anything
+Reading ahead cut the read to 16 to 21 ms, and the write grew to 60 to 85. The disk seems to do one thing at a time, and **neither design gains anything
 that this noise would show**. The whole 7.2 GB took 16.9, 13.8 and 13.6 s there, with 1.9 to 2.2 CPU s/GB, which four cores spend in 4 s.
 No split into two parts helps either. Both parts fit in 12 s only on a disk that takes under about 1.5 s a GB, and this one takes 1.8 or more.
 

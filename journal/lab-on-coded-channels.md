@@ -130,3 +130,6 @@ These are single runs of 2,500 of `implosion`'s consoles, with 16 MiB and no fau
 
 We had thought that more slots meant shorter waits. With 116, the first decodes probably spent their time on 2 GB of fresh memory, and a queue built up behind them. With 20, no console waited
 over 0.6 s for one. Going first takes `CAP_SYS_NICE`. Without it, slots go by memory as before, a generation at a time.
+
+It does not make up for any lack of cores. Five eighths of each crowd on five cores of a busy machine, which is the density of the whole on eight, still exit 1.
+`implosion` had 19.7 s of silence, with its fabric up to 3.3 s late, and `unlock`, released at 80 s, had 10.6 s. Each is one run of fe433b2.
