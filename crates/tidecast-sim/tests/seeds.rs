@@ -84,7 +84,7 @@ fn seeds_that_once_broke_a_promise_keep_them_all() {
 fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
     let seeds = [
         1026, 1099, 1181, 1280, 1290, 2014, 2018, 2037, 2059, 2064, 2088, 2229, 2231, 2233, 2255,
-        2467, 2480, 2578, 2598,
+        2467, 2480, 2578, 2598, 5345,
     ];
     let failures =
         in_parallel(&seeds, 2, |&seed| sweep(Trial::Recovery, seed..seed + 1, 1, false).1);

@@ -248,6 +248,10 @@ impl RateController {
         let layers = self.menu.fit(rate_bps, layers, CHANGE_COST.1);
         self.enter(State::Steady, layers);
         self.probing.pause(self.now, &self.menu, &self.beliefs, layers);
+        // No line on sale is this slow, so it was measured in trouble, and this is not its best.
+        if self.beliefs.line_bps < FULL * self.slowest_line_bps {
+            self.probing.next = self.probing.next.min(self.now + PROBE_PAUSE.0);
+        }
     }
 
     /// Follows a change in what it may choose from.
