@@ -121,6 +121,18 @@ The costs below follow from those rows by subtraction, so they are rough. The fl
 
 No function has over 4% of the edge's time. The largest steady cost that is not a packet is the sweep of every session twice a second, which is nearly all that a waiting console costs.
 
+### A member with a console's own retries
+
+Stand-ins now use a console's budget for retries, and ask for their hash lists as consoles do. They miss the goal when they fetch 0.03% of their bytes, which is 2.8 Gbit/s and about 0.7 of a core.
+
+| 100,000 stand-ins at 0.03%, one run on each of several machines | Cores |
+|---|---|
+| After [the overload's first four fixes](overload-that-lasts.md) (dda1366) | 2.34, 2.36, 2.65 |
+| With huge pages for the heap, by `glibc.malloc.hugetlb=1` | 2.46 where the same machine had 2.34, and 2.31 where it had 2.35 |
+| With blocks finished in order, and keys sent before reports (3ad5d88) | 2.56, 2.95, 2.99, on other machines |
+
+The profile is still flat: copies have 5%, and nothing else over 3%. Channels take 13%.
+
 ### A shard that fell behind stayed behind
 
 Some runs of 6,000 members, a third of what fitted, ended with the shard at 100% and 10 packets up and 17 down for each member. An

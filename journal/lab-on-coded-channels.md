@@ -133,3 +133,5 @@ over 0.6 s for one. Going first takes `CAP_SYS_NICE`. Without it, slots go by me
 
 It does not make up for any lack of cores. Five eighths of each crowd on five cores of a busy machine, which is the density of the whole on eight, still exit 1.
 `implosion` had 19.7 s of silence, with its fabric up to 3.3 s late, and `unlock`, released at 80 s, had 10.6 s. Each is one run of fe433b2.
+
+On three machines, with 4,000 consoles on each of two, `unlock` exits 0 at 3ad5d88: p99 was 1.137, a waiting console sent 0.092 packets a second, and 99% had a block 2.1 s after the release.

@@ -34,3 +34,21 @@ peak**, so `plan` misses 15% there. We take that for chance and for connections'
 The first model let homes below a full relay take the rest of their lines from the edges. In a first run, with half the crowd, its p99 was 2.83 where the lab had 3.74: a console
 stays with a relay that serves it at all, and the edges sent only 6% of those homes' bytes. Leaving the edges out gave the right times, but a backbone of 5 Mbit/s where the lab's
 peaked at 29. So what full relays turn away now counts in links' loads, and not in consoles' times. The run above is a fresh one, but the last step was made after seeing it.
+
+## Chance, and relays' places
+
+The regions' peaks were 16 and 27% low, so the plan now adds the spread of homes among links, as a binomial's standard deviation (803671e). Our first try added two, and was 19 to 30% high in `plan-unicast`. One was chosen after seeing that.
+
+Relays then stopped sending homes to the edges in most runs, and the plan gave five times their load. A console stays with a relay that serves it at all, so only those beyond its places now load the links above (270c13a).
+Seed 7 and the smaller relays were run after that change. Each cell is the plan's error.
+
+| | Seeds | Times | Stretch: median; p99 | Backbone | A region |
+|---|---|---|---|---|---|
+| `plan-narrow` | 42, 3, 7 | -1 to +3% | +2 to +4%; -1 to -2% | +7 to +8% | -1 to 0% |
+| `plan-unicast` | 42, 3, 7 | -4 to +2% | +1 to +2%; -4 to -9% | -1% | +2 to +6% |
+| `plan-relays` | 42, 3 | -3 to -5% | +2 to +3%; -9 to -12% | -4 to -5% | -2 to -5% |
+| `plan-relays` | 7 | -1 to +5% | 0%; +1% | **-81%** | **-77%** |
+| The same with relays of 35 Mbit/s | 7 | 0 to +13% | +1%; +15% | -1% | +10% |
+
+`plan-relays` has 54 homes for each relay's 55 places. In four of its seven runs so far, homes went to the edges all the same and filled the backbone for a time, and in three none did. Why was not traced.
+No single figure is within 15% of both, and the plan gives the lower.

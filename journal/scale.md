@@ -1,7 +1,6 @@
-# Going up to 250,000 consoles cleanly, and why not further
+# Going up to two million consoles
 
-`fleet-2m.toml` has not been run. One try would take about 400 core-hours, which we did not have. An eighth of it exited 0. Three larger
-runs did not, and each had machines that lost cores to their hypervisors. [Capacity](../docs/capacity.md) has the figures.
+[Capacity](../docs/capacity.md) has the figures of the latest runs, which are [the last here](#the-whole-on-coded-channels). What comes before them is of 0.1 and 0.2.
 
 ## Earlier runs
 
@@ -93,3 +92,28 @@ The drill in [Capacity](../docs/capacity.md#faults-on-real-machines) was the thi
 each fault. None of the three found a wrong byte, a lost title or a served revoked console. The last check named one edge at a time, but a
 console learns of the others from its first, so the edges' own lists of titles were checked as well. Multicast was not part of any drill,
 since the machines' network has none. The drill used wire version 2, but came before tokens that expire and the hold on a restored fleet.
+
+## The whole on coded channels
+
+| Run | Build | Machines | Busiest 10 s of a machine of consoles | p99 | Packets a second | Exit |
+|---|---|---|---|---|---|---|
+| 8,621 | cb3f9c1 | 2 | About 77% | 1.197 | 0.393 | 0 |
+| 2,000, on seven cores beside a build | f16eeb9, before its rebase | 1 | Over 90% | 1.206 | 0.392 | 1: a silence of 10.2 s |
+| 8,621 | 3ad5d88, before its rebase | 2 | 66% | 1.197 | 0.322 | 0 |
+| 250,000 | 3ad5d88 | 32 | 49 to 79% | 1.202 | 0.322 | 0 |
+| 2,000,000 | 3ad5d88 | 240 | The median 71%, and two over 90% | 1.346 | 0.329 | 2 |
+
+The bound of 0.4 packets was too near, as large runs had added 0.01 before. [Keys that come before a report](early-keys.md#a-key-before-the-report) made room. The eighth's loads then allowed 9,260 consoles on a machine,
+where 8,620 were planned. The eighth cost 42 core-hours, and the whole 424, of which a fifth was starting the machines.
+
+**The whole was void, and promises broke on three machines that had CPU to spare.** Host 42 lost up to 42% of its CPU to its hypervisor, from just as the first edge was killed, and its fabric fell 26 s behind.
+Hosts 43 to 45 fell 18 to 19 s behind, each with 3.6 million late packets, and are the rest of its branch of the relay tree. On them, 7,801 consoles were silent for over 10 s, 12 had no key at a switch, and
+a revoked one opened a late packet after 41 s. On the other 212 machines of consoles every promise held.
+
+A host called itself slow or not, and a branch with no quick host went through its first. We infer that all four were slow then, since 43 and 44 also rose to 85% busy. Nothing recorded their flags.
+A host now says how slow it is, and the least slow forwards (191362a). There was no budget for a second whole run.
+
+All 805 consoles on the other machines that left their channels for want of a key had lost their edge. In the eighth, 17% of a killed edge's consoles were refused on their way to another, and that includes all who left. We take it
+that their handshakes outlast the one second of strain that a shard rides out, and have not traced it.
+
+The drill on real machines was repeated on f16eeb9 before its rebase, with expiring tokens and a relay. A download whose token of 8 s ran out had at most 53% of the title, which is about 27 s of its line.

@@ -31,8 +31,13 @@ One run each, at cca81ca, on a virtual machine with 8 cores.
 
 Four later runs waited on 0.24, 0.26, 0.42 and 0.41 cores. In the first two, 99% had keys after 3.9 and 4.9 s. In the other two the machine was slower, and in one of them we saw
 its hypervisor take 3 to 6%. **The release then overloaded the edge**: 98% had keys after 30 s, for 70 s of CPU. A thread paces its offers by a fixed cost and by its socket's backlog,
-and that is evidently not enough. Both edges were still at all three cores a minute later. Why the work grew sevenfold was not traced.
+and that is evidently not enough. Both edges were still at all three cores a minute later. That was [traced later](overload-that-lasts.md).
 
-Stand-ins that wait fetch no hash list afterwards, since their own threads could not take that.
+Stand-ins that waited fetched no hash list afterwards. They now ask as consoles do.
 
 `unlock` still exits 1 on 8 cores, for a reason of [the lab's](lab-on-coded-channels.md#a-machine-of-fleet-2m): its 8,000 consoles finish within a minute, and wait up to 18 s to decode.
+
+## Reviews that find nothing
+
+Each waiting console was looked at twice a second, which was most of what it cost. It now rests until a digest of the titles, the revocations and the edge's state changes, or its token needs attention (dda1366).
+In turn on one machine, that took 0.26 cores to 0.22. Over 17 more runs on six machines it was 0.16 to 0.25, but for 0.34 and 0.35 on one of them.
