@@ -116,7 +116,9 @@ These were release builds. Scenarios ran five or six at a time on a machine of 8
 | 6afcc79 | The 22 fixed mixes, `extra/fleet-restart`, two random mixes and both command-line drills | Clean. Lockout on the wire took at most 24.3 s |
 | 2c23ca2, or just before | Both SDK drills, and the drill of relays | Clean |
 | 21fc010, with the new rate controller | The same as the first row | 26 of 27 were clean. **`queue` broke promise 3**: one console was silent for 11.5 s |
-| Before that controller | `failover`, `rotation` and `overload`, on three seeds each | Exit 0. One `failover` and one `rotation` that shared the machine **broke promise 3**, with waits of 12 and 15 s to decode. Each passed alone |
+| 5f167ad less its last change, on 6 cores beside builds and tests | The 22 fixed mixes, two random mixes, both command-line drills and the drill of relays | 23 of 27 were clean. **`many-down` broke promise 3** with 28.9 s, and left 23 unfinished. In `frozen` a lockout took 27.8 s (bound 27), and in `long-night` an edge sent 2.005 s after it went down (bound 2). The drill of relays took an edge's check of its cache for a ticket |
+| e3a1a30, with the drill mended | Those four, with three small scenarios beside them | Clean. `many-down` had 1.9 s of silence. Load is the likely cause of the first results, but that was not shown. The SDK drills were not run |
+| Before the controller of 21fc010 | `failover`, `rotation` and `overload`, on three seeds each | Exit 0. One `failover` and one `rotation` that shared the machine **broke promise 3**, with waits of 12 and 15 s to decode. Each passed alone |
 | 6afcc79 | `implosion` | **Broke promise 3**, with waits of up to 77 s to decode. Its consoles need 1,200 s of CPU, which 8 cores don't have in the time. 02b85f4 fails there too, and leaves half of them unfinished |
 | 2c23ca2, or just before | `implosion` with 2,000 consoles, on three seeds | Exit 0 |
 

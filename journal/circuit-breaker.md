@@ -51,10 +51,13 @@ These are 60 seeds, on the builds at which each was tried.
 | 15 ms of delay is a queue | On a slow line that is one packet. Lines that lost a third tripped, were held, seemed deaf, and kept their link jammed: 40 s of silence |
 | 60 ms is short enough | A link of 400 kbit/s with a short buffer has 40 to 60 |
 | Any queue on a jammed link should trip it | Choked edges look like a jam, and their members fell to 76% of their speed |
+| A jam can end 6 s after its consoles are held, not 12 | 2 of 12 seeds of the lab's case broke promise 3 |
+| Any trip is a sign of a jam | An edge that had been paused read old ones, and held a crowd off a link that had healed. It now ignores those that waited 5 s |
 | A limit should last while there is a queue | A capped home always has one. Seed 60698 of `mixed` never completed |
 
 ## Still wrong
 
 - While a link stays collapsed, consoles get about a seventh of what it could bring them. They spend most of that time held off.
+- After a jam, a console can need 20 s to regain its rate: 12 for the jam to end, 2 for its next report, and 6 to climb.
 - A crowd of fewer than eight is never found jammed. Each console's limit then lasts only 4.5 s.
 - The slack is small at 1 kbit/s for each console: reports, holds and keys alone take about half of that.
