@@ -37,7 +37,71 @@ The simulator's handling of unicast on a full link was mended between the two co
 Before the first, three designs for shared links were tried on `swing`. A common test by halving, with a fair share, gave 1.19 and 3.57. Patience by rank gave 1.24 and 2.78.
 A chain of waits gave 1.16, and 1.63 to 2.3.
 
-## What each rule gains
+## Trains, and one pause
+
+The second controller had four rules that hunted a queue which was full from the first packet, and the kernel's test beside Reno still failed in 3 of 5 runs on a busy machine.
+A cut to 70% does not empty such a queue, as Reno with no round trip refills it first. One *pause* at a fifth of the line, after the search, replaced them. The test then passed 11 of 11
+runs, three or four at a time beside other load, and TCP kept 42 to 56%. One earlier run, of a draft, failed with 28%, and had no logs.
+
+Overfilling does not measure a line beside BBR. Its paced packets find room in the queue between the channel's bursts, so on the kernel a search read 22 to 37 Mbit/s of 50.
+The gaps between packets that stood together gave 48 to 51. At 300 Mbit/s the shaper's timer blurs single gaps, so a train lasts 0.4 ms.
+
+These faults were behind the `recovery` seeds that failed. All those seeds are now in the test. Of 350 fresh ones, one failed, and it led to the last row. Before, 5 of 400 did.
+
+| Belief | How it outlasted its cause | Cure |
+|---|---|---|
+| Own loss | The console's own overflow kept up the loss that it had accepted | A restart or a failed drain forgets it |
+| A ceiling | The line's own limit gave the same share each time | A rate that the line is known to carry is no link's share |
+| Fast leaves | Loss ended by chance just after a leave | It takes two fast leaves to outweigh a slow one |
+| A cap | It was measured during loss, and any total was more than that | It ends when the layers alone bring more |
+| The line's best rate | It was a link's share, a deep bucket, or a limit during trouble | A cut must cure first, the top step waits 2 s, and a line below the slowest on sale is probed often |
+
+The top step first waited 2.8 s. That moved consoles' reports, and the load in the test of throttled edges rose from 1.69 to 1.80, over its bound. It was 1.69 at 1 and 2 s.
+
+## What each rule gains now
+
+In 4dddf00 the variable `OFF` turns one rule off. A row is 14 seeds of a 64 MiB download on lines of 8 to 24 Mbit/s, or 7 seeds of `real_length` at 0.3 to 24 GB, none of them tuned on.
+"BBR" has a 20 ms queue and a round trip of 20 or 30 ms. The simulator sends in 5 ms bursts, so BBR is harsher there than in the lab. "Crowd" is 16 fast consoles on `swing`, whose worst figure is noisy.
+
+| `OFF` | Rule | Case | With | Without |
+|---|---|---|---|---|
+| `pause` | The pause | Reno's share, with no round trip | 47% | 13% |
+| `policer` | A policer is spared it | A minute on `policed` | 1.101 | 1.135 |
+| `long` | So is a long queue | The test of a flood of forgeries | Under 2.4 | 2.59 |
+| `search` | A search at the start | Cubic on a deep queue, worst | 2.21 | 2.55 |
+| `plain` | None after a plain first congestion | A minute on `slow-leave` | 1.141 | 1.153 |
+| `trains` | Trains | BBR, median | 2.28 | 2.96 |
+| `line-trains` | They tell another download from a link | BBR that comes late, median | 2.15 | 3.35 |
+| `through` | The share is of what gets through | BBR, median | 2.28 | 2.70 |
+| `yield` | With no trains, a search waits a second | BBR in batches, worst | 6.1 | 7.6 |
+| `rough` | It then takes more under loss | The same | 6.1 | 7.2 |
+| `first-loss` | Loss before the line is full is its own | Loss of 5 to 33%, median | 1.38 | 1.47 |
+| `not-full` | A steady share of loss is not a full line | The same, worst | 1.77 | 1.99 |
+| `early-cap` | Straight to unicast far below the slowest line | `capped` | 1.097 | 1.150 |
+| `losing` | Three cuts mean another download | Late Cubic in batches, least share | 34% | 25% |
+| `again` | It cuts twice before it shares | Crowd, worst | 2.01 | 2.14 |
+| `worse` | It cuts again if less gets through | Crowd, worst | 2.01 | 2.74 |
+| `raised` | It leaves its own top layer at once | Crowd, p90 | 1.51 | 1.64 |
+| `explains` | A ceiling explains a failed probe | Crowd, worst | 2.01 | 2.57 |
+| `confirm` | Only a cure sets the line's best | Crowd, worst | 2.01 | 2.30 |
+| `nothing` | A probe that gained nothing goes back | Crowd, worst | 2.01 | 2.17 |
+| `swap` | A drain swaps no large layer | `steps+old`, median | 1.200 | 1.246 |
+| `paid` | Probes wait for earlier changes | `wander`, changes a minute | 54 | 65 |
+| `loose` | A looser fit on a line that has slowed | The same, most | 58 | 60 |
+| `costly` | Rarer probes where they cost most | `policed`, changes a minute | 17 | 31 |
+| `bucket` | A probe waits out the bucket | `steps+policed`, most changes | 47 | 61 |
+| `two-leaves` | Two fast leaves | `recovery` seeds that once failed | Pass | 2088 fails |
+
+Five more rules stay though none of those seeds now needs them: `slow-fall`, `forget-loss`, `doubt-leaves`, `top` and `delay`. Each cured a seed when it was added, or is the only end of a belief.
+Four gained under 2% and were deleted: `short`, `buffer`, `large` and `leftover`. The rules for a jam went too, since with the circuit breaker 1 of 84 `collapse` seeds failed with them or without.
+
+## Crowds, again
+
+Thirty consoles of 250 to 1,000 Mbit/s on `swing` had a mean of 1.32, a p90 of 1.76 and a worst of 2.30 before these changes, and 1.32, 1.76 to 1.81 and 2.1 to 2.4 after.
+A design in which consoles that know of a full link try a higher layer only at common times, and wait 2.8 s before a cut, gave 1.30, 1.64 to 1.73 and 2.0 to 2.1. It was not kept, for three more numbers and 2% of the mean.
+The cause is the arrivals. Each overflows the link as it climbs, the next one meets that queue and searches, and the rest take the queue for another download. Consoles can't fix that alone. The edge could tell them the link's ceiling.
+
+## What the second controller's first rules gained
 
 In 799bec8 the variable `OFF` turns one rule off. Each row is 8 or 16 simulated seeds, with the rule and then without.
 
@@ -79,6 +143,9 @@ The rules for a jam, for a cap at the lowest layer, and for a queue that all pac
 | All consoles on a link see the same loss | A drop-tail queue drops the layer that comes last in a burst. A slow console can see a full queue and no loss, and a console that has left that layer can think itself cured. |
 | Two readings give the capacity beside another download | Cubic gave way between them, so a line of 22 Mbit/s read as 32, and Cubic kept 29%. |
 | The least delay seen is the path's | Beside TCP on a short queue, the queue is full from the first packet. It then looks like a policer, and the console took 96% of the line. |
+| A policer adds no delay, so no delay means a policer | Cubic can keep a 20 ms queue exactly full, and then kept 2%. A policer must also form no trains, and lose nothing at first. |
+| Trains give the line's rate | A policer passes them at the speed of the link before it. They count only where a queue or early loss has shown. |
+| Loss of a sixth with no queue in sight is the line's own | It was a link's hidden queue. Consoles accepted more each time, and kept the link at 40% loss. Past a tenth it now counts as an overflow. |
 | A search should keep doubling | On the kernel it reached six times the line, and slow leaves held that for 4 s. It now stays put once 40% is lost. |
 | A queue of 5 ms is not jitter | On Wi-Fi it was, and 9 of 300 `recovery` seeds failed, against 3 at 7 ms. The price is Cubic's share of a 10 ms queue, which was 36% at 5 ms and about 27% at 7. |
 | A leave under 1.5 s is fast | A Linux bridge once took 1.3 s. The console then changed layers 138 times, for a stretch of 1.47. |
@@ -101,4 +168,4 @@ start overshoots on purpose. Kernel TCP is again held to 0.30 in every home.
 That kernel test is the least steady. With a share of 0.54, TCP's median was once 0.349 against a bound of 0.35, so the share is now 0.51. One home in a later run left Reno 5%, and tested for a cap,
 so it had seen no queue at all. Every first drain with no queue in sight now outlasts a slow leave, where only those after a search did. In 18 more homes, on a busy machine, Reno kept 30 to 50%.
 The figures beside another download, and on a policer, are from before both changes.
-The test then failed once more, in a run of all the command tests at once, so the fault is not cured.
+The test then failed once more, in a run of all the command tests at once, which led to [the pause](#trains-and-one-pause).
