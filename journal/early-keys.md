@@ -36,6 +36,6 @@ The lab records that now. A killed edge's consoles had a p99 that was 0.011 abov
 
 This was built after all (3ad5d88), since `fleet-2m` was within 2% of its bound on consoles' packets. The edge sends a new key in the second before a report is due, and the console then reports at once.
 A key that misses that still comes with the answer, so none is later than before. In one machine's share of that scenario, a console's packets fell from 0.393 a second to 0.322, with the same stretch.
-It moves a packet from the console to the edge, so it saves the edge [nothing that we could measure](edge-cpu.md#a-member-with-a-consoles-own-retries).
+It moves a packet from the console to the edge, and costs the edge [2 to 7% more CPU](edge-cpu.md#a-member-with-a-consoles-own-retries).
 
 Holding the key's acknowledgement until the next report would save both. It was set aside on paper, as QUIC would take the 5 s for a round trip.

@@ -131,6 +131,16 @@ Stand-ins now use a console's budget for retries, and ask for their hash lists a
 | With huge pages for the heap, by `glibc.malloc.hugetlb=1` | 2.46 where the same machine had 2.34, and 2.31 where it had 2.35 |
 | With blocks finished in order, and keys sent before reports (3ad5d88) | 2.56, 2.95, 2.99, on other machines |
 
+The last change was then measured alone, in turn, twice on each of three machines.
+
+| Machine | Keys in answers (f16eeb9, before its rebase) | Keys before reports (3ad5d88) |
+|---|---|---|
+| Fast | 2.23 and 2.24 cores | 2.29 and 2.27 |
+| Middling | 2.75 and 2.81, with no holds | 2.92 and 3.00, with 55,000 and 189,000 holds |
+| Slow | Full, with 93,000 and 92,000 members | Full, with 98,000. The second run was cut short |
+
+So it costs the edge a little, for a fifth fewer packets from consoles. It stays, as `fleet-2m` bounds those.
+
 The profile is still flat: copies have 5%, and nothing else over 3%. Channels take 13%.
 
 ### A shard that fell behind stayed behind

@@ -39,6 +39,9 @@ On a machine whose other cores were all busy, the finished build did not fit 100
 So the first change is the one that matters on a calm machine, and the last when blocks are not in the page cache. The second, third and fourth showed no gain alone in calm runs,
 and single runs on unlike machines can't rank them. No stand-in's keys ran out in any run that counted that.
 
+**An edge whose members alone fill it still stays full.** It makes offers until it has no time left, and never sends a member away. In the worst such run it had 92,000, held them off throughout the minute
+that followed, and sent 4.5 of 26 kbit/s. Every key came in time.
+
 ## Wrong guesses
 
 We expected the offers to be at fault, as they were paced by a fixed cost. They were already held back by a backlog, and the overload began after the last of them. That cost is gone: a shard makes 128 offers

@@ -113,6 +113,9 @@ a revoked one opened a late packet after 41 s. On the other 212 machines of cons
 A host called itself slow or not, and a branch with no quick host went through its first. We infer that all four were slow then, since 43 and 44 also rose to 85% busy. Nothing recorded their flags.
 A host now says how slow it is, and the least slow forwards (191362a). There was no budget for a second whole run.
 
+The eighth was run again on 51a84b4, with that change and a newer rate controller, and with other programs taking one machine's cores for 50 s from the first kill. It exited 1, for a silence of 21 s and 68 missing keys.
+On the 26 machines that had CPU to spare, all 240,633 consoles that were not revoked completed with every promise kept, and p99 was 1.176. The starved machine's fabric fell only 2.3 s behind, so that is a weak test of the change.
+
 All 805 consoles on the other machines that left their channels for want of a key had lost their edge. In the eighth, 17% of a killed edge's consoles were refused on their way to another, and that includes all who left. We take it
 that their handshakes outlast the one second of strain that a shard rides out, and have not traced it.
 
