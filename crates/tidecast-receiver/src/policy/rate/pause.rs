@@ -47,6 +47,10 @@ impl RateController {
             || was_lossy
             || view.gauge.is_lossy(&view.window, LOSS);
         let hidden = search.start.map_or(0.0, |start| start.lateness - latest.base());
+        // Unless its own line made a queue, the loss may be a full link's.
+        if !has_emptied {
+            search.start.iter_mut().for_each(|start| start.loss = 0.0);
+        }
         // The drain that may follow has no queue to empty, and no leave to time.
         (search.last.queue, search.last.carried) = (0.0, FULL);
         self.conclude(search, is_busy, has_emptied && hidden > threshold.min(fall / 3.0));

@@ -130,7 +130,10 @@ impl RateController {
         let is_policed = search.train_bps.is_none()
             && search.start.is_some_and(|start| start.loss == 0.0)
             && view.window.usual_lateness() - view.window.base() < view.gauge.threshold() / 3.0;
-        match is_policed || view.gauge.is_long(search.last) {
+        // Loss before the line was full may be the overflow of a queue that is partly hidden.
+        let is_long =
+            view.gauge.is_long(search.last) && search.start.is_none_or(|it| it.loss == 0.0);
+        match is_policed || is_long {
             true => self.conclude(search, !is_policed, false),
             false => self.pause(search, view),
         }
@@ -152,8 +155,7 @@ impl RateController {
             !was_queued && start.carried_bps.is_none_or(|bps| bps > FULL * line_bps)
         };
         let Some(start) = start.filter(is_alone) else { return self.share() };
-        // Unless its own line made a queue, the loss may be a full link's.
-        if start.loss > 0.0 && last.queue > 0.0 {
+        if start.loss > 0.0 {
             self.beliefs.accept_loss(self.now + 3 * DOUBT, start.loss);
             last.carried_bps /= 1.0 - start.loss;
         }
