@@ -12,7 +12,6 @@ use super::channel_map::ChannelMap;
 use super::fitness::Missed;
 use super::output::ChannelOutput;
 use super::read_ahead::ReadAhead;
-use super::transmitter::Transmitter;
 use crate::base::blocks::Blocks;
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch};
 use tidecast_wire::descriptor::Descriptor;
@@ -134,11 +133,11 @@ impl Emitter {
         }
     }
 
-    /// When it next has something to do, after a run at `now`.
-    pub fn due(&self, now: FleetTime) -> Option<FleetTime> {
+    /// When it next has something to do. A layer that waits for a row looks again at `retry`.
+    pub fn due(&self, retry: FleetTime) -> Option<FleetTime> {
         let (epoch, _) = self.keyed.as_ref()?;
         let of_layer = |layer: &Layer| match layer.starved {
-            true => Some(now + Transmitter::BURST),
+            true => Some(retry),
             false => layer.due(epoch),
         };
         Some(self.layers.iter().filter_map(of_layer).min().unwrap_or(epoch.end))

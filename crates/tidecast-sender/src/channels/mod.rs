@@ -21,6 +21,7 @@ mod read_ahead;
 pub(crate) mod shared;
 mod slewed_clock;
 mod sources;
+mod strand;
 mod title_state;
 mod transmission;
 mod transmitter;

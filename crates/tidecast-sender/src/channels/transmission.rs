@@ -1,12 +1,11 @@
 //! An order to send a channel, in strands, so that a fast channel is not limited to one thread.
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use super::channel_map::ChannelMap;
+use super::strand::{Strand, rate_bps};
 use super::transmitter::Transmitters;
-use tidecast_wire::ids::{ChannelIndex, LayerIndex};
+use tidecast_wire::ids::ChannelIndex;
 
 /// A strand takes layers until it has this rate. With no segmentation offload, and a bridge to
 /// cross, that is a quarter of a core.
@@ -17,14 +16,6 @@ pub(super) struct Transmission {
     channel_map: Arc<ChannelMap>,
     channel: ChannelIndex,
     strands: Vec<Arc<Strand>>,
-}
-
-/// Consecutive layers of a channel, which one transmitter sends.
-pub(super) struct Strand {
-    pub channel_map: Arc<ChannelMap>,
-    pub channel: ChannelIndex,
-    first: LayerIndex,
-    end: AtomicU8,
 }
 
 impl Transmission {
@@ -41,29 +32,14 @@ impl Transmission {
             let is_full = |end: &u8| rate_bps(&self.channel_map, first..*end) >= STRAND_BPS;
             let end = (first + 1..layers).find(is_full).unwrap_or(layers);
             if let Some(strand) = self.strands.get(count) {
-                strand.end.store(end, Relaxed);
+                strand.set_end(end);
             } else {
-                let (channel_map, channel) = (self.channel_map.clone(), self.channel);
-                let strand = Arc::new(Strand { channel_map, channel, first, end: end.into() });
+                let strand =
+                    Arc::new(Strand::new(self.channel_map.clone(), self.channel, first..end));
                 transmitters.assign(self.strands.push_mut(strand));
             }
             (first, count) = (end, count + 1);
         }
         self.strands.truncate(count);
     }
-}
-
-impl Strand {
-    pub fn layers(&self) -> Range<LayerIndex> {
-        self.first..self.end.load(Relaxed)
-    }
-
-    pub fn rate_bps(&self) -> u64 {
-        rate_bps(&self.channel_map, self.layers())
-    }
-}
-
-fn rate_bps(channel_map: &ChannelMap, layers: Range<LayerIndex>) -> u64 {
-    let title = &channel_map.title;
-    layers.map(|layer| title.plan.rate_bps(&title.layout, layer)).sum()
 }

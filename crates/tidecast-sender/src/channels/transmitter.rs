@@ -10,7 +10,7 @@ use super::fitness::Missed;
 use super::output::{ChannelOutput, Unsent};
 use super::peers::SILENCE;
 use super::slewed_clock::SlewedClock;
-use super::transmission::Strand;
+use super::strand::Strand;
 use crate::base::blocks::Blocks;
 use crate::base::lock::lock;
 use crate::base::moment::Moment;
@@ -96,7 +96,7 @@ impl Transmitter {
                     self.send_bursts(&strand, emitter, turn);
                     missed.add_part(mem::take(&mut turn.missed), strands);
                     let local = |at: FleetTime| now + (at - fleet_now);
-                    due = emitter.due(fleet_now).map_or(due, local).min(due);
+                    due = emitter.due(fleet_now + Self::BURST).map_or(due, local).min(due);
                 }
                 turn.output.flush();
                 emitters.iter_mut().for_each(|(_, emitter)| emitter.read_ahead(turn));
