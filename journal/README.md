@@ -120,6 +120,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Simulation](simulation.md) | What did seeded faults find? |
 | [Simulating layers](simulating-layers.md) | How are recovery, extreme values and forgeries tested, and what did that find? |
 | [The real length](real-length.md) | How is a 48 GB download judged in seconds, and how did 0.2.0 fare? |
+| [Old against new](old-against-new.md) | Does the fountain still win with real processes? |
 | [Real lines](real-lines.md) | How was the fabric made to fail where the kernel does? |
 | [Fabric's virtual time](fabric-virtual-time.md), [Fabric across hosts](fabric-across-hosts.md) | How does the simulated network stay accurate on busy machines, and on many? |
 | [Lab consoles](lab-consoles.md), [Lab hosts](lab-hosts.md), [Packet checker](packet-checker.md), [The lab on coded channels](lab-on-coded-channels.md) | How does the lab run and check a large crowd? |

@@ -59,7 +59,7 @@ These faults were behind the `recovery` seeds that failed. All those seeds are n
 The top step first waited 2.8 s. That moved consoles' reports, and the load in the test of throttled edges rose from 1.69 to 1.80, over its bound. It was 1.69 at 1 and 2 s.
 
 Beside Reno with a 20 ms round trip, one kernel home of four still left it 5%. Its search saw 16 ms of queue, and so skipped the pause. It took the loss before that for the line's own, and then the
-still queue for the path's delay. With a pause after every search that began with loss, eight homes of eight shared the line. That change is not in 51a84b4.
+still queue for the path's delay. With a pause after every search that began with loss, eight homes of eight shared the line. That change came after 51a84b4.
 
 ## What each rule gains now
 
