@@ -7,14 +7,11 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::{io, mem, panic, thread};
 
-use tidecast_receiver::Holdings;
 use tidecast_wire::code::{Decoded, HashList};
 
-use crate::storage::{Finding, Settings, Storage};
+use crate::storage::{Finding, Inventory, Settings, Storage};
 use crate::worker::Wake;
-use crate::{
-    BlockSet, Control, Event, Generation, Layout, ProvenBlock, ReceivedRow, Sink, SinkError,
-};
+use crate::{Control, Event, Generation, Layout, ProvenBlock, ReceivedRow, Sink, SinkError};
 
 /// Something for the application to do.
 pub(crate) enum Job {
@@ -30,26 +27,20 @@ pub(crate) enum Job {
 pub(crate) enum Done {
     /// If it `will_search`, nothing should be fetched until [`Done::Searched`].
     Opened {
-        holdings: Holdings,
+        inventory: Inventory,
         will_search: bool,
     },
     /// A block of this many bytes.
     Written(usize),
-    Kept(ReceivedRow),
-    Searched(BlockSet),
+    Kept {
+        row: ReceivedRow,
+        takes_more: bool,
+    },
+    Searched(Inventory),
     Decoded(Generation, Decoded),
     Told,
     /// The application takes nothing more, and knows why.
     Halted,
-}
-
-/// Why the application takes nothing more.
-pub(crate) enum Halt {
-    Failed(SinkError),
-    /// Rows can't be kept anywhere, so the download has to start again without channels.
-    NoScratch,
-    /// Rows of a previous version have turned out to count, which only a new client can be told.
-    MoreRows,
 }
 
 /// The network's way to the application.
@@ -70,7 +61,7 @@ pub(crate) struct Application<'a> {
     /// Wakes the thread that calls the sink.
     wake: Wake,
     storage: Option<Storage>,
-    halt: Option<Halt>,
+    failure: Option<SinkError>,
 }
 
 impl<'a> Application<'a> {
@@ -82,7 +73,7 @@ impl<'a> Application<'a> {
     ) -> Self {
         let network = control.clone();
         let wake = Arc::new(move || network.wake());
-        Self { sink, events, settings, control, wake, storage: None, halt: None }
+        Self { sink, events, settings, control, wake, storage: None, failure: None }
     }
 
     /// Runs `network` on another thread, and does its jobs until it has ended and none is left.
@@ -99,7 +90,7 @@ impl<'a> Application<'a> {
             let network = named.spawn_scoped(scope, move || network(&mut queue))?;
             let control = self.control;
             let answer = move |done: Done| {
-                let can_wait = matches!(done, Done::Written(_) | Done::Kept(_) | Done::Told);
+                let can_wait = matches!(done, Done::Written(_) | Done::Kept { .. } | Done::Told);
                 if answers.send(done).is_ok() && !can_wait {
                     control.wake();
                 }
@@ -116,8 +107,8 @@ impl<'a> Application<'a> {
     }
 
     /// Ends any decode, and says why the application stopped taking jobs, if it did.
-    pub fn close(self) -> Option<Halt> {
-        self.halt
+    pub fn close(self) -> Result<(), SinkError> {
+        self.failure.map_or(Ok(()), Err)
     }
 
     fn perform(&mut self, job: Job) -> Option<Done> {
@@ -126,27 +117,26 @@ impl<'a> Application<'a> {
                 (self.events)(event);
                 Ok(Some(Done::Told))
             }
-            _ if self.halt.is_some() => Ok(Some(Done::Halted)),
+            _ if self.failure.is_some() => Ok(Some(Done::Halted)),
             (Job::Open(layout), _) => self.open(layout).map(Some),
             (_, None) => unreachable!("a client puts nothing out before its object"),
             (Job::Write(block), Some(storage)) => {
                 let written = Done::Written(block.data().len());
                 storage.take(self.sink, block).map(|()| Some(written))
             }
-            (Job::Keep(row), Some(storage)) => storage.keep(&row).map(|()| Some(Done::Kept(row))),
+            (Job::Keep(row), Some(storage)) => storage
+                .keep(&row)
+                .map(|()| Some(Done::Kept { row, takes_more: storage.takes_rows() })),
             (Job::Learn(hashes), Some(storage)) => storage.learn_hashes(hashes).map(|()| None),
             (Job::Decode(generation), Some(storage)) => storage.decode(generation).map(|()| None),
         };
-        outcome.unwrap_or_else(|error| Some(self.halt(Halt::Failed(error))))
+        outcome.unwrap_or_else(|error| Some(self.halt(error)))
     }
 
     fn open(&mut self, layout: Layout) -> Result<Done, SinkError> {
         let storage = Storage::open(self.sink, layout, self.settings, self.wake.clone())?;
-        if self.settings.uses_channels && !storage.can_use_channels() {
-            return Ok(self.halt(Halt::NoScratch));
-        }
         let storage = self.storage.insert(storage);
-        Ok(Done::Opened { holdings: storage.holdings(), will_search: storage.has_old_versions() })
+        Ok(Done::Opened { inventory: storage.inventory(), will_search: storage.has_old_versions() })
     }
 
     /// `None` if the worker had no result, and otherwise what the network should be told of it.
@@ -154,16 +144,13 @@ impl<'a> Application<'a> {
         Some(match self.storage.as_mut()?.poll(self.sink).transpose()? {
             Ok(Finding::Step) => None,
             Ok(Finding::Decoded(generation, outcome)) => Some(Done::Decoded(generation, outcome)),
-            Ok(Finding::Searched) if self.storage.as_ref()?.had_old_rows() => {
-                Some(self.halt(Halt::MoreRows))
-            }
-            Ok(Finding::Searched) => Some(Done::Searched(self.storage.as_ref()?.holdings().blocks)),
-            Err(error) => Some(self.halt(Halt::Failed(error))),
+            Ok(Finding::Searched) => Some(Done::Searched(self.storage.as_ref()?.inventory())),
+            Err(error) => Some(self.halt(error)),
         })
     }
 
-    fn halt(&mut self, why: Halt) -> Done {
-        (self.storage, self.halt) = (None, Some(why));
+    fn halt(&mut self, why: SinkError) -> Done {
+        (self.storage, self.failure) = (None, Some(why));
         Done::Halted
     }
 }

@@ -48,6 +48,11 @@ impl Control {
         self.change(|wishes| wishes.cancelled = true);
     }
 
+    /// Whether [`Self::cancel`] has been called.
+    pub fn is_cancelled(&self) -> bool {
+        self.shared().wishes.cancelled
+    }
+
     /// Limits multicast and unicast together, in bits a second of whole IP packets.
     pub fn set_cap(&self, cap_bps: Option<u64>) {
         self.change(|wishes| wishes.cap_bps = cap_bps);

@@ -11,7 +11,7 @@ use tidecast_profile::FLEET_SERVER_NAME;
 use tidecast_receiver::{Client, Config, Failure};
 use tidecast_wire::message::ALPN;
 
-use crate::application::{Application, Halt, Jobs};
+use crate::application::{Application, Jobs};
 use crate::driver::{Driver, Observer, WAS_TUNNELLED};
 use crate::resolver::Resolver;
 use crate::storage::Settings;
@@ -178,6 +178,23 @@ impl Download {
         sink: &mut dyn Sink,
         events: &mut dyn FnMut(Event),
     ) -> Result<Summary, Error> {
+        sink.begin(self.expected, &self.control);
+        self.fill(sink, events).map_err(|error| match error {
+            Error::Sink(SinkError::Io(cause))
+                if cause.kind() == io::ErrorKind::Interrupted && self.control.is_cancelled() =>
+            {
+                Error::Cancelled
+            }
+            error => error,
+        })
+    }
+
+    /// Fetches until the sink confirms that it has everything.
+    fn fill(
+        &mut self,
+        sink: &mut dyn Sink,
+        events: &mut dyn FnMut(Event),
+    ) -> Result<Summary, Error> {
         let mut summary = self.fetch(sink, events)?;
         while !sink.confirm()? {
             let more = self.fetch(sink, events)?;
@@ -234,15 +251,8 @@ impl Download {
         } else {
             application.serve(network)?
         };
-        match application.close() {
-            None => outcome,
-            Some(Halt::Failed(error)) => Err(error.into()),
-            Some(Halt::MoreRows) => self.fetch(sink, events),
-            Some(Halt::NoScratch) => {
-                self.settings.uses_channels = false;
-                self.fetch(sink, events)
-            }
-        }
+        application.close()?;
+        outcome
     }
 
     fn config(&self) -> Config {

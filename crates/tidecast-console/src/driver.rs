@@ -352,7 +352,7 @@ impl<'a> Driver<'a> {
 
     fn note(&mut self, done: Done) {
         match done {
-            Done::Opened { holdings, will_search } => {
+            Done::Opened { inventory, will_search } => {
                 self.stage = match self.stage {
                     _ if !will_search => Stage::Ready,
                     Stage::Opening { has_hashes: true } => Stage::Searching,
@@ -361,14 +361,22 @@ impl<'a> Driver<'a> {
                 if will_search {
                     self.client.restrain(None, true);
                 }
-                self.client.resume(holdings);
+                if !inventory.takes_rows {
+                    self.client.stop_channels();
+                }
+                self.client.resume(inventory.holdings);
+                self.client.have_rows(&[], inventory.changed);
             }
-            Done::Searched(held) => {
+            Done::Searched(inventory) => {
                 self.stage = Stage::Ready;
-                self.client.have(now(), &held);
+                self.client.have_rows(&inventory.holdings.symbols, inventory.changed);
+                self.client.have(now(), &inventory.holdings.blocks);
             }
             Done::Written(bytes) => self.backlog.written(now(), bytes),
-            Done::Kept(row) => {
+            Done::Kept { row, takes_more } => {
+                if !takes_more {
+                    self.client.stop_channels();
+                }
                 self.backlog.written(now(), row.bytes.capacity());
                 self.client.recycle_row(row);
             }

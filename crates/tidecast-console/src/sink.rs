@@ -6,10 +6,18 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{BlockSet, Layout, ProvenBlock, ProvenSpan, Scratch};
+use crate::{BlockSet, Control, Layout, ObjectId, ProvenBlock, ProvenSpan, Scratch};
 
 /// Takes an object's blocks, in any order, each only after it is proven.
 pub trait Sink {
+    /// Called as a download starts, with the hash that it must have if that is pinned. What the
+    /// sink holds may be another version's, so it should show none of that as the download's.
+    ///
+    /// A call that takes long may fail with [`io::ErrorKind::Interrupted`] once `control` is cancelled.
+    fn begin(&mut self, expected: Option<ObjectId>, control: &Control) {
+        let _ = (expected, control);
+    }
+
     /// Called once the object is known. Returns the blocks that need not be fetched.
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError>;
 

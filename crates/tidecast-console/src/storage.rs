@@ -54,6 +54,14 @@ pub struct Storage {
     old_versions: Vec<Arc<dyn BlockReader>>,
 }
 
+/// What a client has to know of a storage.
+pub struct Inventory {
+    pub holdings: Holdings,
+    /// Blocks that differ from the version of some of the rows.
+    pub changed: Vec<BlockIndex>,
+    pub takes_rows: bool,
+}
+
 /// What work in the background has come to.
 pub enum Finding {
     /// A task goes on.
@@ -127,19 +135,22 @@ impl Storage {
         Holdings { blocks: self.held.clone(), symbols }
     }
 
-    /// Whether it could take a row, or needs none.
-    pub fn can_use_channels(&self) -> bool {
-        self.scratch.is_some() || self.held.is_full()
+    pub fn inventory(&self) -> Inventory {
+        let spans = self.scratch.iter().flat_map(|scratch| {
+            (0..self.coding.generations()).flat_map(|generation| scratch.changed_spans(generation))
+        });
+        let changed = spans.flat_map(|span| self.coding.blocks_in(span)).collect();
+        Inventory { holdings: self.holdings(), changed, takes_rows: self.takes_rows() }
+    }
+
+    /// Whether channels are of any use to it.
+    pub fn takes_rows(&self) -> bool {
+        self.scratch.is_some()
     }
 
     /// Whether [`Self::learn_hashes`] will start a search.
     pub fn has_old_versions(&self) -> bool {
         !self.old_versions.is_empty() || self.had_old_rows
-    }
-
-    /// Whether the search adds rows to its [`Self::holdings`], and not only blocks.
-    pub fn had_old_rows(&self) -> bool {
-        self.had_old_rows
     }
 
     pub fn learn_hashes(&mut self, hashes: Arc<HashList>) -> Result<(), SinkError> {

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::{Availability, Endpoint, PROBE, Transmit};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
@@ -205,6 +205,20 @@ impl Client {
     pub fn have(&mut self, now: Time, blocks: &BlockSet) {
         self.download.have(now, blocks);
         self.due = Time::default();
+    }
+
+    /// Replaces the counts of the application's coded symbols, once it knows which rows of a
+    /// previous version count. Those rows say nothing of the `changed` blocks, so whatever comes by
+    /// unicast starts with these.
+    pub fn have_rows(&mut self, symbols: &[[u32; 16]], changed: Vec<BlockIndex>) {
+        self.download.have_rows(symbols, changed);
+        self.due = Time::default();
+    }
+
+    /// Leaves its channel and joins no other, as the application has no room for more rows. The
+    /// rows that it has still count.
+    pub fn stop_channels(&mut self) {
+        self.download.stop_channels();
     }
 
     /// Answers [`Output::Decode`], once the generation's missing blocks have been stored.

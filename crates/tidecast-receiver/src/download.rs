@@ -25,7 +25,7 @@ use crate::transfer::{Allowed, Transfer};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::frame;
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{
     Message, Notice, Offer, Release, Request, ToConsole, WAITING_REPORTS,
@@ -234,6 +234,16 @@ impl DownloadState {
             blocks.iter().for_each(|block| transfer.ledger.add_block(block));
             transfer.note_progress(now, &mut self.outbox);
         }
+    }
+
+    pub(crate) fn have_rows(&mut self, symbols: &[[u32; 16]], changed: Vec<BlockIndex>) {
+        if let Some(transfer) = &mut self.transfer {
+            transfer.ledger.set_rows(symbols, changed);
+        }
+    }
+
+    pub(crate) fn stop_channels(&mut self) {
+        self.settings.multicast = false;
     }
 
     /// Answers [`Output::Decode`].

@@ -370,11 +370,7 @@ impl Scratch for ScratchFile {
         self.write(hashes.nodes().as_flattened(), self.format.hash_list)
     }
 
-    /// A decode asks this first, before it takes its memory.
     fn changed_spans(&self, generation: Generation) -> Vec<u32> {
-        if self.later_write_len.get().is_none() {
-            let _the_next_write_reports_a_failure = self.shrink_tails();
-        }
         let changed = lock(&self.regions[generation as usize]).tally.changed;
         let spans = self.coding.spans_of(generation).enumerate();
         spans
@@ -413,6 +409,9 @@ impl Scratch for ScratchFile {
         threads: &Threads<'_>,
         each: &EachBatch<'_>,
     ) -> io::Result<()> {
+        if self.later_write_len.get().is_none() {
+            let _the_next_write_reports_a_failure = self.shrink_tails();
+        }
         let pieces = Mutex::new(self.pieces(generation)?.into_iter());
         threads(&|buffer| {
             while let Some(piece) = { lock(&pieces).next() } {

@@ -109,6 +109,7 @@ impl Fetches {
         if (0..ledger.coding.generations()).all(|generation| !self.lacks(generation, ledger)) {
             return;
         }
+        (0..ledger.coding.generations()).for_each(|it| self.order_changed(it, goal, ledger));
         for mut range in [start..self.layout.blocks(), 0..start] {
             while self.on_order() < goal
                 && let Some(block) = ledger.have().next_absent_in(range.clone())
@@ -125,6 +126,7 @@ impl Fetches {
     pub fn order_leftovers(&mut self, most: usize, ledger: &Ledger) {
         let goal = self.on_order() + most;
         for generation in ledger.left_to_unicast() {
+            self.order_changed(generation, goal, ledger);
             let mut blocks = ledger.coding.blocks(generation).filter(|it| ledger.needs(*it));
             while self.on_order() < goal
                 && self.lacks(generation, ledger)
@@ -269,6 +271,15 @@ impl Fetches {
     fn recall(&mut self, outbox: &mut Outbox) {
         if let Some(source) = self.source.filter(|_| self.on_order() > self.unsent.len()) {
             self.sources.send(source, Request::CancelFetches, outbox);
+        }
+    }
+
+    /// Orders the blocks that a hotfix has changed, until `goal` blocks are on order.
+    fn order_changed(&mut self, generation: Generation, goal: usize, ledger: &Ledger) {
+        for block in ledger.changed(generation) {
+            if self.on_order() < goal {
+                self.order(block, ledger);
+            }
         }
     }
 

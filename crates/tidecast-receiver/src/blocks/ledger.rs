@@ -45,6 +45,8 @@ struct Count {
     /// Symbols past those that each column should have.
     surplus: u32,
     symbols: [u32; 16],
+    /// Blocks that differ from the version of some of those symbols.
+    changed: Vec<BlockIndex>,
     is_decoding: bool,
     /// Whether channels are no longer expected to bring the rest.
     is_left_to_unicast: bool,
@@ -143,6 +145,27 @@ impl Ledger {
             self.review(row.generation);
         }
         is_needed
+    }
+
+    /// Takes the application's own count of its symbols, and the blocks that they say nothing of.
+    pub fn set_rows(&mut self, symbols: &[[u32; 16]], changed: Vec<BlockIndex>) {
+        for (generation, symbols) in (0..self.coding.generations()).zip(symbols) {
+            self.generations[generation as usize].symbols = *symbols;
+            self.review(generation);
+        }
+        self.generations.iter_mut().for_each(|count| count.changed.clear());
+        for block in changed.into_iter().filter(|block| *block < self.layout.blocks()) {
+            self.generations[self.coding.generation_of(block) as usize].changed.push(block);
+        }
+    }
+
+    /// The needed blocks that rows of a previous version can't stand in for.
+    pub fn changed(&self, generation: Generation) -> impl Iterator<Item = BlockIndex> {
+        self.generations[generation as usize]
+            .changed
+            .iter()
+            .copied()
+            .filter(|block| self.needs(*block))
     }
 
     /// Whether a block would be of any use.
