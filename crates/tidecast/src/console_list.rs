@@ -15,6 +15,23 @@ use tidecast_wire::ids::{ConsoleId, NameError};
 /// The digits of a number that a spreadsheet keeps. It turns the rest into zeros.
 const KEPT_DIGITS: usize = 15;
 const QUOTES: [char; 7] = ['"', '\'', '`', '‘', '’', '“', '”'];
+/// A word stands before any that it starts with.
+const HEADING_WORDS: [&str; 14] = [
+    "identities",
+    "identity",
+    "identifier",
+    "id",
+    "console",
+    "subject",
+    "sub",
+    "player",
+    "user",
+    "account",
+    "device",
+    "serial",
+    "number",
+    "name",
+];
 const LITERAL: &str = "or add --literal if that is the identity as it stands";
 
 /// The identities in a file, or in standard input for `-`.
@@ -38,7 +55,7 @@ pub fn check_arguments(consoles: &[ConsoleId]) -> Result<()> {
 }
 
 fn parse(bytes: &[u8], literal: bool) -> Result<BTreeSet<ConsoleId>> {
-    let mut consoles = BTreeSet::new();
+    let mut consoles = Vec::new();
     for (number, line) in (1..).zip(decode_text(bytes)?.lines().flat_map(|line| line.split('\r'))) {
         let cell = if literal { line } else { only_cell(line) };
         // A spreadsheet may name its separator on the first line.
@@ -53,20 +70,28 @@ fn parse(bytes: &[u8], literal: bool) -> Result<BTreeSet<ConsoleId>> {
         }
         match console {
             Err(NameError::Length(0)) => {}
-            console => _ = consoles.insert(console.with_context(|| format!("line {number}"))?),
+            console => consoles.push(console.with_context(|| format!("line {number}"))?),
         }
     }
-    ensure!(!consoles.is_empty(), "it names no console");
-    let subjects = consoles.iter().map(|console| subject(console.as_str()));
-    let long = Vec::from_iter(subjects.filter(|it| is_digits(it) && it.len() > KEPT_DIGITS));
-    let is_rounded = |number: &&str| number[KEPT_DIGITS..].bytes().all(|digit| digit == b'0');
-    if let Some(first) = long.first().filter(|_| !literal && long.iter().all(is_rounded)) {
-        bail!(
-            "its long numbers, such as {first}, all end in zeros, as when a spreadsheet rounds them. \
-             Export them as text, {LITERAL}"
-        );
+    let (first, others) = consoles.split_first().context("it names no console")?;
+    ensure!(
+        literal || !is_heading(first.as_str(), others),
+        "it starts with {:?}, which is like a column's heading. Delete that line, {LITERAL}",
+        first.as_str()
+    );
+    Ok(BTreeSet::from_iter(consoles))
+}
+
+/// Whether a first line is made of the words for identities, or alone in its list has no digit.
+fn is_heading(first: &str, others: &[ConsoleId]) -> bool {
+    let mut rest = first.to_lowercase().replace(['_', '-', '.'], "");
+    while let Some(word) = HEADING_WORDS.iter().find(|word| rest.starts_with(*word)) {
+        rest.drain(..word.len());
     }
-    Ok(consoles)
+    let has_digit = |text: &str| text.contains(|letter: char| letter.is_ascii_digit());
+    let is_odd =
+        others.len() > 1 && !has_digit(first) && others.iter().all(|it| has_digit(it.as_str()));
+    matches!(&*rest, "" | "s") || is_odd
 }
 
 /// A line without the quotes and empty columns that a spreadsheet puts around one cell.
@@ -82,6 +107,9 @@ fn doubt(text: &str) -> Option<&'static str> {
     Some(match () {
         () if is_formatted_number(subject(text)) => {
             "is a number as a spreadsheet formats it, which may have lost digits"
+        }
+        () if is_rounded(subject(text)) => {
+            "ends in zeros, as long numbers do when a spreadsheet rounds them"
         }
         () if text.contains([',', ';', '\t', '"']) => "is like a row of a table",
         () if text.starts_with('#') || text.starts_with("//") || text.contains(" #") => {
@@ -109,6 +137,12 @@ fn is_formatted_number(text: &str) -> bool {
         && number.contains('.')
         && groups.all(|group| is_digits(group) && group.len() == 3);
     is_float || is_grouped
+}
+
+/// A leading zero shows that it was kept as text.
+fn is_rounded(text: &str) -> bool {
+    let is_long_number = is_digits(text) && text.len() > KEPT_DIGITS && !text.starts_with('0');
+    is_long_number && text[KEPT_DIGITS..].bytes().all(|digit| digit == b'0')
 }
 
 fn is_digits(text: &str) -> bool {
@@ -150,7 +184,9 @@ mod tests {
             "12e34",
             "+4915112345678",
             "001234.5f7c.0917",
-            "76561198000000100\n76561198000000101",
+            "76561198000000101\n76561198000000110",
+            "00000000000000100",
+            "david\nidris",
             "inf",
         ];
         for text in usual {
@@ -176,6 +212,10 @@ mod tests {
             (b"1234.0", "lost digits"),
             (b"1.234.567", "lost digits"),
             (b"76561198000000100\n76561198000000200\na", "rounds them"),
+            (b"76561198000000101\nred/76561198000000200", "line 2"),
+            (b"Console_ID\r\na", "heading"),
+            (b"sep=;\n\"players\";\na", "heading"),
+            (b"Kennung\np1\np2", "heading"),
             (b"a\n\nb\x01c", "line 3: a name can't contain"),
             (b"zo\xe9", "not UTF-8"),
             (b"a\0\n\0", "not UTF-8"),
@@ -185,6 +225,8 @@ mod tests {
             let error = parsed(bytes, false).unwrap_err();
             assert!(error.contains(cause), "{error}");
         }
-        assert!(check_arguments(&["a,b".parse().unwrap()]).is_err());
+        for argument in ["a,b", "76561198012345600"] {
+            assert!(check_arguments(&[argument.parse().unwrap()]).is_err());
+        }
     }
 }

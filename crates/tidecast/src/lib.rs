@@ -23,6 +23,7 @@ mod record;
 mod relay;
 mod restore;
 mod revoke;
+mod secrets;
 mod source;
 mod status;
 mod titles;
@@ -118,7 +119,8 @@ enum Command {
 
 /// Runs the command that this process's arguments name.
 pub fn main() -> ExitCode {
-    Command::parse().run().unwrap_or_else(|error| {
+    let command = Command::try_parse().unwrap_or_else(|error| secrets::without_urls(error).exit());
+    command.run().unwrap_or_else(|error| {
         // `tidecast list | head` is no failure worth a message.
         if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
             eprintln!("error: {error:#}");

@@ -24,7 +24,7 @@ pub struct Consoles {
     /// A text file with an identity on each line, or - for standard input
     #[arg(long, conflicts_with = "consoles")]
     file: Option<PathBuf>,
-    /// Take each identity as it stands, though it has spaces, commas or quotes, or looks like a rounded number
+    /// Take each identity as it stands, though it has spaces, commas or quotes, looks like a rounded number or a heading, or names no platform
     #[arg(long)]
     literal: bool,
 }
@@ -49,13 +49,15 @@ impl Consoles {
             consoles.len() <= MAX_REVOKED,
             "that is {count}, and a fleet can hold {MAX_REVOKED}"
         );
+        if !self.literal {
+            check_platforms(&client, &consoles)?;
+        }
         eprintln!("Confirming this can take up to 15 s");
         let change = Change::Revoked(consoles.clone());
         let logged = self.fleet.record().make(&client, change, || client.begin_revoking(&consoles));
         let epoch = logged.and_then(|position| client.await_lockout(position)).context(
             "the fleet did not confirm it. Some may be revoked, and it is safe to run this again",
         )?;
-        warn_of_missing_platform(&client, &consoles);
         if self.file.is_some() {
             say!("Revoked {count}: they have no key for epoch {epoch} or any later one")?;
         }
@@ -106,19 +108,26 @@ impl Revocations {
 }
 
 /// A platform lists its players by their bare subjects, and revoking those locks none of them out.
-fn warn_of_missing_platform(client: &Client, consoles: &[ConsoleId]) {
-    let keys = client.token_keys().unwrap_or_default().into_values();
-    let platforms = BTreeSet::from_iter(keys.filter_map(|key| Some(format!("{}/", key.platform?))));
-    let Some(example) = platforms.first() else { return };
+/// That is an error if no trusted key can sign for such an identity.
+fn check_platforms(client: &Client, consoles: &[ConsoleId]) -> Result<()> {
+    let keys = client.token_keys()?;
+    let platforms = keys.values().filter_map(|key| Some(format!("{}/", key.platform.as_ref()?)));
+    let platforms = BTreeSet::from_iter(platforms);
     let is_bare = |id: &&ConsoleId| !platforms.iter().any(|p| id.as_str().starts_with(p));
     let mut bare = consoles.iter().filter(is_bare);
-    let Some(first) = bare.next() else { return };
+    let (Some(example), Some(first)) = (platforms.first(), bare.next()) else { return Ok(()) };
     let which = match bare.count() {
         0 => format!("{:?} names", first.as_str()),
         more => format!("{:?} and {more} more name", first.as_str()),
     };
-    eprintln!(
-        "Warning: {which} no platform, so no platform's console is locked out by that. \
+    let doubt = format!(
+        "{which} no platform, so no platform's console is locked out by that. \
          Those are named as in \"{example}{first}\""
     );
+    ensure!(
+        keys.values().any(|key| key.platform.is_none()),
+        "{doubt}. Nothing was revoked. Add --literal for a platform whose key is not trusted yet"
+    );
+    eprintln!("Warning: {doubt}");
+    Ok(())
 }

@@ -227,6 +227,12 @@ impl FleetDir {
 
     /// The public half of the key that is to replace `token.key`, which is made if there is none yet.
     pub fn next_token_key(&self) -> Result<PublicKey, Error> {
+        // The key would go on signing good tokens after that admin's certificate was revoked.
+        if self.admin_certificate()?.holder != Role::Admin.name() {
+            let cause =
+                "a named admin's folder can't hold a key that signs tokens: use the fleet's own";
+            return Err(Error::invalid(&self.path, cause));
+        }
         let path = self.path.join(NEXT_TOKEN_KEY);
         if !path.exists() {
             create_key(&path)?;

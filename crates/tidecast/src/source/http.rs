@@ -95,28 +95,28 @@ impl<'a> Download<'a> {
             spool.start(Version::default())?;
             return Err(error);
         }
-        Err(error.context(format!(
-            "gave up with {} kept in {}, from which the same command resumes",
-            DecimalBytes(spool.held()),
-            spool.path().display()
-        )))
+        let (held, path) = (DecimalBytes(spool.held()), spool.path());
+        let path = path.display();
+        Err(error.context(match spool.is_whole() {
+            true => format!(
+                "a whole copy came, but the server does not confirm that it is still the same. \
+                 To take that risk, publish the file {path}"
+            ),
+            false => {
+                format!("gave up with {held} kept in {path}, from which the same command resumes")
+            }
+        }))
     }
 
     fn fetch_one_version(&mut self, spool: &mut Spool, meter: &mut Meter) -> Result<()> {
-        let needs_no_second_look = self.source.expect_hash.is_some() || self.source.unchecked;
-        if needs_no_second_look && spool.is_whole() {
+        // Only a hash says that a copy from an earlier command is still what is wanted.
+        if self.source.expect_hash.is_some() && spool.is_whole() {
             return Ok(());
         }
+        let needs_no_second_look = self.source.expect_hash.is_some() || self.source.unchecked;
         let mut copies = Vec::new();
         loop {
-            let ending = self.persist(spool, meter);
-            let ending = ending.map_err(|error| match spool.is_whole() {
-                true => error.context(
-                    "it all came, but the server does not confirm that it had not changed \
-                     meanwhile: give --expect-hash, or --unchecked to take that risk",
-                ),
-                false => error,
-            })?;
+            let ending = self.persist(spool, meter)?;
             if needs_no_second_look
                 || ending == Ending::Confirmed
                 || copies.last() == Some(&spool.checksum())
@@ -255,7 +255,8 @@ impl<'a> Download<'a> {
             }
             meter.say(&format!("Warning: {doubt}"));
         }
-        if !head.is_framed && !self.source.is_vouched_for() {
+        // Chunks that end cleanly prove nothing: a proxy ends them so when its own source stops.
+        if head.length.is_none() && !self.source.is_vouched_for() {
             let doubt =
                 "the server does not say how long it is, so it could be cut short unnoticed";
             return Err(anyhow!("{doubt}: {VOUCH}").into());

@@ -24,6 +24,7 @@ use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
 use self::spool::Spool;
 use crate::meter::Meter;
+use crate::secrets;
 
 const CHUNK: usize = 1 << 20;
 /// What to do about a source that may not be whole.
@@ -146,10 +147,16 @@ impl Source {
     }
 
     fn check_finished(&self, file: &File) -> Result<()> {
-        ensure!(
-            self.is_vouched_for() || !writers::is_being_written(file),
-            "a program has it open for writing, so it may not be whole. Wait for that to end, or {VOUCH}"
-        );
+        // A size is not enough, since many programs give a file its length before its bytes.
+        if self.expect_hash.is_none()
+            && !self.unchecked
+            && let Some(doubt) = writers::doubt(file)?
+        {
+            bail!(
+                "{doubt}, so it may not be whole. Wait for that to end, or give --expect-hash, \
+                 or --unchecked to take that risk"
+            );
+        }
         Ok(())
     }
 
@@ -183,12 +190,16 @@ impl Local {
 
 impl Place {
     fn parse(text: &str) -> Result<Self, String> {
-        let scheme = text.split_once("://").map(|(scheme, _)| scheme.to_ascii_lowercase());
-        match scheme.as_deref() {
-            _ if text == "-" => Ok(Self::StandardInput),
-            Some("https" | "http") => Url::parse(text).map(Self::Url).map_err(|e| e.to_string()),
-            Some(other) if !Path::new(text).exists() => Err(format!("{other}:// is not https://")),
-            _ => Ok(Self::Path(text.into())),
+        if text == "-" {
+            return Ok(Self::StandardInput);
+        }
+        if Path::new(text).exists() || !secrets::may_be_url(text) {
+            return Ok(Self::Path(text.into()));
+        }
+        match Url::parse(text) {
+            Ok(url) if matches!(url.scheme(), "https" | "http") => Ok(Self::Url(url)),
+            Ok(_) => Err("it is no file, and does not start with https://".into()),
+            Err(error) => Err(format!("it is no file, and no URL: {error}")),
         }
     }
 }
@@ -198,8 +209,7 @@ impl fmt::Display for Source {
         match &self.place {
             Place::Path(path) => path.display().fmt(f),
             Place::StandardInput => f.write_str("standard input"),
-            // Its password and query may be secret.
-            Place::Url(url) => write!(f, "{}{}", url.origin().ascii_serialization(), url.path()),
+            Place::Url(url) => f.write_str(&secrets::public_part(url)),
         }
     }
 }

@@ -18,8 +18,7 @@ pub fn doubt(url: &Url, head: &Head, start: &[u8]) -> Option<String> {
     let is_unasked = |kind: &&str| head.media_type.ends_with(kind) && !path.ends_with(kind);
     let is_text = |letter: char| letter.is_whitespace() || !letter.is_control();
     let is_message = start.len() < START_BYTES as usize
-        && str::from_utf8(start).is_ok_and(|all| all.chars().all(is_text))
-        && ![".txt", ".json", ".xml"].iter().any(|kind| path.ends_with(kind));
+        && str::from_utf8(start).is_ok_and(|all| all.chars().all(is_text));
     let what = match ["json", "xml"].into_iter().find(is_unasked) {
         _ if start.is_empty() => "no bytes".to_owned(),
         _ if is_page => "a web page, such as one that asks to sign in".to_owned(),

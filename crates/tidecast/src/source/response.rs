@@ -20,8 +20,6 @@ pub struct Head {
     /// Where the body starts in the file, if it has a `Content-Range`.
     pub first_byte: Option<u64>,
     is_part: bool,
-    /// Whether a body that is cut short can be told from a whole one.
-    pub is_framed: bool,
     pub coding: Option<String>,
     /// In lower case, and without its parameters.
     pub media_type: String,
@@ -39,8 +37,6 @@ impl Head {
             (headers.typed_get::<ContentRange>(), headers.contains_key(header::CONTENT_RANGE));
         let bytes = range.as_ref().and_then(ContentRange::bytes_range);
         let length = range.map_or(response.content_length(), |range| range.bytes_len());
-        let is_chunked = text(header::TRANSFER_ENCODING)
-            .is_some_and(|coding| coding.eq_ignore_ascii_case("chunked"));
         let media_type = text(header::CONTENT_TYPE).unwrap_or_default().to_ascii_lowercase();
         let until = |value| {
             let date = SystemTime::from(Date::decode(&mut [value].into_iter()).ok()?);
@@ -59,7 +55,6 @@ impl Head {
             first_byte: bytes.map(|(first, _)| first),
             is_part: has_range
                 && bytes.is_none_or(|(first, last)| first > 0 || last.checked_add(1) != length),
-            is_framed: is_chunked || response.content_length().is_some(),
             coding: text(header::CONTENT_ENCODING).filter(|coding| coding != "identity"),
             media_type: media_type.split(';').next().unwrap_or_default().trim().to_owned(),
             retry_after,

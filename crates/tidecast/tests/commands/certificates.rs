@@ -97,6 +97,8 @@ fn openssl_reads_every_key_and_strictly_verifies_every_certificate() {
     work.refuse("certificate issue-admin --fleet fleet bo --dir ana", "neither empty nor");
     work.refuse("certificate issue-admin --fleet fleet bo --dir fleet", "neither empty nor");
     work.refuse("certificate renew --fleet ana admin", "authority.key");
+    work.refuse("token-key rotate --fleet ana", "a named admin's folder");
+    assert!(!work.tool("ls", &["ana"]).contains("token"));
     work.refuse("certificate renew --fleet fleet edge-2", "has no edge-2");
 }
 

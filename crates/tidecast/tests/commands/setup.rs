@@ -71,3 +71,21 @@ fn a_new_edge_serves_metrics_as_the_others_do() {
     let config = fs::read_to_string(work.path("fleet/edge-0/edge.toml")).unwrap();
     assert!(config.contains("metrics_listen = \"0.0.0.0:9500\""), "{config}");
 }
+
+#[test]
+fn the_manuals_commands_install_an_edges_folder_over_an_older_one() {
+    let page = include_str!("../../../../docs/operators/installing.md");
+    let recipe = page.split("## Starting an edge").nth(1).unwrap().split("```").nth(1).unwrap();
+    let commands = recipe.lines().filter_map(|line| line.strip_prefix("sudo "));
+    let copying = Vec::from_iter(commands.filter(|command| !command.starts_with("chown")));
+    let script =
+        copying.join("\n").replace("edge-N", "fleet/edge-0").replace("/etc/tidecast", "etc");
+    let work = Workdir::new();
+    fs::create_dir(work.path("etc")).unwrap();
+    work.run("init --dir fleet --backbone 1Gbit 127.0.0.1");
+    for certificate in ["the first", "a renewed one"] {
+        fs::write(work.path("fleet/edge-0/edge.pem"), certificate).unwrap();
+        work.tool("sh", &["-ec", &script]);
+        assert_eq!(fs::read_to_string(work.path("etc/edge/edge.pem")).unwrap(), certificate);
+    }
+}

@@ -3,7 +3,8 @@
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
-use std::process::Stdio;
+use std::os::unix::fs::chown;
+use std::process::{Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -242,6 +243,7 @@ fn a_url_that_cannot_be_relied_on_leaves_no_title() {
         ("404 Not Found", "/patch: the server answered 404"),
         (&downgrade, "not https://"),
         ("200 OK", "does not say how long"),
+        ("200 OK\r\nTransfer-Encoding: chunked", "does not say how long"),
         ("200 OK\r\nContent-Length: 5\r\nContent-Encoding: gzip", "encoding"),
         ("200 OK\r\nContent-Length: 999999999999999", "the limit"),
         ("200 OK\r\nContent-Length: 5\r\nContent-Range: bytes 5-9/10", "only a part"),
@@ -259,7 +261,11 @@ fn a_url_that_cannot_be_relied_on_leaves_no_title() {
     server.answer("200 OK\r\nContent-Length: 16", b"\n<!DOCTYPE html>");
     work.refuse(&publish, "a web page");
     (0..2).for_each(|_| server.answer("200 OK\r\nTransfer-Encoding: chunked", b"5\r\nstart\r\n"));
-    work.refuse(&format!("{publish} --timeout 0s"), "broke off");
+    work.refuse(&format!("{publish} --timeout 0s --expect-size 5"), "broke off");
+    for kind in ["txt", "json", "xml"] {
+        server.answer("200 OK\r\nContent-Length: 9", b"not found");
+        work.refuse(&publish.replace("/patch?", &format!("/patch.{kind}?")), "a short text");
+    }
     (0..4).for_each(|byte| server.answer("200 OK\r\nContent-Length: 1", &[byte]));
     work.refuse(&publish, "keeps changing");
     server.answer("200 OK", &bytes[..5000]);
@@ -274,7 +280,47 @@ fn a_url_that_cannot_be_relied_on_leaves_no_title() {
     server.answer(&whole("ETag: \"1\""), &bytes);
     server.answer("403 Expired\r\nContent-Length: 0", b"");
     work.refuse(&server.publish("expired"), "does not confirm");
-    work.run(&format!("{} --unchecked", server.publish("expired")));
+    let kept = spooled(&work).remove(0);
+    let published = work.run(&format!("publish --fleet fleet {} --name expired", kept.display()));
+    assert_eq!(published, format!("{object}  expired\n"));
+}
+
+#[test]
+fn a_copy_that_an_earlier_command_kept_is_not_taken_for_what_the_url_gives_now() {
+    let (work, _up) = Workdir::with_fleet();
+    let (server, (_, one), (new, two)) =
+        (Server::start(&work), version(&work, "1"), version(&work, "2"));
+    let publish = |name| format!("{} --unchecked", server.publish(name));
+    work.publish("taken", 1000);
+    server.answer(&whole("ETag: \"1\""), &one);
+    work.refuse(&publish("taken"), "taken");
+    assert_eq!(spooled(&work).len(), 1);
+
+    server.answer("404 Not Found\r\nContent-Length: 0", b"");
+    work.refuse(&publish("patch"), "404");
+    server.answer(&whole("ETag: \"2\""), &two);
+    assert_eq!(work.run(&publish("patch")), format!("{new}  patch\n"));
+}
+
+#[test]
+fn no_password_or_query_is_printed_however_badly_a_url_is_typed() {
+    let (work, _up) = Workdir::with_fleet();
+    let slips: [&[&str]; _] = [
+        &["https://ci:SECRET/KEY@127.0.0.1:1/a"],
+        &["https://127.0.0.1:1/SECRET@127.0.0.1:1/a"],
+        &[" https://127.0.0.1:1/a?sig=SECRET"],
+        &["sftp://ci:SECRET@127.0.0.1:1/a"],
+        &["ci:SECRET@127.0.0.1:1/a"],
+        &["127.0.0.1:1/a?sig=SECRET"],
+        &["one-too-many", "https://ci:SECRET@127.0.0.1:1/a"],
+    ];
+    for arguments in slips {
+        let mut publish = work.command("publish --fleet fleet --name a --timeout 0s");
+        let mut publish = work.spawn(publish.args(arguments));
+        let (status, printed) = (publish.end(), publish.printed());
+        assert!(!status.success() && printed.contains("error: "), "{printed}");
+        assert!(!printed.to_uppercase().contains("SECRET"), "{printed}");
+    }
 }
 
 #[test]
@@ -311,6 +357,29 @@ fn a_file_is_not_published_while_a_program_is_writing_it() {
     let mut upload = fs::File::create(work.path("patch")).unwrap();
     upload.write_all(b"the first half").unwrap();
     work.refuse("publish --fleet fleet patch --name patch", "open for writing");
+    upload.set_len(28).unwrap();
+    work.refuse("publish --fleet fleet patch --name patch --expect-size 28", "open for writing");
     drop(upload);
     work.run("publish --fleet fleet patch --name patch");
+}
+
+#[test]
+fn another_users_file_is_published_only_once_it_has_long_been_left_alone() {
+    let (work, _up) = Workdir::with_fleet();
+    work.write("patch", 1000);
+    if chown(work.path("patch"), Some(65534), None).is_err() {
+        return assert!(std::env::var_os("CI").is_none(), "this test needs root");
+    }
+    // Without that capability, root is told of writers no more than any other user is.
+    let publish = || {
+        let mut command = Command::new("setpriv");
+        command.args(["--bounding-set=-lease", env!("CARGO_BIN_EXE_tidecast")]);
+        command.args("publish --fleet fleet patch --name patch".split(' '));
+        let mut publish = work.spawn(command.current_dir(work.path("")));
+        (publish.end().success(), publish.printed())
+    };
+    let (published, printed) = publish();
+    assert!(!published && printed.contains("still writing it"), "{printed}");
+    work.tool("touch", &["-d", "16 minutes ago", "patch"]);
+    assert!(publish().0);
 }

@@ -429,3 +429,20 @@ fn an_edge_whose_clock_is_behind_takes_no_expired_token() {
     fs::remove_file(work.path("copy")).unwrap();
     work.start(&format!("{get} brief")).wait_to_print("has expired");
 }
+
+#[test]
+fn a_subject_that_no_trusted_key_can_sign_for_is_not_called_revoked() {
+    let (work, _up) = Workdir::with_fleet();
+    let own: Value =
+        serde_json::from_str(&work.run("token-key list --fleet fleet --json")).unwrap();
+    let own = own.as_object().unwrap().keys().next().unwrap();
+    openssl(&work, "genpkey -algorithm ed25519 -out red.key");
+    openssl(&work, "pkey -in red.key -pubout -out red.pub");
+    work.run("token-key add --fleet fleet red.pub --platform red");
+    work.run(&format!("token-key remove --fleet fleet {own}"));
+
+    work.refuse("revoke --fleet fleet red/7 8", "\"red/8\"");
+    work.refuse("revoke --fleet fleet Red/7", "names no platform");
+    assert_eq!(work.run("revocations --fleet fleet"), "");
+    work.run("revoke --fleet fleet --literal blue/7");
+}
