@@ -249,12 +249,12 @@ impl Client {
 
     /// Replaces the ranges of bytes to fetch before the rest, the most urgent first.
     pub fn want(&mut self, ranges: Vec<Range<u64>>) {
-        self.download.wanted.replace(ranges);
+        self.download.want(ranges);
     }
 
     /// Says whether it has the line. A client that is never told has it to itself.
     pub fn set_turn(&mut self, turn: Turn) {
-        self.download.wanted.turn = turn;
+        self.download.set_turn(turn);
     }
 
     /// What other titles on its line have to know.

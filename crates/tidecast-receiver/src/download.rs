@@ -7,8 +7,10 @@
 mod dispatch;
 mod offers;
 mod relays;
+mod waiting;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use self::dispatch::{LONGEST_RETRY, OUT_OF_TURN, dispatch};
@@ -16,10 +18,10 @@ use crate::blocks::Holdings;
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::{Event, Progress, TimeSpent, Wait};
 use crate::outbox::{Command, Failure, Outbox, Output};
-use crate::policy::{LineUse, Wanted};
+use crate::policy::{LineUse, Turn, Wanted};
 use crate::release::ReleaseWait;
 use crate::reporter::Reporter;
-use crate::stall::{HOPELESS, STALL, StallTimer};
+use crate::stall::{HOPELESS, LONGEST_SILENCE, PATIENCE, STALL, StallTimer};
 use crate::token::Token;
 use crate::transfer::{Allowed, Transfer};
 use tidecast_wire::block_set::BlockSet;
@@ -27,9 +29,7 @@ use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::frame;
 use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{
-    Message, Notice, Offer, Release, Request, ToConsole, WAITING_REPORTS,
-};
+use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::receipt::Receipt;
 use tidecast_wire::refusal::Refusal;
@@ -67,7 +67,7 @@ pub struct DownloadState {
     receipt: Option<Receipt>,
     cap_bps: Option<u64>,
     paused: bool,
-    pub(crate) wanted: Wanted,
+    wanted: Wanted,
     finished: bool,
     outbox: Outbox,
     /// The first offer, until the application has said what it holds.
@@ -89,7 +89,8 @@ pub struct DownloadState {
     /// When the first channel packet since then came off the line.
     batch_began: Option<Time>,
     awake_since: Time,
-    /// No wait began before this. A pause puts it off, so the waits before and after add up.
+    /// No wait began before this. A time in which it is owed nothing puts it off, so the waits
+    /// before and after add up. While it waits for a release, this is the time that its edge named.
     counted_from: Time,
     reporter: Reporter,
     stall: StallTimer,
@@ -206,6 +207,16 @@ impl DownloadState {
         (self.cap_bps, self.paused) = (cap_bps, paused);
     }
 
+    /// Replaces the ranges of bytes to fetch before the rest.
+    pub fn want(&mut self, ranges: Vec<Range<u64>>) {
+        self.wanted.replace(ranges);
+    }
+
+    /// Says whether it has the line.
+    pub fn set_turn(&mut self, turn: Turn) {
+        self.wanted.turn = turn;
+    }
+
     /// Replaces the token.
     pub fn renew_token(&mut self, now: Time, token: &str) {
         if self.token.renew(token, &mut self.outbox) {
@@ -293,7 +304,7 @@ impl DownloadState {
     /// The connection has ended.
     pub fn disconnected(&mut self) {
         (self.connection, self.announce) = (None, None);
-        self.release_wait = None;
+        self.end_release_wait(self.last_run);
         self.note_unanswered(None);
         self.reporter.disconnected();
         self.stall.disconnected();
@@ -338,7 +349,7 @@ impl DownloadState {
                 self.refused(now, reason, retry_after.min(LONGEST_RETRY));
             }
             (Message::Own(Notice::Offer(offer)), None) => {
-                self.release_wait = None;
+                self.end_release_wait(now);
                 return self.offered(now, offer);
             }
             // A channel status may follow the offer before the application has answered that.
@@ -361,12 +372,11 @@ impl DownloadState {
         if let Some(reason) = self.token.given_up(now) {
             self.fail(Failure::Refused(reason));
         }
-        self.go_on_waiting(now);
+        self.check_on_edge(now);
         let last_run = std::mem::replace(&mut self.last_run, now);
-        // Until an edge has made an offer, it waits for the fleet and not for its turn.
-        let is_idle = self.transfer.as_ref().is_some_and(|it| it.is_idle(&self.wanted));
-        if now - last_run > 2 * LONGEST_SLEEP || self.paused || is_idle {
-            (self.awake_since, self.counted_from) = (now, now - self.waited(last_run));
+        if now - last_run > 2 * LONGEST_SLEEP || !self.is_owed_data() {
+            self.awake_since = now;
+            self.counted_from = self.counted_from.max(now - self.waited(last_run));
         }
         let due = self.run_transfer(now).unwrap_or(now + LONGEST_SLEEP);
         self.transfer.iter().for_each(|transfer| self.stall.note_progress(transfer.last_progress));
@@ -378,18 +388,27 @@ impl DownloadState {
 
     /// Whether it has had no answer for so long that a silent edge should soon be replaced.
     pub fn is_pressed(&self, now: Time) -> bool {
-        self.stall.is_pressed(now, self.waited(now))
+        // An edge takes seconds to make a whole crowd its offers, and haste would only hold it up.
+        self.release_wait.is_none() && self.stall.is_pressed(now, self.waited(now))
     }
 
     /// Whether its edge has had long enough to send a block, or to answer a complaint.
     pub fn wants_another_edge(&self, now: Time) -> bool {
-        let Some((since, _)) = self.connection.filter(|_| self.release_wait.is_none()) else {
-            return false;
-        };
+        let Some((since, _)) = self.connection else { return false };
         let waited = self.waited(now);
-        let hopeless =
-            waited.min(now - since.max(self.congested_at)) > HOPELESS && self.cap_bps.is_none();
-        hopeless || self.stall.edge_is_mute(now, waited)
+        if self.release_wait.is_some() {
+            return waited > LONGEST_SILENCE;
+        }
+        // A move throws away the block that is arriving, and on a small share even its pieces are far apart.
+        let is_arriving = |within| self.last_piece().is_some_and(|at| now - at <= within);
+        let is_hopeless = waited.min(now - since.max(self.congested_at)) > HOPELESS;
+        is_hopeless && !is_arriving(2 * HOPELESS)
+            || self.stall.edge_is_mute(now, waited) && !is_arriving(PATIENCE)
+    }
+
+    /// When the last piece came of a block or a hash list that is not yet whole.
+    pub(crate) fn last_piece(&self) -> Option<Time> {
+        self.transfer.as_ref().and_then(|it| it.fetches.last_piece())
     }
 
     /// Whether it can do without its edge for now: blocks are coming, and its keys will last.
@@ -455,6 +474,15 @@ impl DownloadState {
         }
     }
 
+    /// Whether it lacks anything that it may take now, whatever it has on order. A pause stops
+    /// blocks and channels, and not the hash list.
+    fn is_owed_data(&self) -> bool {
+        // Until an edge has made an offer, it waits for the fleet and not for its turn.
+        let Some(transfer) = &self.transfer else { return !self.paused };
+        transfer.lacks_hashes(self.settings.hashes)
+            || !self.paused && transfer.lacks_blocks(&self.wanted)
+    }
+
     /// How long it has been awake with no new block.
     fn waited(&self, now: Time) -> Duration {
         let since = self.transfer.as_ref().map_or(self.stall.waiting_since, |t| t.last_progress);
@@ -500,30 +528,6 @@ impl DownloadState {
             self.outbox.commands.push_back(Command::Send(Message::Own(Request::Stalled(waited))));
         }
         (is_new || self.is_pressed(now)).then(|| now + self.stall.pace(now, waited))
-    }
-
-    fn wait_for(&mut self, now: Time, release: Option<Release>) {
-        let wait = self.release_wait.insert(ReleaseWait::new(now, release, &mut self.reporter.rng));
-        let retry_after = Some(release.map_or(WAITING_REPORTS, |release| release.left));
-        if let Some(Release { at, left }) = release {
-            self.outbox.event(Event::Release { at, left });
-        }
-        self.outbox.event(Event::Refused { reason: Some(wait.reason()), retry_after });
-        self.outbox.commands.push_back(Command::Admitted);
-    }
-
-    /// While it waits for a release, it is owed no block, and now and then checks on its edge.
-    fn go_on_waiting(&mut self, now: Time) {
-        let Some(wait) = &mut self.release_wait else { return };
-        (self.counted_from, self.stall.waiting_since) = (now, now);
-        self.connection = Some((now, false));
-        if wait.is_check_due(now) {
-            let check = Request::ReportInterval(WAITING_REPORTS);
-            self.outbox.commands.push_back(Command::Send(Message::Own(check)));
-            if wait.reason() == Refusal::UnknownTitle {
-                self.wait_for(now, None);
-            }
-        }
     }
 
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {

@@ -21,6 +21,8 @@ pub(crate) struct ReleaseWait {
     /// The checks around the release, by the console's clock, if the title has a release time.
     checks: Option<[Time; 2]>,
     next_check: Time,
+    /// Whether the edge has yet to acknowledge the last check.
+    pub is_checking: bool,
 }
 
 impl ReleaseWait {
@@ -28,7 +30,7 @@ impl ReleaseWait {
         let mut seconds = |range| Duration::from_secs_f64(rng.random_range(range));
         let at = release.map(|release| now + release.left);
         let checks = at.map(|at| [at - seconds(LAST_CHECK), at + seconds(OVERDUE)]);
-        let mut wait = Self { checks, next_check: now };
+        let mut wait = Self { checks, next_check: now, is_checking: false };
         wait.is_check_due(now);
         wait
     }

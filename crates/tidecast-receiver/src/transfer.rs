@@ -153,11 +153,12 @@ impl Transfer {
 
     pub fn hear_hashes(
         &mut self,
+        now: Time,
         first: u32,
         piece: &[u8],
         outbox: &mut Outbox,
     ) -> Result<(), EdgeFault> {
-        if let Some(list) = self.fetches.hear_hashes(first, piece)? {
+        if let Some(list) = self.fetches.hear_hashes(now, first, piece)? {
             outbox.push(Output::Hashes(list));
             self.hurry();
         }
@@ -210,10 +211,14 @@ impl Transfer {
             .min()
     }
 
-    /// Whether it is owed no block, as it is decoding or waiting for its turn.
-    pub fn is_idle(&self, wanted: &Wanted) -> bool {
-        let is_decoding = self.ledger.needed_rows() == 0 && self.ledger.ready.is_empty();
-        is_decoding || (!wanted.has_line() && self.fetches.on_order() == 0)
+    /// Whether it lacks a block that it is to fetch now, and that no decode is about to bring.
+    pub fn lacks_blocks(&self, wanted: &Wanted) -> bool {
+        self.ledger.needed_rows() > 0 && (wanted.has_line() || wanted.is_owed_any())
+    }
+
+    /// Whether the application, if it `wants` the hash list, or a decode is waiting for that.
+    pub fn lacks_hashes(&self, wants: bool) -> bool {
+        (wants || !self.ledger.ready.is_empty()) && !self.fetches.has_hashes()
     }
 
     pub fn progress(&self) -> Progress {
@@ -355,13 +360,15 @@ impl Transfer {
         // Wanted blocks take the whole line for as long as no channel has been joined.
         let goes_first = wanted.has_pending_hurry() && self.account.channel_packets == 0;
         self.membership.choose(now, index.filter(|_| is_active && !goes_first), outbox);
-        let is_refused = now < self.membership.refused_until;
         let was_by_unicast = self.is_by_unicast;
+        // Asking for a channel is no reason to give up the block that is arriving.
+        let lacks_channel = index.is_none()
+            || now < self.membership.refused_until
+            || was_by_unicast && self.membership.granted().is_none();
         if let Some(menu) = self.pass_breaker(now, menu, outbox) {
             self.hold_layers(now, awake_since, menu, outbox);
         }
-        self.is_by_unicast =
-            is_active && (index.is_none() || is_refused || self.rate.unicast_bps().is_some());
+        self.is_by_unicast = is_active && (lacks_channel || self.rate.unicast_bps().is_some());
         if was_by_unicast && !self.is_by_unicast {
             self.fetches.cancel(outbox);
         }

@@ -154,7 +154,7 @@ impl Get {
     ) -> Result<(Summary, Duration)> {
         let (mut meter, mut wait) = (Meter::new(), None);
         let (mut started, mut bytes, mut advanced, mut refusal) =
-            (None, (0, 0), Instant::now(), None);
+            (None, (0, 0, 0), Instant::now(), None);
         loop {
             let news = news.recv_timeout(TICK);
             if let Some(token) = tokens.renewal(news.as_ref().ok()) {
@@ -195,8 +195,10 @@ impl Get {
             let progress = control.progress();
             let Progress { received_bytes, proven_bytes, total_bytes, .. } = progress;
             let on_disk = started.is_none() || control.is_waiting_for_sink();
-            if (received_bytes, proven_bytes) != bytes || on_disk || control.is_decoding() {
-                (bytes, advanced) = ((received_bytes, proven_bytes), Instant::now());
+            // On a small share of a link, one block can take longer than the time limit.
+            let latest = (received_bytes, proven_bytes, progress.unicast_bytes);
+            if latest != bytes || on_disk || control.is_decoding() {
+                (bytes, advanced) = (latest, Instant::now());
                 (refusal, wait) = (None, None);
             }
             let has_fetched = progress.multicast_bytes + progress.unicast_bytes > 0;

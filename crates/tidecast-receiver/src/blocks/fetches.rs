@@ -45,6 +45,7 @@ pub(crate) struct Fetches {
     /// What that source has been told it may send.
     allowed_bps: Option<f64>,
     hashes: Hashes,
+    last_piece: Option<Time>,
 }
 
 enum Hashes {
@@ -70,6 +71,7 @@ impl Fetches {
             recent: Default::default(),
             allowed_bps: None,
             hashes: Hashes::Partial(Vec::new(), false),
+            last_piece: None,
         }
     }
 
@@ -79,6 +81,11 @@ impl Fetches {
 
     pub fn is_on_order(&self, block: BlockIndex) -> bool {
         self.on_order.contains(&block)
+    }
+
+    /// When the last piece came, if that left its block or the hash list unfinished.
+    pub fn last_piece(&self) -> Option<Time> {
+        self.last_piece
     }
 
     pub fn has_hashes(&self) -> bool {
@@ -164,7 +171,7 @@ impl Fetches {
         let Hashes::Partial(bytes, is_asked @ false) = &mut self.hashes else { return None };
         *is_asked = true;
         if HashList::len_of(&self.layout) == 0 {
-            return self.hear_hashes(0, &[]).ok().flatten();
+            return self.hear_hashes(Time::default(), 0, &[]).ok().flatten();
         }
         outbox.send(Request::Hashes { from: (bytes.len() / size_of::<Node>()) as u32 });
         None
@@ -182,7 +189,7 @@ impl Fetches {
             self.forget_orders();
             self.allowed_bps = None;
         }
-        self.partial[0].0 = None;
+        (self.partial[0].0, self.last_piece) = (None, None);
         self.sources.edge_lost();
         if let Hashes::Partial(bytes, is_asked) = &mut self.hashes {
             bytes.truncate(bytes.len() - bytes.len() % size_of::<Node>());
@@ -228,6 +235,7 @@ impl Fetches {
             return Err(EdgeFault("sent a block's pieces out of order"));
         }
         bytes.extend_from_slice(piece);
+        self.last_piece = (end < length).then_some(now);
         if end < length {
             return Ok(None);
         }
@@ -246,6 +254,7 @@ impl Fetches {
     /// Takes in a piece of the hash list, and returns the list if that ends it.
     pub fn hear_hashes(
         &mut self,
+        now: Time,
         first: u32,
         piece: &[u8],
     ) -> Result<Option<Arc<HashList>>, EdgeFault> {
@@ -254,7 +263,9 @@ impl Fetches {
         let known = bytes.len().checked_sub(first as usize * size_of::<Node>());
         let known = known.ok_or(EdgeFault("sent the hash list out of order"))?;
         bytes.extend_from_slice(piece.get(known..).unwrap_or_default());
-        if bytes.len() < HashList::len_of(&self.layout) * size_of::<Node>() {
+        let is_partial = bytes.len() < HashList::len_of(&self.layout) * size_of::<Node>();
+        self.last_piece = is_partial.then_some(now);
+        if is_partial {
             return Ok(None);
         }
         let nodes = std::mem::take(bytes).as_chunks().0.to_vec();

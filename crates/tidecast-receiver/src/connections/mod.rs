@@ -149,6 +149,7 @@ impl Connections {
         let fault = read_events(now, connection, download);
         if connection.take_acknowledged() {
             self.retries.answered();
+            download.acknowledged(now);
             if let Some(sources) = download.sources() {
                 sources.round_trip = connection.round_trip();
             }
@@ -222,7 +223,9 @@ impl Connections {
         };
         let held = self.retries.is_held(now);
         let unanswered_since = self.retries.unanswered_since();
-        let patience_ends = unanswered_since.map(|since| since + patience);
+        // On a slow line, the acknowledgement queues behind the pieces of a block.
+        let last_piece = download.last_piece().unwrap_or_default();
+        let patience_ends = unanswered_since.map(|since| since.max(last_piece) + patience);
         let silent = patience_ends.is_some_and(|end| now >= end);
         self.patience_ends = patience_ends.filter(|_| !silent);
         let need = match &self.current {

@@ -30,7 +30,7 @@ pub(super) fn dispatch(
             transfer.hear_block(now, (Source::Edge, block, offset), bytes, outbox)?;
         }
         Message::Hashes { first, bytes } => {
-            transfer.hear_hashes(first, bytes, outbox)?;
+            transfer.hear_hashes(now, first, bytes, outbox)?;
         }
         Message::Own(Notice::Relay(RelayNotice::Named(relays))) => {
             transfer.fetches.sources.name(now, relays);

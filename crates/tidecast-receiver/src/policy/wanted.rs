@@ -59,6 +59,8 @@ pub(crate) struct Wanted {
     pub turn: Turn,
     /// Most urgent first. Each loses its start as that is proven.
     ranges: Vec<Range<u64>>,
+    /// Whether any of their blocks was still to be received, at the last turn.
+    is_owed_any: bool,
     hurried_bytes: u64,
     is_hurrying: bool,
     /// The room that it asks for, and until when.
@@ -76,6 +78,10 @@ impl Wanted {
 
     pub fn lacks_any(&self) -> bool {
         !self.ranges.is_empty()
+    }
+
+    pub fn is_owed_any(&self) -> bool {
+        self.is_owed_any
     }
 
     /// Whether any block was to be hurried at the last turn.
@@ -109,7 +115,9 @@ impl Wanted {
         };
         let mut seen = BTreeSet::new();
         let blocks = self.ranges.iter().flat_map(of_range).filter(|at| ledger.needs(*at));
-        blocks.filter(|at| seen.insert(*at)).take(most).collect()
+        let blocks = Vec::from_iter(blocks.filter(|at| seen.insert(*at)).take(most));
+        self.is_owed_any = !blocks.is_empty();
+        blocks
     }
 
     /// Whether wanted blocks may still be hurried.

@@ -1,5 +1,7 @@
 //! The console's state machine, driven by hand.
 
+mod silence;
+
 use std::time::Duration;
 
 use tidecast_receiver::{Command, DownloadState, Failure, Output, Settings};
@@ -31,20 +33,20 @@ fn offer() -> Offer {
     }
 }
 
+fn settings() -> Settings {
+    Settings {
+        token: "a".into(),
+        name: "patch".parse().unwrap(),
+        multicast: true,
+        hashes: false,
+        reveal_channel_keys: false,
+        seed: 1,
+    }
+}
+
 /// A download that began at time 0 and has just been made an offer.
 fn offered(millis: u64) -> DownloadState {
-    let name = "patch".parse().unwrap();
-    let mut download = DownloadState::new(
-        at(0),
-        Settings {
-            token: "a".into(),
-            name,
-            multicast: true,
-            hashes: false,
-            reveal_channel_keys: false,
-            seed: 1,
-        },
-    );
+    let mut download = DownloadState::new(at(0), settings());
     (0..=millis).step_by(100).for_each(|millis| _ = download.run(at(millis)));
     download.connected(at(millis));
     download.hear_edge(at(millis), Message::Own(Notice::Offer(offer().into()))).unwrap();
@@ -147,18 +149,7 @@ fn time_spent_finding_an_edge_counts_toward_a_stall() {
 
 #[test]
 fn a_console_that_has_had_no_offer_asks_ever_faster_until_its_time_is_up() {
-    let name = "patch".parse().unwrap();
-    let mut download = DownloadState::new(
-        at(0),
-        Settings {
-            token: "a".into(),
-            name,
-            multicast: true,
-            hashes: false,
-            reveal_channel_keys: false,
-            seed: 1,
-        },
-    );
+    let mut download = DownloadState::new(at(0), settings());
     let (mut now, mut each_second) = (at(0), [0; 12]);
     while now < at(12_000) {
         let next = download.run(now);

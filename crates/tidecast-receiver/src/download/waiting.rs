@@ -1,0 +1,60 @@
+//! Waits for a title that is not released. Silence counts from the time that the edge last named.
+
+use std::time::Duration;
+
+use tidecast_wire::message::{Message, Release, Request, WAITING_REPORTS};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+use super::DownloadState;
+use crate::event::Event;
+use crate::outbox::Command;
+use crate::release::ReleaseWait;
+
+impl DownloadState {
+    /// Its edge has acknowledged something. For a title that nobody has published, that is how an
+    /// edge answers a check, as it would otherwise have made an offer.
+    pub fn acknowledged(&mut self, now: Time) {
+        if let Some(wait) = &mut self.release_wait
+            && std::mem::take(&mut wait.is_checking)
+            && wait.reason() == Refusal::UnknownTitle
+        {
+            self.told_to_wait(now, Refusal::UnknownTitle, WAITING_REPORTS);
+        }
+    }
+
+    pub(super) fn wait_for(&mut self, now: Time, release: Option<Release>) {
+        let wait = self.release_wait.insert(ReleaseWait::new(now, release, &mut self.reporter.rng));
+        let reason = wait.reason();
+        if let Some(Release { at, left }) = release {
+            self.outbox.event(Event::Release { at, left });
+        }
+        self.told_to_wait(now, reason, release.map_or(WAITING_REPORTS, |release| release.left));
+        self.outbox.commands.push_back(Command::Admitted);
+    }
+
+    pub(super) fn check_on_edge(&mut self, now: Time) {
+        if let Some(wait) = &mut self.release_wait
+            && wait.is_check_due(now)
+        {
+            wait.is_checking = true;
+            let check = Request::ReportInterval(WAITING_REPORTS);
+            self.outbox.commands.push_back(Command::Send(Message::Own(check)));
+        }
+    }
+
+    /// What is left of the named time no longer holds, and the edge has had no chance to send a block.
+    pub(super) fn end_release_wait(&mut self, now: Time) {
+        if self.release_wait.take().is_some() {
+            self.counted_from = self.counted_from.min(now);
+            self.stall.waiting_since = self.stall.waiting_since.min(now);
+            self.connection = self.connection.map(|_| (now, false));
+        }
+    }
+
+    fn told_to_wait(&mut self, now: Time, reason: Refusal, span: Duration) {
+        self.outbox.event(Event::Refused { reason: Some(reason), retry_after: Some(span) });
+        self.stall.wait(now, span);
+        self.counted_from = now + span;
+    }
+}

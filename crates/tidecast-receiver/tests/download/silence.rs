@@ -1,0 +1,171 @@
+//! What counts as silence, and what makes a console give up the block that is arriving.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tidecast_receiver::{Command, DownloadState, Event, Output, Settings, Turn};
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::message::{Message, Notice, Release, Request};
+use tidecast_wire::refusal::Refusal;
+
+use crate::{at, offer, refuse, settings};
+
+/// A download, and what it has sent and told, with the times in milliseconds.
+struct Console {
+    download: DownloadState,
+    requests: Vec<(u64, Request)>,
+    refusals: Vec<(u64, Option<Refusal>)>,
+}
+
+impl Console {
+    fn told(settings: Settings, notice: Notice) -> Self {
+        let mut download = DownloadState::new(at(0), settings);
+        download.connected(at(0));
+        download.hear_edge(at(0), Message::Own(notice)).unwrap();
+        Self { download, requests: Vec::new(), refusals: Vec::new() }
+    }
+
+    fn offered(settings: Settings) -> Self {
+        Self::told(settings, Notice::Offer(offer().into()))
+    }
+
+    /// Runs for these milliseconds, and lets `edge` answer each request.
+    fn run(&mut self, span: Range<u64>, mut edge: impl FnMut(&mut DownloadState, u64, &Request)) {
+        for millis in span.step_by(100) {
+            self.download.run(at(millis));
+            let commands = Vec::from_iter(std::iter::from_fn(|| self.download.poll_command()));
+            for command in commands {
+                if let Command::Send(Message::Own(request)) = command {
+                    edge(&mut self.download, millis, &request);
+                    self.requests.push((millis, request));
+                }
+            }
+            while let Some(output) = self.download.poll() {
+                match output {
+                    Output::Opened(it) => self.download.resume(BlockSet::empty(it.blocks()).into()),
+                    Output::Event(Event::Refused { reason, .. }) => {
+                        self.refusals.push((millis, reason))
+                    }
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn first(&self, is_it: fn(&Request) -> bool) -> Option<u64> {
+        self.requests.iter().find(|(_, request)| is_it(request)).map(|(millis, _)| *millis)
+    }
+
+    fn first_complaint(&self) -> Option<u64> {
+        self.first(|request| matches!(request, Request::Stalled(_)))
+    }
+}
+
+fn mute(_: &mut DownloadState, _: u64, _: &Request) {}
+
+fn busy(download: &mut DownloadState, millis: u64, request: &Request) {
+    if let Request::Stalled(_) = request {
+        refuse(download, millis, Refusal::Busy);
+    }
+}
+
+#[test]
+fn an_unknown_title_is_refused_again_only_when_the_edge_has_acknowledged_a_check() {
+    let refusals = |edge: fn(&mut DownloadState, u64, &Request)| {
+        let mut console = Console::told(settings(), Notice::Wait(None));
+        console.run(0..80_000, edge);
+        let times = Vec::from_iter(console.refusals.iter().map(|(millis, _)| *millis));
+        (times, console.download.wants_another_edge(at(80_000)))
+    };
+    assert_eq!(refusals(mute), (vec![0], true));
+    assert_eq!(
+        refusals(|download, millis, _| download.acknowledged(at(millis))),
+        (vec![0, 25_000, 50_000, 75_000], false)
+    );
+}
+
+#[test]
+fn silence_counts_from_the_release_time() {
+    let release = Release { at: 0, left: Duration::from_secs(20) };
+    let mut console = Console::told(settings(), Notice::Wait(Some(release)));
+    console.run(0..27_000, mute);
+    assert_eq!(console.first_complaint(), None, "an edge ignores a waiting console's complaints");
+    console.download.hear_edge(at(27_000), Message::Own(Notice::Offer(offer().into()))).unwrap();
+    console.run(27_000..27_200, mute);
+    assert_eq!(console.first_complaint(), Some(27_000));
+}
+
+#[test]
+fn an_early_release_ends_the_wait_that_the_edge_named() {
+    let release = Release { at: 0, left: Duration::from_secs(3600) };
+    let mut console = Console::told(settings(), Notice::Wait(Some(release)));
+    console.run(0..10_000, mute);
+    console.download.hear_edge(at(10_000), Message::Own(Notice::Offer(offer().into()))).unwrap();
+    console.run(10_000..20_000, mute);
+    assert_eq!(console.first_complaint(), Some(14_500));
+}
+
+#[test]
+fn a_console_that_pauses_for_the_hash_list_is_owed_that() {
+    for (hashes, complaint) in [(true, Some(4500)), (false, None)] {
+        let mut console = Console::offered(Settings { hashes, ..settings() });
+        console.run(0..100, mute);
+        console.download.restrain(None, true);
+        console.run(100..9000, mute);
+        assert_eq!(console.first_complaint(), complaint);
+    }
+}
+
+#[test]
+fn a_wanted_block_is_owed_even_between_orders_for_it() {
+    for (wanted, complaint) in [(0..1, Some(4600)), (0..0, None)] {
+        let mut console = Console::offered(settings());
+        console.download.set_turn(Turn::Waiting { borrowed_bps: 1_000_000 });
+        console.download.want(vec![wanted]);
+        console.run(0..9000, |download, millis, request| {
+            if let Request::Fetch(blocks) = request {
+                let unavailable = Message::Own(Notice::Unavailable(blocks[0]));
+                download.hear_edge(at(millis), unavailable).unwrap();
+            }
+        });
+        assert_eq!(console.first_complaint(), complaint);
+    }
+}
+
+#[test]
+fn asking_again_for_a_channel_that_was_refused_cancels_no_block() {
+    let mut console = Console::offered(settings());
+    console.run(0..9000, |download, millis, request| {
+        if let &Request::Join(channel) = request {
+            let refusal = Notice::JoinRefused { channel, retry_after: Duration::from_secs(2) };
+            download.hear_edge(at(millis), Message::Own(refusal)).unwrap();
+        }
+    });
+    let joins = console.requests.iter().filter(|(_, it)| matches!(it, Request::Join(_))).count();
+    assert!(joins > 3 && console.first(|it| matches!(it, Request::Fetch(_))).is_some());
+    assert_eq!(console.first(|it| matches!(it, Request::CancelFetches)), None);
+}
+
+#[test]
+fn an_edge_is_kept_while_pieces_of_a_block_come_and_left_once_they_stop() {
+    let mut console = Console::offered(Settings { multicast: false, ..settings() });
+    let leaves = |second: &u64| {
+        console.run(1000 * second..1000 * (second + 1), busy);
+        if *second <= 90 && second.is_multiple_of(15) {
+            let (offset, bytes) = (*second as u32, &[0; 15][..]);
+            let piece = Message::Block { block: 0, offset, bytes };
+            console.download.hear_edge(at(1000 * second), piece).unwrap();
+        }
+        console.download.wants_another_edge(at(1000 * second))
+    };
+    assert_eq!((0..200).find(leaves), Some(131));
+    assert!(console.refusals.len() > 25, "the application hears nothing of pieces");
+}
+
+#[test]
+fn a_cap_keeps_no_console_at_an_edge_that_is_only_ever_busy() {
+    let mut console = Console::offered(Settings { multicast: false, ..settings() });
+    console.download.restrain(Some(1_000_000), false);
+    console.run(0..21_000, busy);
+    assert!(console.download.wants_another_edge(at(21_000)));
+}
