@@ -97,9 +97,9 @@ impl Surroundings for InFleet {
     const NICENESS: i32 = SHARD_NICENESS;
 
     fn turn(&mut self) -> (Moment<'_>, &mut dyn Host) {
-        let moment = self.view.moment();
-        self.tokens.follow(moment.now);
-        (moment, &mut self.tokens)
+        // In this order, so that the catalogue is no older than the read that made the edge current.
+        self.tokens.follow(now());
+        (self.view.moment(), &mut self.tokens)
     }
 
     fn host(&mut self) -> &mut dyn Host {

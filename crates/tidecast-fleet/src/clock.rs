@@ -16,6 +16,9 @@ use tokio::sync::Notify;
 const DRIFT: u32 = 5000;
 /// Another edge's time must be this far ahead, beyond both anchors' errors, to show that this clock stood still.
 const MISSED_PAUSE: Duration = Duration::from_millis(500);
+/// How long readings must stay that far behind before they set a clock back. If it is the leader's clock
+/// that stood still, the other edges' datagrams have shown it that by then.
+const BEHIND_FOR: Duration = Duration::from_secs(3);
 
 /// A random name for an unbroken run of fleet time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,8 @@ struct Setting {
     anchor: Option<Anchor>,
     /// The edges whose last datagram came from this edge's future.
     ahead: BTreeSet<EdgeId>,
+    /// Since when every reading has been well behind the anchor.
+    behind_since: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -172,6 +177,12 @@ impl Clock {
         let (reading, answered, error) = (timed.reading, timed.answered, timed.round_trip() / 2);
         let new = Anchor { era: reading.era, local: answered, fleet: reading.time + error, error };
         let mut setting = self.setting.write().unwrap();
+        let is_behind = |old: Anchor| new.fleet + error + MISSED_PAUSE < old.at(answered);
+        let since = setting.behind_since.unwrap_or(answered);
+        setting.behind_since = setting.anchor().is_some_and(is_behind).then_some(since);
+        if setting.behind_since.is_some_and(|since| answered - since < BEHIND_FOR) {
+            return;
+        }
         let improves = |old: Anchor| {
             let old_error = old.error_at(answered);
             error <= old_error || old.at(answered).0.abs_diff(new.fleet.0) > error + old_error
@@ -220,6 +231,15 @@ mod tests {
         let clock = anchored();
         clock.adjust(&timed(2100, (1, 52_000, 0), 2120));
         assert_eq!(clock.at(Time(ms(2120))), Some(FleetTime(ms(52_010))));
+    }
+
+    #[test]
+    fn readings_from_a_clock_that_stood_still_count_only_if_they_go_on() {
+        let clock = anchored();
+        clock.adjust(&timed(2100, (1, 39_002, 0), 2100));
+        assert_eq!(clock.at(Time(ms(2100))), Some(FleetTime(ms(51_002))));
+        clock.adjust(&timed(5100, (1, 42_002, 0), 5100));
+        assert_eq!(clock.at(Time(ms(5100))), Some(FleetTime(ms(42_002))));
     }
 
     #[test]

@@ -88,6 +88,12 @@ impl Fleet {
         self.node.mesh.open(edge, service).await
     }
 
+    /// Resolves once [`Self::catalogue`] shows every change that was confirmed before the call.
+    pub async fn catch_up(&self) -> Result<(), Error> {
+        let position = self.current().await?.position();
+        confirmed(&self.node, async { Some(Ok(position)) }).await.map(drop)
+    }
+
     /// What a command that begins now has seen: every change that has been confirmed.
     pub async fn seen(&self) -> Result<Seen, Error> {
         Ok(Seen(self.current().await?.position().index))
@@ -103,13 +109,10 @@ impl Fleet {
 
     /// Makes an edit, unless another command has edited the same thing since `seen`.
     ///
-    /// If it ends downloads and an edge has missed it, this waits until that edge has stopped its unicast.
+    /// If an edge has missed it, this waits until that edge has stopped answering consoles.
     pub async fn edit(&self, seen: Seen, edit: Edit) -> Result<(), Error> {
-        let can_stop_downloads = edit.can_stop_downloads();
         let position = self.command(Command::Edits(vec![(seen, edit)])).await?;
-        if can_stop_downloads {
-            sleep(currency::time_to_stop(position)).await;
-        }
+        sleep(currency::time_to_stop(position)).await;
         Ok(())
     }
 

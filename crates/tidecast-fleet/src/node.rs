@@ -45,10 +45,11 @@ pub struct Node {
     pub witness_file: WitnessFile,
     /// Consoles' receipts for changes that the log lacks. One is enough to hold the fleet.
     pub receipts: mpsc::Sender<Receipt>,
-    /// The last term in which this edge, as the leader, judged the edges' disks.
-    pub judged_term: tokio::sync::Mutex<Option<u64>>,
-    /// The last time at which this edge, as a follower, had all that its leader had committed.
+    /// What this edge found when, as the leader, it last judged the edges' disks.
+    pub judgement: tokio::sync::Mutex<Option<Judgement>>,
+    /// When this edge asked for the last quorum read that it has applied.
     pub current_at: Mutex<Option<Time>>,
+    pub readers: Mutex<Readers>,
     /// Held by the leader while it changes the membership.
     pub changing_members: tokio::sync::Mutex<()>,
     pub waiting_for: Mutex<Option<Wait>>,
@@ -57,6 +58,23 @@ pub struct Node {
     /// Through which tests freeze the thread.
     #[cfg(test)]
     pub runtime: tokio::runtime::Handle,
+}
+
+/// What a leader found when it judged the disks.
+pub struct Judgement {
+    pub term: u64,
+    /// The latest session with each edge before the survey.
+    pub sessions: Vec<(EdgeId, u64)>,
+    /// The members that vouched for their disks.
+    pub vouchers: Vec<NodeId>,
+}
+
+/// What a leader knows of the quorum reads that other edges may be relying on.
+#[derive(Default)]
+pub struct Readers {
+    /// Its term, and a time by which earlier leaders had been asked for the last read that they answered.
+    pub since: Option<(u64, Time)>,
+    pub last_asked: BTreeMap<EdgeId, Time>,
 }
 
 pub struct PendingRevocation {

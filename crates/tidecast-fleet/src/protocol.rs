@@ -41,6 +41,8 @@ pub enum Request {
     RevokedCertificates(String),
     /// The caller has a new certificate. `()`, once the edge has connected to it again.
     Redial,
+    /// `()`, once the edge has applied the entry at this index.
+    Applied(u64),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

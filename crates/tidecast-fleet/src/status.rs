@@ -11,6 +11,7 @@ use crate::log::command::HoldReason;
 use crate::node::Node;
 use crate::raft_config::LEADER_LEASE;
 use crate::tasks::changes::CHANGE_TIMEOUT;
+use crate::tasks::currency;
 
 /// A wall clock that is further off than this is not being synchronised.
 const CLOCK_TOLERANCE_S: i64 = 10;
@@ -38,6 +39,9 @@ pub struct FleetStatus {
     pub reachable: Vec<EdgeId>,
     /// Whether this edge has caught up with a leader since it started.
     pub caught_up: bool,
+    /// Whether a majority has confirmed its catalogue in the last two seconds.
+    #[serde(default)]
+    pub current: bool,
     /// Whether the fleet's log contradicts this edge's, whose catalogue is then not the fleet's.
     #[serde(default)]
     pub contradicted: bool,
@@ -88,6 +92,7 @@ impl FleetStatus {
             term,
             joining: edges(membership.non_write_voter_ids().map(|learner| learner.edge)),
             caught_up,
+            current: caught_up && currency::is_current(node, tidecast_net::now()),
             contradicted: node.gate.is_shut(),
             waiting_for: (fault.map(|fault| format!("a restart, as its log has stopped: {fault}")))
                 .or_else(|| node.wait().map(|wait| wait.to_string()))

@@ -16,7 +16,8 @@ use tokio::time::{sleep, timeout};
 use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
 use super::protocol::{
-    Done, Failure, Lockout, LogEnd, Network, Report, Request, Revocations, TrustedKeys, Unmarked,
+    Done, Failure, Lockout, LogEnd, Network, Report, Request, Revocations, Titles, TrustedKeys,
+    Unmarked,
 };
 use super::{
     Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, certificates,
@@ -148,14 +149,22 @@ impl Client {
 
     /// Every title, withdrawn ones too, by name.
     pub fn list(&self) -> Result<Vec<TitleStatus>, Error> {
-        // An edge that has not caught up would list nothing.
-        self.ask::<Done>(Request::Ready {})?;
-        let status = self.status();
-        let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
-        match reports.any(|report| report.fleet.caught_up) {
-            true => Ok(status.titles),
-            false => Err(Error::Unreachable("none sent its titles in time".into())),
-        }
+        let Titles { titles } = self.ask(Request::Titles {})?;
+        // Any edge can count its copies, but only a majority can say what is published.
+        let counted = self.status().titles;
+        let with_copies = |title: TitleStatus| {
+            let found = counted.binary_search_by(|other| other.name.cmp(&title.name)).ok();
+            match found.map(|at| &counted[at]).filter(|other| other.object == title.object) {
+                Some(counted) => TitleStatus {
+                    release_at: title.release_at,
+                    withdrawn: title.withdrawn,
+                    channels: title.channels,
+                    ..counted.clone()
+                },
+                None => title,
+            }
+        };
+        Ok(titles.into_iter().map(with_copies).collect())
     }
 
     /// Gives a title another release time. Downloads in progress stop if that time is still to come.

@@ -22,7 +22,7 @@ use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
 /// A call that edits the catalogue says what its command has `seen` of the log. See [`Seen`].
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
-    /// [`Done`], if the edge is in touch with a leader.
+    /// [`Done`], if the edge is current, and in touch with a leader.
     Ready {},
     /// [`Report`].
     Report {
@@ -35,6 +35,8 @@ pub(super) enum Request {
     },
     /// [`LogEnd`]. With `at_once`, the edge answers even if it has no majority.
     Seen { at_once: bool },
+    /// [`Titles`].
+    Titles {},
     /// [`Prepared`].
     Prepare { name: Name, length: u64, channels: Option<u32> },
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
@@ -98,6 +100,7 @@ impl Request {
             self,
             Self::Ready {}
                 | Self::Report { .. }
+                | Self::Titles {}
                 | Self::Network {}
                 | Self::TokenKeys {}
                 | Self::Prepare { .. }
@@ -110,6 +113,14 @@ impl Request {
                 | Self::Revoke { .. }
                 | Self::AwaitLockout { .. }
                 | Self::Seen { .. }
+        )
+    }
+
+    /// Whether it is answered from the edge's catalogue, which a majority must then confirm first.
+    pub fn reads_catalogue(&self) -> bool {
+        matches!(
+            self,
+            Self::Titles {} | Self::Network {} | Self::TokenKeys {} | Self::Prepare { .. }
         )
     }
 
@@ -163,6 +174,11 @@ pub(super) struct Report {
     /// The revoked certificates that the edge has on disk, in PEM.
     #[serde(default)]
     pub revoked: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Titles {
+    pub titles: Vec<TitleStatus>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

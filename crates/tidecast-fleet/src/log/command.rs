@@ -91,22 +91,6 @@ pub enum Edit {
     Resume,
 }
 
-impl Edit {
-    /// Whether it can end a download that is in progress.
-    pub(crate) fn can_stop_downloads(&self) -> bool {
-        match self {
-            Self::Publish(_, Title { release_at, .. }) | Self::Reserve(_, _, release_at) => {
-                release_at.is_some()
-            }
-            Self::Withdraw(_)
-            | Self::Reschedule(..)
-            | Self::Revoke(_)
-            | Self::RemoveTokenKey(_) => true,
-            Self::Unrevoke(_) | Self::SetNetwork(_) | Self::AddTokenKeys(_) | Self::Resume => false,
-        }
-    }
-}
-
 /// Why a fleet serves no console until its operator says, from the weakest sign of a loss to the strongest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -170,7 +154,7 @@ pub type Outcome = Result<Position, Rejection>;
 pub struct Position {
     /// Its entry.
     pub index: u64,
-    /// Whether every edge had it when it was confirmed.
+    /// Whether every edge that may be current had applied it when it was confirmed.
     pub is_everywhere: bool,
     /// Every epoch that is committed after it has this number or a higher one.
     pub next_epoch: u64,

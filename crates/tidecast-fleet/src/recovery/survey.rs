@@ -98,17 +98,25 @@ pub fn judge(reports: &[Report], absent: &[EdgeId]) -> Verdict {
 /// A confirmed change was on a majority of the voters. It is safe if every majority has one that vouches
 /// for the disk with which it voted.
 pub fn reason_to_hold(reports: &[Report]) -> Option<HoldReason> {
-    let any_majority = |is: &dyn Fn(&NodeId) -> bool| {
-        let mut configs = reports[0].membership.get_joint_config().iter();
-        configs.any(|voters| voters.iter().filter(|voter| is(voter)).count() > voters.len() / 2)
-    };
+    let (membership, vouchers) = (&reports[0].membership, vouchers(reports));
     let is_lost =
         |voter: &NodeId| reports.iter().any(|r| r.id.edge == voter.edge && r.id != *voter);
-    let is_doubtful = |voter: &NodeId| !own_fleet(reports).any(|r| r.id == *voter && r.vouches);
-    match any_majority(&is_lost) {
+    let is_doubtful = |voter: &NodeId| !vouchers.contains(voter);
+    match some_majority(membership, is_lost) {
         true => Some(HoldReason::LostDisks),
-        false => any_majority(&is_doubtful).then_some(HoldReason::LongOutage),
+        false => some_majority(membership, is_doubtful).then_some(HoldReason::LongOutage),
     }
+}
+
+/// The members that vouch for their disks.
+pub fn vouchers(reports: &[Report]) -> Vec<NodeId> {
+    own_fleet(reports).filter(|report| report.vouches).map(|report| report.id).collect()
+}
+
+/// Whether the chosen voters are a majority, of either set of voters while those change.
+pub fn some_majority(membership: &Membership, is_chosen: impl Fn(&NodeId) -> bool) -> bool {
+    let mut configs = membership.get_joint_config().iter();
+    configs.any(|voters| voters.iter().filter(|voter| is_chosen(voter)).count() > voters.len() / 2)
 }
 
 /// The voters that did not answer or, if no edge has a log, the configured edges that did not.

@@ -9,9 +9,9 @@ use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{sleep, timeout};
 
-use super::{hold, membership};
+use super::{currency, hold, membership};
 use crate::error::{Error, Rejection};
-use crate::leader::{RETRY, ask_leader, commit, confirm_leadership, prepare_to_append};
+use crate::leader::{RETRY, ask_leader, commit, prepare_to_append};
 use crate::log::command::{Command, Edit, EncodedCommand, Outcome, Position};
 use crate::log::types::{Addresses, FleetId};
 use crate::node::Node;
@@ -84,7 +84,12 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavail
                 None => Ok(node.applied.state.borrow().position()),
             };
             if let Ok(position) = &mut outcome {
-                position.is_everywhere = await_replication(node, position.index).await?;
+                let (replicated, is_everywhere) = tokio::join!(
+                    await_replication(node, position.index),
+                    currency::is_everywhere(node, position.index)
+                );
+                replicated?;
+                position.is_everywhere = is_everywhere;
             }
             Ok(outcome)
         }
@@ -122,10 +127,8 @@ async fn cant_read(node: &Node, command: &EncodedCommand) -> Vec<EdgeId> {
 /// Waits for a committed entry to reach every voter that is up, since a bare majority would not
 /// outlast lost disks and absent edges together. It insists on a majority that still holds the
 /// entry now: one that acknowledged it may have come back since with an old disk.
-///
-/// Returns whether every voter has it.
-async fn await_replication(node: &Node, index: u64) -> Result<bool, Unavailable> {
-    confirm_leadership(node).await?;
+async fn await_replication(node: &Node, index: u64) -> Result<(), Unavailable> {
+    hold::judge_disks(node).await?;
     let membership = node.membership();
     let reachable = node.mesh.reachable();
     let awaited: Vec<_> = membership
@@ -142,9 +145,7 @@ async fn await_replication(node: &Node, index: u64) -> Result<bool, Unavailable>
                 > voters.len() / 2
         })
     });
-    let held_by_all = node
-        .metrics(|metrics| membership.voter_ids().all(|id| membership::holds(metrics, &id, index)));
-    if held_by_majority { Ok(held_by_all) } else { Err(Unavailable::NotLeading) }
+    held_by_majority.then_some(()).ok_or(Unavailable::NotLeading)
 }
 
 /// Brings the log up to date if this edge's config gives it a new console address.

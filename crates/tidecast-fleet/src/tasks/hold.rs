@@ -1,23 +1,46 @@
 //! Holding a fleet that may have lost confirmed changes, until its operator has made them good.
 //!
-//! A leader has every change that was confirmed in its own term, so a loss can only come with a new leader.
-//! Each one therefore judges the edges' disks before it does anything else.
+//! A leader trusts a quorum only if it has judged the disks behind it. A disk can change only while its edge
+//! is away, so a judgement stands until the term ends or an edge connects anew.
 
+use super::currency;
 use super::reports::survey;
-use crate::leader::{commit, prepare_to_append};
+use crate::leader::{commit, confirm_leadership, prepare_to_append};
 use crate::log::command::Command;
-use crate::node::Node;
+use crate::log::types::NodeId;
+use crate::node::{Judgement, Node};
 use crate::protocol::Unavailable;
-use crate::recovery::survey::reason_to_hold;
+use crate::recovery::survey::{reason_to_hold, some_majority, vouchers};
 
-/// Returns once this leader has judged the disks in its present term, and has held the fleet if it must.
-pub async fn judge_disks(node: &Node) -> Result<(), Unavailable> {
-    let mut judged = node.judged_term.lock().await;
-    let term = node.metrics(|metrics| metrics.current_term);
-    if *judged == Some(term) {
-        return Ok(());
+/// Hears from a quorum whose disks this leader has judged, holds the fleet if it must, and applies everything
+/// committed so far. Returns the index that it reached.
+pub async fn judge_disks(node: &Node) -> Result<u64, Unavailable> {
+    // First, since an edge may connect and answer while the leader waits for its quorum.
+    let index = confirm_leadership(node).await?;
+    let mut judgement = node.judgement.lock().await;
+    if !judgement.as_ref().is_some_and(|judgement| stands(judgement, node)) {
+        *judgement = Some(judge(node).await?);
     }
-    prepare_to_append(node).await?;
+    // A hold may have been committed meanwhile.
+    Ok(index.max(node.applied.state.borrow().position().index))
+}
+
+/// An edge that has connected since needs no new survey while enough of those that vouched have stayed.
+/// Otherwise edges on bad links could keep the leader surveying.
+fn stands(Judgement { term, sessions, vouchers }: &Judgement, node: &Node) -> bool {
+    let mut stayed = node.mesh.sessions();
+    stayed.retain(|session| sessions.contains(session));
+    let still_vouches = |voter: &NodeId| {
+        vouchers.contains(voter)
+            && (*voter == node.id || stayed.iter().any(|(edge, _)| *edge == voter.edge))
+    };
+    *term == node.metrics(|metrics| metrics.current_term)
+        && (*sessions == node.mesh.latest_sessions()
+            || !some_majority(&node.membership(), |voter| !still_vouches(voter)))
+}
+
+async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
+    let (term, sessions) = (node.metrics(|now| now.current_term), node.mesh.latest_sessions());
     let (reachable, reports) = (node.mesh.reachable(), survey(node).await?);
     if let Some(reason) = reason_to_hold(&reports) {
         let answered = |edge| reports.iter().any(|report| report.id.edge == edge);
@@ -27,9 +50,11 @@ pub async fn judge_disks(node: &Node) -> Result<(), Unavailable> {
         if heard.len() <= silent.len() || silent.iter().any(|edge| reachable.contains(edge)) {
             return Err(Unavailable::NotLeading);
         }
+        prepare_to_append(node).await?;
         tracing::error!("the fleet serves no console until `tidecast restore`, as {reason}");
         commit(node, Command::HoldFor(reason).encode()).await?.ok();
     }
-    *judged = Some(term);
-    Ok(())
+    confirm_leadership(node).await?;
+    currency::note_term(node, term);
+    Ok(Judgement { term, sessions, vouchers: vouchers(&reports) })
 }

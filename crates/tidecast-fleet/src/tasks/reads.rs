@@ -6,15 +6,15 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::{hold, witnesses};
+use super::{currency, hold, witnesses};
 use crate::clock::{Reading, TimedReading};
-use crate::leader::{RETRY, ask_leader, confirm_leadership};
+use crate::leader::{RETRY, ask_leader};
 use crate::log::contents::Write;
 use crate::node::Node;
 use crate::protocol::{Request, Unavailable};
 
-/// The pause between reads once the clock is anchored. Clocks drift by under a millisecond in it.
-const READ_EVERY: Duration = Duration::from_secs(5);
+/// The time between reads. With an election added, it is still less than an edge stays current for.
+const READ_EVERY: Duration = Duration::from_millis(250);
 /// How long a read waits for this edge's log to reach it.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A read with a longer round trip is made again, for a tighter anchor.
@@ -30,8 +30,7 @@ pub struct QuorumRead {
 pub async fn lead_read(node: &Node) -> Result<QuorumRead, Unavailable> {
     let asked = tidecast_net::now();
     node.clock.at(asked).ok_or(Unavailable::NoTime)?;
-    hold::judge_disks(node).await?;
-    let index = confirm_leadership(node).await?;
+    let index = hold::judge_disks(node).await?;
     Ok(QuorumRead {
         index,
         reading: node.clock.reading(asked, tidecast_net::now()).ok_or(Unavailable::NoTime)?,
@@ -51,13 +50,19 @@ pub async fn synchronise(node: Arc<Node>) {
             Ok(timed) => {
                 tolerance = QUICK;
                 accept(&node, &timed).await;
-                if timed.round_trip() > QUICK { READ_EVERY / 5 } else { READ_EVERY }
+                until_next_read(&node)
             }
             Err(_) => Duration::ZERO,
         };
         sleep(RETRY).await;
         timeout(pause, node.clock.unanchored()).await.ok();
     }
+}
+
+/// All edges read at the same moments of fleet time, so that the leader asks its quorum once for many.
+fn until_next_read(node: &Node) -> Duration {
+    let Some(now) = node.clock.at(tidecast_net::now()) else { return Duration::ZERO };
+    READ_EVERY - Duration::from_nanos((now.0.as_nanos() % READ_EVERY.as_nanos()) as u64)
 }
 
 /// Resolves once this edge has applied every change that was confirmed before the call.
@@ -89,11 +94,14 @@ async fn accept(node: &Node, timed: &TimedReading) {
     if !*node.applied.caught_up.borrow() {
         witnesses::check_file(node).await;
     }
+    currency::renew(node, timed.asked);
     if !node.gate.is_shut() && node.applied.mark_caught_up() {
         tracing::info!("caught up with the fleet");
     }
     // By now the log has the hold, if there is one. Any write records the time.
     if node.freshness.vouch() {
-        node.store.write(Write::Append(Vec::new())).await.ok();
+        // Reads must go on while the disk is slow.
+        let store = node.store.clone();
+        tokio::spawn(async move { store.write(Write::Append(Vec::new())).await });
     }
 }

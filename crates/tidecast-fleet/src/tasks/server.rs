@@ -7,6 +7,7 @@ use quinn::SendStream;
 use serde::Serialize;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
+use tokio::time::timeout;
 
 use super::{certificates, changes, contradicted, currency, reads, rejoin, reports, revocations};
 use crate::error::Error;
@@ -60,7 +61,14 @@ async fn answer(node: &Arc<Node>, Call { from, mut send, mut receive }: Call) ->
         Request::Read(fleet) | Request::Change(fleet, _) if !is_member(node, fleet, from) => {
             reply::<()>(send, Err(Unavailable::Stranger)).await
         }
-        Request::Read(_) => reply(send, reads::lead_read(node).await).await,
+        Request::Read(_) => {
+            currency::note_reader(node, from);
+            reply(send, reads::lead_read(node).await).await
+        }
+        Request::Applied(index) => {
+            let reached = timeout(currency::APPLIED_TIMEOUT, node.applied.reach(index)).await;
+            reply(send, reached.map_err(|_| Unavailable::Recovering)).await
+        }
         Request::Change(_, change) => reply(send, changes::lead_change(node, change).await).await,
         Request::Raft { fleet, to, call } => match admit(node, from, fleet, to, &call).await {
             Ok(()) => answer_raft(node, call, send).await,
@@ -115,7 +123,6 @@ async fn answer_raft(node: &Arc<Node>, call: RaftCall, send: &mut SendStream) ->
     let Node { raft, gate, .. } = &**node;
     match call {
         RaftCall::Append(request) => {
-            let (committed, arrived) = (request.leader_commit, tidecast_net::now());
             let answer = async {
                 Ok::<StreamAppendResult<Types>, _>(match gate.check_leader(&request.vote)? {
                     Some(higher) => Err(StreamAppendError::HigherVote(higher)),
@@ -125,14 +132,7 @@ async fn answer_raft(node: &Arc<Node>, call: RaftCall, send: &mut SendStream) ->
                     }
                 })
             };
-            let answer = answer.await;
-            if let (Ok(Ok(_)), Some(committed)) = (&answer, committed) {
-                let node = node.clone();
-                tokio::spawn(
-                    async move { currency::follow(&node, committed.index, arrived).await },
-                );
-            }
-            reply_from(node, send, answer).await
+            reply_from(node, send, answer.await).await
         }
         RaftCall::Snapshot(vote, bytes) => {
             let snapshot = snapshot::describe(bytes)?;

@@ -94,6 +94,22 @@ async fn two_lost_disks_beside_a_stale_one_hold_the_fleet_even_if_that_one_ran_t
 }
 
 #[tokio::test]
+async fn a_leader_that_was_cut_off_judges_the_disks_that_come_back() {
+    let mut cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let others = cluster.all_but(&[leader]);
+    cluster.isolate(&[leader]);
+    cluster.settle_among(&others).await;
+    cluster.revoke(others[0], &["thief"]).await.unwrap();
+    cluster.kill(others.clone()).await;
+    cluster.wipe(&others);
+    cluster.heal();
+    cluster.run(others).await;
+    cluster.settle().await;
+    (0..3).for_each(|e| assert_eq!(cluster.edge(e).status().hold, Some(HoldReason::LostDisks)));
+}
+
+#[tokio::test]
 async fn a_lost_mark_holds_the_fleet_and_an_older_order_to_resume_does_not_end_that() {
     let cluster = Cluster::start(1).await;
     let edge = cluster.edge(0);

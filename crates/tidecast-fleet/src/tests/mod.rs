@@ -6,6 +6,7 @@ mod clocks;
 mod cluster;
 mod connections;
 mod contradictions;
+mod currency;
 mod disks;
 mod holds;
 mod members;

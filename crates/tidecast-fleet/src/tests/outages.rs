@@ -10,12 +10,12 @@ use tokio::time::sleep;
 
 use super::cluster::{Cluster, name, until};
 use super::contradictions::until_waiting_for;
+use crate::Error;
 use crate::log::command::Command;
 use crate::log::contents::Write;
 use crate::log::disk;
 use crate::log::types::Entry;
 use crate::tasks::revocations;
-use crate::{Edit, Error};
 
 /// Checks that the edges' clocks agree, and returns how far they are ahead of the boot clock.
 fn clock_offset(cluster: &Cluster, edges: &[u16]) -> f64 {
@@ -262,23 +262,4 @@ async fn edges_restart_one_at_a_time_with_no_lease_lost() {
         cluster.settle().await;
     }
     assert!((clock_offset(&cluster, &cluster.all()) - offset).abs() < 0.1, "fleet time jumped");
-}
-
-#[tokio::test]
-async fn an_edge_that_misses_a_withdrawal_is_no_longer_current_when_that_returns() {
-    let mut cluster = Cluster::start(3).await;
-    for from_everyone in [true, false] {
-        let leader = cluster.settle().await;
-        let (title, missing) =
-            (cluster.publish(leader).await.unwrap(), cluster.all_but(&[leader])[0]);
-        let is_current = |edge| cluster.edge(edge).is_current(tidecast_net::now());
-        until("every edge is current", || (0..3).all(is_current)).await;
-        match from_everyone {
-            true => cluster.isolate(&[missing]),
-            false => cluster.cut(&[leader], &[missing]),
-        }
-        cluster.edit(leader, Edit::Withdraw(title.clone())).await.unwrap();
-        assert!(!cluster.catalogue(missing).titles[&title].withdrawn && !is_current(missing));
-        cluster.heal();
-    }
 }

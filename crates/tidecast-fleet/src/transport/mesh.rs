@@ -125,6 +125,12 @@ impl Mesh {
         peers.iter().filter_map(|(edge, peer)| Some((*edge, peer.session()?))).collect()
     }
 
+    /// The same numbers, with the last of each edge that is down.
+    pub fn latest_sessions(&self) -> Vec<(EdgeId, u64)> {
+        let peers = self.peers.read().unwrap();
+        peers.iter().map(|(edge, peer)| (*edge, peer.latest_session())).collect()
+    }
+
     /// How many edges must be ahead of this one to show that its clock stood still: two, so that one
     /// fast clock shows nothing, unless only one answers.
     pub(super) fn witnesses(&self) -> usize {

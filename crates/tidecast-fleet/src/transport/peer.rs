@@ -44,7 +44,7 @@ pub struct PeerConnections {
 struct Control {
     latest: Option<Connection>,
     answering: bool,
-    /// Counts the times that the peer has begun to answer.
+    /// Drawn anew each time that the peer begins to answer.
     session: u64,
     /// How many renewals there had been when the connection was dialled.
     renewals: u64,
@@ -91,6 +91,11 @@ impl PeerConnections {
     pub fn session(&self) -> Option<u64> {
         let control = self.control.borrow();
         control.answering.then_some(control.session)
+    }
+
+    /// The present session, or the last one if the peer is down.
+    pub fn latest_session(&self) -> u64 {
+        self.control.borrow().session
     }
 
     /// Replaces the control connection with one that has both ends' present certificates, and resolves
@@ -154,7 +159,7 @@ async fn maintain(
         (connection, certificate, renewals.unwrap_or(least))
     };
     let (mut connection, mut certificate, mut renewals) = dial_after(0).await;
-    for session in 0.. {
+    loop {
         tracing::debug!(%peer, "a peer is up");
         // The certificate may have been revoked while the peer was silent.
         let (since, answering) = (Instant::now(), gatekeeper.check(&certificate).is_ok());
@@ -162,7 +167,7 @@ async fn maintain(
         report.send_replace(Control {
             latest: Some(connection.clone()),
             answering,
-            session,
+            session: rand::random(),
             renewals,
         });
         tokio::select! {

@@ -1,6 +1,7 @@
 //! Who a console is and which title it wants, by its token. A connection has one title, so a
 //! token's limit on titles is checked when it is shown, and then covers every key and every block.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::Catalogue;
@@ -10,7 +11,7 @@ use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayKey;
-use tidecast_wire::token::{Claims, Fingerprint};
+use tidecast_wire::token::{Claims, Fingerprint, TokenKeys};
 
 use super::connections::{Connections, Tell};
 use crate::base::moment::Moment;
@@ -32,8 +33,9 @@ pub(super) struct Identity {
 
 /// What vouches for an identity.
 enum Voucher {
-    /// The key that signed its token.
-    TokenKey(Fingerprint),
+    /// The key that signed its token, with the settings under which the token was accepted, if the log had keys.
+    /// A key may be removed and added again with others, and this edge need never see it absent.
+    TokenKey(Fingerprint, Option<Arc<TokenKeys>>),
     /// The map, which lists it as a relay.
     Map(Box<RelayKey>),
 }
@@ -66,7 +68,7 @@ impl Identity {
         Ok(Self {
             console,
             name,
-            voucher: Voucher::TokenKey(key),
+            voucher: Voucher::TokenKey(key, catalogue.token_keys.clone()),
             expires,
             is_warned,
             mark,
@@ -89,7 +91,9 @@ impl Identity {
         if !self.renewals.try_spend(now, RENEWAL_COST.0, RENEWAL_COST.1) {
             return Err(Refusal::Overloaded);
         }
-        let renewed = Self::accept((token, self.name.clone()), catalogue, connections)?;
+        // An edge that is not current may have missed the key that signed it.
+        let renewed = Self::accept((token, self.name.clone()), catalogue, connections)
+            .map_err(|reason| if connections.is_current() { reason } else { Refusal::NoQuorum })?;
         if renewed.console != self.console {
             return Err(Refusal::BadToken);
         }
@@ -99,11 +103,16 @@ impl Identity {
 
     /// Whether its token is still good, at this many seconds since 1970.
     pub fn check(&self, catalogue: &Catalogue, wall_clock: u64) -> Result<(), Refusal> {
-        let key = match &self.voucher {
-            Voucher::TokenKey(key) => key,
+        let (key, then) = match &self.voucher {
+            Voucher::TokenKey(key, then) => (key, then),
             Voucher::Map(key) => return relay_for(**key, &self.name, catalogue).map(drop),
         };
-        if catalogue.token_keys.as_ref().is_some_and(|keys| !keys.contains_key(key)) {
+        let has_changed = |now: &Arc<TokenKeys>| match then {
+            Some(then) => !Arc::ptr_eq(then, now) && then.get(key) != now.get(key),
+            // The key in an edge's config has no settings.
+            None => now.get(key).is_none_or(|now| *now != now.public.clone().into()),
+        };
+        if catalogue.token_keys.as_ref().is_some_and(has_changed) {
             Err(Refusal::BadToken)
         } else if wall_clock >= self.expires {
             Err(Refusal::TokenExpired)

@@ -2,7 +2,7 @@
 
 use tidecast_wire::message::Request;
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::token::{Claims, PublicKey, TokenKeys};
+use tidecast_wire::token::{Claims, PublicKey, TokenKey, TokenKeys};
 
 use crate::room_for;
 use crate::test_shard::{TestShard, Told};
@@ -111,4 +111,27 @@ fn a_member_is_refused_once_its_tokens_key_is_removed() {
     shard.edge.catalogue.token_keys = Some(Default::default());
     assert_eq!(shard.run_until(16_000), [(0, Told::Refused(Refusal::BadToken))]);
     assert_gets_nothing_more(&mut shard);
+}
+
+#[test]
+fn a_member_is_refused_if_its_key_comes_back_with_other_settings() {
+    let key = TokenKey::from(PublicKey::EdDSA(vec![1; 32]));
+    let trusting = |key: &TokenKey| Some(TokenKeys::from([(key.id(), key.clone())]).into());
+    let mut shard = member();
+    shard.edge.catalogue.token_keys = trusting(&key);
+    renew(&mut shard, Claims { key: key.id(), ..claims() });
+    shard.edge.catalogue.token_keys = trusting(&key);
+    assert_eq!(shard.run_until(15_000), [(0, Told::Key(3))]);
+    let narrowed = TokenKey { title_prefix: Some("red-".parse().unwrap()), ..key };
+    shard.edge.catalogue.token_keys = trusting(&narrowed);
+    assert_eq!(shard.run_until(16_000), [(0, Told::Refused(Refusal::BadToken))]);
+    assert_gets_nothing_more(&mut shard);
+}
+
+#[test]
+fn an_edge_that_is_not_current_passes_no_judgement_on_a_new_token() {
+    let mut shard = member();
+    shard.transcript.is_stale = true;
+    let unknown = Request::RenewToken(String::new());
+    assert_eq!(shard.say(0, unknown), [Told::Refused(Refusal::NoQuorum)]);
 }

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::protocol::{
-    Answer, Done, Failure, Locked, Lockout, LogEnd, Network, Report, Request, Revocations,
+    Answer, Done, Failure, Locked, Lockout, LogEnd, Network, Report, Request, Revocations, Titles,
     TrustedKeys, Unmarked,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
@@ -157,6 +157,7 @@ impl Server {
                 };
                 reply(send, seen.map(|seen| LogEnd { seen })).await
             }
+            Request::Titles {} => reply(send, Ok(Titles { titles: self.titles() })).await,
             Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
             Request::SetNetwork { seen, map } => {
                 confirm(send, self.edit(seen, Edit::SetNetwork(map))).await
@@ -242,6 +243,9 @@ impl Server {
         if needs_majority {
             agreed(self.fleet.confirm_caller(caller).boxed()).await?;
         }
+        if request.reads_catalogue() {
+            agreed(self.fleet.catch_up().boxed()).await?;
+        }
         if !request.is_a_change() || is_owner(caller) || self.has_heard_owner.load(Relaxed) {
             return Ok(());
         }
@@ -280,7 +284,7 @@ impl Server {
 
     fn ready(&self) -> Answer<Done> {
         let status = self.fleet.status();
-        if status.caught_up && status.leader.is_some() {
+        if status.current && status.leader.is_some() {
             return Ok(Done {});
         }
         let waiting_for = status.waiting_for.unwrap_or_else(|| "a leader".into());

@@ -102,6 +102,12 @@ impl Server {
         self.edited(name)
     }
 
+    /// Every title, without its copies.
+    pub(super) fn titles(&self) -> Vec<TitleStatus> {
+        let catalogue = self.fleet.catalogue().borrow().clone();
+        catalogue.titles.iter().map(|(name, title)| TitleStatus::new(name.clone(), title)).collect()
+    }
+
     fn edited(&self, name: Name) -> Answer<TitleStatus> {
         let title = self.title(&name).ok_or_else(|| Failure::NotNow("it lost its log".into()))?;
         Ok(TitleStatus::new(name, &title))
