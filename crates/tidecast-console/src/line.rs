@@ -5,7 +5,7 @@
 //! ranges, in room that it makes for them.
 //!
 //! Each download has a connection of its own, and an edge ends a console's oldest when it opens a
-//! ninth. So those that don't have the line also queue to connect.
+//! ninth. So those that don't have the line also queue to connect, by priority and then in order.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -210,7 +210,9 @@ impl Shared {
         let is_ahead = |(other, member): &(&u64, &Member)| match member.slot {
             _ if self.holder == Some(**other) => false,
             Slot::Unneeded => false,
-            Slot::Queued(at) => (at, **other) < (since, id),
+            Slot::Queued(at) => {
+                (Reverse(member.claim.priority), at, **other) < (Reverse(claim.priority), since, id)
+            }
             Slot::Taken(at) => now - at < SLOT_TIME,
         };
         let new = match old {
@@ -286,5 +288,18 @@ mod tests {
         assert_eq!(connected(later, &claims), [0, 2, 3, 4, 5]);
         assert_eq!(connected(start + SLOT_TIME, &claims), [0, 2, 3, 4, 5, 6, 7, 8, 9]);
         assert_eq!(connected(start + 2 * SLOT_TIME, &claims).len(), 10);
+    }
+
+    #[test]
+    fn a_higher_priority_goes_first_in_the_queue_to_connect() {
+        let (line, start) = (Line::new(), Time::default());
+        let mut places: Vec<_> = (0..10).map(|_| line.join(start, Waker::new().unwrap())).collect();
+        let (last, usual) = (places.pop().unwrap(), Claim::default());
+        places.iter().for_each(|place| _ = place.exchange(start, usual));
+        let urgent = Claim { priority: 1, ..usual };
+        assert!(!last.exchange(start, urgent).may_connect);
+        places.remove(0);
+        assert!(!places[3].exchange(start, usual).may_connect);
+        assert!(last.exchange(start, urgent).may_connect);
     }
 }

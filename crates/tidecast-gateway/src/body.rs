@@ -17,22 +17,25 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::Frame;
-use tidecast_console::{Name, ProvenReader};
-use tokio::sync::mpsc;
+use tidecast_console::{Layout, Name, ProvenReader};
+use tokio::sync::mpsc::{self, OwnedPermit};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Gateway;
 use crate::demand::ClientName;
 use crate::limit::Limit;
+use crate::names::PATIENCE;
 use crate::object::{Lease, State};
 use crate::pace::Pace;
 use crate::problem::Problem;
 use crate::unread::Ends;
 
-/// What one read of the disk takes in, which is the largest block. A response holds up to three.
+/// What one read of the disk takes in, which is the largest block. A response holds up to two.
 const CHUNK: u64 = 256 << 10;
 /// A drip is just over the 1 KiB a second below which some clients give up.
 const DRIP: u64 = 640;
+/// When its block is late, a drip is at most this share of what is left, which then lasts over a minute.
+const LAST_DRIPS: u64 = 16;
 const DRIP_INTERVAL: Duration = Duration::from_millis(500);
 /// What is held back before a missing block, which lasts for 14 minutes.
 const RESERVE: u64 = 1 << 20;
@@ -53,6 +56,10 @@ const TRIAL: (u64, u64) = (2000, 2 << 20);
 const TRIAL_BEGINS: Duration = Duration::from_secs(2);
 /// A response ends when it has had nothing to send for this long, and the download knows why.
 const GIVE_UP: Duration = Duration::from_secs(60);
+/// A client that takes nothing for this long is cut off, so that its title can be evicted.
+pub(crate) const STUCK: Duration = Duration::from_secs(300);
+/// One that has taken nothing for this long is sent no more, so the fleet is not asked about its title.
+const UNREAD: Duration = Duration::from_secs(10);
 
 /// A piece of a response's body.
 pub(crate) enum Piece {
@@ -95,6 +102,7 @@ impl hyper::body::Body for Body {
 pub(crate) struct Writer {
     gateway: Arc<Gateway>,
     name: Name,
+    layout: Layout,
     lease: Lease,
     chunks: mpsc::Sender<Bytes>,
     ends: Ends,
@@ -116,13 +124,16 @@ pub(crate) struct Writer {
 pub(crate) enum Cut {
     ClientLeft,
     Problem(Problem),
+    /// Not even what is queued for the client may be sent.
+    Refused(Problem),
+    Stuck,
 }
 
 impl Writer {
-    /// `ranges` are the pieces of the object that it will be given to write.
+    /// `ranges` are the pieces of the object that it will be given to write. Its request came at `asked`.
     pub fn new(
         gateway: Arc<Gateway>,
-        (name, ends, client): (Name, Ends, ClientName),
+        (name, ends, client, asked): (Name, Ends, ClientName, Instant),
         lease: Lease,
         ranges: Vec<Range<u64>>,
         is_hurried: bool,
@@ -130,11 +141,12 @@ impl Writer {
         let ((chunks, body), now, object) = (mpsc::channel(1), Instant::now(), lease.object());
         let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
         let wanted_from =
-            now + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
+            asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
         let writer = Self {
             gateway,
             name,
+            layout: object.layout,
             lease,
             chunks,
             ends,
@@ -150,13 +162,38 @@ impl Writer {
         (writer, Body::Stream(body))
     }
 
+    /// Waits until it has a byte to send, as a failure can be the response's status until then.
+    pub async fn begin(&mut self, deadline: Instant) -> Result<(), Problem> {
+        let start = self.rest[0].start;
+        loop {
+            let State { reader, hindrance, failure, .. } = self.state().await?;
+            let lacks = |range: &Range<u64>| proven_until(&reader, range.start) < range.end;
+            if let Some(problem) = failure.filter(|_| self.rest.iter().any(lacks)) {
+                return Err(problem);
+            } else if proven_until(&reader, start) > start {
+                return Ok(());
+            } else if Instant::now() >= deadline {
+                self.lease.object().demand().promise(start);
+                let own = if reader.is_some() { Problem::NoFirstBlock } else { Problem::Opening };
+                return Err(hindrance.unwrap_or(own));
+            } else if reader.is_some() {
+                self.state_need(reader.as_ref());
+            }
+            let until = deadline.min(Instant::now() + DRIP_INTERVAL);
+            let _looks_again = timeout_at(until, self.lease.state.changed()).await;
+        }
+    }
+
     pub async fn write(mut self, pieces: Vec<Piece>) -> Result<(), Cut> {
-        let length = self.lease.object().layout.length();
+        let length = self.layout.length();
         let is_slice =
             matches!(&pieces[..], [one] if one.len() <= SLICE_BYTES && one.len() < length);
         for piece in pieces {
             match piece {
-                Piece::Text(text) => self.send(text.into()).await?,
+                Piece::Text(text) => {
+                    let room = self.room().await?;
+                    self.send(room, text.into());
+                }
                 Piece::Object(range) if range.is_empty() => {}
                 Piece::Object(_) => self.write_range(is_slice).await?,
             }
@@ -168,18 +205,12 @@ impl Writer {
     async fn write_range(&mut self, is_slice: bool) -> Result<(), Cut> {
         let began = Instant::now();
         while let Some(rest) = self.rest.front().cloned().filter(|rest| !rest.is_empty()) {
+            let room = self.room().await?;
             let State { reader, hindrance, failure, .. } =
-                self.lease.state.borrow_and_update().clone();
-            let proven_to = reader.as_ref().map_or(rest.start, |it| it.proven_until(rest.start));
+                self.state().await.map_err(Cut::Problem)?;
+            let proven_to = proven_until(&reader, rest.start);
             let ahead = proven_to.min(rest.end) - rest.start;
             let (now, next_drip) = (Instant::now(), self.last_sent + DRIP_INTERVAL);
-            let problem = failure.as_ref().or(hindrance.as_ref());
-            let is_twins = problem
-                .filter(|it| it.is_about_the_name() && self.lease.object().name != self.name);
-            if let Some(problem) = is_twins.filter(|_| proven_to < rest.end) {
-                self.take_over(problem.clone()).await?;
-                continue;
-            }
             let is_overdue = is_slice && proven_to < rest.end && now - began >= SLICE_WAIT;
             if is_overdue && !self.is_hurried {
                 self.is_hurried = self.lease.object().demand().may_hurry_slice(SLICE_WAIT);
@@ -188,7 +219,7 @@ impl Writer {
             let length = match () {
                 () if proven_to >= rest.end || failure.is_some() => ahead,
                 () if ahead > held => ahead - held,
-                () if now >= next_drip => ahead.min(DRIP),
+                () if now >= next_drip => ahead.div_ceil(LAST_DRIPS).min(DRIP),
                 () => 0,
             };
             if let Some(reader) = reader.filter(|_| length > 0) {
@@ -197,7 +228,7 @@ impl Writer {
                 let bytes = self.read(reader, rest.start..end).await?;
                 self.gateway.metrics.sent_bytes.inc_by(bytes.len() as u64);
                 self.rest[0].start += bytes.len() as u64;
-                self.send(bytes).await?;
+                self.send(room, bytes);
             } else if let Some(why) = failure.or(hindrance.filter(|_| now > next_drip + GIVE_UP)) {
                 return Err(Cut::Problem(why));
             } else {
@@ -231,7 +262,7 @@ impl Writer {
             return 0;
         };
         let lacking: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
-        let ahead = if first.end == next.end { first.start - next.start } else { u64::MAX };
+        let ahead = if gap(next).is_empty() { u64::MAX } else { first.start - next.start };
         let may_try = lacking >= SHORTEST_TRIED && ahead <= RESERVE && !self.is_hurried;
         let trial = (lacking / TRIAL.0).max(TRIAL.1.min(lacking / 16));
         if may_try && !self.pace.is_on_trial() && !self.pace.is_paused() && self.lease.is_whole() {
@@ -246,7 +277,7 @@ impl Writer {
         let is_timed = is_slow || (cap_bps.is_some() && self.pace.is_on_trial());
         let awaited = match () {
             () if is_timed || self.pace.is_paused() => 0,
-            () if self.is_scan => self.lease.object().layout.length() - first.start,
+            () if self.is_scan => self.layout.length() - first.start,
             () => lacking,
         };
         // Whether the object is fetched whole depends on what this response awaits.
@@ -290,14 +321,23 @@ impl Writer {
         self.lease.object().demand().limit(&self.client).map(with).unwrap_or_default()
     }
 
-    /// Ends a download under another name of the same bytes, which the fleet has stopped serving, and
-    /// starts one under this response's own.
-    async fn take_over(&mut self, problem: Problem) -> Result<(), Cut> {
-        let object = self.lease.object();
-        self.gateway.note(&object.name, &problem);
-        object.fail(problem);
-        self.lease = self.gateway.lease(&self.name, object.layout).await.map_err(Cut::Problem)?;
-        Ok(())
+    /// The object's state. If the fleet has stopped serving a download under another name of the same
+    /// bytes, it first ends that, and starts one under this response's own.
+    async fn state(&mut self) -> Result<State, Problem> {
+        loop {
+            let state = self.lease.state.borrow_and_update().clone();
+            let (object, problem) =
+                (self.lease.object(), state.failure.as_ref().or(state.hindrance.as_ref()));
+            let lacks = |range: &Range<u64>| proven_until(&state.reader, range.start) < range.end;
+            let is_twins = |it: &&Problem| it.is_about_the_name() && object.name != self.name;
+            let Some(problem) = problem.filter(is_twins).filter(|_| self.rest.iter().any(lacks))
+            else {
+                return Ok(state);
+            };
+            object.fail(problem.clone());
+            self.lease =
+                self.gateway.lease(&self.name, self.layout, Instant::now() + PATIENCE).await?;
+        }
     }
 
     async fn read(&self, reader: ProvenReader, range: Range<u64>) -> Result<Bytes, Cut> {
@@ -315,18 +355,37 @@ impl Writer {
         })
     }
 
-    async fn send(&mut self, bytes: Bytes) -> Result<(), Cut> {
-        // A client that has stopped reading must show while the send waits.
-        while self.chunks.capacity() == 0
-            && timeout_at(self.pace.next_look(), self.chunks.reserve()).await.is_err()
-        {
+    /// Waits until the client can take a chunk, and the fleet allows that.
+    async fn room(&mut self) -> Result<OwnedPermit<Bytes>, Cut> {
+        loop {
+            let (next_look, stalled_for) = (self.pace.next_look(), self.pace.stalled_for());
+            if stalled_for >= STUCK {
+                return Err(Cut::Stuck);
+            } else if stalled_for >= UNREAD {
+                if timeout_at(next_look, self.chunks.closed()).await.is_ok() {
+                    return Err(Cut::ClientLeft);
+                }
+            } else {
+                let room = timeout_at(next_look, self.chunks.clone().reserve_owned()).await;
+                self.gateway.names.allow(&self.name, self.layout).await.map_err(Cut::Refused)?;
+                if let Ok(room) = room {
+                    return room.map_err(|_| Cut::ClientLeft);
+                }
+            }
+            // A client that has stopped reading, or has begun again, must show meanwhile.
             self.state_need(self.lease.object().state().reader.as_ref());
         }
-        self.pace.note_sent(bytes.len() as u64);
-        self.chunks.send(bytes).await.map_err(|_| Cut::ClientLeft)?;
-        self.last_sent = Instant::now();
-        Ok(())
     }
+
+    fn send(&mut self, room: OwnedPermit<Bytes>, bytes: Bytes) {
+        self.pace.note_sent(bytes.len() as u64);
+        room.send(bytes);
+        self.last_sent = Instant::now();
+    }
+}
+
+pub(crate) fn proven_until(reader: &Option<ProvenReader>, offset: u64) -> u64 {
+    reader.as_ref().map_or(offset, |reader| reader.proven_until(offset))
 }
 
 /// The first `most` bytes of `ranges`.

@@ -25,6 +25,8 @@ const SCAN: (u64, u64) = (400, 8 << 20);
 const MAX_RUNS: usize = 64;
 /// Channels go on this long after the last response that needed them, for a client's next request.
 const LINGER: Duration = Duration::from_secs(3);
+/// Bytes that clients were told to come back for, and that are fetched meanwhile.
+const MAX_PROMISED: usize = 16;
 /// Clients whose limits are remembered. Any more are served as if they had none.
 const MAX_CLIENTS: usize = 64;
 
@@ -35,6 +37,8 @@ pub(crate) struct Demand {
     next_id: u64,
     last_left: Instant,
     lingers_until: Instant,
+    /// The first bytes of responses that were refused for want of them. The latest is last.
+    promised: Vec<u64>,
     short_ranges_left: u64,
     /// The latest is last.
     runs: Vec<Run>,
@@ -72,6 +76,7 @@ impl Demand {
             next_id: 0,
             last_left: now,
             lingers_until: now,
+            promised: Vec::new(),
             short_ranges_left: (length / SHORT_RANGES.0).max(SHORT_RANGES.1),
             runs: Vec::new(),
             slice_hurried: now,
@@ -122,8 +127,17 @@ impl Demand {
     /// Shortest first, so that a long range does not starve a response that needs one block.
     pub fn wants(&self) -> Vec<Range<u64>> {
         let mut ranges: Vec<_> = self.needs.values().flat_map(|need| need.wants.clone()).collect();
+        ranges.extend(self.promised.iter().map(|offset| *offset..offset + 1));
         ranges.sort_by_key(|range| range.end - range.start);
         ranges
+    }
+
+    /// Goes on wanting a byte with no response, so that a block which takes longer than a request may
+    /// wait is there when its client comes back.
+    pub fn promise(&mut self, offset: u64) {
+        self.promised.retain(|other| *other != offset);
+        self.promised.drain(..self.promised.len().saturating_sub(MAX_PROMISED - 1));
+        self.promised.push(offset);
     }
 
     /// Notes a request for `range`, and returns whether its client seems to read on to the end.

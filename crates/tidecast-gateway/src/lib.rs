@@ -1,10 +1,11 @@
 //! An HTTP server that gets its files from a Tidecast fleet, so that any HTTP client gets multicast.
 //!
-//! A request names a title. `names` asks the fleet which object that is, and `selection` which
-//! of its bytes to send. `store` keeps objects by their hashes, so a response never mixes two.
+//! A request names a title. `names` asks the fleet which object that is, `answers` says how long its
+//! word holds, and `selection` which bytes to send. `store` keeps objects by their hashes, so a response never mixes two.
 //! Each `object` has one download, from which every `body` reads, and their `demand` decides what it
 //! fetches.
 
+mod answers;
 mod body;
 mod demand;
 mod fleet;

@@ -1,164 +1,271 @@
-//! Finds out which object a name stands for, and whether the fleet would serve it.
+//! Asks the fleet which object a name stands for, and whether it would serve that.
+//!
+//! A name has at most one question, which runs in the background for as long as someone needs its
+//! answer. So no request cancels it, and the fleet is not asked about a name that nobody reads.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::thread;
+use std::time::Duration;
 
-use tidecast_console::{Control, Error, Event, Layout, Name, Refusal, Wait};
-use tokio::sync::{Mutex as AsyncMutex, Semaphore};
-use tokio::time::{sleep, timeout};
+use tidecast_console::{Control, Download, Error, Event, Layout, Name, Refusal, Wait};
+use tidecast_net::now;
+use tidecast_receiver::WORTH_TELLING;
+use tidecast_wire::time::Time;
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use crate::answers::PATIENCE;
+use crate::answers::{Answers, Service, Standing};
 use crate::problem::Problem;
 use crate::{Fleet, lock};
 
-/// Each question costs an edge a handshake, so its answer is kept this long. A refusal is kept briefly.
-const FRESH: Duration = Duration::from_secs(10);
-const REFUSAL_FRESH: Duration = Duration::from_secs(1);
-/// How long the fleet has to answer, which is enough to find one live edge among 24.
-const PATIENCE: Duration = Duration::from_secs(8);
-/// The same, when an earlier answer can stand in.
-const SHORT_PATIENCE: Duration = Duration::from_secs(3);
 /// A login service's clock may be ahead. Its token is waited for as long as `tidecast get` would.
 const EARLY_TOKEN: Duration = Duration::from_secs(60);
+/// How long a response that has begun waits for a token in place of a refused one, as a download does.
+const RENEWAL: Duration = Duration::from_secs(30);
 /// An edge may learn of a title this long after `publish` has returned.
 const NEWS_DELAY: Duration = Duration::from_millis(300);
-/// An edge allows one console eight connections, and downloads need some of them.
-const AT_ONCE: usize = 4;
-const MAX_NAMES: usize = 4096;
+/// A question ends once nobody has needed it for this long. A client's next try then finds it running.
+const UNNEEDED: Duration = Duration::from_secs(20);
+const TICK: Duration = Duration::from_millis(250);
+/// Questions go first in the line's queue to connect, and leave one of its four places to downloads.
+const AT_ONCE: usize = 3;
+const MAX_QUESTIONS: usize = 4096;
 
 pub(crate) struct Names {
     fleet: Arc<Fleet>,
-    /// Requests for one name wait at its lock, and share one answer.
-    known: Mutex<HashMap<Name, Arc<AsyncMutex<Option<Answer>>>>>,
-    questions: Semaphore,
-    /// When the fleet last answered a question.
-    answered: Mutex<Instant>,
+    answers: Mutex<Answers>,
+    questions: Mutex<HashMap<Name, Question>>,
+    turns: Semaphore,
+    /// Wakes those who wait for an answer.
+    news: watch::Sender<()>,
 }
 
-#[derive(Clone)]
-pub(crate) struct Found {
-    pub layout: Layout,
-    /// Why this is an earlier answer, if it is.
-    pub outage: Option<Problem>,
-}
-
-struct Answer {
-    outcome: Result<Found, Problem>,
-    fresh_until: Instant,
-}
-
-/// Ends a question that nobody waits for any more.
-struct CancelOnDrop(Control);
-
-impl Drop for CancelOnDrop {
-    fn drop(&mut self) {
-        self.0.cancel();
-    }
+struct Question {
+    needed: Time,
+    /// When its hello went out, or else when it began.
+    asked: Time,
+    /// What holds it up, and since when.
+    hindrance: Option<(Problem, Time)>,
+    /// Once it has its turn.
+    control: Option<Control>,
 }
 
 impl Names {
     pub fn new(fleet: Arc<Fleet>) -> Self {
-        Self {
-            fleet,
-            known: Mutex::default(),
-            questions: Semaphore::new(AT_ONCE),
-            answered: Instant::now().into(),
-        }
+        let (answers, questions, news) = Default::default();
+        Self { fleet, answers, questions, turns: Semaphore::new(AT_ONCE), news }
     }
 
-    pub async fn resolve(&self, name: &Name) -> Result<Found, Problem> {
-        let slot = self.slot(name);
-        let mut slot = slot.lock().await;
-        if let Some(answer) = slot.as_ref().filter(|answer| Instant::now() < answer.fresh_until) {
-            return answer.outcome.clone();
-        }
-        let earlier = slot.as_ref().and_then(|answer| Some(answer.outcome.as_ref().ok()?.layout));
-        let patience = if earlier.is_some() { SHORT_PATIENCE } else { PATIENCE };
-        let (began, mut said) = (Instant::now(), self.ask(name, patience).await);
-        while said == Err(Problem::Refused(Refusal::TokenNotYetValid))
-            && began.elapsed() < EARLY_TOKEN
-        {
-            sleep(REFUSAL_FRESH).await;
-            said = self.ask(name, patience).await;
-        }
-        if said == Err(Problem::Refused(Refusal::UnknownTitle)) {
-            sleep(NEWS_DELAY).await;
-            said = self.ask(name, patience).await;
-        }
-        let outcome = match (said, earlier) {
-            (Ok(layout), _) => Ok(Found { layout, outage: None }),
-            (Err(why), Some(layout)) if why.is_outage() => Ok(Found { layout, outage: Some(why) }),
-            (Err(why), _) => Err(why),
-        };
-        let fresh_until = Instant::now() + if outcome.is_ok() { FRESH } else { REFUSAL_FRESH };
-        *slot = Some(Answer { outcome: outcome.clone(), fresh_until });
-        outcome
-    }
-
-    /// Spares the fleet a question about a name that it is serving blocks of.
-    pub fn confirm(&self, name: &Name, layout: Layout) {
-        if let Ok(mut slot) = self.slot(name).try_lock()
-            && let Some(Answer { outcome: Ok(found), fresh_until }) = &mut *slot
-            && found.layout.object() == layout.object()
-        {
-            (found.outage, *fresh_until) = (None, Instant::now() + FRESH);
-        }
-    }
-
-    /// Has the next request ask the fleet again.
-    pub fn forget(&self, name: &Name) {
-        lock(&self.known).remove(name);
-    }
-
-    fn slot(&self, name: &Name) -> Arc<AsyncMutex<Option<Answer>>> {
-        let mut known = lock(&self.known);
-        if known.len() >= MAX_NAMES {
-            known.retain(|_, slot| Arc::strong_count(slot) > 1);
-        }
-        known.entry(name.clone()).or_default().clone()
-    }
-
-    async fn ask(&self, name: &Name, patience: Duration) -> Result<Layout, Problem> {
-        let hindrance = Arc::new(Mutex::new(Problem::Unreachable(Wait::NoAnswer { foreign: 0 })));
-        // A queue that moves is worth waiting in, however long it is.
-        let mut turn = pin!(self.questions.acquire());
-        let _permit = loop {
-            match timeout(patience, &mut turn).await {
-                Ok(permit) => break permit,
-                Err(_) if lock(&self.answered).elapsed() < patience => {}
-                Err(_) => return Err(Problem::TooManyTitles),
+    /// The object for a new request, and when the request's own wait for it began.
+    pub async fn resolve(self: &Arc<Self>, name: &Name) -> Result<(Layout, Instant), Problem> {
+        let (came, mut news) = (Instant::now(), self.news.subscribe());
+        let mut began = came;
+        loop {
+            let is_late = began.elapsed() >= PATIENCE;
+            match self.standing(name) {
+                Standing::Fresh(Err(Problem::Refused(Refusal::TokenNotYetValid)))
+                    if came.elapsed() < EARLY_TOKEN =>
+                {
+                    began = Instant::now()
+                }
+                Standing::Fresh(outcome) => return Ok((outcome?, began)),
+                Standing::StandsIn(layout) => return Ok((layout, began)),
+                _ if is_late => return Err(self.hindrance(name)),
+                _ => {}
             }
-        };
-        let question = async {
-            let download = self.fleet.download(name).on_one_thread();
-            let (control, hindrance) = (download.control(), hindrance.clone());
-            let fleet = self.fleet.clone();
-            let _guard = CancelOnDrop(control.clone());
-            let look_up = move || {
-                download.look_up(&mut |event| {
-                    if let Event::Refused { reason: Some(why), retry_after: Some(Duration::ZERO) } =
-                        event
+            let _looks_again = timeout(TICK, news.changed()).await;
+        }
+    }
+
+    /// Waits until a response may go on sending `layout` as `name`.
+    pub async fn allow(self: &Arc<Self>, name: &Name, layout: Layout) -> Result<(), Problem> {
+        let (came, mut news) = (Instant::now(), self.news.subscribe());
+        let mut began = came;
+        loop {
+            match self.standing(name) {
+                Standing::Fresh(Ok(it)) | Standing::Ageing(it) | Standing::StandsIn(it) => {
+                    let is_same = it.object() == layout.object();
+                    return is_same.then_some(()).ok_or(Problem::Refused(Refusal::Replaced));
+                }
+                Standing::Fresh(Err(it)) if it.is_about_the_token() && came.elapsed() < RENEWAL => {
+                    began = Instant::now()
+                }
+                Standing::Fresh(Err(problem)) => return Err(problem),
+                Standing::Unknown if began.elapsed() >= PATIENCE => {
+                    return Err(self.hindrance(name));
+                }
+                Standing::Unknown => {}
+            }
+            let _looks_again = timeout(TICK, news.changed()).await;
+        }
+    }
+
+    /// A download of `layout`, which passes on what edges tell it of `name`.
+    pub fn download(self: &Arc<Self>, name: &Name, layout: Layout) -> Download {
+        let (names, name, mut unicast_bytes) = (self.clone(), name.clone(), 0);
+        self.fleet.download(&name).reveal_channel_keys().observe(move |event| {
+            names.hear(event);
+            let renew = |service| lock(&names.answers).renew(now(), (&name, layout), service);
+            match event {
+                Event::Key { ends, .. } => renew(Service::Key(*ends)),
+                Event::Progress(progress) => {
+                    if std::mem::replace(&mut unicast_bytes, progress.unicast_bytes) < unicast_bytes
                     {
-                        fleet.note_refused_renewal(why);
-                    } else if let Some(problem) = Problem::of_event(&event) {
-                        if !problem.is_outage() {
-                            control.cancel();
-                        }
-                        *lock(&hindrance) = problem;
+                        renew(Service::Block);
                     }
-                })
-            };
-            tokio::task::spawn_blocking(look_up).await
-        };
-        let outcome = timeout(patience, question).await;
-        if outcome.is_ok() {
-            *lock(&self.answered) = Instant::now();
+                }
+                _ => {
+                    Problem::of_event(event).iter().for_each(|problem| names.doubt(&name, problem))
+                }
+            }
+        })
+    }
+
+    /// A download may learn of a ban before the last answer has run out.
+    pub fn doubt(&self, name: &Name, problem: &Problem) {
+        lock(&self.answers).doubt(now(), name, problem);
+    }
+
+    pub fn token_changed(&self, token: &str) {
+        let questions = lock(&self.questions);
+        questions.values().flat_map(|it| &it.control).for_each(|it| it.renew_token(token));
+        drop(questions);
+        lock(&self.answers).token_changed(now());
+    }
+
+    /// Asks the fleet too, if that is due.
+    fn standing(self: &Arc<Self>, name: &Name) -> Standing {
+        // A question leaves only after its answer is in, so one that has just ended is not put again.
+        let (mut questions, now) = (lock(&self.questions), now());
+        let standing = lock(&self.answers).standing(now, name);
+        if matches!(standing, Standing::Fresh(_)) {
+            return standing;
         }
+        if let Some(question) = questions.get_mut(name) {
+            question.needed = now;
+        } else if questions.len() < MAX_QUESTIONS {
+            let question = Question { needed: now, asked: now, hindrance: None, control: None };
+            questions.insert(name.clone(), question);
+            tokio::spawn(self.clone().ask(name.clone()));
+        }
+        standing
+    }
+
+    /// What holds up the name's question, or else those that are ahead of it.
+    fn hindrance(&self, name: &Name) -> Problem {
+        let questions = lock(&self.questions);
+        let mut own_first = questions.get(name).into_iter().chain(questions.values());
+        let found = own_first.find_map(|question| question.hindrance.clone());
+        found.map_or(Problem::TooManyTitles, |(problem, _)| problem)
+    }
+
+    async fn ask(self: Arc<Self>, name: Name) {
+        let turn = self.turns.acquire().await;
+        let mut outcome = self.look_up(&name).await;
+        if outcome == Some(Err(Problem::Refused(Refusal::UnknownTitle))) {
+            sleep(NEWS_DELAY).await;
+            outcome = self.look_up(&name).await;
+        }
+        let asked = self.question(&name, |question| question.asked).unwrap_or_default();
+        drop(turn);
+        let is_unknown = lock(&self.answers).standing(now(), &name) == Standing::Unknown;
         match outcome {
-            Err(_) | Ok(Ok(Err(Error::Cancelled))) => Err(lock(&hindrance).clone()),
-            Ok(Ok(outcome)) => Ok(outcome?),
-            Ok(Err(failed)) => Err(Problem::Local(failed.to_string())),
+            // A failure of the gateway's own, such as a lack of sockets, takes back no edge's word.
+            Some(Err(problem)) if !problem.is_verdict() && !is_unknown => sleep(TICK).await,
+            Some(outcome) => lock(&self.answers).answer((asked, now()), &name, outcome),
+            None => {}
         }
+        lock(&self.questions).remove(&name);
+        self.news.send_replace(());
+    }
+
+    /// `None` if it was given up.
+    async fn look_up(self: &Arc<Self>, name: &Name) -> Option<Result<Layout, Problem>> {
+        let is_needed = |question: &mut Question| now() - question.needed < UNNEEDED;
+        self.question(name, is_needed)?.then_some(())?;
+        let download = self.fleet.download(name).on_one_thread();
+        let (control, (done, mut outcome)) = (download.control(), oneshot::channel());
+        control.set_priority(i32::MAX);
+        self.question(name, |it| {
+            (it.asked, it.hindrance, it.control) = (now(), None, Some(control.clone()))
+        });
+        let (names, its_name) = (self.clone(), name.clone());
+        let run = move || _ = done.send(names.run(&its_name, download));
+        if let Err(failed) = thread::Builder::new().name("question".into()).spawn(run) {
+            return Some(Err(Problem::Local(failed.to_string())));
+        }
+        loop {
+            if let Ok(outcome) = timeout(TICK, &mut outcome).await {
+                return outcome.ok()?;
+            }
+            let (is_needed, hindrance) =
+                self.question(name, |it| (is_needed(it), it.hindrance.clone()))?;
+            match hindrance {
+                _ if !is_needed => control.cancel(),
+                Some((problem, since)) if problem.is_silence() => {
+                    lock(&self.answers).hear_nothing(now(), since - WORTH_TELLING);
+                }
+                // Any other hindrance would hold up the next name too.
+                Some((Problem::Refused(Refusal::Filling), since)) if now() - since > PATIENCE => {
+                    control.cancel()
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn run(&self, name: &Name, download: Download) -> Option<Result<Layout, Problem>> {
+        let (control, mut verdict) = (download.control(), None);
+        let outcome = download.look_up(&mut |event| {
+            self.hear(&event);
+            if let Event::Refused { reason: Some(why), retry_after: Some(Duration::ZERO) } = event {
+                self.fleet.note_refused_renewal(why);
+            }
+            match (Problem::of_event(&event), event) {
+                (Some(problem), _) if problem.is_verdict() => {
+                    verdict = Some(problem);
+                    control.cancel();
+                }
+                (Some(problem), _) => _ = self.question(name, |question| question.hinder(problem)),
+                (None, Event::Connected(_)) => _ = self.question(name, Question::connected),
+                _ => {}
+            }
+        });
+        match outcome {
+            Err(Error::Cancelled) => verdict.map(Err),
+            outcome => Some(outcome.map_err(Problem::from)),
+        }
+    }
+
+    fn hear(&self, event: &Event) {
+        if let Event::Connected(edge) = event {
+            self.fleet.note_edge(*edge);
+        }
+        let is_answer = matches!(event, Event::Waiting(Wait::NoHandshake | Wait::NoBlocks));
+        if is_answer
+            || matches!(event, Event::Connected(_) | Event::Refused { .. } | Event::Key { .. })
+        {
+            lock(&self.answers).hear_edge(now());
+        }
+    }
+
+    fn question<T>(&self, name: &Name, with: impl FnOnce(&mut Question) -> T) -> Option<T> {
+        lock(&self.questions).get_mut(name).map(with)
+    }
+}
+
+impl Question {
+    fn connected(&mut self) {
+        self.asked = now();
+        self.hindrance.take_if(|(problem, _)| matches!(problem, Problem::Unreachable(_)));
+    }
+
+    fn hinder(&mut self, problem: Problem) {
+        let is_same =
+            |last: &Problem| *last == problem || (last.is_silence() && problem.is_silence());
+        let since = self.hindrance.take().filter(|(last, _)| is_same(last)).map(|(_, since)| since);
+        self.hindrance = Some((problem, since.unwrap_or_else(now)));
     }
 }

@@ -42,9 +42,8 @@ pub(crate) struct Object {
 pub(crate) struct State {
     /// Once what was on disk has been proven.
     pub reader: Option<ProvenReader>,
-    /// When that was, and when anything last came.
+    /// When that was.
     opened: Option<Instant>,
-    advanced: Option<Instant>,
     /// Why no block is coming, while the download keeps trying.
     pub hindrance: Option<Problem>,
     /// Why no block will come.
@@ -125,11 +124,6 @@ impl Object {
         is_starting && self.layout.length() >= LARGE_BYTES
     }
 
-    /// Whether the fleet has served it within `time`.
-    pub fn has_advanced_within(&self, time: Duration) -> bool {
-        !self.has_failed() && self.state.borrow().advanced.is_some_and(|at| at.elapsed() < time)
-    }
-
     pub fn state(&self) -> State {
         self.state.borrow().clone()
     }
@@ -186,10 +180,9 @@ impl Object {
                     tracing::info!(title, hash = %self.layout.object(), missing_bytes, "downloading");
                 }
                 metrics.advance(last, progress);
-                state.advanced = Some(Instant::now());
                 state.hindrance.take().is_some() || progress.proven_bytes != last.proven_bytes
             }),
-            Event::Waiting(Wait::Turn | Wait::Storage) => self.state.send_modify(|state| state.hindrance = None),
+            Event::Connected(_) | Event::Waiting(Wait::Turn | Wait::Storage) => self.state.send_modify(|state| state.hindrance = None),
             Event::NoMulticast(cause) => tracing::warn!(title, %cause, "no multicast arrives"),
             Event::TokenExpiring { left } => tracing::warn!(?left, "the token is about to expire"),
             event => {

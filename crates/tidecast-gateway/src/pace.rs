@@ -25,6 +25,8 @@ pub(crate) struct Pace {
     /// A count of sent bytes that the client had not taken at the last look, and since when.
     pending: Option<(u64, Instant)>,
     last_look: Instant,
+    /// When the client last took a byte, or had none to take.
+    last_active: Instant,
     /// Whether the client is being given enough to fall behind.
     is_tested: bool,
 }
@@ -55,6 +57,7 @@ impl Pace {
             backlog: 0,
             pending: None,
             last_look: now,
+            last_active: now,
             is_tested: false,
         }
     }
@@ -79,6 +82,11 @@ impl Pace {
         self.pending.is_some_and(|(_, since)| self.last_look - since >= PAUSED)
     }
 
+    /// How long the client has had bytes to take, and has taken none.
+    pub fn stalled_for(&self) -> Duration {
+        self.last_look - self.last_active
+    }
+
     /// The bytes that the client had not taken at the last look.
     pub fn backlog(&self) -> u64 {
         self.backlog
@@ -96,6 +104,9 @@ impl Pace {
     pub fn look(&mut self, now: Instant, unread: u64, is_slow: bool) -> Look {
         let taken = self.sent.saturating_sub(unread).saturating_sub(self.taken);
         (self.taken, self.backlog, self.last_look) = (self.taken + taken, unread, now);
+        if taken > 0 || unread == 0 {
+            self.last_active = now;
+        }
         self.pending.take_if(|(sent, _)| self.taken >= *sent);
         self.pending = self.pending.or((self.taken < self.sent).then_some((self.sent, now)));
         let is_behind = self.is_tested && self.pending.is_some_and(|(_, at)| now - at >= BEHIND);
@@ -108,5 +119,23 @@ impl Pace {
         };
         self.is_tested = is_slow || is_behind || self.trial.is_some();
         Look { taken, is_behind, has_passed }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_is_stalled_though_its_socket_takes_every_drip() {
+        let start = Instant::now();
+        let mut pace = Pace::new(start);
+        for second in 1..=300 {
+            pace.note_sent(1280);
+            pace.look(start + Duration::from_secs(second), 1280 * second, false);
+        }
+        assert_eq!(pace.stalled_for(), Duration::from_secs(300));
+        pace.look(start + Duration::from_secs(301), 1280 * 299, false);
+        assert_eq!(pace.stalled_for(), Duration::ZERO);
     }
 }

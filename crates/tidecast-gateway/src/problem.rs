@@ -41,6 +41,12 @@ pub(crate) enum Problem {
     StoreInUse,
     #[error("too many titles are being asked for at once")]
     TooManyTitles,
+    #[error("the gateway has as many clients as it can take")]
+    TooManyClients,
+    #[error("the gateway is still checking what its store has of the title")]
+    Opening,
+    #[error("the first bytes have not come yet, as the line is slow or busy with other titles")]
+    NoFirstBlock,
     #[error("the download was stopped")]
     Stopped,
     #[error("{0}")]
@@ -56,6 +62,8 @@ impl Problem {
             Event::Refused { reason, .. } => {
                 Some(Self::Refused(reason.unwrap_or(Refusal::Overloaded)))
             }
+            // These are the gateway's own doing, and pass.
+            Event::Waiting(Wait::Turn | Wait::Storage) => None,
             Event::Waiting(wait) => Some(Self::Unreachable(*wait)),
             _ => None,
         }
@@ -70,11 +78,17 @@ impl Problem {
             Self::Range { .. } => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::Refused(Refusal::UnknownTitle) => StatusCode::NOT_FOUND,
             Self::Refused(Refusal::Withdrawn) => StatusCode::GONE,
-            Self::Refused(Refusal::Lost) | Self::Fleet(_) => StatusCode::BAD_GATEWAY,
-            Self::Refused(reason) if is_about_the_console(*reason) => StatusCode::FORBIDDEN,
-            Self::Refused(_) | Self::StoreInUse | Self::TooManyTitles | Self::Stopped => {
-                StatusCode::SERVICE_UNAVAILABLE
-            }
+            Self::Refused(Refusal::Lost | Refusal::NoQuorum | Refusal::Restored)
+            | Self::Fleet(_) => StatusCode::BAD_GATEWAY,
+            Self::Refused(Refusal::Revoked) => StatusCode::FORBIDDEN,
+            Self::Refused(reason) if reason.needs_another_token() => StatusCode::FORBIDDEN,
+            Self::Refused(_)
+            | Self::StoreInUse
+            | Self::TooManyTitles
+            | Self::TooManyClients
+            | Self::Opening
+            | Self::NoFirstBlock
+            | Self::Stopped => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unreachable(_) => StatusCode::GATEWAY_TIMEOUT,
             Self::TooLarge { .. } | Self::DiskFull { .. } => StatusCode::INSUFFICIENT_STORAGE,
             Self::Local(_) => StatusCode::INTERNAL_SERVER_ERROR,
@@ -94,20 +108,31 @@ impl Problem {
         )
     }
 
-    /// Whether it says only that the fleet can't answer now, and nothing of the title or the token.
-    pub fn is_outage(&self) -> bool {
-        match self {
-            Self::Refused(Refusal::NotReleased | Refusal::Replaced | Refusal::TokenNotYetValid) => {
-                false
-            }
-            Self::Refused(_) => self.status() == StatusCode::SERVICE_UNAVAILABLE,
-            other => matches!(other, Self::Unreachable(_) | Self::TooManyTitles),
-        }
+    /// Whether it holds for every name.
+    pub fn is_about_the_console(&self) -> bool {
+        use Refusal::{BadToken, Revoked, TokenExpired, TokenNotYetValid};
+        matches!(self, Self::Refused(BadToken | Revoked | TokenExpired | TokenNotYetValid))
     }
-}
 
-fn is_about_the_console(reason: Refusal) -> bool {
-    reason.needs_another_token() || reason == Refusal::Revoked
+    /// Whether another token, or time, may mend it.
+    pub fn is_about_the_token(&self) -> bool {
+        matches!(self, Self::Refused(it) if it.needs_another_token() || *it == Refusal::TokenNotYetValid)
+    }
+
+    /// Whether it is the fleet's word on the title or the console, and not on one edge's state.
+    pub fn is_verdict(&self) -> bool {
+        self.is_about_the_name()
+            || self.is_about_the_console()
+            || *self == Self::Refused(Refusal::Lost)
+    }
+
+    /// Whether edges have been dialled, and none has made a sound.
+    pub fn is_silence(&self) -> bool {
+        matches!(
+            self,
+            Self::Unreachable(Wait::NoAnswer { .. } | Wait::NoRoute | Wait::SendsRefused(_))
+        )
+    }
 }
 
 impl From<Error> for Problem {

@@ -1,23 +1,26 @@
 //! Accepts connections, and answers their requests.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_tcp_user_timeout;
-use tidecast_console::{Layout, Name, Refusal};
+use tidecast_console::{Layout, Name};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::body::{Body, Cut, Piece, Writer};
+use crate::body::{Body, Cut, Piece, STUCK, Writer, proven_until};
 use crate::hosts::Hosts;
-use crate::names::{Found, Names};
+use crate::names::{Names, PATIENCE};
 use crate::object::{Lease, State};
 use crate::problem::Problem;
 use crate::selection::{self, Selection};
@@ -25,26 +28,24 @@ use crate::status::Metrics;
 use crate::unread::Ends;
 use crate::{Fleet, Store, response};
 
-/// Connections served at once. More wait in the kernel's backlog.
+/// Connections served at once. As many more are told that the gateway is full, and the rest wait for that.
 pub const MAX_CONNECTIONS: usize = 1024;
-/// How long a connection may take to send its next request.
+/// How long a connection may take to send its next request, and one that is to be refused.
 const IDLE: Duration = Duration::from_secs(30);
-/// A client that takes nothing for this long is cut off, so that its title can be evicted.
-const STUCK_MILLIS: u32 = 300_000;
+const IDLE_WHEN_FULL: Duration = Duration::from_secs(2);
 /// The most that a request's head may take, and that is queued for a client.
 const BUFFER_BYTES: usize = 64 << 10;
-/// How long a response's head waits for the object to open, as a failure could still be its status.
-const OPENING: Duration = Duration::from_secs(2);
-/// How long a request waits for one of too many downloads to end.
-const QUEUEING: Duration = Duration::from_secs(6);
-/// The pause between its looks, and after `accept` fails for want of descriptors.
+/// A request has its first byte or a refusal within this time.
+const FIRST_BYTE: Duration = PATIENCE.saturating_add(Duration::from_secs(1));
+/// The pause between a request's looks for a place among the downloads, and after `accept` fails for
+/// want of descriptors.
 const RETRY: Duration = Duration::from_millis(100);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Serves a fleet's titles over HTTP/1.1.
 pub struct Gateway {
     fleet: Arc<Fleet>,
-    names: Names,
+    pub(crate) names: Arc<Names>,
     store: Arc<Store>,
     hosts: Hosts,
     pub(crate) metrics: Arc<Metrics>,
@@ -56,7 +57,7 @@ impl Gateway {
     pub fn new(fleet: Fleet, store: Store, hosts: Vec<String>) -> Arc<Self> {
         let (fleet, hosts, metrics) = (Arc::new(fleet), Hosts(hosts), Metrics::new().into());
         Arc::new(Self {
-            names: Names::new(fleet.clone()),
+            names: Names::new(fleet.clone()).into(),
             fleet,
             store: store.into(),
             hosts,
@@ -67,14 +68,19 @@ impl Gateway {
     /// Answers requests until the future is dropped.
     pub async fn serve(self: Arc<Self>, listener: TcpListener) {
         let (mut connections, mut upkeep) = (JoinSet::new(), JoinSet::new());
+        let mut refused = JoinSet::new();
         upkeep.spawn(self.clone().review());
         loop {
             tokio::select! {
-                accepted = listener.accept(), if connections.len() < MAX_CONNECTIONS => match accepted {
-                    Ok((stream, _)) => drop(connections.spawn(self.clone().converse(stream))),
+                accepted = listener.accept(), if refused.len() < MAX_CONNECTIONS => match accepted {
+                    Ok((stream, _)) if connections.len() < MAX_CONNECTIONS => {
+                        connections.spawn(self.clone().converse(stream));
+                    }
+                    Ok((stream, _)) => drop(refused.spawn(self.clone().turn_away(stream))),
                     Err(_) => sleep(RETRY).await,
                 },
                 Some(_) = connections.join_next() => {}
+                Some(_) = refused.join_next() => {}
             }
             self.metrics.connections.set(connections.len() as i64);
         }
@@ -84,6 +90,7 @@ impl Gateway {
     pub fn renew_token(&self, token: String) {
         self.fleet.set_token(token.clone());
         self.store.open_objects().iter().for_each(|object| object.control.renew_token(&*token));
+        self.names.token_changed(&token);
     }
 
     /// Ends every download, and gives them up to `patience` to save what they have.
@@ -101,27 +108,36 @@ impl Gateway {
     async fn review(self: Arc<Self>) {
         loop {
             sleep(REVIEW_INTERVAL).await;
-            let gateway = self.clone();
-            let review = spawn_blocking(move || {
-                gateway.store.review();
-                let mut served = gateway.store.open_objects();
-                served.retain(|object| object.has_advanced_within(REVIEW_INTERVAL));
-                served.iter().for_each(|object| gateway.names.confirm(&object.name, object.layout));
-            });
-            let _ends_with_the_runtime = review.await;
+            let store = self.store.clone();
+            let _ends_with_the_runtime = spawn_blocking(move || store.review()).await;
         }
     }
 
+    async fn turn_away(self: Arc<Self>, stream: TcpStream) -> hyper::Result<()> {
+        let service = service_fn(|_| async {
+            let mut response = response::refusal(&Problem::TooManyClients);
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            self.metrics.responses.with_label_values(&[response.status().as_str()]).inc();
+            Ok::<_, Infallible>(response)
+        });
+        http(IDLE_WHEN_FULL).serve_connection(TokioIo::new(stream), service).await
+    }
+
     async fn converse(self: Arc<Self>, stream: TcpStream) -> hyper::Result<()> {
-        let _only_tuning = (stream.set_nodelay(true), set_tcp_user_timeout(&stream, STUCK_MILLIS));
+        // The kernel's limit is for a response whose last bytes are already written.
+        let stuck = set_tcp_user_timeout(&stream, STUCK.as_millis() as u32);
+        let _only_tuning = (stream.set_nodelay(true), stuck);
+        let hang_up = Arc::new(Notify::new());
         let (Ok(gateway), Ok(client)) = (stream.local_addr(), stream.peer_addr()) else {
             return Ok(());
         };
         let service = service_fn(|request: Request<_>| async {
             let (head, _) = request.into_parts();
             let (method, path) = (head.method.as_str(), head.uri.path());
-            let response =
-                self.answer(&head, Ends { gateway, client }).await.unwrap_or_else(|problem| {
+            let response = self
+                .answer(&head, Ends { gateway, client }, &hang_up)
+                .await
+                .unwrap_or_else(|problem| {
                     tracing::info!(method, path, status = problem.status().as_u16(), %problem);
                     response::refusal(&problem)
                 });
@@ -132,16 +148,18 @@ impl Gateway {
             tracing::debug!(method, path, ?range, status = response.status().as_u16());
             Ok::<_, Infallible>(response)
         });
-        http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE)
-            .half_close(true)
-            .max_buf_size(BUFFER_BYTES)
-            .serve_connection(TokioIo::new(stream), service)
-            .await
+        tokio::select! {
+            served = http(IDLE).serve_connection(TokioIo::new(stream), service) => served,
+            () = hang_up.notified() => Ok(()),
+        }
     }
 
-    async fn answer(self: &Arc<Self>, head: &Parts, ends: Ends) -> Result<Response<Body>, Problem> {
+    async fn answer(
+        self: &Arc<Self>,
+        head: &Parts,
+        ends: Ends,
+        hang_up: &Arc<Notify>,
+    ) -> Result<Response<Body>, Problem> {
         self.hosts.check(head)?;
         if head.method != Method::GET && head.method != Method::HEAD {
             return Err(Problem::Method);
@@ -155,7 +173,7 @@ impl Gateway {
             ));
         }
         let name = selection::name(head.uri.path())?;
-        let Found { layout, outage } = self.names.resolve(&name).await?;
+        let (layout, asked) = self.names.resolve(&name).await?;
         let etag = response::etag(&layout);
         let selection = selection::select(&head.method, &head.headers, &etag, layout.length())?;
         let (mut response, pieces) = response::selected(&layout, &selection);
@@ -168,24 +186,15 @@ impl Gateway {
             return Ok(response);
         }
 
-        let mut lease = self.lease(&name, layout).await?;
-        let State { reader, hindrance, failure, .. } = opened(&mut lease).await;
-        let proven_until = |offset| reader.as_ref().map_or(offset, |it| it.proven_until(offset));
+        let deadline = asked + FIRST_BYTE;
+        let mut lease = self.lease(&name, layout, deadline).await?;
+        let is_open = |state: &State| state.reader.is_some() || state.failure.is_some();
+        let _the_writer_says_why =
+            timeout_at(deadline, lease.state.wait_for(is_open)).await.is_err();
+        let reader = lease.object().state().reader;
         let lacking =
-            ranges.iter().map(|range| range.end.saturating_sub(proven_until(range.start)));
-        let lacking: u64 = lacking.sum();
-        let cannot_begin = reader.is_some() && proven_until(ranges[0].start) == ranges[0].start;
-        // A fleet that is only busy is worth waiting for.
-        let is_down =
-            |problem: &Problem| cannot_begin && matches!(problem, Problem::Unreachable(_));
-        let hindrance = hindrance.or(outage).filter(is_down);
-        // The writer takes over from a download under another name.
-        let is_own =
-            |problem: &Problem| lease.object().name == name || !problem.is_about_the_name();
-        if let Some(problem) = failure.filter(|it| lacking > 0 && is_own(it)).or(hindrance) {
-            self.note(&name, &problem);
-            return Err(problem);
-        }
+            |range: &Range<u64>| range.end.saturating_sub(proven_until(&reader, range.start));
+        let lacking = ranges.iter().map(lacking).sum();
 
         let is_part = matches!(selection, Selection::Ranges(_))
             && ranges.iter().all(|range| *range != (0..layout.length()));
@@ -193,46 +202,69 @@ impl Gateway {
             && (selection::is_urgent(&head.headers)
                 || lease.object().demand().spend_on_short_ranges(lacking));
         let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
-        let (writer, body) =
-            Writer::new(self.clone(), (name.clone(), ends, client), lease, ranges, is_hurried);
+        let (mut writer, body) = Writer::new(
+            self.clone(),
+            (name.clone(), ends, client, asked),
+            lease,
+            ranges,
+            is_hurried,
+        );
+        writer.begin(deadline).await.inspect_err(|problem| self.names.doubt(&name, problem))?;
         *response.body_mut() = body;
-        let gateway = self.clone();
+        let (gateway, hang_up) = (self.clone(), hang_up.clone());
         tokio::spawn(async move {
-            if let Err(Cut::Problem(problem)) = writer.write(pieces).await {
-                tracing::warn!(title = name.as_str(), %problem, "a response was cut short");
-                gateway.metrics.cut_responses.inc();
-                gateway.note(&name, &problem);
-            }
+            let why = match writer.write(pieces).await {
+                Ok(()) | Err(Cut::ClientLeft) => return,
+                Err(Cut::Problem(problem)) => {
+                    gateway.names.doubt(&name, &problem);
+                    problem.to_string()
+                }
+                Err(Cut::Refused(problem)) => {
+                    hang_up.notify_one();
+                    problem.to_string()
+                }
+                Err(Cut::Stuck) => {
+                    hang_up.notify_one();
+                    "its client has stopped reading".into()
+                }
+            };
+            tracing::warn!(title = name.as_str(), problem = %why, "a response was cut short");
+            gateway.metrics.cut_responses.inc();
         });
         Ok(response)
     }
 
-    /// Small titles soon make way for others, so a burst of them is not turned away at once.
+    /// Small titles soon make way for others, so a burst of them is not turned away before `deadline`.
     pub(crate) async fn lease(
         self: &Arc<Self>,
         name: &Name,
         layout: Layout,
+        deadline: Instant,
     ) -> Result<Lease, Problem> {
-        let began = Instant::now();
         loop {
             let (gateway, name) = (self.clone(), name.clone());
             let lease = spawn_blocking(move || {
-                gateway.store.lease((&gateway.fleet, &gateway.metrics), &name, layout)
+                gateway.store.lease((&gateway.names, &gateway.metrics), &name, layout)
             });
-            match lease.await.map_err(|failed| Problem::Local(failed.to_string()))? {
-                Err(Problem::TooManyTitles) if began.elapsed() < QUEUEING => sleep(RETRY).await,
+            // Making room for a title may take a slow disk a long time.
+            let lease = timeout_at(deadline + RETRY, lease).await.or(Err(Problem::Opening))?;
+            match lease.map_err(|failed| Problem::Local(failed.to_string()))? {
+                Err(Problem::TooManyTitles) if Instant::now() + RETRY < deadline => {
+                    sleep(RETRY).await
+                }
                 outcome => return outcome,
             }
         }
     }
+}
 
-    /// A download may learn something of a name before the last answer about it has gone stale.
-    pub(crate) fn note(&self, name: &Name, problem: &Problem) {
-        let is_final = matches!(problem, Problem::Refused(reason) if Refusal::is_final(*reason));
-        if is_final || problem.is_about_the_name() {
-            self.names.forget(name);
-        }
-    }
+fn http(idle: Duration) -> http1::Builder {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new())
+        .header_read_timeout(idle)
+        .half_close(true)
+        .max_buf_size(BUFFER_BYTES);
+    http
 }
 
 type Page = fn(&Metrics, &Store) -> String;
@@ -245,10 +277,4 @@ fn own_page(path: &str) -> Option<(Page, &'static str)> {
         "/-/metrics" => Some((Metrics::exposition, prometheus::TEXT_FORMAT)),
         _ => None,
     }
-}
-
-async fn opened(lease: &mut Lease) -> State {
-    let is_open = |state: &State| state.reader.is_some() || state.failure.is_some();
-    let _slow_disk = timeout(OPENING, lease.state.wait_for(is_open)).await.is_err();
-    lease.state.borrow().clone()
 }

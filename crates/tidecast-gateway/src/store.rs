@@ -14,10 +14,11 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::statvfs;
 use tidecast_console::{Layout, Name};
 
+use crate::lock;
+use crate::names::Names;
 use crate::object::{Lease, Object};
 use crate::problem::Problem;
 use crate::status::Metrics;
-use crate::{Fleet, lock};
 
 /// Marks a folder as a store, from which the gateway may delete.
 const LOCK_FILE: &str = "tidecast-gateway.lock";
@@ -71,7 +72,7 @@ impl Store {
     /// Starts a use of an object, and its download if need be. It may wait for the disk.
     pub(crate) fn lease(
         self: &Arc<Self>,
-        (fleet, metrics): (&Fleet, &Arc<Metrics>),
+        (names, metrics): (&Arc<Names>, &Arc<Metrics>),
         name: &Name,
         layout: Layout,
     ) -> Result<Lease, Problem> {
@@ -99,7 +100,7 @@ impl Store {
                 Object::start(
                     (name, layout),
                     folder,
-                    (fleet.download(name), metrics.clone()),
+                    (names.download(name, layout), metrics.clone()),
                     make_room,
                 )
             })

@@ -3,7 +3,6 @@
 use std::io;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
@@ -60,11 +59,9 @@ impl Chunks {
                 if let Some(Ok(cache)) = cache.map(str::parse) {
                     self.caches.note_ticket(cache, &ticket, until);
                 }
-                let left = until - now();
                 let mut response = response(StatusCode::OK, stream::empty().boxed());
-                response.headers_mut().typed_insert(
-                    CacheControl::new().with_max_age(Duration::from_secs(left.as_secs())),
-                );
+                // A cache would count any lifetime by its own clock, from when the answer reached it.
+                response.headers_mut().typed_insert(CacheControl::new().with_no_store());
                 response.headers_mut().typed_insert(ContentLength(0));
                 Ok(response)
             }

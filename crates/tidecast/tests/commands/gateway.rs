@@ -8,8 +8,9 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde_json::json;
+use tidecast_gateway::MAX_CONNECTIONS;
 use tidecast_testing::{in_private_network, system, with_private_mounts};
 
 use crate::harness::{Running, Workdir, wait_for};
@@ -61,6 +62,10 @@ impl<'a> Gateway<'a> {
         let head = String::from_utf8(head.to_vec()).unwrap();
         let (status, is_whole) = (head[9..12].parse().unwrap(), output.status.success());
         Response { status, head, body: body.to_vec(), is_whole }
+    }
+
+    fn connect(&self) -> TcpStream {
+        TcpStream::connect(self.url[7..].trim_end_matches('/')).unwrap()
     }
 
     /// The hash of a response's body.
@@ -210,7 +215,7 @@ fn a_clients_pause_and_its_limit_reach_the_line() {
     assert_eq!(work.hash("paused.copy"), hash);
 
     let before = gateway.wait_for_quiet();
-    let mut client = TcpStream::connect(gateway.url[7..].trim_end_matches('/')).unwrap();
+    let mut client = gateway.connect();
     client.write_all(b"GET /limited HTTP/1.0\r\n\r\n").unwrap();
     for _ in 0..150 {
         client.read_exact(&mut [0; 40_000]).unwrap();
@@ -226,7 +231,7 @@ fn a_client_with_a_limit_gets_channels_at_that_limit() {
     let (work, _up) = Workdir::with_fleet();
     work.publish("patch", 100_000_000);
     let gateway = Gateway::start(&work, "--max-rate 40Mbit");
-    let mut client = TcpStream::connect(gateway.url[7..].trim_end_matches('/')).unwrap();
+    let mut client = gateway.connect();
     client.write_all(b"GET /patch HTTP/1.0\r\n\r\n").unwrap();
     // It reads 1 MB/s at most, until the gateway ends.
     std::thread::spawn(move || {
@@ -315,6 +320,73 @@ fn each_refusal_has_its_status_and_a_name_is_never_a_path() {
 }
 
 #[test]
+fn a_ban_ends_a_response_of_a_stored_title() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 60_000_000);
+    let gateway = Gateway::start(&work, "");
+    gateway.fetch("patch");
+    // At this rate the whole would take a minute.
+    let mut reading = gateway.begin("patch", &["--limit-rate", "1M"]);
+    work.run("withdraw --fleet fleet patch");
+    assert_eq!(reading.end().code(), Some(PARTIAL_FILE));
+    assert_eq!(gateway.metric("cut_responses_total"), 1);
+}
+
+#[test]
+fn an_old_answer_does_not_stand_in_while_an_edge_says_that_it_cannot_serve() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    let gateway = Gateway::start(&work, "");
+    gateway.fetch("patch");
+    up.children()[2..].iter().for_each(|edge| kill_process(*edge, Signal::KILL).unwrap());
+    wait_for("the stored title to be refused", || gateway.status("patch") == 502);
+}
+
+#[test]
+fn a_full_gateway_says_so() {
+    let (work, _up) = Workdir::with_fleet();
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let gateway = Gateway::start(&work, "");
+    let clients = Vec::from_iter((0..MAX_CONNECTIONS).map(|_| gateway.connect()));
+    let full = gateway.request("", &[]);
+    assert_eq!((full.status, full.header("retry-after")), (503, "5"));
+    drop(clients);
+    wait_for("room", || gateway.status("") == 200);
+}
+
+#[test]
+fn a_first_block_that_is_too_slow_for_one_request_is_there_for_a_later_one() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 100_000_000);
+    // A block takes 16 s.
+    let gateway = Gateway::start(&work, "--max-rate 130kbit");
+    let first = || gateway.request("patch", &["-r", "0-99"]);
+    let refused = first();
+    assert_eq!((refused.status, refused.header("retry-after")), (503, "5"));
+    wait_for("the block", || gateway.metric("unicast_bytes_total") > 0);
+    assert!(first().body == fs::read(work.path("patch")).unwrap()[..100]);
+}
+
+#[test]
+fn a_request_after_an_outage_is_not_refused_for_it() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 100_000_000);
+    let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+    let reading = gateway.begin("patch", &[]);
+    let signal =
+        |signal| up.children()[1..].iter().for_each(|it| kill_process(*it, signal).unwrap());
+    signal(Signal::STOP);
+    wait_for("the outage", || gateway.request("", &[]).text().contains("no edge answers"));
+    drop(reading);
+    gateway.wait_for_quiet();
+    wait_for("the download to rest", || gateway.metric("connections") == 1);
+    sleep(Duration::from_secs(6));
+    signal(Signal::CONT);
+    wait_for("the last bytes", || gateway.request("patch", &["-r", "-1000"]).status == 206);
+}
+
+#[test]
 fn sixty_titles_at_once_are_all_served() {
     let (work, _up) = Workdir::with_fleet();
     let names: Vec<_> = (0..60).map(|index| format!("file-{index}")).collect();
@@ -350,7 +422,7 @@ fn it_answers_to_its_own_names_and_to_no_web_page() {
     }
     assert_eq!(gateway.request("", &["-H", "Host: pages.example"]).status, 403);
 
-    let mut client = TcpStream::connect(gateway.url[7..].trim_end_matches('/')).unwrap();
+    let mut client = gateway.connect();
     client.write_all(b"GET /patch HTTP/1.0\r\n\r\n").unwrap();
     client.shutdown(Shutdown::Write).unwrap();
     let mut answer = Vec::new();

@@ -1,0 +1,244 @@
+//! What the fleet has said of each name, and how long that holds.
+//!
+//! Only an edge renews an answer, and each is dated from before the edge gave it. So no answer outlasts
+//! a ban by more than the lockout. The one exception is an *outage*, in which edges are being dialled
+//! and none makes a sound. An answer that was fresh when the outage began stands in while it lasts.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use tidecast_console::{Layout, Name};
+use tidecast_wire::time::Time;
+
+use crate::problem::Problem;
+
+/// Each question costs an edge a handshake, so its answer is fresh for this long. A refusal is kept
+/// briefly, unless only another token would change it.
+const FRESH: Duration = Duration::from_secs(10);
+const REFUSAL_FRESH: Duration = Duration::from_secs(1);
+/// How long the fleet has to answer, which is enough to find one live edge among 24. An answer is
+/// still good for as long after it was fresh.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(8);
+/// A block may have come from a relay, whose tickets end up to 21 s into the lockout of 25 s. So it keeps
+/// an answer fresh, and good, only this long.
+const AFTER_A_BLOCK: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(4));
+/// An outage is this long a silence.
+const SILENCE: Duration = Duration::from_secs(7);
+/// It is taken to last this long after it was last seen. One that nobody has looked at for the second
+/// time may have ended meanwhile, so a silence after that is another outage.
+const UNWATCHED: (Duration, Duration) = (Duration::from_secs(2), SILENCE.saturating_add(FRESH));
+/// How long a question may wait to connect, after the answer before it has stopped being fresh.
+const QUEUEING: Duration = Duration::from_secs(4);
+const MAX_NAMES: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Answers {
+    by_name: HashMap<Name, Answer>,
+    /// When an edge last made a sound.
+    heard: Time,
+    token_changed: Time,
+    /// When the outage began, and when it was last seen.
+    outage: Option<(Time, Time)>,
+}
+
+struct Answer {
+    outcome: Result<Layout, Problem>,
+    /// No question from before this may replace it.
+    dated: Time,
+    fresh_until: Time,
+    good_until: Time,
+}
+
+/// Whether a name may be served. The fleet is due to be asked in each case but the first.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Standing {
+    Fresh(Result<Layout, Problem>),
+    /// Good enough for a response that has begun.
+    Ageing(Layout),
+    StandsIn(Layout),
+    Unknown,
+}
+
+/// What a running download has been given. It spares the fleet questions, and a full one would not
+/// answer them.
+pub(crate) enum Service {
+    /// A channel's key, which ends then. None ends after the lockout.
+    Key(Time),
+    Block,
+}
+
+impl Answers {
+    pub fn standing(&self, now: Time, name: &Name) -> Standing {
+        let Some(answer) = self.by_name.get(name) else { return Standing::Unknown };
+        let covers =
+            |(began, seen)| now - seen < UNWATCHED.0 && began < answer.fresh_until + QUEUEING;
+        match &answer.outcome {
+            outcome if now < answer.fresh_until => Standing::Fresh(outcome.clone()),
+            Ok(layout) if self.outage.is_some_and(covers) => Standing::StandsIn(*layout),
+            Ok(layout) if now < answer.good_until => Standing::Ageing(*layout),
+            _ => Standing::Unknown,
+        }
+    }
+
+    /// Takes in the outcome of a question that was put at `asked`.
+    pub fn answer(
+        &mut self,
+        (asked, now): (Time, Time),
+        name: &Name,
+        outcome: Result<Layout, Problem>,
+    ) {
+        let fresh_until = match &outcome {
+            Ok(_) => asked + FRESH,
+            Err(problem) if problem.is_about_the_token() && asked < self.token_changed => now,
+            Err(Problem::Refused(reason)) if reason.needs_another_token() => now + FRESH,
+            Err(_) => now + REFUSAL_FRESH,
+        };
+        outcome.as_ref().err().inspect(|problem| self.doubt_all(asked, problem));
+        if self.by_name.get(name).is_none_or(|last| last.dated <= asked) {
+            let good_until = fresh_until + PATIENCE;
+            self.keep(now, name, Answer { outcome, dated: asked, fresh_until, good_until });
+        }
+    }
+
+    /// Takes in a refusal that a download has had. Only a new question lets the name be served again.
+    pub fn doubt(&mut self, now: Time, name: &Name, problem: &Problem) {
+        self.doubt_all(now, problem);
+        if let Some(answer) = self.by_name.get_mut(name).filter(|_| problem.is_verdict()) {
+            answer.void(now, problem);
+        }
+    }
+
+    pub fn renew(&mut self, now: Time, (name, layout): (&Name, Layout), service: Service) {
+        let (fresh_until, good_until) = match service {
+            Service::Key(ends) => (ends - PATIENCE, ends),
+            Service::Block => (now + AFTER_A_BLOCK.0, now + AFTER_A_BLOCK.1),
+        };
+        if let Some(answer) = self.by_name.get_mut(name)
+            && answer.outcome.as_ref().is_ok_and(|it| it.object() == layout.object())
+        {
+            answer.fresh_until = answer.fresh_until.max(fresh_until);
+            answer.good_until = answer.good_until.max(good_until);
+        }
+    }
+
+    pub fn token_changed(&mut self, now: Time) {
+        self.token_changed = now;
+        self.by_name.retain(|_, it| !it.outcome.as_ref().is_err_and(Problem::is_about_the_token));
+    }
+
+    /// An edge has made a sound, even if only to say that it can't serve.
+    pub fn hear_edge(&mut self, now: Time) {
+        (self.heard, self.outage) = (now, None);
+    }
+
+    /// A question has been dialling edges in vain `since` then.
+    pub fn hear_nothing(&mut self, now: Time, since: Time) {
+        if now - since.max(self.heard) >= SILENCE {
+            let going_on = self.outage.filter(|(_, seen)| now - *seen < UNWATCHED.1);
+            self.outage = Some((going_on.map_or(now - SILENCE, |(began, _)| began), now));
+        }
+    }
+
+    fn doubt_all(&mut self, at: Time, problem: &Problem) {
+        if problem.is_about_the_console() {
+            let earlier = self.by_name.values_mut().filter(|answer| answer.dated <= at);
+            earlier.for_each(|answer| answer.void(at, problem));
+        }
+    }
+
+    fn keep(&mut self, now: Time, name: &Name, answer: Answer) {
+        if self.by_name.len() >= MAX_NAMES {
+            let oldest = self.outage.map_or(now, |(began, _)| began);
+            self.by_name.retain(|_, answer| answer.good_until > oldest);
+        }
+        self.by_name.insert(name.clone(), answer);
+    }
+}
+
+impl Answer {
+    fn void(&mut self, at: Time, problem: &Problem) {
+        if self.outcome.is_ok() {
+            (self.outcome, self.dated, self.fresh_until) = (Err(problem.clone()), at, at);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_console::{ObjectId, Refusal};
+
+    use super::Standing::{Ageing, Fresh, StandsIn, Unknown};
+    use super::*;
+
+    fn at(seconds: u64) -> Time {
+        Time(Duration::from_secs(100 + seconds))
+    }
+
+    /// With one name, which was answered at 0 s.
+    fn answered() -> (Answers, Name, Layout) {
+        let (mut answers, name) = (Answers::default(), "patch".parse().unwrap());
+        let layout = Layout::new(ObjectId([1; 32]), 1, 14).unwrap();
+        answers.answer((at(0), at(0)), &name, Ok(layout));
+        (answers, name, layout)
+    }
+
+    fn dial_in_vain(answers: &mut Answers, from: u64, to: u64) {
+        (from..=to).for_each(|second| answers.hear_nothing(at(second), at(from)));
+    }
+
+    #[test]
+    fn an_answer_runs_out_within_the_lockout_however_late_it_came() {
+        let (mut answers, name, layout) = answered();
+        answers.answer((at(0), at(9)), &name, Ok(layout));
+        let standings = [9, 17, 18].map(|second| answers.standing(at(second), &name));
+        assert_eq!(standings, [Fresh(Ok(layout)), Ageing(layout), Unknown]);
+    }
+
+    #[test]
+    fn an_answer_stands_in_only_if_it_was_fresh_when_the_outage_began() {
+        for (began, stands_in) in [(10, true), (40, false)] {
+            let (mut answers, name, layout) = answered();
+            dial_in_vain(&mut answers, began, 500);
+            assert_eq!(
+                answers.standing(at(500), &name),
+                if stands_in { StandsIn(layout) } else { Unknown }
+            );
+        }
+    }
+
+    #[test]
+    fn an_outage_ends_with_any_sound_from_an_edge_or_once_nobody_watches_it() {
+        for is_heard in [true, false] {
+            let (mut answers, name, _) = answered();
+            dial_in_vain(&mut answers, 10, 60);
+            is_heard.then(|| answers.hear_edge(at(60)));
+            assert_eq!(answers.standing(at(if is_heard { 60 } else { 63 }), &name), Unknown);
+            dial_in_vain(&mut answers, if is_heard { 61 } else { 90 }, 120);
+            assert_eq!(answers.standing(at(120), &name), Unknown);
+        }
+    }
+
+    #[test]
+    fn a_key_keeps_an_answer_good_only_until_the_key_ends() {
+        let (mut answers, name, layout) = answered();
+        answers.renew(at(5), (&name, layout), Service::Key(at(30)));
+        answers.renew(at(21), (&name, layout), Service::Block);
+        let standings = [21, 29, 30].map(|second| answers.standing(at(second), &name));
+        assert_eq!(standings, [Fresh(Ok(layout)), Ageing(layout), Unknown]);
+    }
+
+    #[test]
+    fn a_revocation_that_one_name_meets_holds_for_all_and_no_older_word_undoes_it() {
+        let (mut answers, name, layout) = answered();
+        answers.answer(
+            (at(3), at(3)),
+            &"other".parse().unwrap(),
+            Err(Problem::Refused(Refusal::Revoked)),
+        );
+        answers.answer((at(2), at(4)), &name, Ok(layout));
+        answers.renew(at(4), (&name, layout), Service::Block);
+        assert_eq!(answers.standing(at(4), &name), Unknown);
+        dial_in_vain(&mut answers, 4, 20);
+        assert_eq!(answers.standing(at(20), &name), Unknown);
+    }
+}
