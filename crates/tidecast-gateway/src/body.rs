@@ -171,12 +171,14 @@ impl Writer {
             if let Some(problem) = failure.filter(|_| self.rest.iter().any(lacks)) {
                 return Err(problem);
             } else if proven_until(&reader, start) > start {
+                self.lease.set_beginning(false);
                 return Ok(());
             } else if Instant::now() >= deadline {
                 self.lease.object().demand().promise(start);
                 let own = if reader.is_some() { Problem::NoFirstBlock } else { Problem::Opening };
                 return Err(hindrance.unwrap_or(own));
             } else if reader.is_some() {
+                self.lease.set_beginning(true);
                 self.state_need(reader.as_ref());
             }
             let until = deadline.min(Instant::now() + DRIP_INTERVAL);
@@ -290,7 +292,9 @@ impl Writer {
             0 => 0,
             left => left.min(AHEAD) + LOW,
         };
-        let is_dry = ahead < LOW && now >= self.wanted_from;
+        let is_queued = self.lease.object().control.is_waiting_for_turn()
+            || self.lease.object().demand().makes_way;
+        let is_dry = ahead < LOW && (now >= self.wanted_from || is_queued);
         let wants = match window {
             0 => Vec::from_iter(is_dry.then(|| first.start..first.start + 1)),
             _ => first_bytes(&self.rest, window),

@@ -39,6 +39,8 @@ pub(crate) struct Demand {
     lingers_until: Instant,
     /// The first bytes of responses that were refused for want of them. The latest is last.
     promised: Vec<u64>,
+    /// Whether it fetches only wanted ranges, so that other titles get their first bytes.
+    pub makes_way: bool,
     short_ranges_left: u64,
     /// The latest is last.
     runs: Vec<Run>,
@@ -54,6 +56,8 @@ pub(crate) struct Need {
     pub wants: Vec<Range<u64>>,
     /// The bytes that its client is waiting for, or will ask for next. A slow client waits for none.
     pub awaited: u64,
+    /// Whether it has yet to get its first byte.
+    pub is_beginning: bool,
     /// The most that its client lets the line carry.
     pub cap_bps: Option<u64>,
 }
@@ -77,6 +81,7 @@ impl Demand {
             last_left: now,
             lingers_until: now,
             promised: Vec::new(),
+            makes_way: false,
             short_ranges_left: (length / SHORT_RANGES.0).max(SHORT_RANGES.1),
             runs: Vec::new(),
             slice_hurried: now,
@@ -121,7 +126,12 @@ impl Demand {
 
     /// Whether the download is to fetch more than the wanted ranges.
     pub fn needs_all(&self, progress: &Progress) -> bool {
-        self.is_whole(progress) || Instant::now() < self.lingers_until
+        !self.makes_way && (self.is_whole(progress) || Instant::now() < self.lingers_until)
+    }
+
+    /// Whether a request is waiting for its first byte.
+    pub fn has_beginner(&self) -> bool {
+        self.needs.values().any(|need| need.is_beginning)
     }
 
     /// Shortest first, so that a long range does not starve a response that needs one block.

@@ -215,6 +215,10 @@ impl Lease {
         self.change(|need| (need.wants, need.cap_bps) = (wants, cap_bps));
     }
 
+    pub fn set_beginning(&self, is_beginning: bool) {
+        self.change(|need| need.is_beginning = is_beginning);
+    }
+
     fn change(&self, change: impl FnOnce(&mut Need)) {
         if self.object.demand().change(self.id, change) {
             self.object.steer();

@@ -8,6 +8,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -31,12 +32,16 @@ const MAX_OPEN: usize = 256;
 /// ended after the second time.
 const IN_USE: Duration = Duration::from_secs(3);
 const IDLE_STOPS: Duration = Duration::from_secs(30);
+/// While requests for this many objects wait for a first byte, review after review, those bytes have
+/// the whole line. The share that channels leave would have most of them refused.
+const CROWD: usize = 6;
 
 /// A folder of objects.
 pub struct Store {
     folder: PathBuf,
     limit: u64,
     entries: Mutex<Entries>,
+    was_crowded: AtomicBool,
     _lock: File,
 }
 
@@ -64,7 +69,7 @@ impl Store {
             TryLockError::WouldBlock => io::Error::other("another gateway is using it"),
         })?;
         let (entries, folder) = (read_entries(folder)?.into(), folder.to_owned());
-        let store = Self { folder, limit, entries, _lock: lock_file };
+        let store = Self { folder, limit, entries, was_crowded: false.into(), _lock: lock_file };
         store.make_room(&mut lock(&store.entries), 0).map_err(io::Error::other)?;
         Ok(store)
     }
@@ -110,8 +115,13 @@ impl Store {
 
     /// Notes what is in use, and winds down the downloads that nobody reads.
     pub(crate) fn review(&self) {
-        for (hash, entry) in &mut *lock(&self.entries) {
+        let mut entries = lock(&self.entries);
+        let open = entries.values().flat_map(|entry| &entry.open);
+        let is_crowded = open.filter(|object| object.demand().has_beginner()).count() >= CROWD;
+        let was_crowded = self.was_crowded.swap(is_crowded, Relaxed);
+        for (hash, entry) in &mut *entries {
             let Some(object) = &entry.open else { continue };
+            object.demand().makes_way = is_crowded && was_crowded;
             object.steer();
             let idle = object.idle_since().map_or(Duration::ZERO, |since| since.elapsed());
             if idle < IN_USE {

@@ -116,7 +116,7 @@ fn a_home_that_blocks_tcp_uses_its_relay_by_quic() {
 fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "1GB");
-        let mut relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        let mut origin = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
         let mut nginx = start_cache(bridge, &work);
         let hash = work.publish("patch", OBJECT as usize + 1234);
         // The cache comes after both relays in the map.
@@ -162,9 +162,9 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
             );
         }
         // It keeps no answer, since it would date that by its own clock.
-        relay.signal(Signal::STOP);
+        origin.signal(Signal::STOP);
         assert_eq!(status(CACHE, ticket), "500");
-        relay.signal(Signal::CONT);
+        origin.signal(Signal::CONT);
         wait_for("the ticket to end", || {
             let (tried, statuses) =
                 (asked.elapsed(), [CACHE, RELAYS[0]].map(|host| status(host, ticket)));

@@ -360,7 +360,7 @@ fn a_first_block_that_is_too_slow_for_one_request_is_there_for_a_later_one() {
     let (work, _up) = Workdir::with_fleet();
     work.publish("patch", 100_000_000);
     // A block takes 16 s.
-    let gateway = Gateway::start(&work, "--max-rate 130kbit");
+    let gateway = Gateway::start(&work, "--max-rate 65kbit");
     let first = || gateway.request("patch", &["-r", "0-99"]);
     let refused = first();
     assert_eq!((refused.status, refused.header("retry-after")), (503, "5"));
