@@ -16,7 +16,7 @@ use tokio::sync::Notify;
 const DRIFT: u32 = 5000;
 /// Another edge's time must be this far ahead, beyond both anchors' errors, to show that this clock stood still.
 const MISSED_PAUSE: Duration = Duration::from_millis(500);
-/// How long readings must stay that far behind before they set a clock back. If it is the leader's clock
+/// How long readings must stay behind a clock before they set it back. If it is the leader's clock
 /// that stood still, the other edges' datagrams have shown it that by then.
 const BEHIND_FOR: Duration = Duration::from_secs(3);
 
@@ -61,7 +61,7 @@ struct Setting {
     anchor: Option<Anchor>,
     /// The edges whose last datagram came from this edge's future.
     ahead: BTreeSet<EdgeId>,
-    /// Since when every reading has been well behind the anchor.
+    /// Since when every reading has been behind the anchor, beyond the errors of both.
     behind_since: Option<Time>,
 }
 
@@ -177,7 +177,7 @@ impl Clock {
         let (reading, answered, error) = (timed.reading, timed.answered, timed.round_trip() / 2);
         let new = Anchor { era: reading.era, local: answered, fleet: reading.time + error, error };
         let mut setting = self.setting.write().unwrap();
-        let is_behind = |old: Anchor| new.fleet + error + MISSED_PAUSE < old.at(answered);
+        let is_behind = |old: Anchor| new.fleet + error + old.error_at(answered) < old.at(answered);
         let since = setting.behind_since.unwrap_or(answered);
         setting.behind_since = setting.anchor().is_some_and(is_behind).then_some(since);
         if setting.behind_since.is_some_and(|since| answered - since < BEHIND_FOR) {
