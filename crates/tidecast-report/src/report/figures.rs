@@ -361,9 +361,7 @@ impl HealthyHosts {
 
 impl Promises {
     fn new(merged: &Merged, rows: &[&Row]) -> Self {
-        let last_served =
-            |row: &Row| row.last_decrypt_s.into_iter().chain(row.last_block_s).reduce(f64::max);
-        let lockouts = rows.iter().filter_map(|row| Some(last_served(row)? - row.revoked_s?));
+        let lockouts = rows.iter().filter_map(|row| Some(row.last_served_s()? - row.revoked_s?));
         Self {
             wrong_bytes: sum(rows, |row| row.wrong_bytes),
             nonce_reuses: merged.packets.nonce_reuses,

@@ -54,6 +54,8 @@ pub(super) struct Merged {
     pub edge_unicast_bytes: u64,
     /// The hosts with consoles that had CPU to spare, each with the numbers of its consoles.
     pub healthy: BTreeMap<u32, Vec<u32>>,
+    /// The hosts that had none, with consoles or without. Each can delay every other's packets.
+    pub starved: BTreeSet<u32>,
     pub console_hosts: u32,
     pub played: PlayedEvents,
     pub links: BTreeMap<LinkCopy, Vec<Traffic>>,
@@ -97,9 +99,12 @@ impl Merged {
             return Err(MergeError::Twice(host));
         }
         let population: u32 = scenario.crowds.iter().map(|crowd| crowd.consoles).sum();
+        if record.peak_load > HEALTHY_LOAD {
+            self.starved.insert(host);
+        }
         if !record.consoles.is_empty() {
             self.console_hosts += 1;
-            if record.peak_load <= HEALTHY_LOAD {
+            if !self.starved.contains(&host) {
                 self.healthy.insert(host, record.consoles.iter().map(|it| it.console).collect());
             }
         }

@@ -117,6 +117,11 @@ pub(super) fn rows(scenario: &Scenario, merged: &mut Merged) -> Vec<Row> {
 }
 
 impl Row {
+    /// If revoked, when it last opened a packet or got a block.
+    pub(super) fn last_served_s(&self) -> Option<f64> {
+        self.last_decrypt_s.into_iter().chain(self.last_block_s).reduce(f64::max)
+    }
+
     fn new(
         scenario: &Scenario,
         console: &Console,

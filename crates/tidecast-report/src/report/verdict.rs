@@ -9,6 +9,7 @@ use crate::scenario::{Bounds, EdgeChoice, Scenario, Target};
 
 /// Past this share of unplanned drops, a run measures its hosts and not the product.
 const MAX_UNPLANNED_DROPS: f64 = 0.001;
+const MAX_LOCKOUT_S: f64 = 30.0;
 
 /// A limit on one of the report's `promises`.
 pub(super) struct Promise {
@@ -54,11 +55,9 @@ pub(super) const PROMISES: [Promise; 7] = [
     Promise {
         path: "promises.longest_lockout_s",
         words: "Seconds that a removed console could still read its channel or get blocks",
-        limit: 30.0,
+        limit: MAX_LOCKOUT_S,
         host_can_break: true,
-        tested: |_, rows| {
-            rows.iter().any(|row| row.last_locked_out_s.or(row.last_block_s).is_some())
-        },
+        tested: |_, rows| rows.iter().any(shows_lockout),
     },
     Promise {
         path: "promises.opened_after_lockout",
@@ -128,7 +127,12 @@ impl Verdict {
             vec![at_most("consoles.refused", 0.0), at_most("consoles.unfinished", 0.0)];
         expectations.extend(scenario.expect.iter().map(|(path, bounds)| check(path, *bounds)));
 
-        let void = why_void(scenario, merged);
+        let mut void = why_void(scenario, merged);
+        let is_late = |(check, promise): (&Check, Promise)| !check.held && promise.host_can_break;
+        if !merged.starved.is_empty() && promises.iter().zip(PROMISES).any(is_late) {
+            let hosts = &merged.starved;
+            void.push(format!("a promise was missed while hosts {hosts:?} were short of CPU"));
+        }
         let broke = |(check, promise): (&Check, Promise)| {
             !check.held && (void.is_empty() || !promise.host_can_break)
         };
@@ -155,6 +159,13 @@ impl Verdict {
             _ => "No promise broke, but an expectation was missed",
         }
     }
+}
+
+/// Whether a console was seen to be locked out. One with no channel has no packet to fail on, so it
+/// must have been refused, and then watched for as long as a lockout may take.
+fn shows_lockout(row: &Row) -> bool {
+    let is_watched = row.revoked_s.is_some_and(|at| row.end_s - at > MAX_LOCKOUT_S);
+    row.last_locked_out_s > row.last_served_s() || (is_watched && row.refusals > 0)
 }
 
 fn why_void(scenario: &Scenario, merged: &Merged) -> Vec<String> {

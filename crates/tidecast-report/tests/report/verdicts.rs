@@ -73,6 +73,28 @@ fn a_late_block_by_unicast_is_caught() {
 }
 
 #[test]
+fn a_lockout_is_tested_only_if_the_run_saw_it() {
+    let is_tested = |locked_out: Option<f64>, refusals, end| {
+        let report = report("", |run| {
+            revoke(run, 9.0, 2);
+            let console = &mut run.consoles[3];
+            let mut monitor = ConsoleMonitor::new(s(0.0));
+            (0..refusals).for_each(|_| monitor.refused(s(6.0), None));
+            (console.end, console.observations) = (s(end), monitor.observations(s(6.0)));
+            console.revocation.as_mut().unwrap().last_locked_out = locked_out.map(s);
+            console.revocation.as_mut().unwrap().last_block = Some(s(6.0));
+        });
+        let mut promises = report.verdict.promises.iter();
+        promises.find(|check| check.path == "promises.longest_lockout_s").unwrap().tested
+    };
+    assert!(!is_tested(None, 1, 9.0), "it opened packets to the end");
+    assert!(!is_tested(Some(7.0), 1, 9.0), "it opened one after one had failed");
+    assert!(is_tested(Some(12.0), 1, 12.0));
+    assert!(is_tested(None, 1, 35.1));
+    assert!(!is_tested(None, 0, 35.1), "it had finished, and was never refused");
+}
+
+#[test]
 fn a_packet_opened_in_the_lockout_epoch_is_caught() {
     let report = report("", |run| revoke(run, 20.0, 3));
     assert_caught(&report, "promises.opened_after_lockout");
