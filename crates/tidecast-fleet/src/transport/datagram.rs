@@ -13,8 +13,8 @@ use crate::wall_clock::{WallClock, WallReading};
 pub const MAX_DATAGRAM: usize = 1100;
 /// A datagram that took this much longer than the quickest one is dropped.
 const STALE_AFTER: Duration = Duration::from_millis(300);
-/// Two machines' clocks drift apart by less than one part in this many.
-const DRIFT: i64 = 1000;
+/// Linux slews a clock by a tenth at most, which over two of these stays under `STALE_AFTER`.
+const SPAN: Duration = Duration::from_secs(1);
 
 #[derive(Debug, PartialEq)]
 pub struct Datagram {
@@ -67,22 +67,31 @@ impl Clocks {
 }
 
 /// Tells which of one connection's datagrams sat in a queue, as they do while an edge is paused.
+///
+/// Each is compared with the quickest of the last one or two `SPAN`s. Older ones say nothing, since
+/// either machine's clock may have been slewed or have stood still since then.
 #[derive(Default)]
 pub struct StalenessFilter {
-    /// The least that arrival was ahead of sending, in microseconds between the two clocks, and when.
-    quickest: Option<(i128, Time)>,
+    /// The least that arrival was ahead of sending, in microseconds between the two clocks, in the
+    /// span before and in this one.
+    quickest: [Option<i128>; 2],
+    /// How much of this span has passed.
+    listened: Duration,
+    last_arrival: Option<Time>,
 }
 
 impl StalenessFilter {
     pub fn admits(&mut self, sent: Time, arrived: Time) -> bool {
-        let transit = arrived.0.as_micros() as i128 - sent.0.as_micros() as i128;
-        let quickest = self.quickest.map_or(transit, |(quickest, at)| {
-            quickest + (arrived - at).as_micros() as i128 / i128::from(DRIFT)
-        });
-        if transit <= quickest {
-            self.quickest = Some((transit, arrived));
+        let gap = self.last_arrival.replace(arrived).map_or(Duration::ZERO, |last| arrived - last);
+        // A pause of this edge must not end a span, or its backlog would be compared with itself.
+        self.listened += gap.min(STALE_AFTER);
+        if self.listened >= SPAN {
+            (self.quickest, self.listened) = ([self.quickest[1], None], Duration::ZERO);
         }
-        transit - quickest <= STALE_AFTER.as_micros() as i128
+        let transit = arrived.0.as_micros() as i128 - sent.0.as_micros() as i128;
+        self.quickest[1] = Some(self.quickest[1].map_or(transit, |least| least.min(transit)));
+        let is_near = |quickest: &i128| transit - quickest <= STALE_AFTER.as_micros() as i128;
+        self.quickest.iter().flatten().all(is_near)
     }
 }
 
@@ -112,6 +121,29 @@ mod tests {
             (0..100_000)
                 .all(|second| staleness.admits(at(second * 1000 - second / 5), at(second * 1000)))
         );
+    }
+
+    /// When the last of 600 datagrams, sent 100 ms apart by a true clock, was dropped.
+    fn last_dropped(senders_clock: impl Fn(u64) -> u64) -> Option<u64> {
+        let mut staleness = StalenessFilter::default();
+        let times = (0..60_000).step_by(100);
+        times.filter(|&time| !staleness.admits(at(senders_clock(time)), at(time))).max()
+    }
+
+    #[test]
+    fn a_clock_that_stood_still_or_is_slewed_is_soon_heard_again() {
+        let stood_still = last_dropped(|time| if time < 9_000 { time } else { time - 4_000 });
+        assert!(matches!(stood_still, Some(9_000..=11_000)), "{stood_still:?}");
+        assert_eq!(last_dropped(|time| time - time / 10), None);
+    }
+
+    #[test]
+    fn a_pause_in_the_middle_of_a_backlog_does_not_make_it_fresh() {
+        let mut staleness = StalenessFilter::default();
+        assert!(staleness.admits(at(90_000), at(1_000)));
+        assert!(!staleness.admits(at(90_100), at(3_000)));
+        assert!(!staleness.admits(at(90_200), at(5_000)));
+        assert!(!staleness.admits(at(92_000), at(5_000)));
     }
 
     proptest! {
