@@ -11,6 +11,7 @@ use quinn_proto::{ConnectionHandle, Dir, Event, Side, StreamEvent};
 use tidecast_wire::message::{
     Addition, CALM_REPORTS, MAX_NOTICE_LEN, MAX_REQUEST_LEN, Message, ToConsole,
 };
+use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 use tidecast_wire::varint::WireError;
 
@@ -24,6 +25,9 @@ use crate::{ConnectionEvent, Transmit, clock};
 
 /// Control messages that may wait for a peer that is not reading. Past this, it is dropped.
 const CONTROL_BACKLOG: usize = 128 << 10;
+/// A console may send 2,000 messages a second, and at once all that a stalled connection could hold.
+const MESSAGE_COST: Duration = Duration::from_micros(500);
+const MESSAGE_BURST: Duration = Duration::from_secs(20);
 /// Headers of a packet that has only control messages.
 const PACKET_BYTES: usize = 64;
 /// What the headers of a turn's messages take at most.
@@ -68,6 +72,9 @@ pub struct Connection {
     requests: u64,
     /// Until when the peer has been told to hold off.
     held_until: Time,
+    /// Messages that have come since [`Self::is_flooding`] was last asked.
+    uncharged: u32,
+    messages: Pacer,
 }
 
 impl Connection {
@@ -97,6 +104,8 @@ impl Connection {
             last_sent: Time::default(),
             requests: 0,
             held_until: Time::default(),
+            uncharged: 0,
+            messages: Pacer::default(),
         }
     }
 
@@ -240,7 +249,7 @@ impl Connection {
             while outcome.is_ok()
                 && let Ok(Some(chunk)) = chunks.next(usize::MAX)
             {
-                outcome = stream.decode(&chunk.bytes, limit, each);
+                outcome = stream.decode(&chunk.bytes, limit, &mut self.uncharged, each);
             }
             // Whatever credit this frees goes out with the caller's next transmit.
             let _ = chunks.finalize();
@@ -251,7 +260,7 @@ impl Connection {
         }
         while let Some(datagram) = self.quic.datagrams().recv() {
             let mut rest = &datagram[..];
-            match Message::decode(&mut rest, limit)? {
+            match Message::decode_counting(&mut rest, limit, &mut self.uncharged)? {
                 Some(Message::Coasting(millis)) if at_console => {
                     self.ack_hold.on_coasting(Duration::from_millis(millis.into()))
                 }
@@ -262,6 +271,12 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Whether the messages since this was last asked are more than a console may send.
+    pub fn is_flooding(&mut self, now: Time) -> bool {
+        let count = std::mem::take(&mut self.uncharged);
+        !(0..count).all(|_| self.messages.try_spend(now, MESSAGE_COST, MESSAGE_BURST))
     }
 
     /// Queues a control message, and returns about how many bytes that adds on the wire.

@@ -12,17 +12,18 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    /// Hands over each message that `bytes` complete.
+    /// Hands over each message that `bytes` complete, and adds it to `count`.
     pub fn decode<Own: Addition>(
         &mut self,
         bytes: &[u8],
         limit: usize,
+        count: &mut u32,
         each: &mut dyn FnMut(Message<'_, Own>),
     ) -> Result<(), WireError> {
         self.partial.extend_from_slice(bytes);
         let mut rest = &self.partial[..];
         let outcome = loop {
-            match Message::decode(&mut rest, limit) {
+            match Message::decode_counting(&mut rest, limit, count) {
                 Ok(Some(message)) => each(message),
                 Ok(None) => break Ok(()),
                 Err(error) => {

@@ -413,6 +413,15 @@ impl<'a, Own: Addition> Message<'a, Own> {
     /// Takes the next message off `stream`, or returns `None` if it has not all arrived.
     /// Whole messages of kinds that this build doesn't know are taken off and skipped.
     pub fn decode(stream: &mut &'a [u8], limit: usize) -> Result<Option<Self>, WireError> {
+        Self::decode_counting(stream, limit, &mut 0)
+    }
+
+    /// The same, and adds each message that it takes off to `count`, whether known or not.
+    pub fn decode_counting(
+        stream: &mut &'a [u8],
+        limit: usize,
+        count: &mut u32,
+    ) -> Result<Option<Self>, WireError> {
         loop {
             let mut reader = Reader::new(stream);
             let Ok(length) = reader.varint() else { return Ok(None) };
@@ -420,7 +429,7 @@ impl<'a, Own: Addition> Message<'a, Own> {
                 return Err(WireError::Invalid("the message is too long"));
             }
             let Ok(body) = reader.bytes(length as usize) else { return Ok(None) };
-            *stream = reader.rest();
+            (*stream, *count) = (reader.rest(), count.saturating_add(1));
             if let Some(message) = Self::decode_body(&mut Reader::new(body))? {
                 return Ok(Some(message));
             }

@@ -121,3 +121,26 @@ fn a_console_that_acknowledges_nothing_is_deaf_and_learns_that_its_data_was_give
         assert_eq!((console.data_drops, console.block_bytes), (1, 3000));
     }
 }
+
+#[test]
+fn messages_of_every_kind_count_towards_a_flood() {
+    let mut known = Vec::new();
+    tidecast_wire::message::ToEdge::Own(Request::Allow(1)).encode(&mut known);
+    let unknown = vec![1, 0x3f];
+    for message in [known, unknown] {
+        let (mut console, mut edge, mut now) = half_connected(Duration::from_millis(20));
+        // The edge looks only every so often, and its allowance is full at the first look.
+        let (looked, mut floods) = (Time(Duration::from_secs(60)), Vec::new());
+        for _ in 0..5 {
+            let connection = console.connection.as_mut().unwrap();
+            connection.send_encoded(false, |out| out.extend(message.repeat(10_000)));
+            for _ in 0..100 {
+                now = now + Duration::from_millis(10);
+                edge.take::<Request>(now, console.send(now)).unwrap();
+                console.take::<Notice>(now, edge.send(now)).unwrap();
+            }
+            floods.push(edge.connection.as_mut().unwrap().is_flooding(looked));
+        }
+        assert_eq!(floods, [false, false, false, false, true]);
+    }
+}

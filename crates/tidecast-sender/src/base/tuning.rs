@@ -96,8 +96,6 @@ pub const WAITING_FILL: f64 = 0.9;
 pub const JOIN_COST: Duration = millis(100);
 /// and run this far ahead of that rate.
 pub const BURST: Duration = millis(2000);
-/// It may send 2,000 messages a second, and at once all that a stalled connection could hold.
-pub const MESSAGE_COST: (Duration, Duration) = (Duration::from_micros(500), millis(20_000));
 /// Each new token costs a signature check, so it may show one a second, and five at once.
 pub const RENEWAL_COST: (Duration, Duration) = (millis(1000), millis(4000));
 /// How long a console has to shake hands and say hello, and to read a refusal. One that has waited

@@ -10,6 +10,7 @@ use tidecast_wire::network_map::NetworkMap;
 
 use super::reach::Reach;
 use super::sources::SourceTable;
+use crate::base::count::Count;
 use crate::base::lock::lock;
 use crate::base::places::Places;
 use crate::base::tally::Tally;
@@ -21,6 +22,8 @@ pub struct SharedState {
     pub(crate) stats: Arc<Stats>,
     pub(crate) limits: Limits,
     pub(crate) places: Places,
+    /// Relays' reporting connections, and their count. They get in even when the edge is full.
+    pub(crate) relay_places: (Places, Count),
     pub(crate) port: Port,
     demand: Mutex<Demand>,
     fleet_view: Mutex<Arc<FleetView>>,
@@ -100,11 +103,12 @@ impl SharedState {
             handovers: 0,
         };
         stats.links.set(&fleet_view.links);
-        let (places, port, demand) = Default::default();
+        let (places, relay_places, port, demand) = Default::default();
         Arc::new(Self {
             stats,
             limits,
             places,
+            relay_places,
             port,
             demand,
             fleet_view: Arc::new(fleet_view).into(),

@@ -271,6 +271,9 @@ impl<S: Service> Server<S> {
                         Message::Own(request) => messages.push(Message::Own(request)),
                         _ => proper = false,
                     });
+                    if entry.connection.is_flooding(moment.now) {
+                        (messages, proper) = (Vec::new(), false);
+                    }
                     // It may be waiting for a packet that was lost, which only the acknowledgement
                     // of a later one can show before QUIC's timer does.
                     if messages.iter().any(|m| matches!(m, Message::Own(Request::Stalled(_)))) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::{Catalogue, Epoch, Title};
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge};
 use tidecast_wire::network_map::{LinkIndex, Relay};
 use tidecast_wire::pacer::Pacer;
@@ -20,7 +20,9 @@ use super::admission::edges;
 use super::connections::Tell;
 use super::identity::Identity;
 use crate::base::moment::Moment;
+use crate::base::places::Place;
 use crate::base::tuning::HELLO_PATIENCE;
+use crate::channels::shared::SharedState;
 use crate::links::{Asking, Attachment, Choice, Relays};
 
 /// A relay may report at twice the usual pace, and this far ahead of that.
@@ -32,15 +34,28 @@ const RECHECK: Duration = Duration::from_secs(2);
 /// A relay that reports to this edge.
 pub(super) struct RelaySession {
     key: RelayKey,
+    place: (ConsoleId, Arc<Place>),
     heard: Time,
     reports: Pacer,
     told: Option<Vec<ListedTitle>>,
 }
 
 impl RelaySession {
-    pub fn accept(credential: &str, moment: Moment<'_>) -> Result<Self, Refusal> {
-        let key = listed(credential, moment.catalogue).ok_or(Refusal::BadToken)?.key;
-        Ok(Self { key, heard: moment.now, reports: Pacer::default(), told: None })
+    pub fn accept(
+        credential: &str,
+        moment: Moment<'_>,
+        shared: &SharedState,
+    ) -> Result<Self, Refusal> {
+        let relay = listed(credential, moment.catalogue).ok_or(Refusal::BadToken)?;
+        let (identity, (places, count)) = (relay.identity(), &shared.relay_places);
+        let place = places.take(&identity, (count, u64::MAX)).ok_or(Refusal::Overloaded)?;
+        let (key, place) = (relay.key, (identity, place));
+        Ok(Self { key, place, heard: moment.now, reports: Pacer::default(), told: None })
+    }
+
+    pub fn end(self, shared: &SharedState) {
+        let ((identity, place), (places, count)) = (self.place, &shared.relay_places);
+        places.give_back(identity, &place, count);
     }
 
     pub fn is_silent(&self, now: Time) -> bool {
@@ -59,6 +74,9 @@ impl RelaySession {
         else {
             return Err(Refusal::Misbehaved);
         };
+        if self.place.1.is_lost() {
+            return Err(Refusal::Superseded);
+        }
         if state.titles.len() > MAX_RELAY_TITLES
             || !self.reports.try_spend(moment.now, RELAY_REPORTS / 2, REPORT_BURST)
         {

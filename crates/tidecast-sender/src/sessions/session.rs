@@ -29,9 +29,7 @@ use super::silence::{Contact, hold_off};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{
-    BURST, HOLD, JOIN_COST, MESSAGE_COST, PATIENCE, RECHECK, SWEEP, UNASKED_KEY_LEAD,
-};
+use crate::base::tuning::{BURST, HOLD, JOIN_COST, PATIENCE, RECHECK, SWEEP, UNASKED_KEY_LEAD};
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
 use crate::links::{Asking, Attachment, Class, Needs, Opening, Reception, Relayed};
@@ -58,7 +56,6 @@ pub(super) struct Session {
     /// When it was invited to another edge.
     invited: Option<Time>,
     joins: Pacer,
-    messages: Pacer,
 }
 
 /// A session's next turn of unicast.
@@ -140,7 +137,6 @@ impl Session {
             was_told_of_jam: false,
             invited: None,
             joins: Pacer::default(),
-            messages: Pacer::default(),
         };
         session.follow_relays(now, shared);
         let channel_status = session.channel_status(moment);
@@ -195,9 +191,6 @@ impl Session {
     ) -> Result<(), Refusal> {
         let Context { moment: moment @ Moment { now, .. }, shared, fleet_view } = context;
         self.contact.heard = now;
-        if !self.messages.try_spend(now, MESSAGE_COST.0, MESSAGE_COST.1) {
-            return Err(Refusal::Misbehaved);
-        }
         if self.fetches.is_empty() {
             self.turn.since = now;
         }

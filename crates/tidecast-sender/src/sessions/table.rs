@@ -197,7 +197,7 @@ impl SessionTable {
                 Some(entry @ Entry::Unadmitted { .. }),
                 Message::Own(Request::Relay(RelayRequest::Hello(credential))),
             ) => in_service(moment, &self.fleet_view, connections)
-                .and_then(|()| RelaySession::accept(&credential, moment))
+                .and_then(|()| RelaySession::accept(&credential, moment, &self.shared))
                 .map(|relay| *entry = Entry::Relay(relay.into())),
             (Some(Entry::Relay(relay)), message) => {
                 in_service(moment, &self.fleet_view, connections).and_then(|()| {
@@ -315,6 +315,7 @@ impl SessionTable {
         let shared = &*self.shared;
         match self.entries.get_mut(session_id).and_then(Option::take) {
             Some(Entry::Admitted(session)) => session.depart(shared, refusal),
+            Some(Entry::Relay(relay)) => relay.end(shared),
             Some(Entry::Waiting(waiter, _)) => {
                 let (identity, place) = waiter.end(shared);
                 shared.places.give_back(identity.console, &place, &shared.stats.connections);

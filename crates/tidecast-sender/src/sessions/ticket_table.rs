@@ -22,7 +22,7 @@ use crate::base::blocks::Blocks;
 use crate::base::lock::lock;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{HELLO_PATIENCE, MESSAGE_COST, NEWCOMER_COST, RECHECK, TURNS_AT_ONCE};
+use crate::base::tuning::{HELLO_PATIENCE, NEWCOMER_COST, RECHECK, TURNS_AT_ONCE};
 use crate::channels::shared::SharedState;
 use crate::links::{self, Class};
 
@@ -66,7 +66,6 @@ struct Entry {
     is_refused: bool,
     /// A ticket that is newer than the relay's lease.
     unchecked: Option<(Layout, Ticket)>,
-    messages: Pacer,
     visit: Option<Box<Visit>>,
 }
 
@@ -263,9 +262,9 @@ impl Service for TicketTable {
         if self.entries.len() <= session_id {
             self.entries.resize_with(session_id + 1, || None);
         }
-        let (is_refused, unchecked, messages, visit) = Default::default();
+        let (is_refused, unchecked, visit) = Default::default();
         let until = now + HELLO_PATIENCE;
-        self.entries[session_id] = Some(Entry { until, is_refused, unchecked, messages, visit });
+        self.entries[session_id] = Some(Entry { until, is_refused, unchecked, visit });
     }
 
     fn disconnect(&mut self, session_id: SessionId) {
@@ -290,9 +289,6 @@ impl Service for TicketTable {
             return;
         };
         let outcome = match (message, &mut entry.visit) {
-            _ if !entry.messages.try_spend(now, MESSAGE_COST.0, MESSAGE_COST.1) => {
-                Err(Refusal::Misbehaved)
-            }
             (Message::Own(Request::Relay(RelayRequest::Show { layout, ticket })), _) => {
                 entry.unchecked = Some((layout.stored(), ticket));
                 self.check_ticket((now, session_id), blocks, connections)

@@ -365,3 +365,16 @@ fn a_console_that_fetches_from_its_edge_hears_of_its_first_relay_within_a_second
     shard.say(0, Request::Fetch(vec![0, 1, 2]));
     assert!(shard.transcript.statuses[&0].has_relays);
 }
+
+#[test]
+fn one_relays_key_reports_on_eight_connections_at_most() {
+    let mut shard = edge_with(vec![relay(0, 1, 1)]);
+    for later in 1..10 {
+        shard.session_tables[later % 2].connect(shard.edge.now, RELAY + later);
+        let hello = RelayRequest::Hello(key_and_credential(0).1);
+        assert_eq!(shard.say(RELAY + later, Request::Relay(hello)), []);
+    }
+    shard.run_until(2000);
+    let answered = (0..10).filter(|&connection| !report(&mut shard, connection, 0).is_empty());
+    assert_eq!(Vec::from_iter(answered), Vec::from_iter(2..10));
+}

@@ -5,12 +5,13 @@
 //! byte that it still has that version. Where it can't, two whole copies in a row must be the same.
 //! An expected hash stands in for all of this, and for TLS.
 
-use std::fs;
 use std::io::Read;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
+use std::{env, fs};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use http::Uri;
 use indicatif::DecimalBytes;
 use reqwest::blocking::{Client, Response};
 use reqwest::{Certificate, StatusCode, Url, header};
@@ -68,6 +69,7 @@ impl<'a> Download<'a> {
             url.scheme() == "https" || has_hash,
             "anyone on the path can change what http:// gives: use https://, or give --expect-hash"
         );
+        check_proxies()?;
         let mut client = Client::builder()
             .user_agent(concat!("tidecast/", env!("CARGO_PKG_VERSION")))
             .https_only(!has_hash)
@@ -310,6 +312,22 @@ impl<'a> Download<'a> {
         };
         self.source.expect_hash.is_some_and(|expected| hash() == Some(expected.to_string()))
     }
+}
+
+/// reqwest ignores a proxy that it can't read, and would connect directly.
+fn check_proxies() -> Result<()> {
+    let names = ["HTTPS_PROXY", "HTTP_PROXY", "ALL_PROXY"];
+    for name in names.into_iter().flat_map(|name| [name.to_owned(), name.to_lowercase()]) {
+        let value = env::var_os(&name).unwrap_or_default();
+        let is_usable = Uri::try_from(value.as_encoded_bytes()).is_ok_and(|proxy| {
+            proxy.host().is_some() && matches!(proxy.scheme_str(), None | Some("http" | "https"))
+        });
+        ensure!(
+            value.is_empty() || is_usable,
+            "{name} is not an http:// or https:// URL. Percent-encode any marks in its user and password"
+        );
+    }
+    Ok(())
 }
 
 /// Whether a body that starts at `from` has the bytes that the spool holds from there.

@@ -303,6 +303,20 @@ fn a_copy_that_an_earlier_command_kept_is_not_taken_for_what_the_url_gives_now()
 }
 
 #[test]
+fn a_proxy_that_cannot_be_read_is_not_gone_round() {
+    let (work, _up) = Workdir::with_fleet();
+    let server = Server::start(&work);
+    for proxy in ["http://CORP\\ana:SECRET@127.0.0.1:1", "http://127.0.0.1:1 ", "ftp://127.0.0.1:1"]
+    {
+        server.answer("404 Not Found\r\nContent-Length: 0", b"");
+        let mut publish = work.spawn(work.command(&server.publish("a")).env("HTTPS_PROXY", proxy));
+        let (status, printed) = (publish.end(), publish.printed());
+        assert!(!status.success() && printed.contains("HTTPS_PROXY is not"), "{printed}");
+        assert!(!printed.contains("SECRET") && server.requests.try_recv().is_err());
+    }
+}
+
+#[test]
 fn no_password_or_query_is_printed_however_badly_a_url_is_typed() {
     let (work, _up) = Workdir::with_fleet();
     let slips: [&[&str]; _] = [
