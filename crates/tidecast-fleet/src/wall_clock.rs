@@ -1,8 +1,9 @@
 //! The time of day, for tokens and release times: the median of the edges' wall clocks.
 //!
-//! An edge that has gone silent still counts, with its last reading carried forward, so that it can settle
-//! a dispute between two that are left. An edge that restarts has lost that reading, and takes the median
-//! of one that has not. If no edge can settle it, the time is known only to lie between the middle clocks.
+//! Each edge remembers the last time that was settled, and carries it forward. An edge that has gone
+//! silent counts for that time, whatever its own clock said, and that time also decides between two middle
+//! clocks that disagree. An edge that restarts has lost it, and takes it from one that has not. If no
+//! edge has it, the time is known only to lie between the middle clocks.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -17,31 +18,33 @@ use tidecast_wire::time::Time;
 const OWN_READING_LASTS: Duration = Duration::from_millis(200);
 /// Two clocks that are closer than this agree.
 const AGREEMENT: Duration = Duration::from_secs(1);
+/// An edge is heard several times in this long, unless it is down or cut off.
+const SILENT_AFTER: Duration = Duration::from_secs(3);
 
 pub struct WallClock {
     config: EdgeConfig,
     /// Each edge's last reading, and when it was taken.
     readings: Mutex<BTreeMap<EdgeId, (WallReading, Time)>>,
+    /// The last time that was settled, and when.
+    settled: Mutex<Option<(Duration, Time)>>,
 }
 
 /// What an edge says of the time of day, since 1970.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct WallReading {
     pub own: Duration,
-    /// The median, if the edge has heard three clocks or more and they settle it.
+    /// The last time that its fleet's clocks settled, carried forward.
     pub settled: Option<Duration>,
 }
 
 impl WallClock {
     pub fn new(config: EdgeConfig) -> Self {
-        Self { config, readings: Mutex::default() }
+        Self { config, readings: Mutex::default(), settled: Mutex::default() }
     }
 
     pub fn reading(&self, now: Time) -> WallReading {
-        let (own, clocks) = (self.own(now), self.sorted(now, |reading| Some(reading.own)));
-        let (earlier, later) = middle(&clocks);
-        let is_settled = clocks.len() > 2 && later - earlier < AGREEMENT;
-        WallReading { own, settled: is_settled.then_some(earlier) }
+        self.bounds(now);
+        WallReading { own: self.own(now), settled: self.settled(now) }
     }
 
     pub fn hear(&self, edge: EdgeId, reading: WallReading, now: Time) {
@@ -60,11 +63,25 @@ impl WallClock {
     /// The earliest and the latest that the time can be. They differ only if nothing settles a dispute.
     pub fn bounds(&self, now: Time) -> RangeInclusive<SystemTime> {
         self.own(now);
-        let (mut earlier, mut later) = middle(&self.sorted(now, |reading| Some(reading.own)));
-        if later - earlier >= AGREEMENT
-            && let settled @ [_, ..] = &self.sorted(now, |reading| reading.settled)[..]
-        {
-            (earlier, later) = middle(settled);
+        let settled = self.settled(now);
+        let clocks = self.sorted(now, |reading, age| match settled {
+            Some(_) if age > SILENT_AFTER => settled,
+            _ => Some(reading.own + age),
+        });
+        let (mut earlier, mut later) = middle(&clocks);
+        if later - earlier >= AGREEMENT {
+            let mut memories = self.sorted(now, |reading, age| {
+                Some(reading.settled.filter(|_| age <= SILENT_AFTER)? + age)
+            });
+            memories.extend(settled);
+            memories.sort_unstable();
+            if !memories.is_empty() {
+                (earlier, later) = middle(&memories);
+            }
+        }
+        // One clock alone settles nothing, or a wrong one would outvote the next that it hears.
+        if clocks.len() > 1 && later - earlier < AGREEMENT {
+            *self.settled.lock().unwrap() = Some((earlier, now));
         }
         UNIX_EPOCH + earlier..=UNIX_EPOCH + later
     }
@@ -80,6 +97,10 @@ impl WallClock {
         (self.own(now).as_secs_f64() - median.as_secs_f64()) as i64
     }
 
+    fn settled(&self, now: Time) -> Option<Duration> {
+        self.settled.lock().unwrap().map(|(time, at)| time + (now - at))
+    }
+
     fn own(&self, now: Time) -> Duration {
         let last = self.readings.lock().unwrap().get(&self.config.id).copied();
         if let Some((last, taken)) = last.filter(|(_, taken)| now - *taken < OWN_READING_LASTS) {
@@ -90,10 +111,14 @@ impl WallClock {
         own
     }
 
-    /// One part of each edge's reading, carried forward to `now`.
-    fn sorted(&self, now: Time, part: fn(&WallReading) -> Option<Duration>) -> Vec<Duration> {
+    /// What `time` makes of each edge's reading and its age.
+    fn sorted(
+        &self,
+        now: Time,
+        time: impl Fn(&WallReading, Duration) -> Option<Duration>,
+    ) -> Vec<Duration> {
         let mut times: Vec<_> = (self.readings.lock().unwrap().values())
-            .filter_map(|(reading, taken)| Some(part(reading)? + (now - *taken)))
+            .filter_map(|(reading, taken)| time(reading, now - *taken))
             .collect();
         times.sort_unstable();
         times

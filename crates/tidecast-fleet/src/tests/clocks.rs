@@ -1,11 +1,13 @@
 //! Wall clocks that are wrong, and boot clocks that miss a pause.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
 
 use super::cluster::{Cluster, until};
 use super::contradictions::until_waiting_for;
+use crate::wall_clock::{WallClock, WallReading};
 
 const TWO_DAYS: i64 = 2 * 24 * 3600;
 
@@ -122,4 +124,45 @@ async fn a_leader_whose_clock_missed_a_pause_takes_the_time_from_the_others() {
         read.is_some_and(|read| read.0.abs_diff(before.0) < Duration::from_secs(1))
     };
     until("every clock is as it was", || (0..3).all(is_right)).await;
+}
+
+/// What edge 0, whose clock is right, makes of the others' readings. Times are seconds from now.
+struct Listener(WallClock, Time, Duration);
+
+impl Listener {
+    fn new() -> Self {
+        let config = Cluster::prepare(3).configs[&0].clone();
+        Self(WallClock::new(config), tidecast_net::now(), UNIX_EPOCH.elapsed().unwrap())
+    }
+
+    /// Hears an edge whose clock is so many days ahead, and gives the bounds in days ahead.
+    fn hear(&self, edge: u16, days: u64, ago: u64) -> [u64; 2] {
+        let Self(clock, now, right) = self;
+        let (ago, ahead) = (Duration::from_secs(ago), Duration::from_hours(24 * days));
+        let reading = WallReading { own: *right - ago + ahead, settled: None };
+        clock.hear(EdgeId(edge), reading, *now - ago);
+        let bounds: [_; 2] = clock.bounds(*now).into_inner().into();
+        bounds.map(|time| {
+            time.duration_since(UNIX_EPOCH + *right).unwrap_or_default().as_secs() / 86_000
+        })
+    }
+}
+
+#[tokio::test]
+async fn the_wrong_clock_of_an_edge_that_has_stopped_helps_no_other_wrong_one() {
+    let listener = Listener::new();
+    listener.hear(1, 0, 0);
+    assert_eq!(listener.hear(2, 1, 20), [0, 0]);
+    assert_eq!(listener.hear(1, 1, 0), [0, 0]);
+    assert_eq!(listener.hear(2, 1, 0), [1, 1], "two running clocks are the majority");
+}
+
+#[tokio::test]
+async fn a_wrong_clock_stays_outvoted_when_the_third_edge_is_removed() {
+    let listener = Listener::new();
+    assert_eq!(listener.hear(1, 1, 0), [0, 1]);
+    assert_eq!(listener.hear(2, 0, 0), [0, 0]);
+    listener.0.retain(|edge| edge != EdgeId(2));
+    assert_eq!(listener.hear(1, 1, 0), [0, 0]);
+    assert!(listener.0.reading(listener.1).settled.is_some(), "it tells one that restarts");
 }
