@@ -135,7 +135,7 @@ fn messages_of_every_kind_count_towards_a_flood() {
             let connection = console.connection.as_mut().unwrap();
             connection.send_encoded(false, |out| out.extend(message.repeat(10_000)));
             for _ in 0..100 {
-                now = now + Duration::from_millis(10);
+                now += Duration::from_millis(10);
                 edge.take::<Request>(now, console.send(now)).unwrap();
                 console.take::<Notice>(now, edge.send(now)).unwrap();
             }
