@@ -93,6 +93,21 @@ pub enum Rejection {
     /// Nothing was ever published under the name.
     #[error("no title is named {:?}", .0.as_str())]
     UnknownTitle(Name),
+    /// A withdrawn title keeps its release time until it is published again.
+    #[error("{:?} is withdrawn: publish it again, with its release time", .0.as_str())]
+    Withdrawn(Name),
+    /// A held fleet brings back no withdrawn title.
+    #[error(
+        "{:?} was withdrawn, and the fleet is held. To bring it back, publish it after `tidecast restore --resume`",
+        .0.as_str()
+    )]
+    WithdrawnWhileHeld(Name),
+    /// Nor does it bring a lost title back with an earlier release time than a record has.
+    #[error(
+        "a record has a later release time for {:?}. Publish it with no time, which keeps that one, and reschedule it if need be",
+        .0.as_str()
+    )]
+    EarlierWhileHeld(Name),
     /// The title has too many channels.
     #[error("a title can have {MAX_CHANNELS} channels, and this one has {0}")]
     TooManyChannels(usize),
@@ -102,7 +117,7 @@ pub enum Rejection {
     /// The list of revoked consoles is full.
     #[error("the fleet can hold {MAX_REVOKED} revoked consoles, and these would pass that")]
     TooManyRevoked,
-    /// The list of consoles whose revocation was undone is full.
+    /// The list of consoles whose revocation was undone was full. Only entries up to 0.3 meet this.
     #[error(
         "the fleet can undo the revocations of {MAX_REVOKED} consoles, and these would pass that"
     )]

@@ -18,13 +18,15 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Error;
-use crate::log::command::{Command, Edit, HoldReason, Position, Revocation, Seen};
+use crate::log::command::{Command, Edit, HoldReason, Position, Revocation, Seen, Stamp};
+use crate::log::fact::{Advice, Standing, Subject};
 use crate::log::state::State;
 use crate::node::Node;
 use crate::protocol::Change;
 use crate::start;
 use crate::status::FleetStatus;
 use crate::tasks::changes::{CHANGE_TIMEOUT, confirmed, submit};
+use crate::tasks::membership::Members;
 use crate::tasks::{certificates, currency, reads, rejoin, revocations};
 use crate::transport::listener::Inbox;
 use crate::transport::service::Service;
@@ -107,12 +109,16 @@ impl Fleet {
         Seen(known.filter(|_| !self.node.gate.is_shut()).map_or(0, |id| id.index))
     }
 
-    /// Makes an edit, unless another command has edited the same thing since `seen`.
+    /// Makes an edit, unless another command has edited the same thing since the stamp's `seen`.
     ///
     /// If an edge has missed it, this waits until that edge has stopped answering consoles.
-    pub async fn edit(&self, seen: Seen, edit: Edit) -> Result<(), Error> {
-        let position = self.command(Command::Edits(vec![(seen, edit)])).await?;
-        sleep(currency::time_to_stop(position)).await;
+    pub async fn edit(&self, stamp: impl Into<Stamp>, edit: Edit) -> Result<(), Error> {
+        // A restore is many edits, and the marks that follow them wait for all.
+        let waits = !matches!(edit, Edit::Restore(_));
+        let position = self.command(Command::Stamped(vec![(stamp.into(), edit)])).await?;
+        if waits {
+            sleep(currency::time_to_stop(position)).await;
+        }
         Ok(())
     }
 
@@ -130,11 +136,11 @@ impl Fleet {
     /// with no majority, and is dropped if one then says that the `caller`'s certificate is revoked.
     pub async fn revoke(
         &self,
-        seen: Seen,
+        stamp: impl Into<Stamp>,
         consoles: Vec<ConsoleId>,
         caller: Option<&Certificate>,
     ) -> Result<Position, Error> {
-        revocations::revoke(&self.node, seen, &spelled_plainly(consoles), caller).await
+        revocations::revoke(&self.node, &stamp.into(), &spelled_plainly(consoles), caller).await
     }
 
     /// The first epoch that a revocation locks out. It returns once the epoch before that one is in use,
@@ -155,9 +161,24 @@ impl Fleet {
         Ok(consoles.map(|console| state.revocation(console.clone())).collect())
     }
 
+    /// The bans that each of these is under.
+    pub async fn standings(&self, subjects: &[Subject]) -> Result<Vec<Standing>, Error> {
+        let state = self.current().await?;
+        Ok(subjects.iter().map(|subject| state.standing(subject)).collect())
+    }
+
+    /// Up to `most` of the things that restores have left to the operator, with consoles last.
+    pub async fn advice(&self, most: usize) -> Result<Vec<Advice>, Error> {
+        let state = self.current().await?;
+        Ok(spawn_blocking(move || state.advice().take(most).collect())
+            .await
+            .expect("it does not panic"))
+    }
+
     /// Puts numbers in the log, by which an operator can later tell whether it has lost its end.
     pub async fn mark(&self, marks: Vec<u64>) -> Result<(), Error> {
-        self.command(Command::Mark(marks)).await.map(drop)
+        sleep(currency::time_to_stop(self.command(Command::Mark(marks)).await?)).await;
+        Ok(())
     }
 
     /// Those of `marks` that the log lacks.
@@ -182,6 +203,13 @@ impl Fleet {
     /// Why the fleet is held, if it is, by every change that was confirmed before the call.
     pub async fn hold(&self) -> Result<Option<HoldReason>, Error> {
         Ok(self.current().await?.hold())
+    }
+
+    /// The edges that the log has, by every change that was confirmed before the call.
+    pub async fn members(&self) -> Result<Members, Error> {
+        let state = self.current().await?;
+        let edges = state.membership.nodes().map(|(node, addresses)| (node.edge, addresses.peer));
+        Ok(Members { edges: edges.collect(), removed: state.removed.clone() })
     }
 
     /// Lets an edge join. It enters the catalogue once it is up and has the log.

@@ -2,7 +2,7 @@
 
 /// The most titles, withdrawn ones included. Each takes 256 of the 2^24 IPv4 SSM groups.
 pub const MAX_TITLES: usize = 1 << 16;
-/// The most revoked consoles, and the most whose revocation was undone. It bounds a snapshot.
+/// The most consoles that are revoked at once.
 pub const MAX_REVOKED: usize = 1 << 20;
 /// How many of the operators' recorded changes the log remembers having.
 pub const MAX_MARKS: usize = 1 << 20;

@@ -14,7 +14,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::clock::Clock;
 use crate::log::applied::Applied;
-use crate::log::command::{Outcome, Seen};
+use crate::log::command::{Outcome, Stamp};
 use crate::log::freshness::Freshness;
 use crate::log::machine::StateMachine;
 use crate::log::store::LogStore;
@@ -79,7 +79,7 @@ pub struct Readers {
 
 pub struct PendingRevocation {
     pub consoles: Vec<ConsoleId>,
-    pub seen: Seen,
+    pub stamp: Stamp,
     /// The admin who asked, if it came by an admin call.
     pub caller: Option<Certificate>,
     pub committed: oneshot::Sender<Outcome>,

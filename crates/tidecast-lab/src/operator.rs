@@ -182,10 +182,8 @@ impl AdminSession {
 
     fn publish(&self, object: &Object, source: &Source) -> Result<(), admin::Error> {
         let release_at = object.release_at.map(|_| UNSCHEDULED);
-        let (name, options) = (
-            object.name.clone(),
-            PublishOptions { channels: object.channels, release_at, seen: None },
-        );
+        let (name, options) =
+            (object.name.clone(), PublishOptions { channels: object.channels, release_at });
         match source {
             Source::File(path) => self.client.publish(path, name, options, &mut |_| {}),
             Source::Held(layout) => self.client.publish_held(*layout, name, options),

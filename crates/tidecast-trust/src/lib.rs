@@ -34,7 +34,7 @@ pub use files::{parse_toml, read_text, read_toml, write_private};
 pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec};
 pub use identity::console_id;
 pub use map_file::{parse_map, spell_map, spell_relay};
-pub use public_keys::{PublicKeys, parse_public_keys};
+pub use public_keys::{PublicKeys, parse_public_keys, to_jwk};
 pub use relay_config::{RelayConfig, RelayIdentity};
 pub use revocations::{ForeignList, Revocations};
 pub use role::{Role, edge_server_name, role_of};

@@ -4,8 +4,8 @@ use std::path::Path;
 
 use aws_lc_rs::signature::{ECDSA_P256_SHA256_FIXED, ED25519, ParsedPublicKey};
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD_NO_PAD;
-use serde_json::Value;
+use base64::engine::general_purpose::{STANDARD_NO_PAD, URL_SAFE_NO_PAD};
+use serde_json::{Value, json};
 use tidecast_profile::decode_text;
 use tidecast_wire::token::{PublicKey, TokenKey};
 use x509_parser::oid_registry::OID_SIG_ED25519;
@@ -142,6 +142,24 @@ fn from_pem_by_kid(file: &Value) -> Result<Found, String> {
 }
 
 /// RFC 7517. Many services pad their numbers, or use the other alphabet, which the RFC forbids.
+/// A key as a JWK, which [`parse_public_keys`] reads back.
+pub fn to_jwk(key: &TokenKey) -> String {
+    let text = |bytes: &[u8]| URL_SAFE_NO_PAD.encode(bytes);
+    let mut jwk = match &key.public {
+        PublicKey::EdDSA(x) => json!({ "kty": "OKP", "crv": "Ed25519", "x": text(x) }),
+        PublicKey::ES256(point) => {
+            let both = point.get(1..).unwrap_or_default();
+            let (x, y) = both.split_at(both.len() / 2);
+            json!({ "kty": "EC", "crv": "P-256", "x": text(x), "y": text(y) })
+        }
+        PublicKey::RS256 { n, e } => json!({ "kty": "RSA", "n": text(n), "e": text(e) }),
+    };
+    if let Some(kid) = &key.kid {
+        jwk["kid"] = kid.as_str().into();
+    }
+    jwk.to_string()
+}
+
 fn from_jwk(jwk: &Value) -> Result<TokenKey, String> {
     let verifies = |operations: &Vec<Value>| operations.contains(&"verify".into());
     if jwk.get("use").is_some_and(|purpose| purpose != "sig")

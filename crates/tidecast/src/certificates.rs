@@ -232,17 +232,25 @@ impl IssueAdmin {
         let ((fleet, _lock), holder) =
             (self.fleet.open_to_change()?, format!("admin-{}", self.name));
         let is_empty = self.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
-        let its_holder = || Some(FleetDir::open(&self.dir).ok()?.admin_certificate().ok()?.holder);
+        // Another fleet's folder has a record of changes that this one never had, and would hold it.
+        let folder = FleetDir::open(&self.dir).ok().filter(|it| it.is_of_same_fleet(&fleet));
+        let its_holder = || Some(folder?.admin_certificate().ok()?.holder);
         ensure!(
             is_empty || its_holder().as_ref() == Some(&holder),
-            "{} is neither empty nor the folder of {holder}",
+            "{} is neither empty nor the folder of {holder} in this fleet",
             self.dir.display()
         );
         report_renewal(fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate())?;
         let client = Client::new(&fleet)?;
         if is_empty && client.status().can_serve {
             let theirs = [Record::of(&self.dir)];
-            self.fleet.record().add_with(&theirs, &client, Change::AdminAdded(holder));
+            let record = self.fleet.record();
+            match record.add(&theirs, &client, &Change::AdminAdded(holder)) {
+                Ok(()) => _ = record.warn_if_lost(&client),
+                Err(error) => eprintln!(
+                    "Warning: the folder is written, but that can't be recorded: {error:#}"
+                ),
+            }
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! Thousands of lab consoles run this program at once, so nothing is set up before a command asks.
 
+mod advice;
 mod certificates;
 mod check;
 mod children;

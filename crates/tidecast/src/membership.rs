@@ -1,13 +1,14 @@
 //! Changing a running fleet's edges: `add-edge`, `replace-edge`, `remove-edge`, `drain` and `continue-without`.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use tidecast_edge::admin::{self, Client, Step};
+use tidecast_edge::admin::{self, Client, Fact, Step, Subject};
 use tidecast_net::Network;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Role};
 use tidecast_wire::ids::EdgeId;
 
 use crate::init::Ports;
+use crate::record::{Change, Record};
 use crate::{FleetOption, certificates, say};
 
 #[derive(Args)]
@@ -90,6 +91,18 @@ impl ReplaceEdge {
                 certificates::revoke(fleet, &Client::new(fleet)?, &serials, &[old])
             });
         }
+        // An edge that has not joined yet may be this command's own, from a run that failed.
+        let voters = Client::new(&fleet)?.status().voters;
+        let address = spec.peer_address;
+        let members = self.old.fleet.client()?.members()?.edges;
+        let has_it = |id: &&EdgeId| members.get(id) == Some(&address) && id.0 != self.old.edge;
+        if let Some(voter) = voters.iter().find(has_it) {
+            let old = self.old.edge;
+            bail!(
+                "edge {voter} is at {address} already. Give the new machine's address. If edge {voter} \
+                 is the replacement, finish with `tidecast remove-edge {old}`"
+            );
+        }
         // The others' configs tie the old ID to the old address.
         self.old.take_out(&mut fleet, Step::Remove, |fleet, old| {
             add(fleet, &spec)?;
@@ -119,8 +132,12 @@ impl OneEdge {
         work: impl FnOnce(&mut FleetDir, EdgeId) -> Result<()>,
     ) -> Result<()> {
         let id = EdgeId(self.edge);
-        ensure!(fleet.edges().iter().any(|edge| edge.id == id), "the fleet has no edge {id}");
-        if self.force {
+        let is_listed = fleet.edges().iter().any(|edge| edge.id == id);
+        // After a restore, or another admin's change, the log has other edges than the folder.
+        let members = (step == Step::Remove).then(|| Client::new(fleet)?.members()).transpose()?;
+        let is_member = members.map_or(is_listed, |members| members.edges.contains_key(&id));
+        ensure!(is_listed || is_member, "the fleet has no edge {id}");
+        if self.force || !is_member {
             return work(fleet, id);
         }
         Client::new(fleet)?.if_spare(id, step, || work(fleet, id)).map_err(|refusal| {
@@ -175,7 +192,16 @@ fn add(fleet: &mut FleetDir, spec: &EdgeSpec) -> Result<()> {
 }
 
 fn remove(fleet: &mut FleetDir, id: EdgeId) -> Result<()> {
-    Client::new(fleet)?.remove_edge(id)?;
+    let (client, record) = (Client::new(fleet)?, Record::of(fleet.path()));
+    client.remove_edge(id)?;
+    // The log's members change in entries of their own, so the mark can only follow.
+    let facts = vec![Fact::ban(Subject::Edge(id), admin::UNMARKED)];
+    client
+        .restore(facts.clone())
+        .context("the edge is removed, but that is not recorded: run this again")?;
+    if let Err(error) = record.add(&[], &client, &Change::Facts(facts)) {
+        eprintln!("Warning: the edge is removed, but that can't be recorded: {error:#}");
+    }
     fleet.remove_edge(id)?;
     Ok(say!("Removed edge {id}. Stop it if it still runs.")?)
 }

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use tidecast_edge::admin::LinkStatus;
+use tidecast_edge::admin::{Fact, Lift, LinkStatus, Subject};
 use tidecast_trust::{parse_map, read_text, spell_map};
+use tidecast_wire::network_map::{NetworkMap, Relay};
 
-use crate::record::Change;
+use crate::record::Recording;
 use crate::{FleetOption, print_table, say};
 
 #[derive(Args)]
@@ -42,16 +43,22 @@ impl Network {
                 let text = read_text(&file)?;
                 // Its own mistakes are named first, with any lines, so that they need no fleet.
                 parse_map(&file, &text, (1, u64::MAX))?;
-                let client = fleet.client()?;
-                let present = client.network()?;
+                let recording = Recording::begin_lifting(&fleet)?;
+                let present = recording.client.network()?;
                 let lines = present.description();
                 let map =
                     parse_map(&file, &text, (lines.slowest_line_bps, lines.fastest_line_bps))?;
                 let links = &map.description().links;
                 let prefixes: usize = links.iter().map(|link| link.prefixes.len()).sum();
                 let (links, relays) = (links.len(), map.relays().len());
-                client.set_network(map)?;
-                fleet.record().add(&client, Change::NetworkSet);
+                let narrowed = present.relays().iter().filter(|relay| !keeps(&map, relay));
+                let narrowed =
+                    Vec::from_iter(narrowed.map(|relay| Subject::Network(Some(relay.key))));
+                let facts = |mark| {
+                    let bans = narrowed.into_iter().map(|relay| Fact::ban(relay, mark));
+                    bans.chain([Fact::lift(Lift::SetNetwork, &[])]).collect()
+                };
+                recording.make(facts, |client| client.set_network(map))?;
                 say!(
                     "The map is in effect. Links: {links}. Prefixes: {prefixes}. Relays: {relays}."
                 )?;
@@ -59,6 +66,17 @@ impl Network {
         }
         Ok(())
     }
+}
+
+/// Whether a map lets a relay hold every title that it may hold now.
+fn keeps(map: &NetworkMap, relay: &Relay) -> bool {
+    map.relay_or_cache(relay.key).is_some_and(|new| {
+        new.origin == relay.origin
+            && relay
+                .title_prefix
+                .as_ref()
+                .map_or(new.title_prefix.is_none(), |old| new.may_hold(old))
+    })
 }
 
 pub fn print_links(links: &[LinkStatus]) -> Result<()> {

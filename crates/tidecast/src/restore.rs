@@ -3,17 +3,18 @@
 //! Only changes that keep something from consoles are made again. One that lets something out is left
 //! to the operator, since someone whose record is elsewhere may have reversed it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use jiff::Timestamp;
-use tidecast_edge::admin::{self, Client, TitleStatus};
-use tidecast_wire::ids::{ConsoleId, Name};
-use tidecast_wire::token::Fingerprint;
+use tidecast_edge::admin::{self, Advice, Client, Fact, Lift, MAX_ADVICE, Subject, TitleStatus};
+use tidecast_trust::{FleetDir, Peer, Role};
+use tidecast_wire::ids::EdgeId;
 
+use crate::advice::Wording;
 use crate::output::counted;
 use crate::record::{Change, Entry, Record};
+use crate::titles::{held_until, seconds};
 use crate::{FleetOption, say};
 
 #[derive(Args)]
@@ -27,20 +28,38 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self) -> Result<()> {
-        let client = self.fleet.client()?;
-        let record = self.fleet.record();
-        let (lost, interrupted) = (record.hold_if_lost(&client)?, Interrupted::find(&record)?);
-        let news = make_good(&self.fleet, &client, &lost, interrupted)?;
+        let (client, record, folder) =
+            (self.fleet.client()?, self.fleet.record(), self.fleet.open()?);
+        let lost = record.hold_if_lost(&client)?;
+        let mut news = Vec::new();
+        let made = make_good(&record, &client, &lost, &mut news);
         news.iter().try_for_each(|line| say!("{line}"))?;
-        if news.is_empty() {
-            say!(
-                "Every change that this folder records is in the fleet, or was listed before as to do"
-            )?;
+        made?;
+
+        // What follows undoes nothing that another admin's restore brings back meanwhile, nor its hold.
+        let client = client.stamped(client.seen()?.into());
+        let is_held = client.hold()?.is_some();
+        let wording = Wording {
+            now: seconds(client.time_of_day()?.earliest),
+            may_be_reversed: is_held && !self.resume && has_other_admins(&folder),
+        };
+        let advice = client.advice()?;
+        let mut lines = Vec::new();
+        for advice in &advice {
+            lines.extend(follow(advice, &folder, &client)?.or_else(|| wording.of(advice)));
+        }
+        lines.extend(
+            (advice.len() == MAX_ADVICE).then(|| "The rest is listed once that is done".into()),
+        );
+        lines.extend(missing_edges(&folder, &client)?);
+        lines.iter().try_for_each(|line| say!("{line}"))?;
+        if news.is_empty() && lines.is_empty() {
+            say!("Every change that this folder records is in the fleet")?;
         }
         if self.resume {
             client.resume()?;
             say!("The fleet serves consoles")?;
-        } else if client.status().hold.is_some() {
+        } else if is_held {
             say!(
                 "The fleet serves no console yet. Run this with each other admin's folder, and make again \
                  any change that is in no record. Then run it with --resume."
@@ -50,250 +69,140 @@ impl Restore {
     }
 }
 
-/// Makes good what the fleet has lost, ahead of a change that lets something out.
-pub fn before_change(fleet: &FleetOption, client: &Client) -> Result<()> {
+/// Makes good what the fleet has lost, ahead of a change that lets something out. Returns whether it had to.
+pub fn before_change(fleet: &FleetOption, client: &Client) -> Result<bool> {
     let record = fleet.record();
-    let (lost, interrupted) = (record.hold_if_lost(client)?, Interrupted::find(&record)?);
-    if lost.is_empty() && (interrupted.intents.is_empty() || client.status().hold.is_none()) {
-        return Ok(());
+    let lost = record.hold_if_lost(client)?;
+    let is_in_doubt = record.interrupted()?.iter().any(|intent| !intent.is_made());
+    if lost.is_empty() && !(is_in_doubt && client.hold()?.is_some()) {
+        return Ok(false);
     }
-    let news = make_good(fleet, client, &lost, interrupted)?;
     eprintln!(
         "The fleet may have lost changes, and serves no console until `tidecast restore --resume`"
     );
+    let mut news = Vec::new();
+    let made = make_good(&record, client, &lost, &mut news);
     news.iter().for_each(|line| eprintln!("  {line}"));
-    Ok(())
+    made.map(|()| true)
 }
 
-/// Returns what it did, and what it has left to the operator.
+/// A file that can't be read fails it, but only after the others are in the fleet.
 fn make_good(
-    fleet: &FleetOption,
+    record: &Record,
     client: &Client,
     lost: &[Entry],
-    interrupted: Interrupted,
-) -> Result<Vec<String>> {
-    let (mut outcome, mut news) = (Outcome::default(), Vec::new());
-    for entry in lost {
-        outcome.add(entry.read()?);
+    news: &mut Vec<String>,
+) -> Result<()> {
+    let mut unread = Ok(());
+    let mut read = |entry: &Entry| entry.read().map_err(|error| unread = Err(error)).ok();
+    let (marks, facts): (Vec<_>, Vec<_>) =
+        lost.iter().filter_map(|entry| Some((entry.mark, read(entry)?))).unzip();
+    let (intents, mut presumed) = (record.interrupted()?, Vec::new());
+    let mut settled = Vec::from_iter(intents.iter().filter(|intent| intent.is_made()));
+    for intent in intents.iter().filter(|intent| !intent.is_made()) {
+        let Some(facts) = read(intent) else { continue };
+        presumed
+            .extend(unless_overtaken(intent, facts, client, news)?.into_iter().map(Fact::unsure));
+        settled.push(intent);
     }
-    (outcome.bring_about(fleet, client, &mut news))
-        .and_then(|()| interrupted.outcome.bring_about(fleet, client, &mut news))
-        .context("a change that this folder records can't be made again")?;
-    client.mark(&Vec::from_iter(lost.iter().map(|entry| entry.mark)))?;
-    if !interrupted.intents.is_empty() {
-        let changes = interrupted.outcome.into_changes(&client.list()?);
-        changes.into_iter().for_each(|change| fleet.record().add(client, change));
+    let facts = Vec::from_iter(facts.into_iter().flatten().chain(presumed.clone()));
+    let banned = facts.iter().filter(|fact| matches!(fact, Fact::Ban(..))).map(Fact::subject);
+    let banned = Vec::from_iter(BTreeSet::from_iter(banned));
+
+    // The marks go last, so that an interrupted restore is done again.
+    client.restore(facts).context("a change that this folder records can't be made again")?;
+    client.mark(&marks)?;
+    if presumed.is_empty() || record.add(&[], client, &Change::Facts(presumed)).is_ok() {
+        settled.into_iter().for_each(Entry::discard);
     }
-    interrupted.intents.iter().for_each(Entry::discard);
+    news.extend(describe_bans(&banned, client)?);
+    unread
+}
+
+/// In a fleet that has lost nothing, an interrupted command gives way to those that came after it. In a
+/// held one, nobody can tell which those are.
+fn unless_overtaken(
+    intent: &Entry,
+    facts: Vec<Fact>,
+    client: &Client,
+    news: &mut Vec<String>,
+) -> Result<Vec<Fact>> {
+    let (Some(seen), None) = (intent.seen, client.hold()?) else { return Ok(facts) };
+    let standings = client.standings(&Vec::from_iter(facts.iter().map(Fact::subject)))?;
+    let (overtaken, rest): (Vec<_>, Vec<_>) =
+        facts.into_iter().zip(standings).partition(|(_, standing)| standing.edited > seen.0);
+    let subjects =
+        BTreeSet::from_iter(overtaken.iter().map(|(fact, _)| fact.subject().to_string()));
+    news.extend(subjects.iter().map(|subject| {
+        format!("An interrupted command is given up for {subject}, which another has changed since")
+    }));
+    Ok(rest.into_iter().map(|(fact, _)| fact).collect())
+}
+
+/// Says which of these are under a ban now. A lift in the record may have cancelled it.
+fn describe_bans(subjects: &[Subject], client: &Client) -> Result<Vec<String>> {
+    let now = seconds(client.time_of_day()?.earliest);
+    let (mut news, mut consoles) = (Vec::new(), 0);
+    for (subject, admin::Standing { bans, .. }) in subjects.iter().zip(client.standings(subjects)?)
+    {
+        let until = held_until(bans.iter().filter_map(|ban| ban.until).max(), now);
+        match subject {
+            Subject::Console(_) => consoles += u64::from(!bans.is_empty()),
+            Subject::Title(name) if !bans.is_empty() => news.push(format!("Withdrew {name} again")),
+            Subject::Release(name) => {
+                news.extend(until.map(|held| format!("{name} is {held} again")))
+            }
+            Subject::TokenKey(key) => news.push(format!("Removed the token key {key} again")),
+            Subject::Network(Some(key)) => {
+                news.push(format!("Took the relay {key} out of the map again"))
+            }
+            _ => {}
+        }
+    }
+    news.extend((consoles > 0).then(|| format!("Revoked {} again", counted(consoles, "console"))));
     Ok(news)
 }
 
-/// The commands that ended without learning whether they took effect, and that no later one has settled.
-pub struct Interrupted {
-    pub intents: Vec<Entry>,
-    outcome: Outcome,
+/// Follows a piece of advice that needs no operator, and says so.
+fn follow(advice: &Advice, folder: &FleetDir, client: &Client) -> Result<Option<String>> {
+    let own = folder.token_public_key();
+    Ok(match advice {
+        // Any record that has its removal removes it again.
+        Advice::Redo { lift: Lift::AddTokenKey(id, key), .. } if *id == own.fingerprint() => {
+            client.add_token_keys(vec![key.as_deref().cloned().unwrap_or_else(|| own.into())])?;
+            Some(format!("Added this folder's token key {id} again"))
+        }
+        Advice::RemoveEdge(edge) if !may_have_last_copy(*edge, &client.status()) => {
+            client.remove_edge(*edge).ok().map(|()| format!("Removed edge {edge} again"))
+        }
+        _ => None,
+    })
 }
 
-impl Interrupted {
-    pub fn find(record: &Record) -> Result<Self> {
-        let (mut intents, mut outcome) = (Vec::new(), Outcome::default());
-        for entry in record.entries()?.into_iter().skip_while(|entry| !entry.is_intent) {
-            if entry.is_intent {
-                outcome.add_intent(entry.read()?);
-                intents.push(entry);
-            } else {
-                outcome.forget(entry.read()?);
-            }
-        }
-        if outcome == Outcome::default() {
-            intents.drain(..).for_each(|intent| intent.discard());
-        }
-        Ok(Self { intents, outcome })
-    }
+/// As when the backup came from that edge, and the others are still filling.
+fn may_have_last_copy(edge: EdgeId, status: &admin::Status) -> bool {
+    let mut reports = status.edges.iter().filter_map(|it| it.report.as_ref());
+    let is_nowhere_else =
+        |title: &TitleStatus| !title.withdrawn && title.sound_on().all(|holder| *holder == edge);
+    reports.any(|report| report.fleet.reachable.contains(&edge))
+        && status.titles.iter().any(is_nowhere_else)
 }
 
-/// How some changes left each thing that they touched.
-#[derive(Default, PartialEq)]
-struct Outcome {
-    is_revoked: BTreeMap<ConsoleId, bool>,
-    /// Each title's object and release time, which it keeps when it is withdrawn.
-    listings: BTreeMap<Name, (String, Option<u64>)>,
-    withdrawn: BTreeSet<Name>,
-    is_trusted: BTreeMap<Fingerprint, bool>,
-    network_set: bool,
+/// A backup has the edges that the fleet had then. Only the fleet's own folder adds any.
+fn missing_edges(folder: &FleetDir, client: &Client) -> Result<Vec<String>> {
+    if folder.admin_certificate()?.holder != Role::Admin.name() {
+        return Ok(Vec::new());
+    }
+    let members = client.members()?;
+    let missing = folder.edges().iter().filter(|edge| !members.knows(edge.id));
+    let line = |edge: &Peer| {
+        format!("To do: add-edge {}, which was edge {}", edge.console_address.ip(), edge.id)
+    };
+    Ok(missing.map(line).collect())
 }
 
-impl Outcome {
-    fn add(&mut self, change: Change) {
-        match change {
-            Change::Revoked(list) => self.is_revoked.extend(list.into_iter().map(|id| (id, true))),
-            Change::Unrevoked(list) => {
-                self.is_revoked.extend(list.into_iter().map(|id| (id, false)))
-            }
-            Change::Listed { name, object, release_at } => {
-                self.withdrawn.remove(&name);
-                self.listings.insert(name, (object, release_at));
-            }
-            Change::Withdrawn(name) => _ = self.withdrawn.insert(name),
-            Change::TokenKeysAdded(keys) => self.is_trusted.extend(keys.iter().map(|k| (*k, true))),
-            Change::TokenKeyRemoved(key) => _ = self.is_trusted.insert(key, false),
-            Change::NetworkSet => self.network_set = true,
-            Change::AdminAdded(_) => {}
-        }
-    }
-
-    /// Adds a change that may not have been made, and so takes away nothing that an earlier one did.
-    fn add_intent(&mut self, change: Change) {
-        let Change::Listed { name, object, release_at } = change else { return self.add(change) };
-        let earlier = self.listings.get(&name).and_then(|(_, at)| *at);
-        self.listings.insert(name, (object, release_at.max(earlier)));
-    }
-
-    /// Leaves out what a later change has settled.
-    fn forget(&mut self, change: Change) {
-        match change {
-            Change::Revoked(list) | Change::Unrevoked(list) => {
-                list.iter().for_each(|console| _ = self.is_revoked.remove(console))
-            }
-            Change::Listed { name, .. } => {
-                self.withdrawn.remove(&name);
-                self.listings.remove(&name);
-            }
-            Change::Withdrawn(name) => _ = self.withdrawn.remove(&name),
-            Change::TokenKeysAdded(keys) => self.is_trusted.retain(|key, _| !keys.contains(key)),
-            Change::TokenKeyRemoved(key) => _ = self.is_trusted.remove(&key),
-            Change::NetworkSet | Change::AdminAdded(_) => {}
-        }
-    }
-
-    /// What to record once an outcome of intents has been brought about, and has left these titles.
-    fn into_changes(mut self, titles: &[TitleStatus]) -> Vec<Change> {
-        for title in titles {
-            if let Some(listing) = self.listings.get_mut(&title.name) {
-                *listing = (title.object.clone(), title.release_at);
-                self.withdrawn.extend(title.withdrawn.then(|| title.name.clone()));
-            }
-        }
-        let consoles = Vec::from_iter(self.is_revoked.into_keys());
-        let listed = |(name, (object, release_at))| Change::Listed { name, object, release_at };
-        ((!consoles.is_empty()).then_some(Change::Revoked(consoles)).into_iter())
-            .chain(self.listings.into_iter().map(listed))
-            .chain(self.withdrawn.into_iter().map(Change::Withdrawn))
-            .chain(self.is_trusted.into_keys().map(Change::TokenKeyRemoved))
-            .collect()
-    }
-
-    fn bring_about(
-        &self,
-        fleet: &FleetOption,
-        client: &Client,
-        news: &mut Vec<String>,
-    ) -> Result<()> {
-        if *self != Self::default() {
-            self.consoles(client, news)?;
-            self.titles(client, news)?;
-            self.token_keys(fleet, client, news)?;
-            news.extend(self.network_set.then(|| "To do: set the network map again".into()));
-        }
-        Ok(())
-    }
-
-    fn consoles(&self, client: &Client, news: &mut Vec<String>) -> Result<()> {
-        let in_force = BTreeSet::from_iter(client.revocations()?.into_iter().map(|r| r.console));
-        let mut missing = Vec::new();
-        for (console, &is_revoked) in &self.is_revoked {
-            match (is_revoked, in_force.contains(console)) {
-                (true, false) => missing.push(console.clone()),
-                (false, true) => news.push(format!("To do: unrevoke {console}")),
-                _ => {}
-            }
-        }
-        if !missing.is_empty() {
-            news.push(format!("Revoked {} again", counted(missing.len() as u64, "console")));
-            client.revoke(missing)?;
-        }
-        Ok(())
-    }
-
-    fn titles(&self, client: &Client, news: &mut Vec<String>) -> Result<()> {
-        let titles = BTreeMap::from_iter(client.list()?.into_iter().map(|t| (t.name.clone(), t)));
-        let now = Some(Timestamp::now().as_second().max(0) as u64);
-        let when = |release_at: Option<u64>| {
-            let time = release_at.filter(|_| release_at > now).and_then(|at| at.try_into().ok());
-            let time = time.and_then(|seconds| Timestamp::from_second(seconds).ok());
-            time.map_or("released".into(), |time| format!("held until {time}"))
-        };
-        for name in &self.withdrawn {
-            if titles.get(name).is_some_and(|title| !title.withdrawn) {
-                client.withdraw(name.clone())?;
-                news.push(format!("Withdrew {name} again"));
-            }
-        }
-        for (name, (object, at)) in &self.listings {
-            let title = titles.get(name);
-            let bound = title.map_or(object, |title| &title.object);
-            let is_put_off = *at > now.max(title.and_then(|title| title.release_at));
-            // The log binds the name, so that it holds for every admin who publishes it again.
-            let reserved = match title.is_none() || is_put_off {
-                true => client.reserve(
-                    name.clone(),
-                    bound.parse().map_err(anyhow::Error::msg)?,
-                    at.filter(|_| is_put_off),
-                ),
-                false => Ok(()),
-            };
-            match reserved {
-                // Another record has bound the name to other bytes.
-                Err(taken @ admin::Error::NameTaken { .. }) => {
-                    news.push(format!("Warning: {taken}"))
-                }
-                other => other?,
-            }
-            if bound != object {
-                news.push(format!("Warning: {name} was {object}, and is now {bound}"));
-            }
-            match title.filter(|title| !title.withdrawn) {
-                _ if self.withdrawn.contains(name) => {}
-                None => {
-                    news.push(format!("To do: publish {name}, which was {object}, {}", when(*at)))
-                }
-                Some(_) if is_put_off => news.push(format!("{name} is {} again", when(*at))),
-                Some(title) if title.release_at > now.max(*at) => {
-                    news.push(format!("To do: reschedule {name}, which was {}", when(*at)));
-                }
-                Some(_) => {}
-            }
-        }
-        Ok(())
-    }
-
-    fn token_keys(
-        &self,
-        fleet: &FleetOption,
-        client: &Client,
-        news: &mut Vec<String>,
-    ) -> Result<()> {
-        let (trusted, folder) = (client.token_keys()?, fleet.open()?);
-        let lost = |wanted: bool| {
-            let keys = self.is_trusted.iter().filter(move |(_, is)| **is == wanted);
-            let trusted = &trusted;
-            keys.map(|(key, _)| *key).filter(move |key| trusted.contains_key(key) != wanted)
-        };
-        for key in lost(true) {
-            // After a rotation, the old key can't be removed until the fleet has its successor.
-            if key == folder.token_public_key().fingerprint() {
-                client.add_token_keys(vec![folder.token_public_key().clone().into()])?;
-                news.push(format!("Added this folder's token key {key} again"));
-            } else {
-                news.push(format!("To do: add the token key {key}"));
-            }
-        }
-        for key in lost(false) {
-            client
-                .remove_token_key(key)
-                .with_context(|| format!("can't remove the token key {key}"))?;
-            news.push(format!("Removed the token key {key} again"));
-        }
-        Ok(())
-    }
+fn has_other_admins(folder: &FleetDir) -> bool {
+    let known = folder.certificates(&[]).unwrap_or_default().into_iter();
+    let mut all = known.chain(folder.admin_certificate());
+    all.any(|it| it.role() == Some(Role::Admin) && it.holder != Role::Admin.name())
 }

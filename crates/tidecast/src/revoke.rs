@@ -6,13 +6,15 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tidecast_edge::admin::{Client, MAX_REVOKED};
+use tidecast_edge::admin::{
+    self, BATCH, Client, Fact, Lift, MAX_REVOKED, Position, Revocation, Subject,
+};
 use tidecast_trust::console_id;
 use tidecast_wire::ids::ConsoleId;
 
 use crate::output::counted;
-use crate::record::Change;
-use crate::{FleetOption, console_list, print_json, restore, say};
+use crate::record::{Intent, Recording};
+use crate::{FleetOption, console_list, print_json, say};
 
 #[derive(Args)]
 pub struct Consoles {
@@ -43,21 +45,53 @@ impl Consoles {
         if !self.literal {
             console_list::check_arguments(&self.consoles)?;
         }
-        let (consoles, client) = (Vec::from_iter(self.named()?), self.fleet.client()?);
+        let (consoles, mut recording) =
+            (Vec::from_iter(self.named()?), Recording::open(&self.fleet)?);
         let count = counted(consoles.len() as u64, "console");
         ensure!(
             consoles.len() <= MAX_REVOKED,
             "that is {count}, and a fleet can hold {MAX_REVOKED}"
         );
-        if !self.literal {
-            check_platforms(&client, &consoles)?;
-        }
         eprintln!("Confirming this can take up to 15 s");
-        let change = Change::Revoked(consoles.clone());
-        let logged = self.fleet.record().make(&client, change, || client.begin_revoking(&consoles));
-        let epoch = logged.and_then(|position| client.await_lockout(position)).context(
-            "the fleet did not confirm it. Some may be revoked, and it is safe to run this again",
-        )?;
+        let bans = |batch: &[ConsoleId], mark| {
+            batch.iter().map(|id| Fact::ban(Subject::Console(id.clone()), mark)).collect()
+        };
+        // The intents come first, so that a restore knows of a command that an outage kept waiting.
+        let batches = consoles.chunks(BATCH);
+        let mut intents =
+            Vec::from_iter(batches.map(|batch| recording.intend(|mark| bans(batch, mark))));
+        let unconfirmed =
+            "the fleet did not confirm it. Some may be revoked, and it is safe to run this again";
+        let client = self.fleet.client()?;
+        let check = || if self.literal { Ok(()) } else { check_platforms(&client, &consoles) };
+        // Without a majority the revocation is queued all the same, and the check waits.
+        let begun =
+            client.seen_at_once().map_err(anyhow::Error::from).and_then(|(seen, is_current)| {
+                recording.see(seen, &mut intents);
+                is_current.then(check).transpose()
+            });
+        let checked = match begun {
+            Ok(checked) => checked,
+            Err(error) if matches!(error.downcast_ref(), Some(admin::Error::NoQuorum { .. })) => {
+                return Err(error.context(unconfirmed));
+            }
+            Err(error) => {
+                intents.into_iter().for_each(Intent::discard);
+                return Err(error.context("Nothing was revoked"));
+            }
+        };
+        let mut position = None::<Position>;
+        let logged = make_each(recording, intents, &consoles, |client, batch| {
+            position = Some(match position {
+                None => client.begin_revoking(batch)?,
+                Some(_) => client.revoke_more(batch)?,
+            });
+            Ok(())
+        });
+        logged.context(unconfirmed)?;
+        let epoch =
+            client.await_lockout(position.context("no console was named")?).context(unconfirmed)?;
+        checked.map_or_else(check, Ok).context("those identities are revoked, to no effect")?;
         if self.file.is_some() {
             say!("Revoked {count}: they have no key for epoch {epoch} or any later one")?;
         }
@@ -68,10 +102,17 @@ impl Consoles {
     }
 
     pub fn unrevoke(self) -> Result<()> {
-        let (mut others, client) = (self.named()?, self.fleet.client()?);
-        restore::before_change(&self.fleet, &client)?;
-        let mut revocations = client.revocations()?;
+        let (mut others, recording) = (self.named()?, Recording::begin_lifting(&self.fleet)?);
+        let mut revocations = recording.client.revocations()?;
         revocations.retain(|revocation| others.remove(&revocation.console));
+        // To run an interrupted command again is no slip, however far it got.
+        for fact in recording.interrupted_facts() {
+            if let Fact::Lift(admin::Lifted { lift: Lift::Unrevoke(console), .. }) = fact
+                && others.remove(&console)
+            {
+                revocations.push(Revocation { console, undone: 0 });
+            }
+        }
         if let Some(first) = others.first() {
             let others = match others.len() - 1 {
                 0 => format!("{:?} is not revoked", first.as_str()),
@@ -80,11 +121,23 @@ impl Consoles {
             ensure!(!revocations.is_empty(), "{others}");
             eprintln!("Warning: {others}");
         }
-        client.unrevoke(&revocations)?;
-        let consoles = Vec::from_iter(revocations.into_iter().map(|revocation| revocation.console));
-        let count = counted(consoles.len() as u64, "console");
-        self.fleet.record().add(&client, Change::Unrevoked(consoles));
-        Ok(say!("Let {count} back in")?)
+        let mut lifts = Vec::new();
+        for batch in revocations.chunks(BATCH) {
+            let subjects =
+                Vec::from_iter(batch.iter().map(|it| Subject::Console(it.console.clone())));
+            let standings = batch.iter().zip(recording.client.standings(&subjects)?);
+            lifts.push(Vec::from_iter(standings.map(|(revocation, standing)| {
+                Fact::lift(Lift::Unrevoke(revocation.console.clone()), &standing.bans)
+            })));
+        }
+        let intents = lifts.into_iter().map(|facts| recording.intend(|_| facts)).collect();
+        make_each(recording, intents, &revocations, Client::unrevoke).with_context(|| {
+            match revocations.len() {
+                ..=BATCH => "the fleet did not confirm it",
+                _ => "the fleet did not confirm it all. Some may be back in",
+            }
+        })?;
+        Ok(say!("Let {} back in", counted(revocations.len() as u64, "console"))?)
     }
 
     fn named(&self) -> Result<BTreeSet<ConsoleId>> {
@@ -107,6 +160,30 @@ impl Revocations {
     }
 }
 
+/// Makes an edit of each batch of a list, and ends the command. One that is overtaken does not stop the rest.
+fn make_each<T>(
+    mut recording: Recording,
+    intents: Vec<Intent>,
+    list: &[T],
+    mut call: impl FnMut(&Client, &[T]) -> Result<(), admin::Error>,
+) -> Result<(), admin::Error> {
+    let mut failure = None;
+    for (intent, batch) in intents.into_iter().zip(list.chunks(BATCH)) {
+        match failure {
+            None | Some(admin::Error::Overtaken(_)) => {
+                let outcome = call(&recording.client_for(&intent), batch).err();
+                recording.conclude(intent, outcome.as_ref());
+                failure = outcome.or(failure);
+            }
+            // The command was cut short, so the intents of the rest stay.
+            Some(admin::Error::NoQuorum { .. } | admin::Error::Unreachable(_)) => {}
+            Some(_) => intent.discard(),
+        }
+    }
+    recording.end();
+    failure.map_or(Ok(()), Err)
+}
+
 /// A platform lists its players by their bare subjects, and revoking those locks none of them out.
 /// That is an error if no trusted key can sign for such an identity.
 fn check_platforms(client: &Client, consoles: &[ConsoleId]) -> Result<()> {
@@ -126,7 +203,7 @@ fn check_platforms(client: &Client, consoles: &[ConsoleId]) -> Result<()> {
     );
     ensure!(
         keys.values().any(|key| key.platform.is_none()),
-        "{doubt}. Nothing was revoked. Add --literal for a platform whose key is not trusted yet"
+        "{doubt}. Add --literal for a platform whose key is not trusted yet"
     );
     eprintln!("Warning: {doubt}");
     Ok(())

@@ -13,7 +13,6 @@ use tidecast_trust::units::Span;
 use crate::network::print_links;
 use crate::output::counted;
 use crate::relay::print_relays;
-use crate::restore::Interrupted;
 use crate::titles::print_titles;
 use crate::{FleetOption, print_json, print_table, say};
 
@@ -60,13 +59,13 @@ impl Status {
                 }
             }
         }
-        if Interrupted::find(&self.fleet.record()).is_ok_and(|found| !found.intents.is_empty()) {
+        if self.fleet.record().interrupted().is_ok_and(|intents| !intents.is_empty()) {
             let advice = "run it again, or have `tidecast restore` finish it";
             status
                 .warnings
                 .push(format!("a command ended before its change was confirmed: {advice}"));
         }
-        if self.json { print_json(&status) } else { print_status(&status) }?;
+        if self.json { print_json(&status) } else { print_status(&status, &client) }?;
         let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -79,7 +78,7 @@ fn held_for(lost: usize, mut status: admin::Status) -> admin::Status {
     admin::Status { can_serve: false, ready: false, hold: Some(HoldReason::LostChanges), ..status }
 }
 
-fn print_status(status: &admin::Status) -> Result<()> {
+fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
     let admin::Status { connections, members, channels, waiting, .. } = status;
     match status.key_epoch.filter(|_| status.can_serve) {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
@@ -123,7 +122,7 @@ fn print_status(status: &admin::Status) -> Result<()> {
         say!("")?;
         let (withdrawn, titles): (Vec<_>, _) =
             status.titles.iter().cloned().partition(|title| title.withdrawn);
-        print_titles(&titles)?;
+        print_titles(&titles, client)?;
         if !withdrawn.is_empty() {
             say!(
                 "`tidecast list` also shows {}",

@@ -1,18 +1,22 @@
 //! A release's life: `publish`, `reschedule`, `list` and `withdraw`.
 
+use std::time::SystemTime;
+
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use indicatif::DecimalBytes;
 use jiff::{SignedDuration, Timestamp};
-use tidecast_edge::admin::{self, Client, PublishOptions, Published, Stage, TitleStatus};
+use tidecast_edge::admin::{
+    self, Client, Fact, Lift, PublishOptions, Published, Stage, Subject, TitleStatus,
+};
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 
 use crate::meter::Meter;
 use crate::output::counted;
-use crate::record::{Change, Intent};
+use crate::record::{Intent, Recording};
 use crate::source::Source;
-use crate::{FleetOption, print_json, print_table, restore, say};
+use crate::{FleetOption, print_json, print_table, say};
 
 /// A release time further back than this is taken for a slip, such as last year's date.
 const LONG_AGO: SignedDuration = SignedDuration::from_mins(10);
@@ -76,17 +80,15 @@ pub struct Withdraw {
 
 impl Publish {
     pub fn run(self) -> Result<()> {
-        let client = self.fleet.client()?;
-        restore::before_change(&self.fleet, &client)?;
-        let release_at = self.release.time(&client, &self.name)?;
-        let options =
-            PublishOptions { channels: self.channels, release_at, seen: Some(client.seen()?) };
-        let published = self.publish(&client, options);
+        let recording = Recording::begin_lifting(&self.fleet)?;
+        let release_at = self.release.time(&recording.client, &self.name)?;
+        let published =
+            self.publish(recording, PublishOptions { channels: self.channels, release_at });
         let published = published.with_context(|| format!("can't publish {}", self.source))?;
         if self.json {
             return print_json(&published);
         }
-        let title = &published.title;
+        let (title, now) = (&published.title, now(&self.fleet.client()?));
         let news = match () {
             () if published.rescheduled => "Published before, and now rescheduled",
             () if published.repeated => "Published before, and its copies are checked",
@@ -96,23 +98,26 @@ impl Publish {
             "{news}: {} on {}, {}",
             DecimalBytes(title.bytes),
             counted(title.channels as u64, "multicast group"),
-            state(title)
+            state(title, now)
         );
         Ok(say!("{}  {}", title.object, title.name)?)
     }
 
-    fn publish(&self, client: &Client, options: PublishOptions) -> Result<Published> {
+    fn publish(&self, mut recording: Recording, options: PublishOptions) -> Result<Published> {
         let (name, expected) = (self.name.clone(), self.source.expect_hash);
         // A fleet that is down, or a name that is taken, should not cost a download to find out.
         if self.source.is_spooled()
-            && let Some(title) = client.list()?.into_iter().find(|title| title.name == name)
+            && let Some(title) =
+                recording.client.list()?.into_iter().find(|title| title.name == name)
             && expected.is_some_and(|hash| hash.to_string() != title.object)
         {
             return Err(admin::Error::NameTaken { name, object: title.object }.into());
         }
         let local = self.source.open(&mut Meter::new())?;
-        let (mut meter, record, mut intent) =
-            (Meter::new(), self.fleet.record(), Intent::default());
+        let [withdrawals, embargoes] =
+            recording.bans([Subject::Title(name.clone()), Subject::Release(name.clone())])?;
+        let mut intent = Intent::undoing(&[&withdrawals[..], &embargoes].concat());
+        let (mut meter, client) = (Meter::new(), recording.client_for(&intent));
         let outcome =
             client.publish_expecting(&local.path(), expected, name, options, &mut |step| {
                 let stage = match step.stage {
@@ -120,15 +125,19 @@ impl Publish {
                     Stage::Storing => "storing on the edges",
                     Stage::Precoding => "precoding on the edges",
                     Stage::Listing(object) => {
-                        let (name, object) = (self.name.clone(), object.to_string());
-                        let change =
-                            Change::Listed { name, object, release_at: options.release_at };
-                        return intent = record.intend(&change);
+                        let mut facts =
+                            Fact::release(&self.name, options.release_at, intent.mark, &embargoes);
+                        facts.push(Fact::lift(
+                            Lift::Publish(self.name.clone(), object),
+                            &withdrawals,
+                        ));
+                        return recording.write(&mut intent, facts);
                     }
                 };
                 meter.show(step.done_bytes, step.total_bytes, stage.into());
             });
-        record.conclude(client, intent, outcome.as_ref().map(|made| listed(&made.title)));
+        recording.conclude(intent, outcome.as_ref().err());
+        recording.end();
         if matches!(outcome, Ok(_) | Err(admin::Error::UnexpectedHash { .. })) {
             local.discard();
         }
@@ -138,27 +147,29 @@ impl Publish {
 
 impl Reschedule {
     pub fn run(self) -> Result<()> {
-        let client = self.fleet.client()?;
-        restore::before_change(&self.fleet, &client)?;
-        let time = self.release.time(&client, &self.name)?.expect("one of the two is required");
-        let call = || client.reschedule(self.name.clone(), time);
-        let title = match client.list()?.into_iter().find(|title| title.name == self.name) {
-            Some(title) => {
-                let change = listed(&TitleStatus { release_at: Some(time), ..title });
-                self.fleet.record().make(&client, change, call)
-            }
-            None => call().inspect(|title| self.fleet.record().add(&client, listed(title))),
-        }?;
-        Ok(say!("{} is {}", title.name, state(&title))?)
+        let (recording, name) = (Recording::begin_lifting(&self.fleet)?, &self.name);
+        let time = self.release.time(&recording.client, name)?.expect("one of the two is required");
+        let [embargoes] = recording.bans([Subject::Release(name.clone())])?;
+        let title = recording.make(
+            |mark| Fact::release(name, Some(time), mark, &embargoes),
+            |client| client.reschedule(name.clone(), time),
+        )?;
+        Ok(say!("{name} is {}", state(&title, now(&self.fleet.client()?)))?)
     }
 }
 
 impl Release {
-    /// The time asked for, in seconds since 1970.
+    /// The time asked for, in seconds since 1970. It goes by the edges' clocks, as the release will.
     fn time(&self, client: &Client, name: &Name) -> Result<Option<u64>> {
-        let now = Timestamp::now();
-        let later = self.release_in.map(|span| now.checked_add(span.0)).transpose()?;
-        let Some(time) = self.release_at.or(later) else { return Ok(None) };
+        if self.release_at.is_none() && self.release_in.is_none() {
+            return Ok(None);
+        }
+        let clocks = client.time_of_day()?;
+        let now = Timestamp::try_from(clocks.earliest)?;
+        let time = match self.release_in.filter(|span| !span.0.is_zero()) {
+            Some(span) => Timestamp::try_from(clocks.latest)?.checked_add(span.0)?,
+            None => self.release_at.unwrap_or(now),
+        };
         // Rounded up, so that nothing goes out early.
         let rounding = time > now && time.subsec_nanosecond() > 0;
         let seconds = time.as_second().max(0) as u64 + u64::from(rounding);
@@ -174,28 +185,31 @@ impl Release {
 
 impl List {
     pub fn run(self) -> Result<()> {
-        let titles = self.fleet.client()?.list()?;
-        if self.json { print_json(&titles) } else { print_titles(&titles) }
+        let client = self.fleet.client()?;
+        let titles = client.list()?;
+        if self.json { print_json(&titles) } else { print_titles(&titles, &client) }
     }
 }
 
 impl Withdraw {
     pub fn run(self) -> Result<()> {
-        let client = self.fleet.client()?;
-        let change = Change::Withdrawn(self.name.clone());
-        self.fleet.record().make(&client, change, || client.withdraw(self.name.clone()))?;
+        Recording::begin(&self.fleet)?.make(
+            |mark| vec![Fact::ban(Subject::Title(self.name.clone()), mark)],
+            |client| client.withdraw(self.name.clone()),
+        )?;
         Ok(say!("Withdrew {}", self.name)?)
     }
 }
 
-pub fn print_titles(titles: &[TitleStatus]) -> Result<()> {
+pub fn print_titles(titles: &[TitleStatus], client: &Client) -> Result<()> {
     if titles.is_empty() {
         return Ok(say!("No titles")?);
     }
+    let now = now(client);
     let rows = titles.iter().map(|title| {
         [
             title.name.to_string(),
-            state(title),
+            state(title, now),
             DecimalBytes(title.bytes).to_string(),
             title.channels.to_string(),
             (title.held_by.len() - title.damaged_on.len()).to_string(),
@@ -205,18 +219,27 @@ pub fn print_titles(titles: &[TitleStatus]) -> Result<()> {
     print_table(["TITLE", "STATE", "SIZE", "GROUPS", "COPIES", "OBJECT"], rows)
 }
 
-fn listed(TitleStatus { name, object, release_at, .. }: &TitleStatus) -> Change {
-    Change::Listed { name: name.clone(), object: object.clone(), release_at: *release_at }
+/// The fleet's time in seconds since 1970, for saying which titles are released.
+fn now(client: &Client) -> u64 {
+    seconds(client.time_of_day_at_once().map_or_else(SystemTime::now, |time| time.earliest))
 }
 
-fn state(title: &TitleStatus) -> String {
-    let release = title.release_at.and_then(|at| Timestamp::from_second(at.try_into().ok()?).ok());
-    match release {
+pub fn seconds(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+fn state(title: &TitleStatus, now: u64) -> String {
+    match held_until(title.release_at, now) {
         _ if title.withdrawn => "withdrawn".into(),
         _ if title.lost => "lost: publish it again".into(),
-        Some(time) if time > Timestamp::now() => format!("held until {time}"),
-        _ => "released".into(),
+        held => held.unwrap_or_else(|| "released".into()),
     }
+}
+
+/// Says so, if a release time is still to come.
+pub fn held_until(release_at: Option<u64>, now: u64) -> Option<String> {
+    let time = Timestamp::from_second(release_at.filter(|at| *at > now)?.try_into().ok()?).ok()?;
+    Some(format!("held until {time}"))
 }
 
 fn parse_date(text: &str) -> Result<Timestamp, String> {

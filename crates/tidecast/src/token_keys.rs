@@ -3,14 +3,16 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
+use tidecast_edge::admin::{Fact, Lift, Subject, UNMARKED};
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
 use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
 
-use crate::record::Change;
+use crate::record::Recording;
+use crate::titles::seconds;
 use crate::token_file::TokenFile;
 use crate::{FleetOption, plain_name, print_json, print_table, say};
 
@@ -88,8 +90,8 @@ impl Add {
         let found = parse_public_keys(&self.file, &bytes)?;
         found.skipped.iter().for_each(|cause| eprintln!("Skipped: {cause}"));
         let platform = self.platform.map(Name::try_from).transpose()?;
-        let client = self.fleet.client()?;
-        let trusted = client.token_keys()?;
+        let recording = Recording::begin_lifting(&self.fleet)?;
+        let trusted = recording.client.token_keys()?;
         let keys = Vec::from_iter(found.usable.into_iter().map(|key| TokenKey {
             platform: platform.clone(),
             audience: Some(self.audience.clone()).filter(|_| !self.no_audience),
@@ -105,14 +107,21 @@ impl Add {
         if let Some(key) = keys.iter().find(is_overlapped) {
             bail!("the key {} is trusted for one issuer's tokens, so give --issuer", key.id());
         }
-        client.add_token_keys(keys.clone())?;
-        let added = keys.iter().map(TokenKey::id).collect();
-        self.fleet.record().add(&client, Change::TokenKeysAdded(added));
+        trust(recording, keys.clone())?;
         for key in &keys {
             say!("The fleet trusts the {:?} key {}", algorithm(&key.public), key.id())?;
         }
         Ok(())
     }
+}
+
+fn trust(recording: Recording, keys: Vec<TokenKey>) -> Result<()> {
+    let subjects = Vec::from_iter(keys.iter().map(|key| Subject::TokenKey(key.id())));
+    let standings = keys.iter().zip(recording.client.standings(&subjects)?);
+    let facts = Vec::from_iter(standings.map(|(key, standing)| {
+        Fact::lift(Lift::AddTokenKey(key.id(), Some(key.clone().into())), &standing.bans)
+    }));
+    Ok(recording.make(|_| facts, |client| client.add_token_keys(keys))?)
 }
 
 /// Whether a key for `issuer` needs a name of its own, beside the same key for another issuer.
@@ -132,10 +141,12 @@ fn is_shared<'a>(
 /// same command goes on with the same key.
 fn rotate(option: &FleetOption) -> Result<()> {
     let (mut fleet, _lock) = option.open_to_change()?;
-    let (client, old) = (option.client()?, fleet.token_public_key().fingerprint());
+    let (recording, old) =
+        (Recording::begin_lifting(option)?, fleet.token_public_key().fingerprint());
     let new = fleet.next_token_key()?;
-    client.add_token_keys(vec![new.clone().into()])?;
-    option.record().add(&client, Change::TokenKeysAdded(vec![new.fingerprint()]));
+    // The folder is about to lose the old key, which a restore needs for as long as it is trusted.
+    let trusted = recording.client.token_keys()?.remove(&old);
+    trust(recording, trusted.into_iter().chain([new.clone().into()]).collect())?;
     fleet.adopt_next_token_key()?;
     say!("token.key is now the key {}. Give it to whatever issues tokens.", new.fingerprint())?;
     if old != new.fingerprint() {
@@ -147,19 +158,27 @@ fn rotate(option: &FleetOption) -> Result<()> {
 }
 
 fn remove(fleet: &FleetOption, key: Fingerprint) -> Result<()> {
-    let client = fleet.client()?;
-    let mut others = client.token_keys()?;
-    let removed =
-        others.remove(&key).with_context(|| format!("the fleet has no token key {key}"))?;
-    fleet.record().make(&client, Change::TokenKeyRemoved(key), || client.remove_token_key(key))?;
-    others.retain(|_, other| other.public == removed.public);
+    let recording = Recording::begin(fleet)?;
+    let mut others = recording.client.token_keys()?;
+    let removed = others.remove(&key);
+    let [removals] = recording.bans([Subject::TokenKey(key)])?;
+    ensure!(
+        removed.is_some() || removals.iter().any(|ban| ban.mark != UNMARKED),
+        "the fleet has no token key {key}"
+    );
+    recording.make(
+        |mark| vec![Fact::ban(Subject::TokenKey(key), mark)],
+        |client| client.remove_token_key(key),
+    )?;
+    others
+        .retain(|_, other| removed.as_ref().is_some_and(|removed| other.public == removed.public));
     for (id, other) in &others {
         let issuer = other.issuer.as_deref().unwrap_or_default();
         eprintln!(
             "Warning: the same key is still trusted for {issuer:?}. If it was stolen, remove {id} too"
         );
     }
-    let whose = removed.issuer.filter(|_| !others.is_empty());
+    let whose = removed.and_then(|key| key.issuer).filter(|_| !others.is_empty());
     let whose = whose.map(|issuer| format!(" for {issuer:?}")).unwrap_or_default();
     Ok(say!("The fleet refuses every token that the key {key} signed{whose}")?)
 }
@@ -186,7 +205,8 @@ fn list(fleet: &FleetOption, json: bool) -> Result<()> {
 }
 
 fn verify(fleet: &FleetOption, file: &Path) -> Result<()> {
-    let claims = verify_token(TokenFile::open(file)?.token(), &fleet.client()?.token_keys()?)?;
+    let (token, client) = (TokenFile::open(file)?, fleet.client()?);
+    let claims = verify_token(token.token(), &client.token_keys()?)?;
     let date = |seconds: u64| {
         let time = i64::try_from(seconds).ok().and_then(|at| Timestamp::from_second(at).ok());
         time.map_or("never".into(), |time| time.to_string())
@@ -199,5 +219,7 @@ fn verify(fleet: &FleetOption, file: &Path) -> Result<()> {
     if let Some(prefix) = &claims.title_prefix {
         say!("Title prefix: {prefix}")?;
     }
-    Ok(claims.check_time(Timestamp::now().as_second().max(0) as u64)?)
+    claims.check_time(seconds(client.time_of_day()?.earliest))?;
+    ensure!(!client.is_revoked(&claims.console)?, "the console {} is revoked", claims.console);
+    Ok(())
 }

@@ -3,8 +3,11 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use futures_util::future::select_ok;
 use serde::de::DeserializeOwned;
-use tidecast_fleet::{Position, Revocation, Seen};
+use tidecast_fleet::{
+    Advice, Fact, HoldReason, Members, Position, Revocation, Seen, Stamp, Standing, Subject,
+};
 use tidecast_trust::{FleetDir, KeyAndCertificate, Peer};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
@@ -16,16 +19,16 @@ use tokio::time::{sleep, timeout};
 use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
 use super::protocol::{
-    Done, Failure, Lockout, LogEnd, Network, Report, Request, Revocations, Titles, TrustedKeys,
-    Unmarked,
+    Done, Failure, Held, Lockout, LogEnd, Network, Report, Request, Revocations, Standings,
+    TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
 };
 use super::{
     Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, certificates,
     publish, status,
 };
 
-/// So many of the longest names fit one message.
-const REVOKE_BATCH: usize = 16_384;
+/// The most consoles or facts in one edit. So many of the longest names fit one message.
+pub const BATCH: usize = 16_384;
 /// And so many marks.
 const MARK_BATCH: usize = 100_000;
 
@@ -36,7 +39,8 @@ const MARK_BATCH: usize = 100_000;
 #[derive(Debug)]
 pub struct Client {
     fleet: FleetDir,
-    runtime: Runtime,
+    runtime: Arc<Runtime>,
+    stamp: Option<Stamp>,
 }
 
 impl Client {
@@ -44,7 +48,17 @@ impl Client {
     pub fn new(fleet: &FleetDir) -> Result<Self, Error> {
         fleet.admin_tls()?;
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build();
-        Ok(Self { fleet: fleet.clone(), runtime: runtime.map_err(Error::Start)? })
+        Ok(Self {
+            fleet: fleet.clone(),
+            runtime: runtime.map_err(Error::Start)?.into(),
+            stamp: None,
+        })
+    }
+
+    /// A client for the one edit that has this stamp. Any other client's edits are in no record, and
+    /// have seen what was confirmed before their calls.
+    pub fn stamped(&self, stamp: Stamp) -> Self {
+        Self { fleet: self.fleet.clone(), runtime: self.runtime.clone(), stamp: Some(stamp) }
     }
 
     /// Publishes a file. It returns once a majority of edges have synced it and the log lists it.
@@ -67,7 +81,7 @@ impl Client {
         options: PublishOptions,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
-        let options = self.guarded(options)?;
+        let options = (options, self.stamp()?);
         self.runtime.block_on(publish::file(&self.fleet, file, expected, name, options, progress))
     }
 
@@ -78,22 +92,56 @@ impl Client {
         name: Name,
         options: PublishOptions,
     ) -> Result<Published, Error> {
-        self.runtime.block_on(publish::held(&self.fleet, layout, name, self.guarded(options)?))
+        self.runtime.block_on(publish::held(&self.fleet, layout, name, (options, self.stamp()?)))
     }
 
-    /// How far the log reaches now, for [`PublishOptions::seen`].
+    /// How far the log reaches now, for a [`Stamp`].
     pub fn seen(&self) -> Result<Seen, Error> {
-        self.ask(Request::Seen { at_once: false }).map(|LogEnd { seen }| seen)
+        self.ask(Request::Seen { at_once: false }).map(|LogEnd { seen, .. }| seen)
     }
 
-    /// Binds a name to an object, with a release time no earlier than this, whether it is listed or not.
-    pub fn reserve(
-        &self,
-        name: Name,
-        object: ObjectId,
-        release_at: Option<u64>,
-    ) -> Result<(), Error> {
-        self.change(Request::Reserve { seen: self.seen()?, name, object, release_at })
+    /// The same with no need of a majority, and whether there was one. It is tried for 90 s.
+    pub fn seen_at_once(&self) -> Result<(Seen, bool), Error> {
+        self.ask_all(Request::Seen { at_once: true }).map(|end: LogEnd| (end.seen, end.is_current))
+    }
+
+    /// The time by which the fleet releases titles and judges tokens.
+    pub fn time_of_day(&self) -> Result<TimeOfDay, Error> {
+        self.ask(Request::TimeOfDay {})
+    }
+
+    /// The same by the first edge to answer, with no need of a majority.
+    pub fn time_of_day_at_once(&self) -> Option<TimeOfDay> {
+        let edges = self.fleet.edges().iter();
+        let asked =
+            edges.map(|edge| Box::pin(ask_edge(&self.fleet, edge.id, &Request::TimeOfDay {})));
+        self.runtime.block_on(select_ok(asked)).ok().map(|(time, _)| time)
+    }
+
+    /// The bans that each of these is under.
+    pub fn standings(&self, subjects: &[Subject]) -> Result<Vec<Standing>, Error> {
+        let mut all = Vec::new();
+        for batch in subjects.chunks(BATCH) {
+            let Standings { standings } =
+                self.ask(Request::Standings { subjects: batch.to_vec() })?;
+            all.extend(standings);
+        }
+        Ok(all)
+    }
+
+    /// Gives the log what a record says of changes that it has lost.
+    pub fn restore(&self, mut facts: Vec<Fact>) -> Result<(), Error> {
+        facts.sort_by_key(Fact::precedence);
+        // A fact names up to 16 marks, which a console's name alone does not.
+        facts.chunks(BATCH / 4).try_for_each(|batch| {
+            let stamp = Stamp { mark: Some(rand::random()), ..Stamp::default() };
+            self.change(Request::Restore { stamp, facts: batch.to_vec() })
+        })
+    }
+
+    /// What restores have left to the operator, up to [`MAX_ADVICE`](super::MAX_ADVICE) things.
+    pub fn advice(&self) -> Result<Vec<Advice>, Error> {
+        self.ask(Request::ToDo {}).map(|ToDo { advice }| advice)
     }
 
     /// Asks every edge at once. Dead or frozen edges hold it up by 0.4 s, or 3 s if all are.
@@ -113,7 +161,7 @@ impl Client {
 
     /// Replaces the map. Downloads in progress follow it within a second.
     pub fn set_network(&self, map: NetworkMap) -> Result<(), Error> {
-        self.change(Request::SetNetwork { seen: self.seen()?, map: Arc::new(map) })
+        self.change(Request::SetNetwork { stamp: self.stamp()?, map: Arc::new(map) })
     }
 
     /// The keys that may sign consoles' tokens.
@@ -123,12 +171,12 @@ impl Client {
 
     /// Has every edge trust these keys too.
     pub fn add_token_keys(&self, keys: Vec<TokenKey>) -> Result<(), Error> {
-        self.change(Request::AddTokenKeys { seen: self.seen()?, keys })
+        self.change(Request::AddTokenKeys { stamp: self.stamp()?, keys })
     }
 
     /// Has every edge refuse the tokens that a key signed, on open connections too.
     pub fn remove_token_key(&self, key: Fingerprint) -> Result<(), Error> {
-        self.change(Request::RemoveTokenKey { seen: self.seen()?, key })
+        self.change(Request::RemoveTokenKey { stamp: self.stamp()?, key })
     }
 
     /// Has an edge take up a new key and certificate. That needs no majority, and ends no connection.
@@ -169,16 +217,12 @@ impl Client {
 
     /// Gives a title another release time. Downloads in progress stop if that time is still to come.
     pub fn reschedule(&self, name: Name, release_at: u64) -> Result<TitleStatus, Error> {
-        let title = self.ask(Request::Reschedule { seen: self.seen()?, name, release_at })?;
-        publish::as_asked(
-            title,
-            PublishOptions { release_at: Some(release_at), ..Default::default() },
-        )
+        self.ask(Request::Reschedule { stamp: self.stamp()?, name, release_at })
     }
 
     /// Takes a title down, and has the edges free its object.
     pub fn withdraw(&self, name: Name) -> Result<(), Error> {
-        self.change(Request::Withdraw { seen: self.seen()?, name })
+        self.change(Request::Withdraw { stamp: self.stamp()?, name })
     }
 
     /// Removes consoles, and returns the first key epoch that locks them out.
@@ -191,25 +235,27 @@ impl Client {
     /// It is tried for 90 s, even with every edge down. An edge takes it before it has a quorum, so
     /// that a fleet that comes back commits it ahead of any new key.
     pub fn begin_revoking(&self, consoles: &[ConsoleId]) -> Result<Position, Error> {
-        let LogEnd { seen } = self.ask_all(Request::Seen { at_once: true })?;
-        match self.revoke_in_batches(seen, consoles) {
-            // An edge with no majority may not have heard of an undo that came before this command.
-            Err(Error::Overtaken(_)) => self.revoke_in_batches(self.seen()?, consoles),
-            outcome => outcome,
-        }
+        let stamp = self
+            .stamp
+            .clone()
+            .map_or_else(|| self.seen_at_once().map(|(seen, _)| seen.into()), Ok)?;
+        // One at a time, or a long list would wait in the edges' queues for longer than a change may.
+        let mut batches = consoles.chunks(BATCH);
+        let first = batches.next().ok_or_else(|| Error::Refused("no console was named".into()))?;
+        let position =
+            self.ask_all(Request::Revoke { stamp: stamp.clone(), consoles: first.to_vec() })?;
+        let client = self.stamped(stamp);
+        batches.try_fold(position, |_, batch| client.revoke_more(batch))
+    }
+
+    /// The same for a further [`BATCH`] of a list, which goes to one edge.
+    pub fn revoke_more(&self, consoles: &[ConsoleId]) -> Result<Position, Error> {
+        self.ask(Request::Revoke { stamp: self.stamp()?, consoles: consoles.to_vec() })
     }
 
     /// The second step, which takes up to one key epoch.
     pub fn await_lockout(&self, revocation: Position) -> Result<u64, Error> {
         self.ask_all(Request::AwaitLockout { revocation }).map(|Lockout { epoch }| epoch)
-    }
-
-    /// One at a time, or a long list would wait in the edges' queues for longer than a change may.
-    fn revoke_in_batches(&self, seen: Seen, consoles: &[ConsoleId]) -> Result<Position, Error> {
-        let batches = consoles.chunks(REVOKE_BATCH);
-        let mut calls = batches.map(|batch| Request::Revoke { seen, consoles: batch.to_vec() });
-        let first = calls.next().ok_or_else(|| Error::Refused("no console was named".into()))?;
-        calls.try_fold(self.ask_all(first)?, |_, call| self.ask(call))
     }
 
     /// The revocations that are in force, in order of identity.
@@ -225,11 +271,16 @@ impl Client {
         }
     }
 
+    /// Whether one console is revoked.
+    pub fn is_revoked(&self, console: &ConsoleId) -> Result<bool, Error> {
+        Ok(self.standings(&[Subject::Console(console.clone())])?.iter().any(|it| it.is_revoked))
+    }
+
     /// Undoes revocations that [`Self::revocations`] listed, and no later ones of the same consoles.
     pub fn unrevoke(&self, revocations: &[Revocation]) -> Result<(), Error> {
-        let (seen, mut batches) = (self.seen()?, revocations.chunks(REVOKE_BATCH));
+        let (stamp, mut batches) = (self.stamp()?, revocations.chunks(BATCH));
         batches.try_for_each(|batch| {
-            self.change(Request::Unrevoke { seen, revocations: batch.to_vec() })
+            self.change(Request::Unrevoke { stamp: stamp.clone(), revocations: batch.to_vec() })
         })
     }
 
@@ -255,10 +306,20 @@ impl Client {
         batches.try_for_each(|marks| self.change(Request::HoldUnlessMarked { marks }))
     }
 
+    /// Why the fleet is held, if it is.
+    pub fn hold(&self) -> Result<Option<HoldReason>, Error> {
+        self.ask(Request::Held {}).map(|Held { hold }| hold)
+    }
+
+    /// The edges that the log has, which may not be those of the folder.
+    pub fn members(&self) -> Result<Members, Error> {
+        self.ask(Request::Members {})
+    }
+
     /// Lets a fleet that is held serve consoles, once it knows of the folder's revoked certificates.
     pub fn resume(&self) -> Result<(), Error> {
         self.spread_revocations(&[])?;
-        self.change(Request::Resume { seen: self.seen()? })
+        self.change(Request::Resume { stamp: self.stamp()? })
     }
 
     /// Runs `work`, which takes an edge out, unless that would leave the fleet with no majority or a
@@ -325,8 +386,8 @@ impl Client {
         self.runtime.block_on(ask_all(&self.fleet, &edges, &request)).map(|Done {}| ())
     }
 
-    fn guarded(&self, options: PublishOptions) -> Result<PublishOptions, Error> {
-        Ok(PublishOptions { seen: Some(options.seen.map_or_else(|| self.seen(), Ok)?), ..options })
+    fn stamp(&self) -> Result<Stamp, Error> {
+        self.stamp.clone().map_or_else(|| self.seen().map(Stamp::from), Ok)
     }
 
     fn ask_all<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {

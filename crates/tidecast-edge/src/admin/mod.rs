@@ -14,17 +14,23 @@ mod status;
 
 use std::time::Duration;
 
-pub use client::Client;
+pub use client::{BATCH, Client};
 pub use disk_faults::watch_disk;
 pub use maintenance::Step;
-pub use protocol::PublishOptions;
+pub use protocol::{PublishOptions, TimeOfDay};
 pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
-pub use tidecast_fleet::{HoldReason, MAX_REVOKED, Position, Revocation, Seen};
+pub use tidecast_fleet::{
+    Advice, Ban, Fact, HoldReason, Lift, Lifted, MAX_REVOKED, Members, Position, Revocation, Seen,
+    Stamp, Standing, Subject, UNMARKED,
+};
 pub use tidecast_sender::links::{LinkStatus, RelayStatus};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
+
+/// The most things to do that the fleet lists at once.
+pub const MAX_ADVICE: usize = 100_000;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 

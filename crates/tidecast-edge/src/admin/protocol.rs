@@ -6,9 +6,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use tidecast_fleet::{Position, Revocation, Seen};
+use tidecast_fleet::{
+    Advice, Fact, HoldReason, Position, Revocation, Seen, Stamp, Standing, Subject,
+};
 use tidecast_trust::{KeyAndCertificate, Peer};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
@@ -19,7 +22,7 @@ use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
 
 /// Every call is safe to repeat. Each comment names the `T` of its [`Answer`].
 ///
-/// A call that edits the catalogue says what its command has `seen` of the log. See [`Seen`].
+/// A call that edits the catalogue has a [`Stamp`], which says what its command knew.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// [`Done`], if the edge is current, and in touch with a leader.
@@ -45,29 +48,39 @@ pub(super) enum Request {
     /// [`Done`], once these runs of blocks, which follow the call, are written.
     Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },
     /// [`Listed`].
-    Publish { name: Name, layout: Layout, options: PublishOptions },
-    /// [`Done`].
-    Reserve { seen: Seen, name: Name, object: ObjectId, release_at: Option<u64> },
+    Publish { stamp: Stamp, name: Name, layout: Layout, options: PublishOptions },
     /// [`TitleStatus`].
-    Reschedule { seen: Seen, name: Name, release_at: u64 },
+    Reschedule { stamp: Stamp, name: Name, release_at: u64 },
     /// [`Done`].
-    Withdraw { seen: Seen, name: Name },
+    Withdraw { stamp: Stamp, name: Name },
     /// [`Position`], once the log has them.
-    Revoke { seen: Seen, consoles: Vec<ConsoleId> },
+    Revoke { stamp: Stamp, consoles: Vec<ConsoleId> },
     /// [`Lockout`], once the last epoch before the revocation is in use.
     AwaitLockout { revocation: Position },
     /// [`Revocations`]: the next of them in order of identity, or none at the end.
     Revocations { after: Option<ConsoleId> },
     /// [`Done`].
-    Unrevoke { seen: Seen, revocations: Vec<Revocation> },
+    Unrevoke { stamp: Stamp, revocations: Vec<Revocation> },
     /// [`Done`].
     Mark { marks: Vec<u64> },
+    /// [`Standings`].
+    Standings { subjects: Vec<Subject> },
+    /// [`Done`].
+    Restore { stamp: Stamp, facts: Vec<Fact> },
+    /// [`ToDo`].
+    ToDo {},
+    /// [`TimeOfDay`], by the edges' clocks.
+    TimeOfDay {},
+    /// [`Held`].
+    Held {},
+    /// [`Members`](tidecast_fleet::Members).
+    Members {},
     /// [`Unmarked`].
     Unmarked { marks: Vec<u64> },
     /// [`Done`].
     HoldUnlessMarked { marks: Vec<u64> },
     /// [`Done`].
-    Resume { seen: Seen },
+    Resume { stamp: Stamp },
     /// [`Locked`]. The edge gives its maintenance lock to nobody else until the stream ends.
     Lock {},
     /// [`Done`].
@@ -81,13 +94,13 @@ pub(super) enum Request {
     /// [`Network`].
     Network {},
     /// [`Done`].
-    SetNetwork { seen: Seen, map: Arc<NetworkMap> },
+    SetNetwork { stamp: Stamp, map: Arc<NetworkMap> },
     /// [`TrustedKeys`].
     TokenKeys {},
     /// [`Done`].
-    AddTokenKeys { seen: Seen, keys: Vec<TokenKey> },
+    AddTokenKeys { stamp: Stamp, keys: Vec<TokenKey> },
     /// [`Done`].
-    RemoveTokenKey { seen: Seen, key: Fingerprint },
+    RemoveTokenKey { stamp: Stamp, key: Fingerprint },
     /// [`Done`], once the edge has synced these and shows them.
     InstallCertificate { new: KeyAndCertificate },
 }
@@ -103,7 +116,6 @@ impl Request {
                 | Self::Titles {}
                 | Self::Network {}
                 | Self::TokenKeys {}
-                | Self::Prepare { .. }
                 | Self::Hold { .. }
                 | Self::Upload { .. }
                 | Self::Lock {}
@@ -113,6 +125,7 @@ impl Request {
                 | Self::Revoke { .. }
                 | Self::AwaitLockout { .. }
                 | Self::Seen { .. }
+                | Self::TimeOfDay {}
         )
     }
 
@@ -128,9 +141,13 @@ impl Request {
     pub fn is_a_change(&self) -> bool {
         match self {
             Self::Revoke { .. } => true,
-            Self::Revocations { .. } | Self::Unmarked { .. } | Self::HoldUnlessMarked { .. } => {
-                false
-            }
+            Self::Revocations { .. }
+            | Self::Standings { .. }
+            | Self::ToDo {}
+            | Self::Held {}
+            | Self::Members {}
+            | Self::Unmarked { .. }
+            | Self::HoldUnlessMarked { .. } => false,
             _ => self.needs_confirmed_caller(),
         }
     }
@@ -149,7 +166,7 @@ pub(super) enum Failure {
     /// The two builds don't understand each other. Another edge may.
     #[error("{0}")]
     Incompatible(String),
-    /// Another command has changed the same thing since the call's `seen`.
+    /// Another command has changed the same thing since the call's stamp.
     #[error("{0}")]
     Overtaken(String),
     /// The name is bound to another object.
@@ -199,6 +216,8 @@ pub(super) struct Prepared {
     pub edges: Vec<EdgeId>,
     /// The title, if the name has been published before.
     pub existing: Option<TitleStatus>,
+    /// The revoked certificates that a majority knows of, in PEM. No edge that has one may get the object.
+    pub revoked: String,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -211,6 +230,32 @@ pub(super) struct Listed {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct LogEnd {
     pub seen: Seen,
+    /// Whether a majority has vouched for that.
+    pub is_current: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Standings {
+    pub standings: Vec<Standing>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Held {
+    pub hold: Option<HoldReason>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ToDo {
+    pub advice: Vec<Advice>,
+}
+
+/// The time of day, as nearly as the edges' clocks agree on it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimeOfDay {
+    /// No edge releases a title before this has reached its time.
+    pub earliest: SystemTime,
+    /// The latest that it can be.
+    pub latest: SystemTime,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -243,7 +288,4 @@ pub struct PublishOptions {
     /// Seconds since 1970 before which consoles are told to come back. Without it, a title that
     /// is or was published keeps the time that it has.
     pub release_at: Option<u64>,
-    /// What the command had seen when it began, if that was before this call. The publish fails if it
-    /// would undo a later change to the title.
-    pub seen: Option<Seen>,
 }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::Serialize;
+use tidecast_fleet::Stamp;
 use tidecast_store::SourceFile;
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::{Name, ObjectId};
@@ -63,7 +64,7 @@ pub(super) async fn file(
     path: &Path,
     expected: Option<ObjectId>,
     name: Name,
-    options: PublishOptions,
+    (options, stamp): (PublishOptions, Stamp),
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Published, Error> {
     let length = SourceFile::length(path)?;
@@ -73,17 +74,17 @@ pub(super) async fn file(
     if let Some(expected) = expected.filter(|expected| *expected != found) {
         return Err(Error::UnexpectedHash { expected, found, length });
     }
-    publish.finish(source.layout(), Some(&source), progress).await
+    publish.finish(stamp, source.layout(), Some(&source), progress).await
 }
 
 pub(super) async fn held(
     fleet: &FleetDir,
     layout: Layout,
     name: Name,
-    options: PublishOptions,
+    (options, stamp): (PublishOptions, Stamp),
 ) -> Result<Published, Error> {
     let publish = Publish::prepare(fleet, name, layout.length(), options).await?;
-    publish.finish(layout, None, &mut |_| {}).await
+    publish.finish(stamp, layout, None, &mut |_| {}).await
 }
 
 async fn hash(
@@ -124,6 +125,11 @@ impl<'a> Publish<'a> {
     ) -> Result<Self, Error> {
         let request = Request::Prepare { name: name.clone(), length, channels: options.channels };
         let publish = Self { fleet, name, options, prepared: ask_fleet(fleet, &request).await? };
+        // Connections go by the folder's list, and another admin may have added to the fleet's.
+        fleet
+            .parse_revocations(&publish.prepared.revoked)
+            .iter()
+            .try_for_each(|heard| fleet.learn_revocations(heard))?;
         publish.check_name(|existing| existing.bytes == length)?;
         publish.prepared.existing.iter().try_for_each(|title| check_channels(title, options))?;
         Ok(publish)
@@ -139,6 +145,7 @@ impl<'a> Publish<'a> {
 
     async fn finish(
         self,
+        stamp: Stamp,
         layout: Layout,
         source: Option<&SourceFile>,
         progress: &mut dyn FnMut(Progress),
@@ -150,7 +157,8 @@ impl<'a> Publish<'a> {
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
         let (stage, total_bytes) = (Stage::Listing(layout.object()), layout.length());
         progress(Progress { stage, done_bytes: total_bytes, total_bytes });
-        let request = Request::Publish { name: self.name.clone(), layout, options: self.options };
+        let request =
+            Request::Publish { stamp, name: self.name.clone(), layout, options: self.options };
         let Listed { title, edges } = ask_fleet(self.fleet, &request).await?;
         let title = as_asked(title, self.options)?;
         // The edges may have changed meanwhile, or the first answer came from one that lagged.
@@ -173,12 +181,12 @@ impl<'a> Publish<'a> {
 }
 
 /// The title, if the log has it the way that it was asked to. Another operator may have come between.
-pub(super) fn as_asked(title: TitleStatus, options: PublishOptions) -> Result<TitleStatus, Error> {
+fn as_asked(title: TitleStatus, options: PublishOptions) -> Result<TitleStatus, Error> {
     check_channels(&title, options)?;
     let problem = match options.release_at {
-        _ if title.withdrawn => "is withdrawn: publish it again, with its release time",
+        _ if title.withdrawn => "was published, and another command has withdrawn it since",
         Some(time) if title.release_at != Some(time) => {
-            "has just been given another release time by someone else"
+            "was published, and another command has given it another release time since"
         }
         _ => return Ok(title),
     };

@@ -210,7 +210,7 @@ impl TitleStatus {
     }
 
     /// The edges with a whole copy in which no bad block is known.
-    pub(super) fn sound_on(&self) -> impl Iterator<Item = &EdgeId> {
+    pub fn sound_on(&self) -> impl Iterator<Item = &EdgeId> {
         self.held_by.iter().filter(|edge| !self.damaged_on.contains(edge))
     }
 }

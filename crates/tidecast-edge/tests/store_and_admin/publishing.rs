@@ -14,7 +14,7 @@ use crate::harness::{TestFleet, eventually, id, name, random};
 fn a_file_reaches_every_edge_and_its_name_keeps_its_bytes() {
     let fleet = TestFleet::start(5);
     let bytes = random(5_000_001, 1);
-    let options = PublishOptions { channels: Some(4), release_at: Some(2_000_000_000), seen: None };
+    let options = PublishOptions { channels: Some(4), release_at: Some(2_000_000_000) };
     let published =
         fleet.client.publish(&fleet.file(&bytes), name("patch"), options, &mut |_| {}).unwrap();
     assert_eq!(published.title.object, blake3::hash(&bytes).to_string());
@@ -36,7 +36,7 @@ fn a_file_reaches_every_edge_and_its_name_keeps_its_bytes() {
 fn what_is_not_an_object_is_refused_with_its_cause() {
     let fleet = TestFleet::start(1);
     let error = |path: &std::path::Path, channels| {
-        let options = PublishOptions { channels, release_at: None, seen: None };
+        let options = PublishOptions { channels, release_at: None };
         fleet.client.publish(path, name("x"), options, &mut |_| {}).unwrap_err().to_string()
     };
     assert!(error(&fleet.file(b"x"), Some(0)).contains("one channel"));
@@ -181,7 +181,7 @@ fn publishing_again_does_what_it_is_asked_or_fails() {
         fleet.client.publish(
             &file,
             name("patch"),
-            PublishOptions { channels, release_at, seen: None },
+            PublishOptions { channels, release_at },
             &mut |_| {},
         )
     };

@@ -4,6 +4,7 @@
 //! the same log. An edge that can't read all of a committed command stops instead of skipping it.
 //! To keep that rare, the leader refuses a command that an edge which is up says it can't read.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tidecast_wire::receipt::{Receipt, ReceiptKey};
 use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
+use super::fact::Fact;
 use crate::clock::Era;
 use crate::codec::{self, Malformed};
 use crate::error::Rejection;
@@ -26,8 +28,8 @@ use crate::error::Rejection;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Epoch(Era, Epoch),
-    /// Operators' edits, each with what its command had seen of the log.
-    Edits(Vec<(Seen, Edit)>),
+    /// Operators' edits, of which all are made or none.
+    Stamped(Vec<(Stamp, Edit)>),
     /// Passes on the revocations of another history, except those that this one has undone.
     RevokeUnlessUndone(Vec<Revocation>),
     /// Gives an edge an IPv6 address for consoles beside its own, or takes it away.
@@ -47,6 +49,9 @@ pub enum Command {
     /// Sets the key that signs receipts only if there is none.
     SeedReceiptKey(ReceiptKey),
 
+    /// Only the logs of 0.3 hold these.
+    Edits(Vec<(Seen, Edit)>),
+
     // Only the logs of 0.1 and 0.2 hold the rest, which have no guard.
     Publish(Name, Title),
     Withdraw(Name),
@@ -65,17 +70,35 @@ pub enum Command {
 #[serde(transparent)]
 pub struct Seen(pub u64);
 
+/// What a command knew when it sent an edit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The edit fails if it would undo one that came after this.
+    pub seen: Seen,
+    /// The number under which a record lists the edit. The log takes it in the same entry, and only once.
+    pub mark: Option<u64>,
+    /// An edit that has a mark lifts only the bans that have these.
+    pub undoes: BTreeSet<u64>,
+}
+
+/// For an edit that is in no record.
+impl From<Seen> for Stamp {
+    fn from(seen: Seen) -> Self {
+        Self { seen, ..Self::default() }
+    }
+}
+
 /// A change that an operator makes to the catalogue. Times are in seconds since 1970.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Edit {
     /// Lists a title, which sets its number. If the name has this object already, that title stands, and
     /// comes back if it was withdrawn. It keeps its release time unless this one has another.
     Publish(Name, Title),
-    /// Binds a name to an object, with a release time no earlier than this, whether it is listed or not.
+    /// Binds a name to an object, with a release time no earlier than this. Only 0.3 made these.
     Reserve(Name, ObjectId, Option<u64>),
     /// Takes a title down. Its name stays bound to its object.
     Withdraw(Name),
-    /// Sets a title's release time. A withdrawn title stays withdrawn.
+    /// Sets the release time of a title that is not withdrawn.
     Reschedule(Name, u64),
     /// Gives consoles no further key.
     Revoke(Vec<ConsoleId>),
@@ -87,6 +110,8 @@ pub enum Edit {
     AddTokenKeys(Vec<TokenKey>),
     /// Stops trusting a token key.
     RemoveTokenKey(Fingerprint),
+    /// Takes back what a record says of changes that the log has lost. No other edit overtakes it.
+    Restore(Vec<Fact>),
     /// Lets a fleet that is held serve consoles.
     Resume,
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::ConsoleId;
 
 use super::command::{Edit, Seen};
+use super::fact::Subject;
 
 /// The index of the last edit of each title, console and token key, of the map, and of the hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -18,30 +19,30 @@ pub struct Guard(MapS<String, u64>);
 pub const HOLD: &str = "the hold";
 
 pub fn console(id: &ConsoleId) -> String {
-    format!("the console {id}")
+    Subject::Console(id.clone()).to_string()
 }
 
 fn subjects(edit: &Edit) -> Vec<String> {
-    let token_key = |key| format!("the token key {key}");
+    let token_key = |key| Subject::TokenKey(key).to_string();
     match edit {
         Edit::Publish(name, _)
         | Edit::Reserve(name, ..)
         | Edit::Withdraw(name)
-        | Edit::Reschedule(name, _) => vec![format!("the title {name}")],
+        | Edit::Reschedule(name, _) => vec![Subject::Title(name.clone()).to_string()],
         Edit::Revoke(consoles) => consoles.iter().map(console).collect(),
         Edit::Unrevoke(list) => {
             list.iter().map(|revocation| console(&revocation.console)).collect()
         }
         Edit::AddTokenKeys(keys) => keys.iter().map(|key| token_key(key.id())).collect(),
         Edit::RemoveTokenKey(key) => vec![token_key(*key)],
-        Edit::SetNetwork(_) => vec!["the network map".into()],
+        Edit::SetNetwork(_) => vec![Subject::Network(None).to_string()],
+        Edit::Restore(_) => Vec::new(),
         Edit::Resume => vec![HOLD.into()],
     }
 }
 
 impl Guard {
-    /// Leaves out of a revocation the consoles that have been edited since, as the rest must still be
-    /// locked out. Any other edit stands or falls as a whole.
+    /// Leaves out of a revocation of 0.3 the consoles that have been edited since.
     pub fn sift(&self, seen: Seen, edit: &mut Edit) {
         if let Edit::Revoke(consoles) = edit {
             consoles.retain(|id| !self.is_newer(&console(id), seen));
@@ -64,7 +65,11 @@ impl Guard {
         self.0.insert_cow(subject, index);
     }
 
-    fn is_newer(&self, subject: &str, Seen(seen): Seen) -> bool {
-        self.0.get(subject).is_some_and(|index| *index > seen)
+    pub fn last_edit(&self, subject: &str) -> u64 {
+        self.0.get(subject).copied().unwrap_or(0)
+    }
+
+    pub fn is_newer(&self, subject: &str, Seen(seen): Seen) -> bool {
+        self.last_edit(subject) > seen
     }
 }

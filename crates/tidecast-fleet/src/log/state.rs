@@ -12,7 +12,9 @@ use tidecast_wire::receipt::{Receipt, ReceiptKey};
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
 use super::command::{Command, Edit, HoldReason, Outcome, Position, Revocation, Seen, UndoCounts};
+use super::fact::Subject;
 use super::guard::{self, Guard};
+use super::ledger::{Account, Ledger};
 use super::types::{Entry, LogId, Membership, Types};
 use crate::clock::Era;
 use crate::codec::Malformed;
@@ -49,6 +51,11 @@ pub struct State {
     /// It has a meaning only while the catalogue is held.
     #[serde(default)]
     pub hold_reason: HoldReason,
+    #[serde(default)]
+    pub(super) ledger: Ledger,
+    /// The marks of the latest edits that were refused, or that are in no record, each with any refusal.
+    #[serde(default)]
+    pub(super) outcomes: Arc<Vec<(u64, Option<Rejection>)>>,
 }
 
 fn has_none(undone: &UndoCounts) -> bool {
@@ -73,9 +80,7 @@ impl State {
     fn execute(&mut self, command: Command, index: u64) -> Result<(), Rejection> {
         match command {
             Command::Epoch(era, epoch) => self.add_epoch(era, epoch),
-            Command::Edits(edits) => edits
-                .into_iter()
-                .try_for_each(|(seen, edit)| self.make_guarded(seen, edit, index))?,
+            Command::Stamped(edits) => self.make_stamped(edits, index)?,
             Command::RevokeUnlessUndone(revocations) => self.revoke_unless_undone(revocations)?,
             Command::SetIpv6Address(edge, address) => {
                 let Catalogue { edges, ipv6_edges, .. } = self.edit();
@@ -101,6 +106,9 @@ impl State {
                 self.sign_receipt();
             }
 
+            Command::Edits(edits) => edits
+                .into_iter()
+                .try_for_each(|(seen, edit)| self.make_guarded(seen, edit, index))?,
             Command::Publish(name, title) => self.list(name, title)?,
             Command::Withdraw(name) => self.make(Edit::Withdraw(name))?,
             Command::Reschedule(name, at) => self.make(Edit::Reschedule(name, at))?,
@@ -115,8 +123,7 @@ impl State {
         Ok(())
     }
 
-    /// An edit that another has overtaken succeeds only if things are as it asks already. That is so for a
-    /// retry that follows its own first try.
+    /// As 0.3 made an edit, which its entries must go on doing.
     fn make_guarded(&mut self, seen: Seen, mut edit: Edit, index: u64) -> Result<(), Rejection> {
         self.guard.sift(seen, &mut edit);
         let Err(subject) = self.guard.admit(seen, &edit, index) else { return self.make(edit) };
@@ -128,7 +135,7 @@ impl State {
         }
     }
 
-    fn make(&mut self, edit: Edit) -> Result<(), Rejection> {
+    pub(super) fn make(&mut self, edit: Edit) -> Result<(), Rejection> {
         match edit {
             Edit::Publish(name, title) => self.publish(name, title)?,
             Edit::Reserve(name, object, release_at) => self.reserve(name, object, release_at)?,
@@ -139,6 +146,7 @@ impl State {
             Edit::SetNetwork(map) => self.edit().network = Some(map),
             Edit::AddTokenKeys(keys) => self.add_token_keys(keys)?,
             Edit::RemoveTokenKey(key) => self.remove_token_key(key)?,
+            Edit::Restore(facts) => self.restore(facts, self.position().index + 1)?,
             Edit::Resume => self.resume(),
         }
         Ok(())
@@ -214,7 +222,7 @@ impl State {
         lacking
     }
 
-    fn edit(&mut self) -> &mut Catalogue {
+    pub(super) fn edit(&mut self) -> &mut Catalogue {
         Arc::make_mut(&mut self.catalogue)
     }
 
@@ -241,15 +249,23 @@ impl State {
         epochs.drain(..epochs.len().saturating_sub(EPOCHS_KEPT));
     }
 
+    /// The object and the release time that a name has, whether it is listed or not.
+    pub(super) fn binding(&self, name: &Name) -> Option<(ObjectId, Option<u64>)> {
+        let listed = self.catalogue.titles.get(name);
+        listed
+            .map(|title| (title.layout.object(), title.release_at))
+            .or(self.reserved.get(name).copied())
+    }
+
     /// The release time that a name has, unless it is bound to another object.
     fn release_time(&self, name: &Name, object: ObjectId) -> Result<Option<u64>, Rejection> {
-        let listed = self.catalogue.titles.get(name);
-        let listed = listed.map(|title| (title.layout.object(), title.release_at));
-        match listed.or(self.reserved.get(name).copied()) {
+        let banned_until =
+            self.ledger.get(&Subject::Release(name.clone())).and_then(Account::until);
+        match self.binding(name) {
             Some((bound, _)) if bound != object => {
                 Err(Rejection::NameTaken { name: name.clone(), object: bound })
             }
-            known => Ok(known.and_then(|(_, release_at)| release_at)),
+            known => Ok(known.and_then(|(_, release_at)| release_at).max(banned_until)),
         }
     }
 
@@ -261,7 +277,12 @@ impl State {
         Ok(())
     }
 
-    fn reserve(&mut self, name: Name, object: ObjectId, at: Option<u64>) -> Result<(), Rejection> {
+    pub(super) fn reserve(
+        &mut self,
+        name: Name,
+        object: ObjectId,
+        at: Option<u64>,
+    ) -> Result<(), Rejection> {
         let release_at = at.max(self.release_time(&name, object)?);
         if self.catalogue.titles.contains_key(&name) {
             self.edit_title(name)?.release_at = release_at;
@@ -293,7 +314,7 @@ impl State {
         Ok(())
     }
 
-    fn edit_title(&mut self, name: Name) -> Result<&mut Title, Rejection> {
+    pub(super) fn edit_title(&mut self, name: Name) -> Result<&mut Title, Rejection> {
         let title = self.edit().titles.get_mut(&name).ok_or(Rejection::UnknownTitle(name))?;
         Ok(Arc::make_mut(title))
     }
@@ -323,7 +344,7 @@ impl State {
         Ok(())
     }
 
-    fn mark(&mut self, marks: Vec<u64>) {
+    pub(super) fn mark(&mut self, marks: Vec<u64>) {
         let new = self.unmarked(marks);
         let marks = Arc::make_mut(&mut self.marks);
         marks.extend(new);
@@ -342,23 +363,30 @@ impl State {
         Ok(())
     }
 
-    fn unrevoke(&mut self, mut revocations: Vec<Revocation>) -> Result<(), Rejection> {
-        revocations.retain(|revocation| {
-            self.catalogue.revoked.contains(&revocation.console)
-                && self.revocation(revocation.console.clone()) == *revocation
-        });
-        let first_times = revocations.iter().filter(|revocation| revocation.undone == 0).count();
-        if self.undone.len() + first_times > MAX_REVOKED {
+    /// As releases up to 0.3 did, with a limit on the consoles that have ever been let back in.
+    fn unrevoke(&mut self, revocations: Vec<Revocation>) -> Result<(), Rejection> {
+        let first_times = revocations.iter().filter(|it| it.undone == 0 && self.is_in_force(it));
+        if self.undone.len() + first_times.count() > MAX_REVOKED {
             return Err(Rejection::TooManyUndone);
         }
+        self.let_in(revocations);
+        Ok(())
+    }
+
+    pub(super) fn let_in(&mut self, mut revocations: Vec<Revocation>) {
+        revocations.retain(|revocation| self.is_in_force(revocation));
         for Revocation { console, undone } in revocations {
             self.edit().revoked.remove_cow(&console);
             self.undone.insert_cow(console, undone.saturating_add(1));
         }
-        Ok(())
     }
 
-    fn revoke(&mut self, mut consoles: Vec<ConsoleId>) -> Result<(), Rejection> {
+    fn is_in_force(&self, revocation: &Revocation) -> bool {
+        self.catalogue.revoked.contains(&revocation.console)
+            && self.revocation(revocation.console.clone()) == *revocation
+    }
+
+    pub(super) fn revoke(&mut self, mut consoles: Vec<ConsoleId>) -> Result<(), Rejection> {
         let revoked = &self.catalogue.revoked;
         consoles.retain(|console| !revoked.contains(console));
         if revoked.len() + consoles.len() > MAX_REVOKED {

@@ -64,13 +64,17 @@ pub fn replay(own: &Contents, last: u64) -> Result<State, Malformed> {
 /// The consoles that this edge holds revocations of, without knowing whether they were committed.
 pub fn uncommitted_revocations(own: &Contents) -> BTreeSet<ConsoleId> {
     let first = own.last_committed().map_or(0, |id| id.index + 1);
+    let by_edit = |edit| match edit {
+        Edit::Revoke(consoles) => consoles,
+        _ => Vec::new(),
+    };
     let revoked = |entry: &Entry| match &entry.payload {
         EntryPayload::Normal(command) => match command.decode() {
+            Ok(Command::Stamped(edits)) => {
+                edits.into_iter().flat_map(|(_, it)| by_edit(it)).collect()
+            }
             Ok(Command::Edits(edits)) => {
-                Vec::from_iter(edits.into_iter().flat_map(|edit| match edit {
-                    (_, Edit::Revoke(consoles)) => consoles,
-                    _ => Vec::new(),
-                }))
+                edits.into_iter().flat_map(|(_, it)| by_edit(it)).collect()
             }
             Ok(Command::Revoke(consoles)) => consoles,
             Ok(Command::RevokeUnlessUndone(list)) => list.into_iter().map(|r| r.console).collect(),

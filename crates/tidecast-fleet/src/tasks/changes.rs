@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::{currency, hold, membership};
 use crate::error::{Error, Rejection};
 use crate::leader::{RETRY, ask_leader, commit, prepare_to_append};
-use crate::log::command::{Command, Edit, EncodedCommand, Outcome, Position};
+use crate::log::command::{Command, EncodedCommand, Outcome, Position};
 use crate::log::types::{Addresses, FleetId};
 use crate::node::Node;
 use crate::protocol::{Change, Request, Unavailable, ask, poll};
@@ -96,15 +96,13 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavail
     }
 }
 
-/// Drops the revocations that the log knows already, so that a retry costs it nothing.
+/// Drops the edits and revocations that the log knows already, so that a retry costs it nothing.
 fn still_needed(node: &Node, command: EncodedCommand) -> Option<EncodedCommand> {
     let state = node.applied.state.borrow().clone();
     let needed = match command.decode() {
-        Ok(Command::Edits(mut edits)) => {
-            edits.iter_mut().for_each(|(seen, edit)| state.guard.sift(*seen, edit));
-            edits
-                .retain(|(_, edit)| !matches!(edit, Edit::Revoke(consoles) if consoles.is_empty()));
-            (!edits.is_empty()).then_some(Command::Edits(edits))
+        Ok(Command::Stamped(mut edits)) => {
+            edits.retain(|(stamp, edit)| !state.has_had(stamp, edit));
+            (!edits.is_empty()).then_some(Command::Stamped(edits))
         }
         Ok(Command::RevokeUnlessUndone(mut revocations)) => {
             revocations.retain(|revocation| !state.knows(revocation));

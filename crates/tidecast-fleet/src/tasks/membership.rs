@@ -5,11 +5,13 @@
 //! voter in place of any other. Each step is read off the log, so a new leader carries on from there.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::rt::WatchReceiver;
 use openraft::{ChangeMembers, RaftMetrics};
+use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep};
 
@@ -25,6 +27,22 @@ use crate::protocol::Unavailable;
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// How long a removal waits for the edges that it needs, which may only have been slow to answer.
 const WAIT_FOR_NEEDED: Duration = Duration::from_millis(1500);
+
+/// The edges that a log has.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Members {
+    /// The voters and those that are joining, each with its peer address.
+    pub edges: BTreeMap<EdgeId, SocketAddr>,
+    /// Those that were taken out.
+    pub removed: BTreeSet<EdgeId>,
+}
+
+impl Members {
+    /// Whether an edge is a member, or was one.
+    pub fn knows(&self, edge: EdgeId) -> bool {
+        self.edges.contains_key(&edge) || self.removed.contains(&edge)
+    }
+}
 
 type Edit = ChangeMembers<NodeId, Addresses>;
 

@@ -17,7 +17,7 @@ use super::changes::{confirmed, submit};
 use super::{certificates, currency};
 use crate::error::{Error, Rejection};
 use crate::leader::RETRY;
-use crate::log::command::{Command, Edit, Outcome, Position, Revocation, Seen};
+use crate::log::command::{Command, Edit, Outcome, Position, Revocation, Stamp};
 use crate::log::guard;
 use crate::node::{Node, PendingRevocation};
 use crate::protocol::{Change, Request, poll};
@@ -32,14 +32,15 @@ const CLOCK_MARGIN: Duration = Duration::from_millis(250);
 /// Revokes consoles, and returns where the last of them fell in the log.
 pub async fn revoke(
     node: &Node,
-    seen: Seen,
+    stamp: &Stamp,
     consoles: &[ConsoleId],
     caller: Option<&Certificate>,
 ) -> Result<Position, Error> {
-    let mut batches = consoles.chunks(BATCH);
-    let mut position = commit(node, seen, batches.next().unwrap_or_default(), caller).await?;
+    // A mark stands for one entry, so whoever sends one has split the list.
+    let mut batches = consoles.chunks(if stamp.mark.is_some() { usize::MAX } else { BATCH });
+    let mut position = commit(node, stamp, batches.next().unwrap_or_default(), caller).await?;
     for batch in batches {
-        position = commit(node, seen, batch, caller).await?;
+        position = commit(node, stamp, batch, caller).await?;
     }
     Ok(position)
 }
@@ -54,12 +55,13 @@ pub async fn await_lockout(node: &Node, position: Position) -> Result<u64, Error
 
 async fn commit(
     node: &Node,
-    seen: Seen,
+    stamp: &Stamp,
     consoles: &[ConsoleId],
     caller: Option<&Certificate>,
 ) -> Result<Position, Error> {
     let ((committed, outcome), caller) = (oneshot::channel(), caller.cloned());
-    let pending = PendingRevocation { consoles: consoles.to_vec(), seen, caller, committed };
+    let pending =
+        PendingRevocation { consoles: consoles.to_vec(), stamp: stamp.clone(), caller, committed };
     let position = confirmed(node, async {
         node.revocations.send(pending).await.ok()?;
         outcome.await.ok()
@@ -117,12 +119,12 @@ pub async fn submit_queued(node: Arc<Node>, mut queue: mpsc::Receiver<PendingRev
 }
 
 async fn submit_calls(node: &Node, calls: &mut [PendingRevocation]) -> Outcome {
-    let mut lists = BTreeMap::<Seen, BTreeSet<ConsoleId>>::new();
+    let mut lists = BTreeMap::<Stamp, BTreeSet<ConsoleId>>::new();
     for call in calls {
-        lists.entry(call.seen).or_default().extend(call.consoles.drain(..));
+        lists.entry(call.stamp.clone()).or_default().extend(call.consoles.drain(..));
     }
-    let edits = lists.into_iter().map(|(seen, list)| (seen, Edit::Revoke(Vec::from_iter(list))));
-    submit(node, Change::Command(Command::Edits(edits.collect()).encode())).await
+    let edits = lists.into_iter().map(|(stamp, list)| (stamp, Edit::Revoke(Vec::from_iter(list))));
+    submit(node, Change::Command(Command::Stamped(edits.collect()).encode())).await
 }
 
 /// Whether this edge has revocations that are not committed yet.

@@ -146,7 +146,7 @@ async fn retries_add_nothing_to_the_log() {
     let leader = cluster.settle().await;
     let revocations = || {
         let entries = cluster.edge(leader).node.store.contents().entries.clone();
-        let revokes = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if matches!(command.decode(), Ok(Command::Edits(_))));
+        let revokes = |entry: &Entry| matches!(&entry.payload, EntryPayload::Normal(command) if matches!(command.decode(), Ok(Command::Stamped(_))));
         entries.into_values().filter(revokes).count()
     };
     let seen = cluster.edge(leader).seen().await.unwrap();

@@ -175,6 +175,12 @@ impl FleetDir {
         &self.path
     }
 
+    /// Whether the two folders have one authority.
+    pub fn is_of_same_fleet(&self, other: &Self) -> bool {
+        String::from(self.manifest.authority.clone())
+            == String::from(other.manifest.authority.clone())
+    }
+
     /// The fleet's edges.
     pub fn edges(&self) -> &[Peer] {
         &self.manifest.edges

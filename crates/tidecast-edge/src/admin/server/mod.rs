@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::{BoxFuture, FutureExt};
 use quinn::{RecvStream, SendStream};
 use serde::Serialize;
-use tidecast_fleet::{Edit, Fleet, Rejection, Seen, Service, rpc};
+use tidecast_fleet::{Edit, Fleet, Rejection, Service, Stamp, rpc};
 use tidecast_store::Store;
 use tidecast_trust::{Certificate, EdgeConfig, Role};
 use tidecast_wire::catalogue::Provider;
@@ -19,10 +19,10 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::protocol::{
-    Answer, Done, Failure, Locked, Lockout, LogEnd, Network, Report, Request, Revocations, Titles,
-    TrustedKeys, Unmarked,
+    Answer, Done, Failure, Held, Locked, Lockout, LogEnd, Network, Report, Request, Revocations,
+    Standings, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
 };
-use super::{EdgeReport, TitleStatus, VERSION};
+use super::{EdgeReport, MAX_ADVICE, TitleStatus, VERSION};
 use crate::Stats;
 
 mod network;
@@ -35,6 +35,8 @@ const MAX_STREAMS: usize = 1024;
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
 /// So many of the longest identities fit one answer.
 const REVOCATIONS_PAGE: usize = 100_000;
+/// How long a revocation waits for a majority's word on how far the log reaches.
+const BRIEF_READ: Duration = Duration::from_millis(400);
 /// A command that hangs keeps other operators out for no longer than this.
 const LONGEST_LOCK: Duration = Duration::from_secs(120);
 /// How often an edge looks whether it should give the log what a new fleet starts with.
@@ -150,24 +152,22 @@ impl Server {
                 let relays = self.stats.relays.statuses(&catalogue);
                 reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
             }
-            Request::Seen { at_once } => {
-                let seen = match at_once {
-                    true => Ok(fleet.seen_at_once().boxed().await),
-                    false => agreed(fleet.seen().boxed()).await,
-                };
-                reply(send, seen.map(|seen| LogEnd { seen })).await
+            Request::Seen { at_once } => reply(send, self.log_end(at_once).await).await,
+            Request::TimeOfDay {} => {
+                let (earliest, latest) = fleet.wall_clock().into_inner();
+                reply(send, Ok(TimeOfDay { earliest, latest })).await
             }
             Request::Titles {} => reply(send, Ok(Titles { titles: self.titles() })).await,
             Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
-            Request::SetNetwork { seen, map } => {
-                confirm(send, self.edit(seen, Edit::SetNetwork(map))).await
+            Request::SetNetwork { stamp, map } => {
+                confirm(send, self.edit(stamp, Edit::SetNetwork(map))).await
             }
             Request::TokenKeys {} => reply(send, Ok(TrustedKeys { keys: self.token_keys() })).await,
-            Request::AddTokenKeys { seen, keys } => {
-                confirm(send, self.change_token_keys(seen, Edit::AddTokenKeys(keys))).await
+            Request::AddTokenKeys { stamp, keys } => {
+                confirm(send, self.change_token_keys(stamp, Edit::AddTokenKeys(keys))).await
             }
-            Request::RemoveTokenKey { seen, key } => {
-                confirm(send, self.change_token_keys(seen, Edit::RemoveTokenKey(key))).await
+            Request::RemoveTokenKey { stamp, key } => {
+                confirm(send, self.change_token_keys(stamp, Edit::RemoveTokenKey(key))).await
             }
             Request::Prepare { name, length, channels } => {
                 reply(send, self.prepare(name, length, channels).await).await;
@@ -181,20 +181,17 @@ impl Server {
             Request::Upload { layout, runs } => {
                 reply(send, self.upload(layout, &runs, receive).await).await;
             }
-            Request::Publish { name, layout, options } => {
-                reply(send, self.publish(name, layout, options).await).await;
+            Request::Publish { stamp, name, layout, options } => {
+                reply(send, self.publish(stamp, name, layout, options).await).await;
             }
-            Request::Reserve { seen, name, object, release_at } => {
-                confirm(send, self.edit(seen, Edit::Reserve(name, object, release_at))).await
+            Request::Reschedule { stamp, name, release_at } => {
+                reply(send, self.reschedule(stamp, name, release_at).await).await;
             }
-            Request::Reschedule { seen, name, release_at } => {
-                reply(send, self.reschedule(seen, name, release_at).await).await;
+            Request::Withdraw { stamp, name } => {
+                confirm(send, self.edit(stamp, Edit::Withdraw(name))).await
             }
-            Request::Withdraw { seen, name } => {
-                confirm(send, self.edit(seen, Edit::Withdraw(name))).await
-            }
-            Request::Revoke { seen, consoles } => {
-                reply(send, agreed(fleet.revoke(seen, consoles, Some(caller)).boxed()).await).await
+            Request::Revoke { stamp, consoles } => {
+                reply(send, agreed(fleet.revoke(stamp, consoles, Some(caller)).boxed()).await).await
             }
             Request::AwaitLockout { revocation } => {
                 let epoch = agreed(fleet.await_lockout(revocation).boxed()).await;
@@ -204,9 +201,24 @@ impl Server {
                 let page = agreed(fleet.revocations(after, REVOCATIONS_PAGE).boxed()).await;
                 reply(send, page.map(|revocations| Revocations { revocations })).await
             }
-            Request::Unrevoke { seen, revocations } => {
-                confirm(send, self.edit(seen, Edit::Unrevoke(revocations))).await
+            Request::Unrevoke { stamp, revocations } => {
+                confirm(send, self.edit(stamp, Edit::Unrevoke(revocations))).await
             }
+            Request::Standings { subjects } => {
+                let standings = agreed(fleet.standings(&subjects).boxed()).await;
+                reply(send, standings.map(|standings| Standings { standings })).await
+            }
+            Request::Restore { stamp, facts } => {
+                confirm(send, self.change_token_keys(stamp, Edit::Restore(facts))).await
+            }
+            Request::ToDo {} => {
+                let advice = agreed(fleet.advice(MAX_ADVICE).boxed()).await;
+                reply(send, advice.map(|advice| ToDo { advice })).await
+            }
+            Request::Held {} => {
+                reply(send, agreed(fleet.hold().boxed()).await.map(|hold| Held { hold })).await
+            }
+            Request::Members {} => reply(send, agreed(fleet.members().boxed()).await).await,
             Request::Mark { marks } => confirm(send, fleet.mark(marks).boxed()).await,
             Request::Unmarked { marks } => {
                 let marks = agreed(fleet.unmarked(marks).boxed()).await;
@@ -215,7 +227,7 @@ impl Server {
             Request::HoldUnlessMarked { marks } => {
                 confirm(send, fleet.hold_unless_marked(marks).boxed()).await
             }
-            Request::Resume { seen } => confirm(send, self.edit(seen, Edit::Resume)).await,
+            Request::Resume { stamp } => confirm(send, self.edit(stamp, Edit::Resume)).await,
             Request::AddEdge { peer } => confirm(send, fleet.add_edge(peer).boxed()).await,
             Request::RemoveEdge { edge } => confirm(send, fleet.remove_edge(edge).boxed()).await,
             Request::ContinueWithout { edges } => {
@@ -262,8 +274,20 @@ impl Server {
         })
     }
 
-    fn edit(&self, seen: Seen, edit: Edit) -> Change<'_, ()> {
-        self.fleet.edit(seen, edit).boxed()
+    async fn log_end(&self, at_once: bool) -> Answer<LogEnd> {
+        let current = agreed(self.fleet.seen().boxed());
+        let seen = match at_once {
+            true => timeout(BRIEF_READ, current).await.ok().and_then(Result::ok),
+            false => Some(current.await?),
+        };
+        Ok(match seen {
+            Some(seen) => LogEnd { seen, is_current: true },
+            None => LogEnd { seen: self.fleet.seen_at_once().boxed().await, is_current: false },
+        })
+    }
+
+    fn edit(&self, stamp: Stamp, edit: Edit) -> Change<'_, ()> {
+        self.fleet.edit(stamp, edit).boxed()
     }
 
     /// The first leader puts its own config's rates and token key in the log, so that every edge

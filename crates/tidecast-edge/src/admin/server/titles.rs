@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quinn::{RecvStream, SendStream};
-use tidecast_fleet::{Edit, Seen};
+use tidecast_fleet::{Edit, Stamp};
 use tidecast_sender::plan;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
@@ -33,7 +33,8 @@ impl Server {
             _ => plan::block_log2(length, &self.provider_for(length, channels)?),
         };
         let existing = title.map(|title| TitleStatus::new(name, &title));
-        Ok(Prepared { block_log2, edges: self.edges(), existing })
+        let revoked = self.fleet.credentials().stored_revocations();
+        Ok(Prepared { block_log2, edges: self.edges(), existing, revoked })
     }
 
     pub(super) async fn hold(&self, name: &Name, layout: Layout, send: &mut SendStream) {
@@ -74,11 +75,11 @@ impl Server {
 
     pub(super) async fn publish(
         &self,
+        stamp: Stamp,
         name: Name,
         layout: Layout,
         options: PublishOptions,
     ) -> Answer<Listed> {
-        let seen = options.seen.ok_or_else(|| refused("a publish must say what it has `seen`"))?;
         let title = match self.title(&name) {
             // A repeat. The log still has the last word, since this edge's catalogue may lag.
             Some(title) if title.layout.stored() == layout => {
@@ -86,18 +87,18 @@ impl Server {
             }
             _ => self.new_title(layout, options).await?,
         };
-        agreed(self.edit(seen, Edit::Publish(name.clone(), title))).await?;
+        agreed(self.edit(stamp, Edit::Publish(name.clone(), title))).await?;
         tracing::info!(name = name.as_str(), object = %layout.object(), "published");
         Ok(Listed { title: self.edited(name)?, edges: self.edges() })
     }
 
     pub(super) async fn reschedule(
         &self,
-        seen: Seen,
+        stamp: Stamp,
         name: Name,
         release_at: u64,
     ) -> Answer<TitleStatus> {
-        agreed(self.edit(seen, Edit::Reschedule(name.clone(), release_at))).await?;
+        agreed(self.edit(stamp, Edit::Reschedule(name.clone(), release_at))).await?;
         tracing::info!(name = name.as_str(), release_at, "rescheduled");
         self.edited(name)
     }

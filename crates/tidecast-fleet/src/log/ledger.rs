@@ -1,0 +1,126 @@
+//! The bans that are in force, by their marks, and the lifts that the log has lost.
+//!
+//! Only a command that names every ban on a subject can lift them. A restore only adds bans, so neither the
+//! order of the records, nor a repeat, nor an interruption can lose one.
+
+use std::collections::BTreeSet;
+
+use immutable_chunkmap::map::MapS;
+use serde::{Deserialize, Serialize};
+use tidecast_wire::ids::{EdgeId, ObjectId};
+
+use super::fact::{Ban, Lift, Lifted, Subject};
+
+/// The most bans that are told apart on one subject, such as a console that is in every day's list.
+const MAX_BANS: usize = 16;
+/// Stands for the marks of the bans beyond that. No record's lift can cancel it.
+const MANY: u64 = u64::MAX;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    accounts: MapS<String, Account>,
+    /// The edges that records say were removed.
+    pub removed_edges: BTreeSet<EdgeId>,
+}
+
+/// What is known of one subject.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Account {
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bans: Vec<Ban>,
+    /// The marks that lost lifts have named.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    undone: BTreeSet<u64>,
+    /// The lost lift that says most, until a command edits the subject.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost: Option<Box<Lifted>>,
+    /// Other bytes that a record has under a title's name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rival: Option<Box<ObjectId>>,
+}
+
+impl Ledger {
+    pub fn get(&self, subject: &Subject) -> Option<&Account> {
+        self.accounts.get(&key(subject))
+    }
+
+    pub fn put(&mut self, subject: &Subject, account: Account) {
+        match account == Account::default() {
+            true => drop(self.accounts.remove_cow(&key(subject))),
+            false => drop(self.accounts.insert_cow(key(subject), account)),
+        }
+    }
+
+    /// Those of consoles, which can be very many, come after those of titles, keys and the map.
+    pub fn lost_lifts(&self) -> impl Iterator<Item = (&Lifted, &Account)> {
+        let accounts = self.accounts.into_iter().rev().map(|(_, account)| account);
+        accounts.filter_map(|account| Some((account.lost.as_deref()?, account)))
+    }
+}
+
+fn key(subject: &Subject) -> String {
+    match subject {
+        Subject::Release(name) => format!("the release of {name}"),
+        other => other.to_string(),
+    }
+}
+
+impl Account {
+    pub fn under(ban: Option<Ban>) -> Self {
+        Self { bans: Vec::from_iter(ban), ..Self::default() }
+    }
+
+    /// The latest release time that a ban has.
+    pub fn until(&self) -> Option<u64> {
+        self.bans.iter().filter_map(|ban| ban.until).max()
+    }
+
+    pub fn has(&self, mark: u64) -> bool {
+        self.bans.iter().any(|ban| ban.mark == mark)
+    }
+
+    pub fn is_within(&self, marks: &BTreeSet<u64>) -> bool {
+        self.bans.iter().all(|ban| marks.contains(&ban.mark))
+    }
+
+    /// Adds a command's ban. The oldest can make room, as any lift of this one comes after that one too.
+    pub fn impose(&mut self, ban: Ban) {
+        if self.bans.len() >= MAX_BANS && ban.until.is_none() {
+            self.bans.remove(0);
+        }
+        self.add(ban);
+    }
+
+    /// Adds a record's ban, and returns whether it stands.
+    pub fn reimpose(&mut self, ban: Ban) -> bool {
+        let stands = !self.undone.contains(&ban.mark);
+        if stands {
+            let has_room = self.bans.len() < MAX_BANS || self.has(ban.mark);
+            self.add(if has_room { ban } else { Ban { mark: MANY, ..ban } });
+        }
+        stands
+    }
+
+    pub fn add(&mut self, ban: Ban) {
+        match self.bans.iter_mut().find(|known| known.mark == ban.mark) {
+            Some(known) => known.until = known.until.max(ban.until),
+            None => self.bans.push(ban),
+        }
+    }
+
+    /// Takes note of a record's lift. What its bans keep from consoles stays kept.
+    pub fn note_lost(&mut self, lifted: Lifted) {
+        // A key's removals all stay, as the addition that names most of them has the newest settings.
+        if lifted.is_sure && !matches!(lifted.lift, Lift::AddTokenKey(..)) {
+            self.undone.extend(lifted.undoes.iter().filter(|mark| **mark != MANY));
+            self.bans.retain(|ban| !self.undone.contains(&ban.mark));
+        }
+        let rank = |lifted: &Lifted| match lifted.lift {
+            Lift::Reschedule(_, time) => (lifted.is_sure, u64::MAX - time),
+            _ => (lifted.is_sure, lifted.undoes.len() as u64),
+        };
+        if self.lost.as_deref().is_none_or(|known| rank(known) < rank(&lifted)) {
+            self.lost = Some(lifted.into());
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Taking back what the operators' records say, and telling the operator what is left to do.
+
+use std::sync::Arc;
+
+use tidecast_wire::ids::{Name, ObjectId};
+use tidecast_wire::relay::RelayKey;
+
+use super::fact::{Advice, Ban, Fact, Lift, Lifted, Subject, UNMARKED};
+use super::ledger::Account;
+use super::state::State;
+use crate::error::Rejection;
+
+impl State {
+    pub(super) fn restore(&mut self, facts: Vec<Fact>, index: u64) -> Result<(), Rejection> {
+        for fact in facts {
+            let subject = fact.subject();
+            let mut account = self.account(&subject);
+            match fact {
+                Fact::Ban(_, ban) => self.reimpose(&subject, &mut account, ban, index)?,
+                Fact::Lift(lifted) => self.note_lost(&subject, &mut account, lifted, index)?,
+            }
+            self.ledger.put(&subject, account);
+        }
+        Ok(())
+    }
+
+    /// Every lost lift that has not been made again, and that no known ban came after.
+    pub fn advice(&self) -> impl Iterator<Item = Advice> {
+        let edges = self.ledger.removed_edges.iter().copied();
+        let members =
+            edges.filter(|edge| self.membership.nodes().any(|(node, _)| node.edge == *edge));
+        let lifts = self.ledger.lost_lifts().flat_map(|(lifted, account)| {
+            self.rebinding(&lifted.lift, account).into_iter().chain(self.advise(lifted, account))
+        });
+        members.map(Advice::RemoveEdge).chain(lifts)
+    }
+
+    fn reimpose(
+        &mut self,
+        subject: &Subject,
+        account: &mut Account,
+        ban: Ban,
+        index: u64,
+    ) -> Result<(), Rejection> {
+        match subject {
+            Subject::Console(id) if account.reimpose(ban) => self.revoke(vec![id.clone()])?,
+            // Of a title that is not listed, the account is all that is left.
+            Subject::Title(name) | Subject::Release(name) if account.reimpose(ban) => {
+                if let Ok(title) = self.edit_title(name.clone()) {
+                    title.withdrawn |= matches!(subject, Subject::Title(_));
+                    title.release_at = title.release_at.max(ban.until);
+                }
+            }
+            // Even if it was added again, as the log may have it with looser settings. And even the last.
+            Subject::TokenKey(key) if ban.mark == UNMARKED || !account.has(ban.mark) => {
+                account.add(ban);
+                self.edit().token_keys.as_mut().map(|keys| Arc::make_mut(keys).remove(key));
+            }
+            Subject::Network(Some(relay)) => self.drop_relay(*relay),
+            Subject::Edge(edge) => {
+                self.ledger.removed_edges.insert(*edge);
+                if self.membership.nodes().all(|(node, _)| node.edge != *edge) {
+                    self.removed.insert(*edge);
+                }
+            }
+            _ => return Ok(()),
+        }
+        self.guard.note(subject.to_string(), index);
+        Ok(())
+    }
+
+    fn drop_relay(&mut self, key: RelayKey) {
+        let Some(map) = self.catalogue.network.as_deref() else { return };
+        let rest = map.relays().iter().filter(|it| it.key != key && it.origin != Some(key));
+        let map = map.clone().with_relays(rest.cloned().collect());
+        self.edit().network = Some(map.expect("a map stays sound without a relay").into());
+    }
+
+    fn note_lost(
+        &mut self,
+        subject: &Subject,
+        account: &mut Account,
+        lifted: Lifted,
+        index: u64,
+    ) -> Result<(), Rejection> {
+        match &lifted.lift {
+            Lift::Publish(name, object) => self.bind(name, *object, lifted.is_sure, account)?,
+            // The removals that it names took place, whether or not their records are left.
+            Lift::AddTokenKey(..) => {
+                for &mark in lifted.undoes.iter().filter(|mark| **mark != UNMARKED) {
+                    self.reimpose(subject, account, Ban { mark, until: None }, index)?;
+                }
+            }
+            _ => {}
+        }
+        account.note_lost(lifted);
+        Ok(())
+    }
+
+    /// A confirmed publish takes a name from one that may never have taken effect.
+    fn bind(
+        &mut self,
+        name: &Name,
+        object: ObjectId,
+        is_sure: bool,
+        account: &mut Account,
+    ) -> Result<(), Rejection> {
+        let Some((bound, _)) = self.binding(name) else {
+            return self.reserve(name.clone(), object, None);
+        };
+        if bound != object {
+            let is_loose = account.lost.as_ref().is_some_and(|lost| !lost.is_sure);
+            let reserved = Arc::make_mut(&mut self.reserved).get_mut(name);
+            account.rival = Some(Box::new(match reserved.filter(|_| is_sure && is_loose) {
+                Some((bound, _)) => std::mem::replace(bound, object),
+                None => object,
+            }));
+        }
+        Ok(())
+    }
+
+    fn rebinding(&self, lift: &Lift, account: &Account) -> Option<Advice> {
+        let Lift::Publish(name, _) = lift else { return None };
+        let (was, (is, _)) = (**account.rival.as_ref()?, self.binding(name)?);
+        Some(Advice::Rebound { name: name.clone(), was, is })
+    }
+
+    fn advise(&self, lifted: &Lifted, account: &Account) -> Option<Advice> {
+        let listed = |name| self.catalogue.titles.get(name).filter(|title| !title.withdrawn);
+        let (lift, release_at) = match &lifted.lift {
+            Lift::Unrevoke(id) if self.catalogue.revoked.contains(id) => {
+                (lifted.lift.clone(), None)
+            }
+            Lift::Publish(name, _) if listed(name).is_none() => {
+                let time = self.account(&Subject::Release(name.clone())).until();
+                (Lift::Publish(name.clone(), self.binding(name)?.0), time)
+            }
+            Lift::Reschedule(name, time) => {
+                let (held, newest) = (listed(name)?.release_at?, account.until()?);
+                if newest < held {
+                    let lift = Lift::Reschedule(name.clone(), newest);
+                    return Some(Advice::Redo { lift, release_at: Some(held) });
+                }
+                let mut later = account.bans.iter().filter(|ban| ban.until > Some(*time));
+                let may_have = *time < held && later.all(|ban| lifted.undoes.contains(&ban.mark));
+                return (may_have && !lifted.is_sure)
+                    .then(|| Advice::Check { lift: lifted.lift.clone(), release_at: Some(held) });
+            }
+            Lift::AddTokenKey(key, _) => {
+                let keys = self.catalogue.token_keys.as_deref();
+                keys.is_none_or(|keys| !keys.contains_key(key))
+                    .then(|| (lifted.lift.clone(), None))?
+            }
+            Lift::SetNetwork => (Lift::SetNetwork, None),
+            _ => return None,
+        };
+        account.is_within(&lifted.undoes).then_some(
+            match lifted.is_sure || account.bans.is_empty() {
+                true => Advice::Redo { lift, release_at },
+                false => Advice::Check { lift, release_at },
+            },
+        )
+    }
+}

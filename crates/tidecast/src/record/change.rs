@@ -1,0 +1,64 @@
+//! What a file of the record holds.
+
+use anyhow::{Error, Result};
+use serde::{Deserialize, Serialize};
+use tidecast_edge::admin::{Ban, Fact, Lift, Subject, UNMARKED};
+use tidecast_wire::ids::{ConsoleId, Name};
+use tidecast_wire::token::Fingerprint;
+
+/// A change to the fleet.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    Facts(Vec<Fact>),
+    /// Both admins' folders have this, so that each can tell a new fleet before it has changed anything.
+    AdminAdded(String),
+
+    // Only the records of 0.2 and 0.3 hold the rest.
+    Revoked(Vec<ConsoleId>),
+    Unrevoked(Vec<ConsoleId>),
+    /// A title that was published or rescheduled, as it then was.
+    Listed {
+        name: Name,
+        object: String,
+        release_at: Option<u64>,
+    },
+    Withdrawn(Name),
+    TokenKeysAdded(Vec<Fingerprint>),
+    TokenKeyRemoved(Fingerprint),
+    NetworkSet,
+}
+
+impl Change {
+    pub(super) fn to_text(&self) -> String {
+        serde_json::to_string(self).expect("a change always encodes") + "\n"
+    }
+
+    /// Nothing says which bans an old record's lift came after, so it cancels none.
+    pub(super) fn parse(text: &str) -> Result<Vec<Fact>> {
+        let any = [Ban { mark: UNMARKED, until: None }];
+        let ban = |subject| Fact::ban(subject, UNMARKED);
+        let lift = |lift| Fact::lift(lift, &any).unsure();
+        Ok(match serde_json::from_str(text)? {
+            Self::Facts(facts) => facts,
+            Self::AdminAdded(_) => Vec::new(),
+            Self::Revoked(list) => list.into_iter().map(Subject::Console).map(ban).collect(),
+            Self::Unrevoked(list) => list.into_iter().map(Lift::Unrevoke).map(lift).collect(),
+            Self::Listed { name, object, release_at } => {
+                let release =
+                    release_at.map(|time| Fact::release(&name, Some(time), UNMARKED, &any));
+                let listing = lift(Lift::Publish(name, object.parse().map_err(Error::msg)?));
+                [listing]
+                    .into_iter()
+                    .chain(release.into_iter().flatten().map(Fact::unsure))
+                    .collect()
+            }
+            Self::Withdrawn(name) => vec![ban(Subject::Title(name))],
+            Self::TokenKeysAdded(keys) => {
+                keys.into_iter().map(|key| lift(Lift::AddTokenKey(key, None))).collect()
+            }
+            Self::TokenKeyRemoved(key) => vec![ban(Subject::TokenKey(key))],
+            Self::NetworkSet => vec![lift(Lift::SetNetwork)],
+        })
+    }
+}

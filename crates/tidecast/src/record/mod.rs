@@ -1,0 +1,155 @@
+//! The operator's record of changes, which outlasts the fleet's disks.
+//!
+//! Each change is a file in the folder `changes`, with a random mark in its name. The fleet's log takes the
+//! mark in the same entry as the change, so a log that lacks the mark of a confirmed change has lost it.
+//! The time in a name is only for people: nothing depends on the order of the files.
+//!
+//! A change is first written down as an intent, which is locked while its command runs. An intent that is
+//! left behind is from a command that was interrupted, and may have taken effect.
+
+mod change;
+mod recording;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use jiff::Timestamp;
+use tempfile::NamedTempFile;
+use tidecast_edge::admin::{Client, Fact, Seen};
+use tidecast_trust::{read_text, write_private};
+
+pub use self::change::Change;
+pub use self::recording::{Intent, Recording};
+
+const FOLDER: &str = "changes";
+const CONFIRMED: &str = "json";
+const INTENT: &str = "intent";
+
+pub struct Record {
+    folder: PathBuf,
+}
+
+/// A file of the record, unread. Its name is `TIME-MARK` or `TIME-SEEN-MARK`.
+#[derive(Clone)]
+pub struct Entry {
+    path: PathBuf,
+    pub mark: u64,
+    /// What its command had seen of the log, if it got that far.
+    pub seen: Option<Seen>,
+}
+
+impl Record {
+    pub fn of(fleet: &Path) -> Self {
+        Self { folder: fleet.join(FOLDER) }
+    }
+
+    /// Records, here and in `others`, a change that was made with no mark.
+    pub fn add(&self, others: &[Self], client: &Client, change: &Change) -> Result<()> {
+        let mark = rand::random();
+        // The mark goes first, or another command could take the change for a lost one.
+        client.mark(&[mark])?;
+        [self].into_iter().chain(others).try_for_each(|record| {
+            record.create(record.path(mark, None, CONFIRMED), change).map(drop)
+        })
+    }
+
+    /// The confirmed changes that the fleet's log lacks. If there are any, this holds the fleet.
+    ///
+    /// It also confirms each interrupted command that has taken effect. Its intent stays, as nobody was told.
+    pub fn hold_if_lost(&self, client: &Client) -> Result<Vec<Entry>> {
+        let marks = |entries: &[Entry]| Vec::from_iter(entries.iter().map(|entry| entry.mark));
+        let (mut lost, interrupted) = (self.entries(CONFIRMED)?, self.interrupted()?);
+        let lacking = client.unmarked(&[marks(&lost), marks(&interrupted)].concat())?;
+        let lacking = BTreeSet::from_iter(lacking);
+        lost.retain(|entry| lacking.contains(&entry.mark));
+        client.hold_unless_marked(&marks(&lost))?;
+        for intent in interrupted.iter().filter(|it| !lacking.contains(&it.mark) && !it.is_made()) {
+            // If this fails, it is still an intent.
+            if let Ok(text) = read_text(&intent.path) {
+                write_private(&intent.path.with_extension(CONFIRMED), &text).ok();
+            }
+        }
+        Ok(lost)
+    }
+
+    /// The same, for a command whose own work is done. Returns whether nothing is lost.
+    pub fn warn_if_lost(&self, client: &Client) -> bool {
+        match self.hold_if_lost(client) {
+            Ok(lost) if lost.is_empty() => return true,
+            Ok(_) => eprintln!(
+                "Warning: the fleet has lost changes that this folder records, so it serves no console \
+                 until `tidecast restore`"
+            ),
+            Err(error) => eprintln!("Warning: can't look for lost changes: {error:#}"),
+        }
+        false
+    }
+
+    /// The intents of the commands that ended without learning whether they took effect.
+    pub fn interrupted(&self) -> Result<Vec<Entry>> {
+        let mut intents = self.entries(INTENT)?;
+        // A command renames or removes its intent before it lets go of the lock.
+        intents.retain(|Entry { path, .. }| {
+            File::open(path).is_ok_and(|file| file.try_lock_shared().is_ok()) && path.exists()
+        });
+        Ok(intents)
+    }
+
+    fn entries(&self, kind: &str) -> Result<Vec<Entry>> {
+        let files = match fs::read_dir(&self.folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+            files => files.and_then(Iterator::collect::<io::Result<Vec<_>>>),
+        };
+        let files = files.with_context(|| format!("can't read {}", self.folder.display()))?;
+        let entry = |file: fs::DirEntry| {
+            let name = file.file_name();
+            let (start, mark) =
+                name.to_str()?.strip_suffix(kind)?.strip_suffix('.')?.rsplit_once('-')?;
+            let seen = start.split_once('-').and_then(|(_, seen)| seen.parse().ok()).map(Seen);
+            Some(Entry { path: file.path(), mark: u64::from_str_radix(mark, 16).ok()?, seen })
+        };
+        Ok(files.into_iter().filter_map(entry).collect())
+    }
+
+    fn path(&self, mark: u64, seen: Option<Seen>, kind: &str) -> PathBuf {
+        let time = Timestamp::now().strftime("%Y%m%dT%H%M%S%.6fZ");
+        let seen = seen.map(|Seen(seen)| format!("-{seen}")).unwrap_or_default();
+        self.folder.join(format!("{time}{seen}-{mark:016x}.{kind}"))
+    }
+
+    /// The file is whole, synced and locked by the time that it has its name.
+    fn create(&self, path: PathBuf, change: &Change) -> Result<(PathBuf, File)> {
+        fs::create_dir_all(&self.folder)?;
+        let mut file = NamedTempFile::new_in(&self.folder)?;
+        file.as_file().try_lock().ok();
+        file.write_all(change.to_text().as_bytes())?;
+        file.as_file().sync_all()?;
+        let file = file.persist(&path)?;
+        self.sync()?;
+        Ok((path, file))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        File::open(&self.folder)?.sync_all()
+    }
+}
+
+impl Entry {
+    pub fn read(&self) -> Result<Vec<Fact>> {
+        Change::parse(&read_text(&self.path)?)
+            .with_context(|| format!("{} is not a recorded change", self.path.display()))
+    }
+
+    /// Whether an intent is known to have taken effect.
+    pub fn is_made(&self) -> bool {
+        self.path.with_extension(CONFIRMED).exists()
+    }
+
+    /// If this fails, the entry is only dealt with once more.
+    pub fn discard(&self) {
+        fs::remove_file(&self.path).ok();
+    }
+}
