@@ -4,8 +4,9 @@
 //! to the operator, since someone whose record is elsewhere may have reversed it.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tidecast_edge::admin::{self, Advice, Client, Fact, Lift, MAX_ADVICE, Subject, TitleStatus};
 use tidecast_trust::{FleetDir, Peer, Role};
@@ -21,6 +22,9 @@ use crate::{FleetOption, say};
 pub struct Restore {
     #[command(flatten)]
     fleet: FleetOption,
+    /// Also take the record in this other admin's folder, as for one whose certificate is revoked
+    #[arg(long = "record", value_name = "DIR")]
+    records: Vec<PathBuf>,
     /// Then let the fleet serve consoles. Every change that is in no record is given up
     #[arg(long)]
     resume: bool,
@@ -28,11 +32,21 @@ pub struct Restore {
 
 impl Restore {
     pub fn run(self) -> Result<()> {
-        let (client, record, folder) =
-            (self.fleet.client()?, self.fleet.record(), self.fleet.open()?);
-        let lost = record.hold_if_lost(&client)?;
+        let (client, folder) = (self.fleet.client()?, self.fleet.open()?);
+        for path in &self.records {
+            let other = FleetDir::open(path).context("can't open the other admin's folder")?;
+            ensure!(
+                other.is_of_same_fleet(&folder),
+                "{} is another fleet's folder",
+                path.display()
+            );
+        }
         let mut news = Vec::new();
-        let made = make_good(&record, &client, &lost, &mut news);
+        let others = self.records.iter().map(|path| Record::of(path));
+        let made = [self.fleet.record()].into_iter().chain(others).try_for_each(|record| {
+            let lost = record.hold_if_lost(&client).map_err(advise_if_shut_out)?;
+            make_good(&record, &client, &lost, &mut news)
+        });
         news.iter().try_for_each(|line| say!("{line}"))?;
         made?;
 
@@ -66,6 +80,16 @@ impl Restore {
             )?;
         }
         Ok(())
+    }
+}
+
+/// A record outlasts its admin's right to make changes.
+fn advise_if_shut_out(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(admin::Error::Refused(_)) => error.context(
+            "this folder's record is not in the fleet. Another admin can show it with `tidecast restore --record`",
+        ),
+        _ => error,
     }
 }
 
