@@ -57,7 +57,9 @@ impl Restore {
             now: seconds(client.time_of_day()?.earliest),
             may_be_reversed: is_held && !self.resume && has_other_admins(&folder),
         };
-        let advice = client.advice()?;
+        let mut advice = client.advice()?;
+        // Titles are planned for the map that the fleet has when they are published.
+        advice.sort_by_key(|it| !matches!(it, Advice::Redo { lift: Lift::SetNetwork, .. }));
         let mut lines = Vec::new();
         for advice in &advice {
             lines.extend(follow(advice, &folder, &client)?.or_else(|| wording.of(advice)));

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
-use tidecast_edge::admin::{Fact, Lift, Subject, UNMARKED};
+use tidecast_edge::admin::{Fact, Lift, Subject};
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
 use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
@@ -141,9 +141,9 @@ fn is_shared<'a>(
 /// same command goes on with the same key.
 fn rotate(option: &FleetOption) -> Result<()> {
     let (mut fleet, _lock) = option.open_to_change()?;
+    let new = fleet.next_token_key()?;
     let (recording, old) =
         (Recording::begin_lifting(option)?, fleet.token_public_key().fingerprint());
-    let new = fleet.next_token_key()?;
     // The folder is about to lose the old key, which a restore needs for as long as it is trusted.
     let trusted = recording.client.token_keys()?.remove(&old);
     trust(recording, trusted.into_iter().chain([new.clone().into()]).collect())?;
@@ -161,11 +161,10 @@ fn remove(fleet: &FleetOption, key: Fingerprint) -> Result<()> {
     let recording = Recording::begin(fleet)?;
     let mut others = recording.client.token_keys()?;
     let removed = others.remove(&key);
-    let [removals] = recording.bans([Subject::TokenKey(key)])?;
-    ensure!(
-        removed.is_some() || removals.iter().any(|ban| ban.mark != UNMARKED),
-        "the fleet has no token key {key}"
-    );
+    // To run an interrupted command again is no slip, however far it got.
+    let is_repeat =
+        || recording.interrupted_facts().any(|it| it.subject() == Subject::TokenKey(key));
+    ensure!(removed.is_some() || is_repeat(), "the fleet has no token key {key}");
     recording.make(
         |mark| vec![Fact::ban(Subject::TokenKey(key), mark)],
         |client| client.remove_token_key(key),

@@ -3,14 +3,14 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidecast_edge::admin::{EdgeReport, Health};
-use tidecast_fleet::{Service, admin_connect, rpc};
+use tidecast_fleet::{Service, Stamp, admin_connect, rpc};
 
 use crate::harness::{TestFleet, id};
 
 #[derive(Serialize)]
 enum LaterCall {
     Report { with_history: bool },
-    Withdraw { reason: &'static str, name: &'static str, seen: u64 },
+    Withdraw { reason: &'static str, name: &'static str, stamp: Stamp },
     Preload { name: &'static str },
 }
 
@@ -45,8 +45,9 @@ fn call<T: DeserializeOwned>(fleet: &TestFleet, call: impl Serialize) -> Result<
 fn builds_skip_each_others_fields_and_an_unknown_call_is_named() {
     let fleet = TestFleet::start(1);
     fleet.publish("patch", b"bytes").unwrap();
+    let stamp = Stamp::from(fleet.client.seen().unwrap());
     let Done {} =
-        call(&fleet, LaterCall::Withdraw { reason: "a bug", name: "patch", seen: 99 }).unwrap();
+        call(&fleet, LaterCall::Withdraw { reason: "a bug", name: "patch", stamp }).unwrap();
     let report: EarlierReport = call(&fleet, LaterCall::Report { with_history: true }).unwrap();
     assert!(report.titles[0].withdrawn);
 

@@ -1,0 +1,89 @@
+//! An edit is made once and with its mark, or not at all.
+
+use tidecast_wire::ids::ObjectId;
+
+use super::cluster::name;
+use super::log::{Log, Wish, key};
+use crate::log::command::Command;
+use crate::{Advice, Edit, Fact, Lift, MAX_REVOKED, Rejection, Revocation, Seen};
+
+#[test]
+fn a_refused_reschedule_leaves_the_release_time() {
+    let (mut log, patch) = (Log::new(), || name("patch"));
+    log.run(Wish::Publish(patch(), Some(9))).unwrap();
+    log.run(Wish::Withdraw(patch())).unwrap();
+    assert_eq!(log.run(Wish::Reschedule(patch(), 1)), Err(Rejection::Withdrawn(patch())));
+    log.run(Wish::Publish(patch(), None)).unwrap();
+    assert_eq!(log.0.catalogue.titles[&patch()].release_at, Some(9));
+}
+
+#[test]
+fn the_entries_of_0_3_are_applied_as_it_applied_them() {
+    let (mut log, patch) = (Log::new(), || name("patch"));
+    log.run(Wish::Publish(patch(), Some(9))).unwrap();
+    log.run(Wish::Withdraw(patch())).unwrap();
+    log.apply(Command::Edits(vec![(Seen(3), Edit::Reschedule(patch(), 1))])).unwrap();
+    assert_eq!(log.0.catalogue.titles[&patch()].release_at, Some(1));
+}
+
+#[test]
+fn a_late_copy_of_a_refused_edit_is_refused_too_and_a_refusal_overtakes_nothing() {
+    let mut log = Log::new();
+    let publish = log.begin(Wish::Publish(name("patch"), None), 1);
+    let (withdrawal, removal) =
+        (log.begin(Wish::Withdraw(name("patch")), 2), log.begin(Wish::RemoveKey(0), 3));
+    assert!(log.send(&withdrawal).is_err());
+    assert_eq!(log.send(&removal), Err(Rejection::LastTokenKey));
+    log.send(&publish).unwrap();
+    log.run(Wish::AddKey(key(1, None))).unwrap();
+    assert_eq!(log.send(&removal), Err(Rejection::LastTokenKey));
+    assert_eq!(*log.0.marks.first().unwrap(), 1);
+    assert!(!log.0.has_mark(2) && !log.0.has_mark(3));
+}
+
+#[test]
+fn a_repeated_revocation_does_not_cancel_an_undo_and_a_stale_one_defeats_an_older_undo() {
+    let (mut log, vip) = (Log::new(), || name("vip"));
+    let (first, stale) = (log.begin(Wish::Revoke(vip()), 1), log.begin(Wish::Revoke(vip()), 2));
+    log.send(&first).unwrap();
+    let undo = log.begin(Wish::Unrevoke(vip()), 3);
+    log.send(&stale).unwrap();
+    assert!(matches!(log.send(&undo), Err(Rejection::Overtaken(_))));
+    log.run(Wish::Unrevoke(vip())).unwrap();
+    log.send(&first).unwrap();
+    assert!(!log.0.catalogue.revoked.contains(&vip()));
+}
+
+#[test]
+fn a_command_from_a_lost_history_lifts_no_ban_that_it_has_not_seen() {
+    let (mut log, patch) = (Log::new(), || name("patch"));
+    log.run(Wish::Publish(patch(), None)).unwrap();
+    let mut restored = log.restored();
+    (0..5).for_each(|_| _ = log.run(Wish::Revoke(name("thief"))));
+    let slow = log.begin(Wish::Publish(patch(), None), 1);
+    restored.run(Wish::Withdraw(patch())).unwrap();
+    (0..9).for_each(|_| restored.edit(Edit::Resume).unwrap());
+    assert!(matches!(restored.send(&slow), Err(Rejection::Overtaken(_))));
+}
+
+#[test]
+fn a_confirmed_publish_takes_its_name_from_an_interrupted_one() {
+    let publish = |object| Fact::lift(Lift::Publish(name("patch"), ObjectId([object; 32])), &[]);
+    let mut log = Log::new().restored();
+    log.take_back(vec![publish(2).unsure()], 1);
+    log.take_back(vec![publish(1), publish(3)], 2);
+    assert!(matches!(log.0.advice().next(), Some(Advice::Rebound { is: ObjectId([1, ..]), .. })));
+    log.run(Wish::Publish(name("patch"), None)).unwrap();
+}
+
+#[test]
+fn consoles_can_be_let_back_in_however_many_have_been() {
+    let mut log = Log::new();
+    let earlier = (0..MAX_REVOKED).map(|number| (name(&number.to_string()), 1));
+    log.0.undone = earlier.collect();
+    log.run(Wish::Revoke(name("typo"))).unwrap();
+    let old = Command::Unrevoke(vec![Revocation { console: name("typo"), undone: 0 }]);
+    assert_eq!(log.apply(old), Err(Rejection::TooManyUndone));
+    log.run(Wish::Unrevoke(name("typo"))).unwrap();
+    assert_eq!(log.0.revocations().count(), 0);
+}
