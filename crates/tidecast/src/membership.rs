@@ -135,8 +135,8 @@ impl OneEdge {
         let is_listed = fleet.edges().iter().any(|edge| edge.id == id);
         // After a restore, or another admin's change, the log has other edges than the folder.
         let members = (step == Step::Remove).then(|| Client::new(fleet)?.members()).transpose()?;
-        let is_member = members.map_or(is_listed, |members| members.edges.contains_key(&id));
-        ensure!(is_listed || is_member, "the fleet has no edge {id}");
+        let is_member = members.as_ref().map_or(is_listed, |it| it.edges.contains_key(&id));
+        ensure!(is_listed || members.is_some_and(|it| it.knows(id)), "the fleet has no edge {id}");
         if self.force || !is_member {
             return work(fleet, id);
         }

@@ -47,6 +47,8 @@ impl Restore {
             let lost = record.hold_if_lost(&client).map_err(advise_if_shut_out)?;
             make_good(&record, &client, &lost, &mut news)
         });
+        // This gives each edge the folder's revoked certificates, which the other admins wait for.
+        let status = client.status();
         news.iter().try_for_each(|line| say!("{line}"))?;
         made?;
 
@@ -62,7 +64,7 @@ impl Restore {
         advice.sort_by_key(|it| !matches!(it, Advice::Redo { lift: Lift::SetNetwork, .. }));
         let mut lines = Vec::new();
         for advice in &advice {
-            lines.extend(follow(advice, &folder, &client)?.or_else(|| wording.of(advice)));
+            lines.extend(follow(advice, &folder, &client, &status)?.or_else(|| wording.of(advice)));
         }
         lines.extend(
             (advice.len() == MAX_ADVICE).then(|| "The rest is listed once that is done".into()),
@@ -190,7 +192,12 @@ fn describe_bans(subjects: &[Subject], client: &Client) -> Result<Vec<String>> {
 }
 
 /// Follows a piece of advice that needs no operator, and says so.
-fn follow(advice: &Advice, folder: &FleetDir, client: &Client) -> Result<Option<String>> {
+fn follow(
+    advice: &Advice,
+    folder: &FleetDir,
+    client: &Client,
+    status: &admin::Status,
+) -> Result<Option<String>> {
     let own = folder.token_public_key();
     Ok(match advice {
         // Any record that has its removal removes it again.
@@ -198,7 +205,7 @@ fn follow(advice: &Advice, folder: &FleetDir, client: &Client) -> Result<Option<
             client.add_token_keys(vec![key.as_deref().cloned().unwrap_or_else(|| own.into())])?;
             Some(format!("Added this folder's token key {id} again"))
         }
-        Advice::RemoveEdge(edge) if !may_have_last_copy(*edge, &client.status()) => {
+        Advice::RemoveEdge(edge) if !may_have_last_copy(*edge, status) => {
             client.remove_edge(*edge).ok().map(|()| format!("Removed edge {edge} again"))
         }
         _ => None,
