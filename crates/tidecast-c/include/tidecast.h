@@ -408,6 +408,8 @@ tidecast_status tidecast_file_open(const char *path, struct tidecast_file **file
 
 // Copies up to `length` bytes from `offset`, as far as they are proven, and sets `*copied`. It never
 // waits for the download: 0 bytes means not yet, or past the end. The rest of `buffer` is zeroed.
+// What an earlier download left may be another version's, so it can be read only once a download to
+// this file knows its title's hash: at its start if that is `expected_hash`, or else from an edge.
 tidecast_status tidecast_file_read(const struct tidecast_file *file,
                                    uint64_t offset,
                                    void *buffer,
@@ -419,7 +421,8 @@ tidecast_status tidecast_file_proven_until(const struct tidecast_file *file,
                                            uint64_t offset,
                                            uint64_t *end);
 
-// Sets `*bytes` to how many can be read now. This needs no network, and counts earlier downloads too.
+// Sets `*bytes` to how many are proven. This needs no network. Until a download to this file starts,
+// it counts what an earlier one left, and from then on the bytes that can be read.
 tidecast_status tidecast_file_proven_bytes(const struct tidecast_file *file,
                                            uint64_t *bytes);
 

@@ -108,7 +108,8 @@ impl<'a> Application<'a> {
 
     /// Ends any decode, and says why the application stopped taking jobs, if it did.
     pub fn close(self) -> Result<(), SinkError> {
-        self.failure.map_or(Ok(()), Err)
+        self.failure.map_or(Ok(()), Err)?;
+        self.storage.map_or(Ok(()), |storage| storage.close(self.sink))
     }
 
     fn perform(&mut self, job: Job) -> Option<Done> {

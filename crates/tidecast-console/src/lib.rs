@@ -11,6 +11,7 @@ mod intake;
 mod line;
 mod page_cache;
 mod resolver;
+mod room;
 mod scratch;
 mod sink;
 /// What a download does with its sink. It is public for tests and benchmarks that need no fleet.
@@ -26,7 +27,8 @@ pub use control::Control;
 pub use download::{Download, Error, Options, Summary};
 pub use file_sink::{FileSink, ProvenReader};
 pub use line::Line;
-pub use scratch::{EachBatch, Scratch, ScratchFile, SymbolCounts, Threads};
+pub use room::Room;
+pub use scratch::{EachBatch, Need, Scratch, ScratchFile, SymbolCounts, Threads};
 pub use sink::{BlockReader, Sink, SinkError, SpanWriter, open_old_version};
 pub use tidecast_net::Sockets;
 pub use tidecast_profile::{ConsoleProfile, EdgeAddress, InvalidProfile, LoadError};

@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatfs};
 
 /// What direct I/O asks of addresses, offsets and lengths.
 pub const PAGE: usize = 4096;
@@ -19,6 +19,17 @@ pub fn is_too_large(length: u64) -> bool {
         Some(kib.trim().strip_suffix(" kB")?.parse::<u64>().ok()? << 10)
     };
     available().is_some_and(|bytes| length > bytes / 2)
+}
+
+/// Whether writes to a file of this length gain by passing the cache: it is large, and on a local disk.
+pub fn suits_direct_writes(file: &File, length: u64) -> bool {
+    const ON_DISK: [libc::c_long; 4] = [
+        libc::EXT4_SUPER_MAGIC,
+        libc::XFS_SUPER_MAGIC,
+        libc::BTRFS_SUPER_MAGIC,
+        libc::F2FS_SUPER_MAGIC,
+    ];
+    length >= 32 << 20 && fstatfs(file).is_ok_and(|system| ON_DISK.contains(&system.f_type))
 }
 
 /// Lets go of the pages that are synced.

@@ -33,8 +33,8 @@ pub trait Sink {
     /// Called once the sink has confirmed that it holds every block.
     fn finish(&mut self) -> Result<(), SinkError>;
 
-    /// Where coded rows wait to be decoded. It is asked after each [`Self::open`], if the download
-    /// may use channels, and `layout` has the title's own symbol size.
+    /// Where coded rows wait to be decoded. It is asked after each [`Self::open`] that leaves
+    /// blocks to fetch, and `layout` has the title's own symbol size.
     ///
     /// With `None`, the library keeps a file in the system's temporary folder.
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
@@ -44,7 +44,8 @@ pub trait Sink {
 
     /// Reads back the blocks that the sink holds, so that each stands in for as many coded rows.
     ///
-    /// With `None`, a generation that was partly held before this download is received whole.
+    /// With `None`, a generation that was partly held before this download is received whole, but
+    /// for the spans that an old version has.
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
         None
     }

@@ -1,22 +1,24 @@
 //! What is stored of one object: the sink's blocks, and the rows that will become blocks.
 //!
 //! `Sink::write` gets each block at most once, whether it was fetched, decoded or found. A
-//! generation's rows are released only after the sink has all of its blocks.
+//! generation's rows are released only after the sink has all of its blocks. Rows never stop a
+//! download: when there is no room for more, or blocks need theirs, the rest comes by unicast.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
-use std::mem;
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidecast_receiver::Holdings;
 use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 
-use crate::scratch::TemporaryScratch;
-use crate::worker::{Inputs, Task, Wake, Worker, Yield};
+use crate::room::{is_disk_full, is_out_of_room};
+use crate::scratch::open_temporary;
+use crate::worker::{Inputs, Order, Task, Wake, Worker, Yield};
 use crate::{
-    BlockReader, BlockSet, Generation, Layout, ProvenBlock, ReceivedRow, Scratch, Sink, SinkError,
-    SpanWriter,
+    BlockReader, BlockSet, Generation, Layout, Need, ProvenBlock, ReceivedRow, Scratch, Sink,
+    SinkError, SpanWriter,
 };
 
 /// How a download stores and decodes.
@@ -42,8 +44,11 @@ pub struct Storage {
     usable: BlockSet,
     /// For each generation, how many blocks are not held.
     missing: Vec<u32>,
+    missing_bytes: Arc<AtomicU64>,
     scratch: Option<Arc<dyn Scratch>>,
-    _temporary: Option<TemporaryScratch>,
+    takes_rows: bool,
+    /// The bytes of blocks that may still be copied to the scratch space before any row has come.
+    early_copies: u64,
     /// The bytes of the coded rows of each generation.
     row_bytes: Vec<u64>,
     has_rows: bool,
@@ -52,6 +57,8 @@ pub struct Storage {
     blocks: Option<Arc<dyn BlockReader>>,
     writer: Option<Arc<dyn SpanWriter>>,
     old_versions: Vec<Arc<dyn BlockReader>>,
+    /// The generation that is being searched, if the search goes by generations.
+    searching: Option<Generation>,
 }
 
 /// What a client has to know of a storage.
@@ -72,7 +79,7 @@ pub enum Finding {
 }
 
 impl Storage {
-    /// Opens the sink, and its scratch space if the download uses channels.
+    /// Opens the sink and its scratch space.
     pub fn open(
         sink: &mut dyn Sink,
         layout: Layout,
@@ -85,17 +92,10 @@ impl Storage {
             missing[coding.generation_of(block) as usize] += 1;
             missing_bytes += layout.block_len(block) as u64;
         }
-        let (mut scratch, mut temporary, mut old_versions) = (None, None, Vec::new());
+        let (mut scratch, mut old_versions) = (None, Vec::new());
         if missing_bytes > 0 {
             old_versions = [sink.old_versions(), settings.old_versions.clone()].concat();
-        }
-        if missing_bytes > 0 && settings.uses_channels {
-            scratch = sink.scratch(&layout)?.or_else(|| {
-                let opened = TemporaryScratch::open(&layout, missing_bytes).inspect_err(|error| {
-                    tracing::warn!(%error, "there is no scratch space, so no channel can be used");
-                });
-                Some(temporary.insert(opened.ok()?).0.clone())
-            });
+            scratch = open_scratch(sink, &layout, settings.uses_channels)?;
         }
         let mut row_bytes = vec![0; missing.len()];
         if let Some(scratch) = &scratch {
@@ -107,6 +107,14 @@ impl Storage {
                 }
             }
         }
+        let has_rows = row_bytes.iter().any(|bytes| *bytes > 0);
+        let had_old_rows = scratch.as_ref().is_some_and(|scratch| scratch.has_old_rows());
+        let has_room = scratch.as_ref().is_some_and(|scratch| scratch.has_room_for(missing_bytes));
+        let takes_rows = settings.uses_channels && has_room;
+        if settings.uses_channels && !has_room && missing_bytes > 0 {
+            tracing::warn!("there is no room for scratch space, so the title comes by unicast");
+        }
+        scratch.take_if(|_| !takes_rows && !has_rows && !had_old_rows);
         Ok(Self {
             worker: None,
             tasks: VecDeque::new(),
@@ -118,14 +126,17 @@ impl Storage {
             usable: held.clone(),
             held,
             missing,
-            had_old_rows: scratch.as_ref().is_some_and(|scratch| scratch.has_old_rows()),
+            had_old_rows,
+            missing_bytes: Arc::new(missing_bytes.into()),
             scratch,
-            _temporary: temporary,
-            has_rows: row_bytes.iter().any(|bytes| *bytes > 0),
+            takes_rows,
+            early_copies: layout.length() / 8,
+            has_rows,
             row_bytes,
             blocks: sink.block_reader(),
             writer: sink.span_writer(),
             old_versions,
+            searching: None,
         })
     }
 
@@ -145,7 +156,7 @@ impl Storage {
 
     /// Whether channels are of any use to it.
     pub fn takes_rows(&self) -> bool {
-        self.scratch.is_some()
+        self.takes_rows
     }
 
     /// Whether [`Self::learn_hashes`] will start a search.
@@ -157,8 +168,10 @@ impl Storage {
         self.in_scratch(|scratch| scratch.learn_hashes(&hashes))?;
         self.hashes = Some(hashes);
         if self.has_old_versions() {
-            let old_versions = mem::take(&mut self.old_versions);
-            self.submit(Task::Search { old_versions, held: self.held.clone() })?;
+            self.has_rows |= self.had_old_rows;
+            // Rows and the blocks that are found would otherwise take the title's room twice.
+            self.searching = self.has_rows.then_some(0);
+            self.search()?;
         }
         Ok(())
     }
@@ -174,51 +187,37 @@ impl Storage {
 
     /// Stores a block that came by unicast.
     pub fn take(&mut self, sink: &mut dyn Sink, block: ProvenBlock) -> Result<(), SinkError> {
-        // A home without multicast never has a row, so it makes no copies.
-        if self.blocks.is_none() && self.has_rows {
+        // Wanted ranges come before any row, but a home without multicast would copy all in vain.
+        self.early_copies = self.early_copies.saturating_sub(block.data().len() as u64);
+        if self.blocks.is_none() && (self.has_rows || self.early_copies > 0) {
             self.copy_to_scratch(&block)?;
         }
         self.write(sink, &self.as_stored(block))
     }
 
     pub fn decode(&mut self, generation: Generation) -> Result<(), SinkError> {
-        let is_usable = |block: &_| self.blocks.is_some() && self.usable.contains(*block);
-        self.submit(Task::Decode(
-            generation,
-            self.coding.blocks(generation).filter(is_usable).collect(),
-        ))
+        self.start_decode(Order { generation, is_for_search: false })
     }
 
     /// Does one step of what the worker has left for the sink's thread.
     pub fn poll(&mut self, sink: &mut dyn Sink) -> Result<Option<Finding>, SinkError> {
         let Some(result) = self.worker.as_ref().and_then(Worker::poll) else { return Ok(None) };
         let finding = match result {
-            Yield::Blocks(blocks) => {
-                for block in blocks {
-                    let block = self.as_stored(block);
-                    self.write(sink, &block)?;
-                    self.worker.as_ref().expect("it has just yielded").recycle(block);
+            Yield::Searched => match self.searching.filter(|it| self.can_decode(*it)) {
+                Some(generation) => {
+                    self.start_decode(Order { generation, is_for_search: true })?;
+                    Finding::Step
                 }
-                return Ok(Some(Finding::Step));
+                None => self.search_on(sink)?,
+            },
+            Yield::Decoded { order, outcome, used_blocks } => {
+                match self.conclude(order, outcome, used_blocks)? {
+                    Some(_) if order.is_for_search => self.search_on(sink)?,
+                    Some(outcome) => Finding::Decoded(order.generation, outcome),
+                    None => Finding::Step,
+                }
             }
-            Yield::Written(spans) => {
-                let coding = self.coding;
-                let mut blocks = spans.into_iter().flat_map(|span| coding.blocks_in(span));
-                blocks.try_for_each(|block| self.note_held(block))?;
-                return Ok(Some(Finding::Step));
-            }
-            Yield::Mark(mark) => {
-                drop(mark);
-                return Ok(Some(Finding::Step));
-            }
-            Yield::Failed(error) => return Err(self.explain(error)),
-            Yield::Searched => {
-                sink.old_versions_searched();
-                Finding::Searched
-            }
-            Yield::Decoded { generation, outcome, used_blocks } => {
-                self.conclude(generation, outcome, used_blocks)?
-            }
+            step => return self.take_step(sink, step).map(|()| Some(Finding::Step)),
         };
         if self.takes_turns() {
             self.worker = None;
@@ -227,26 +226,100 @@ impl Storage {
         Ok(Some(finding))
     }
 
+    /// Ends the work in the background. If the download is unfinished, all that it has is kept.
+    pub fn close(mut self, sink: &mut dyn Sink) -> Result<(), SinkError> {
+        self.worker.iter_mut().for_each(Worker::stop);
+        while let Some(step) = self.worker.as_ref().and_then(Worker::drain) {
+            self.take_step(sink, step)?;
+        }
+        if self.held.is_full() { Ok(()) } else { self.in_scratch(|scratch| scratch.sync()) }
+    }
+
+    /// Deals with what a task yields on its way, and ignores its outcome.
+    fn take_step(&mut self, sink: &mut dyn Sink, step: Yield) -> Result<(), SinkError> {
+        match step {
+            Yield::Blocks(blocks) => blocks.into_iter().try_for_each(|block| {
+                let block = self.as_stored(block);
+                self.write(sink, &block)?;
+                self.worker.as_ref().expect("it has just yielded").recycle(block);
+                Ok(())
+            }),
+            Yield::Written(spans) => {
+                let coding = self.coding;
+                let mut blocks = spans.into_iter().flat_map(|span| coding.blocks_in(span));
+                blocks.try_for_each(|block| self.note_held(block))
+            }
+            Yield::Mark(mark) => {
+                drop(mark);
+                Ok(())
+            }
+            Yield::Failed(error) => Err(self.explain(error)),
+            Yield::Searched | Yield::Decoded { .. } => Ok(()),
+        }
+    }
+
+    /// Looks in the old versions for what is lacking, of one generation or of all.
+    fn search(&mut self) -> Result<(), SinkError> {
+        let is_lacking =
+            |span: &u32| self.held.next_absent_in(self.coding.blocks_in(*span)).is_some();
+        let spans = match self.searching {
+            Some(generation) => self.coding.spans_of(generation).filter(is_lacking).collect(),
+            None => (0..self.coding.spans()).filter(is_lacking).collect(),
+        };
+        self.submit(Task::Search { spans, old_versions: self.old_versions.clone() })
+    }
+
+    /// Goes on to the next generation, or ends the search.
+    fn search_on(&mut self, sink: &mut dyn Sink) -> Result<Finding, SinkError> {
+        self.searching =
+            self.searching.map(|it| it + 1).filter(|it| *it < self.coding.generations());
+        if self.searching.is_some() {
+            return self.search().map(|()| Finding::Step);
+        }
+        if self.blocks.is_some() {
+            self.old_versions.clear();
+        }
+        sink.old_versions_searched();
+        Ok(Finding::Searched)
+    }
+
+    /// Whether a generation lacks blocks, and has enough rows for them.
+    fn can_decode(&self, generation: Generation) -> bool {
+        let missing = self.coding.blocks(generation).filter(|block| !self.held.contains(*block));
+        let rows: u32 = missing.map(|block| self.coding.rows_in(block)).sum();
+        let symbols = self.holdings().symbols[generation as usize];
+        let enough = rows + self.coding.surplus(generation);
+        rows > 0 && symbols[..self.layout.columns()].iter().all(|count| *count >= enough)
+    }
+
+    fn start_decode(&mut self, order: Order) -> Result<(), SinkError> {
+        let can_read = self.blocks.is_some() || !self.old_versions.is_empty();
+        let is_usable = |block: &_| can_read && self.usable.contains(*block);
+        let held = self.coding.blocks(order.generation).filter(is_usable).collect();
+        self.submit(Task::Decode { order, held, old_versions: self.old_versions.clone() })
+    }
+
+    /// The outcome of a decode, unless it is tried again.
     fn conclude(
         &mut self,
-        generation: Generation,
+        order: Order,
         outcome: Decoded,
         used_blocks: bool,
-    ) -> Result<Finding, SinkError> {
+    ) -> Result<Option<Decoded>, SinkError> {
+        let generation = order.generation;
         if self.missing[generation as usize] == 0 {
-            return Ok(Finding::Decoded(generation, Decoded::Proven));
+            return Ok(Some(Decoded::Proven));
         }
         if outcome == Decoded::Spoiled && used_blocks {
             // The sink may have read back a wrong block, so the rows get a try without its blocks.
             self.coding.blocks(generation).for_each(|block| _ = self.usable.remove(block));
-            self.decode(generation)?;
-            return Ok(Finding::Step);
+            return self.start_decode(order).map(|()| None);
         }
         if outcome == Decoded::Spoiled {
             self.row_bytes[generation as usize] = 0;
             self.in_scratch(|scratch| scratch.discard(generation))?;
         }
-        Ok(Finding::Decoded(generation, outcome))
+        Ok(Some(outcome))
     }
 
     /// A sink knows the object by a layout that does not depend on the MTU.
@@ -259,6 +332,11 @@ impl Storage {
         if self.held.contains(index) {
             return Ok(());
         }
+        if let Some(scratch) = self.scratch.as_ref().filter(|_| self.has_rows) {
+            let (now, in_all) = (block.data().len() as u64, self.missing_bytes.load(Relaxed));
+            let need = Need { now, in_all, decoded: None };
+            while scratch.make_way(&need).map_err(|error| self.explain(error))? {}
+        }
         sink.write(self.layout.block_range(index).start, block)?;
         self.note_held(index)
     }
@@ -268,6 +346,7 @@ impl Storage {
             return Ok(());
         }
         self.usable.insert(index);
+        self.missing_bytes.fetch_sub(self.layout.block_len(index) as u64, Relaxed);
         let generation = self.coding.generation_of(index);
         self.missing[generation as usize] -= 1;
         if self.missing[generation as usize] == 0 {
@@ -278,7 +357,7 @@ impl Storage {
     }
 
     /// Keeps a block's source rows, for a sink that can't read them back.
-    fn copy_to_scratch(&self, block: &ProvenBlock) -> Result<(), SinkError> {
+    fn copy_to_scratch(&mut self, block: &ProvenBlock) -> Result<(), SinkError> {
         let generation = self.coding.generation_of(block.index());
         if self.missing[generation as usize] == 0 {
             return Ok(());
@@ -315,6 +394,7 @@ impl Storage {
                 blocks: self.blocks.clone(),
                 writer: self.writer.clone(),
                 threads: self.threads,
+                missing_bytes: self.missing_bytes.clone(),
             };
             self.worker = Some(Worker::start(inputs, self.wake.clone())?);
         }
@@ -327,19 +407,46 @@ impl Storage {
         Ok(())
     }
 
+    /// A lack of room there only ends the use of channels.
     fn in_scratch(
-        &self,
+        &mut self,
         call: impl FnOnce(&dyn Scratch) -> io::Result<()>,
     ) -> Result<(), SinkError> {
-        self.scratch.as_deref().map_or(Ok(()), call).map_err(|error| self.explain(error))
+        match self.scratch.as_deref().map_or(Ok(()), call) {
+            Err(error) if is_out_of_room(&error) => {
+                if std::mem::take(&mut self.takes_rows) {
+                    tracing::warn!(%error, "the scratch space is full, so the rest comes by unicast");
+                }
+                Ok(())
+            }
+            outcome => Ok(outcome?),
+        }
     }
 
     fn explain(&self, error: io::Error) -> SinkError {
-        if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+        if !is_disk_full(&error) {
             return error.into();
         }
-        let missing = u64::from(self.missing.iter().sum::<u32>()) * self.layout.block_size() as u64;
-        let needed = missing.saturating_sub(self.row_bytes.iter().sum());
+        let needed = self.missing_bytes.load(Relaxed).saturating_sub(self.row_bytes.iter().sum());
         SinkError::DiskFull { needed: needed.max(self.layout.block_size() as u64) }
+    }
+}
+
+/// The sink's scratch space, or else a temporary file. A download that uses no channels opens it too,
+/// for the rows of earlier ones.
+fn open_scratch(
+    sink: &mut dyn Sink,
+    layout: &Layout,
+    uses_channels: bool,
+) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
+    match sink.scratch(layout) {
+        Ok(Some(scratch)) => Ok(Some(scratch)),
+        Ok(None) => {
+            let opened = open_temporary(layout, uses_channels)
+                .inspect_err(|error| tracing::warn!(%error, "the temporary folder can't be used"));
+            Ok(opened.ok().flatten().map(|file| Arc::new(file) as _))
+        }
+        Err(SinkError::Io(error)) if uses_channels && !is_out_of_room(&error) => Err(error.into()),
+        Err(_) => Ok(None),
     }
 }

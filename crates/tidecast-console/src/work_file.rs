@@ -3,12 +3,14 @@
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, fstatvfs, seek};
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
+
+use crate::room;
 
 /// An open and locked file. Another program may take its name away at any time.
 pub struct WorkFile {
@@ -24,8 +26,10 @@ impl WorkFile {
             return Err(io::Error::new(ErrorKind::AlreadyExists, why));
         }
         let mut options = File::options();
-        options.read(true).write(true).create(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
-        let file = options.open(&path).map_err(naming("can't write", &path))?;
+        options.read(true).write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
+        // In a sticky folder, even root may not ask to create a file that another user owns.
+        let file = options.open(&path).or_else(|_| options.create(true).open(&path));
+        let file = file.map_err(naming("can't write", &path))?;
         match file.try_lock() {
             Ok(()) => Ok(Self { path, file: file.into() }),
             Err(TryLockError::Error(error)) => Err(naming("can't lock", &path)(error)),
@@ -54,9 +58,7 @@ impl WorkFile {
 
     /// The room that is left on its disk.
     pub fn free_bytes(&self) -> io::Result<u64> {
-        let disk = fstatvfs(&self.file)?;
-        // A file system that doesn't know its size says 0.
-        Ok(if disk.f_blocks == 0 { u64::MAX } else { disk.f_bfree.saturating_mul(disk.f_frsize) })
+        room::free_bytes(&self.file)
     }
 
     /// Opens it again, for I/O that passes by the page cache, if its file system can do that.
@@ -67,13 +69,34 @@ impl WorkFile {
         (identity(&file)? == identity(&self.file)?).then_some(file)
     }
 
-    /// Gives the room of `range` back, where the file system can.
-    pub fn punch(&self, range: Range<u64>) -> io::Result<()> {
+    /// Gives the room of `range` back, and returns whether the file system can do that.
+    pub fn punch(&self, range: Range<u64>) -> io::Result<bool> {
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match fallocate(&self.file, flags, range.start, range.end - range.start) {
-            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Ok(()) => Ok(true),
+            Err(Errno::OPNOTSUPP) => Ok(false),
             Err(errno) => Err(naming("can't free part of", &self.path)(errno.into())),
         }
+    }
+
+    /// Makes `range` read as zeros. Where there are no holes, it writes them over the `used` part.
+    pub fn erase(&self, range: Range<u64>, used: u64) -> io::Result<()> {
+        if self.punch(range.clone())? {
+            return Ok(());
+        }
+        let (zeros, end) =
+            (vec![0; 1 << 20], (range.start + used).min(self.file.metadata()?.len()));
+        (range.start..end).step_by(zeros.len()).try_for_each(|offset| {
+            self.write(&zeros[..zeros.len().min((end - offset) as usize)], offset)
+        })
+    }
+
+    pub fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset).map_err(naming("can't write", &self.path))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data().map_err(naming("can't sync", &self.path))
     }
 
     /// Whether `path` is a name of this very file.
@@ -117,6 +140,13 @@ pub fn next_data(file: &File, offset: u64) -> Option<u64> {
         Err(Errno::NXIO) => None,
         found => Some(found.unwrap_or(offset)),
     }
+}
+
+/// Makes the names in the folder of `path` survive a power cut.
+pub fn sync_folder_of(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().expect("it ends in a name");
+    File::open(folder).and_then(|open| open.sync_all()).map_err(naming("can't sync", folder))
 }
 
 /// Adds to an error what was being done, and to which file.

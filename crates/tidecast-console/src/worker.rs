@@ -1,7 +1,7 @@
 //! The thread that makes proven blocks out of what is stored: it decodes generations, one at a
 //! time, and searches old versions. Each of those it spreads over several cores.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
@@ -11,7 +11,7 @@ use tidecast_wire::code::{Coding, Decoded, Decoder, HashList, ProvenSpan};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::pages::Pages;
 
-use crate::{BlockReader, BlockSet, Generation, Layout, ProvenBlock, Scratch, SpanWriter, lock};
+use crate::{BlockReader, Generation, Layout, Need, ProvenBlock, Scratch, SpanWriter, lock};
 
 /// Bytes that may wait for the sink, on one thread and on several. They are written while the next
 /// generation is read.
@@ -26,10 +26,18 @@ pub type Wake = Arc<dyn Fn() + Send + Sync>;
 type Spare = Arc<Mutex<Vec<Vec<u8>>>>;
 
 pub(crate) enum Task {
-    /// Decode a generation from its rows, and from these blocks that the sink holds.
-    Decode(Generation, Vec<BlockIndex>),
-    /// Look in old versions for the blocks that are not held.
-    Search { old_versions: Vec<Arc<dyn BlockReader>>, held: BlockSet },
+    /// Decode a generation from its rows, and from the `held` blocks. If the sink can't read those
+    /// back, they are looked for in the old versions.
+    Decode { order: Order, held: Vec<BlockIndex>, old_versions: Vec<Arc<dyn BlockReader>> },
+    /// Look in old versions for these spans.
+    Search { spans: Vec<u32>, old_versions: Vec<Arc<dyn BlockReader>> },
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Order {
+    pub generation: Generation,
+    /// Whether it is a step of the search, and not for the client.
+    pub is_for_search: bool,
 }
 
 pub(crate) enum Yield {
@@ -37,7 +45,7 @@ pub(crate) enum Yield {
     /// These spans have gone to the sink's own writer.
     Written(Vec<u32>),
     Decoded {
-        generation: Generation,
+        order: Order,
         outcome: Decoded,
         used_blocks: bool,
     },
@@ -57,6 +65,8 @@ pub(crate) struct Inputs {
     pub blocks: Option<Arc<dyn BlockReader>>,
     pub writer: Option<Arc<dyn SpanWriter>>,
     pub threads: usize,
+    /// The bytes of the blocks that the sink lacks.
+    pub missing_bytes: Arc<AtomicU64>,
 }
 
 /// Dropping it ends the thread and frees its memory. No storage is used after that.
@@ -119,6 +129,17 @@ impl Worker {
         lock(&self.spare).push(block.into_buffer());
     }
 
+    /// Gives its tasks up, but for the writes of a generation whose rows have gone.
+    pub fn stop(&mut self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        self.tasks = None;
+    }
+
+    /// Waits for what it has left to yield after [`Self::stop`].
+    pub fn drain(&self) -> Option<Yield> {
+        self.results.as_ref()?.recv().ok()
+    }
+
     pub fn poll(&self) -> Option<Yield> {
         match self.results.as_ref()?.try_recv() {
             Ok(result) => Some(result),
@@ -130,8 +151,8 @@ impl Worker {
 
 impl Drop for Worker {
     fn drop(&mut self) {
-        self.is_stopped.store(true, Ordering::Relaxed);
-        (self.tasks, self.results) = (None, None);
+        self.stop();
+        self.results = None;
         let _shows_in_poll = self.thread.take().map(JoinHandle::join);
     }
 }
@@ -141,36 +162,52 @@ impl Shift {
         let mut decoder = Decoder::new(&self.inputs.layout, self.inputs.hashes.clone());
         for task in queue.iter().take_while(|_| !self.is_stopped()) {
             let last = match task {
-                Task::Decode(generation, blocks) => {
-                    let used_blocks = !blocks.is_empty();
-                    let decoded = |outcome| Yield::Decoded { generation, outcome, used_blocks };
-                    self.decode(&mut decoder, generation, &blocks).map(decoded)
+                Task::Decode { order, held, old_versions } => {
+                    let used_blocks = !held.is_empty();
+                    let decoded = |outcome| Yield::Decoded { order, outcome, used_blocks };
+                    self.load_blocks(&mut decoder, order.generation, &held, &old_versions);
+                    self.decode(&mut decoder, order.generation).map(decoded)
                 }
-                Task::Search { old_versions, held } => {
-                    self.search(&old_versions, &held).map(|()| Yield::Searched)
-                }
+                Task::Search { spans, old_versions } => self
+                    .store_spans(&spans, false, |span, buffer| {
+                        self.find(&old_versions, span, buffer)
+                    })
+                    .map(|_| Yield::Searched),
             };
             self.deliver(last.unwrap_or_else(Yield::Failed));
         }
     }
 
-    fn decode(
+    /// Starts the decoder on a generation, with those of the `held` blocks that can be read.
+    fn load_blocks(
         &self,
         decoder: &mut Decoder,
         generation: Generation,
         held: &[BlockIndex],
-    ) -> io::Result<Decoded> {
+        old_versions: &[Arc<dyn BlockReader>],
+    ) {
         let Inputs { layout, scratch, blocks, .. } = &self.inputs;
         let changed = scratch.as_ref().map(|scratch| scratch.changed_spans(generation));
         decoder.start_changed(generation, &changed.unwrap_or_default());
-        let mut bytes = Vec::new();
-        for &block in held {
-            bytes.resize(layout.block_len(block), 0);
-            let offset = layout.block_range(block).start;
-            if blocks.as_ref().is_some_and(|blocks| blocks.read_block(offset, &mut bytes)) {
-                decoder.add_block(block, &bytes);
+        let (coding, mut buffers) = (Coding::new(layout), lock(&self.buffers));
+        for held in held.chunk_by(|one, next| coding.span_of(*one) == coding.span_of(*next)) {
+            if let Some(blocks) = blocks {
+                for &block in held {
+                    let bytes = &mut buffers[..layout.block_len(block)];
+                    if blocks.read_block(layout.block_range(block).start, bytes) {
+                        decoder.add_block(block, bytes);
+                    }
+                }
+            } else if let Some(span) =
+                self.find(old_versions, coding.span_of(held[0]), &mut buffers)
+            {
+                held.iter().for_each(|&block| decoder.add_block(block, span.parts_of(block).0));
             }
         }
+    }
+
+    fn decode(&self, decoder: &mut Decoder, generation: Generation) -> io::Result<Decoded> {
+        let Inputs { layout, scratch, missing_bytes, .. } = &self.inputs;
         if let Some(scratch) = scratch {
             let loader = decoder.loader();
             scratch
@@ -187,41 +224,56 @@ impl Shift {
             self.deliver(Yield::Mark(mark));
             let _is_only_dropped = passed.recv();
         }
-        scratch.iter().try_for_each(|scratch| scratch.make_room(generation))?;
-        let spans = Vec::from_iter(solved.spans());
-        let proven = self.store_spans(&spans, |span, buffer| solved.prove(span, buffer))?;
+        let (spans, coding) = (Vec::from_iter(solved.spans()), Coding::new(layout));
+        let mut has_dropped_rows = false;
+        if let Some(scratch) = scratch {
+            scratch.make_room(generation)?;
+            let in_all = missing_bytes.load(Ordering::Relaxed);
+            let now =
+                spans.iter().map(|span| coding.span_len(*span) as u64).sum::<u64>().min(in_all);
+            let need = Need { now, in_all, decoded: Some(generation) };
+            while !self.is_stopped() && scratch.make_way(&need)? {
+                has_dropped_rows = true;
+            }
+        }
+        let proven =
+            self.store_spans(&spans, has_dropped_rows, |span, buffer| solved.prove(span, buffer))?;
         Ok(if proven == spans { Decoded::Proven } else { Decoded::Spoiled })
     }
 
-    fn search(&self, old_versions: &[Arc<dyn BlockReader>], held: &BlockSet) -> io::Result<()> {
+    /// Reads a span into `buffer`, from the first old version in which it is right.
+    fn find<'a>(
+        &self,
+        old_versions: &[Arc<dyn BlockReader>],
+        span: u32,
+        buffer: &'a mut [u8],
+    ) -> Option<ProvenSpan<'a>> {
         let Inputs { layout, hashes, .. } = &self.inputs;
         let coding = Coding::new(layout);
-        let is_wanted = |span: &u32| held.next_absent_in(coding.blocks_in(*span)).is_some();
-        let mut spans = Vec::from_iter((0..coding.spans()).filter(is_wanted));
-        for old in old_versions {
-            let found = self.store_spans(&spans, |span, bytes| {
-                let bytes = &mut bytes[..coding.span_len(span)];
-                let mut blocks = coding.blocks_in(span).zip(bytes.chunks_mut(layout.block_size()));
-                let is_read = blocks
-                    .all(|(block, bytes)| old.read_block(layout.block_range(block).start, bytes));
-                is_read.then(|| hashes.prove_span(span, bytes))?
-            })?;
-            spans.retain(|span| found.binary_search(span).is_err());
-        }
-        Ok(())
+        let bytes = &mut buffer[..coding.span_len(span)];
+        let read = |old: &Arc<dyn BlockReader>, bytes: &mut [u8]| {
+            let mut blocks = coding.blocks_in(span).zip(bytes.chunks_mut(layout.block_size()));
+            blocks.all(|(block, bytes)| old.read_block(layout.block_range(block).start, bytes))
+        };
+        let (last, others) = old_versions.split_last()?;
+        let is_right = |old| read(old, bytes) && hashes.prove_span(span, bytes).is_some();
+        let is_read = others.iter().any(is_right) || read(last, bytes);
+        is_read.then(|| hashes.prove_span(span, bytes))?
     }
 
     /// Gives the sink each span that `prove` makes in a buffer, and returns those in rising order.
+    /// If they `are_the_only_copy`, it does so even once it is stopped.
     fn store_spans(
         &self,
         spans: &[u32],
+        are_the_only_copy: bool,
         prove: impl Fn(u32, &mut [u8]) -> Option<ProvenSpan<'_>> + Sync,
     ) -> io::Result<Vec<u32>> {
         let (spans, stored, failure) =
             (Mutex::new(spans.iter()), Mutex::new(Vec::new()), OnceLock::new());
         self.spread(&|buffer| {
             while let Some(&span) = { lock(&spans).next() }
-                && !self.is_stopped()
+                && (are_the_only_copy || !self.is_stopped())
                 && failure.get().is_none()
             {
                 match prove(span, buffer).map(|proven| self.store(&proven)) {

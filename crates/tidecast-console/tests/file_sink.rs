@@ -9,7 +9,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 use tempfile::TempDir;
-use tidecast_console::{FileSink, Layout, ProvenBlock, Sink, SinkError};
+use tidecast_console::{Control, FileSink, Layout, ProvenBlock, Sink, SinkError};
 use tidecast_testing::{system, with_private_mounts};
 use tidecast_wire::proof::{lone_block_hash, prove_all};
 
@@ -203,7 +203,7 @@ fn a_file_that_is_too_large_for_the_page_cache_is_mended_too() {
 }
 
 #[test]
-fn a_large_file_is_read_again_at_the_end_only_if_something_else_may_have_written_to_it() {
+fn a_large_file_is_checked_at_the_end_however_it_was_changed() {
     const BLOCKS: u32 = 2100;
     fn open(fixture: &Fixture) -> File {
         File::options().write(true).open(fixture.path("game.bin.partial")).unwrap()
@@ -217,23 +217,27 @@ fn a_large_file_is_read_again_at_the_end_only_if_something_else_may_have_written
         );
         None
     }
-    let bytes_read = || {
-        let counts = fs::read_to_string("/proc/thread-self/io").unwrap();
-        counts.lines().find_map(|line| line.strip_prefix("rchar: ")?.parse::<u64>().ok()).unwrap()
-    };
     /// It returns the file, if it keeps that open.
     type Change = fn(&Fixture) -> Option<File>;
-    let changes: [(Change, u32); 6] = [
+    let changes: [(Change, u32); 7] = [
         (|_| None, 0),
         (|fixture| fs::read(fixture.path("game.bin.partial")).ok().and(None), 0),
         (|fixture| open(fixture).write_all_at(b"rot", 9).ok().and(None), 1),
         (|fixture| Some(open(fixture)).inspect(|file| file.write_all_at(b"rot", 9).unwrap()), 1),
-        (|fixture| truncate(fixture, 1999 * BLOCK + 16_000), 1),
+        (|fixture| truncate(fixture, 1999 * BLOCK + 16_000), 2),
         (
             |fixture| {
                 truncate(fixture, 1990 * BLOCK).or(truncate(fixture, BLOCKS as usize * BLOCK))
             },
-            10,
+            11,
+        ),
+        // Within a page, that leaves no hole.
+        (
+            |fixture| {
+                truncate(fixture, BLOCKS as usize * BLOCK - 100)
+                    .or(truncate(fixture, BLOCKS as usize * BLOCK))
+            },
+            1,
         ),
     ];
     let mut fixture = Fixture::new(BLOCKS as usize * BLOCK);
@@ -241,11 +245,10 @@ fn a_large_file_is_read_again_at_the_end_only_if_something_else_may_have_written
         fixture.folder = TempDir::new().unwrap();
         let (mut sink, all) = fixture.open();
         fixture.write(&mut sink, &all[..2000]).unwrap();
+        fixture.write(&mut sink, &[BLOCKS - 1]).unwrap();
         let still_open = change(&fixture);
-        fixture.write(&mut sink, &all[2000..]).unwrap();
-        let before = bytes_read();
+        fixture.write(&mut sink, &all[2000..all.len() - 1]).unwrap();
         assert_eq!(sink.confirm().unwrap(), damaged == 0, "case {case}");
-        assert_eq!(bytes_read() - before > 1 << 20, damaged > 0, "case {case}");
         drop(still_open);
         assert_eq!(fixture.complete_with(&mut sink, vec![]).len() as u32, damaged, "case {case}");
     }
@@ -371,6 +374,82 @@ fn a_link_is_written_through_and_permissions_are_kept_and_obeyed() {
     sink.finish().unwrap();
     assert!(link.is_symlink() && fs::read(&target).unwrap() == fixture.bytes);
     assert_eq!(target.metadata().unwrap().permissions().mode() & 0o777, 0o750);
+}
+
+#[test]
+fn what_an_earlier_download_left_is_read_only_once_it_is_known_to_be_the_wanted_object() {
+    let (old, new) = (Fixture::new(5 * BLOCK), Fixture::new(3 * BLOCK));
+    old.leave_all_unfinished();
+    let mut sink = FileSink::new(old.path("game.bin")).unwrap();
+    let reader = sink.reader();
+    let readable = || (reader.read_at(0, &mut [0; 9]).unwrap(), reader.proven_until(0));
+    assert_eq!((readable(), reader.proven_bytes()), ((0, 0), 5 * BLOCK as u64));
+    let (all, nothing) = ((9, 5 * BLOCK as u64), (0, 0));
+    for (pinned, shown) in [(None, nothing), (Some(&new), nothing), (Some(&old), all)] {
+        sink.begin(pinned.map(|it| it.layout.object()), &Control::default());
+        assert_eq!((readable(), reader.proven_bytes()), (shown, shown.1));
+        sink.open(&old.layout).unwrap();
+        assert_eq!(readable(), all);
+    }
+    sink.open(&new.layout).unwrap();
+    assert_eq!(readable(), nothing);
+}
+
+#[test]
+fn a_sink_that_has_finished_looks_at_its_file_again_for_the_next_download() {
+    let changes: [(Meddling, &[u32]); 3] = [
+        (|_| {}, &[]),
+        (|fixture| fixture.overwrite("game.bin", 9, b"rot"), &[0, 1]),
+        (|fixture| fs::remove_file(fixture.path("game.bin")).unwrap(), &[0, 1]),
+    ];
+    for (change, lacking) in changes {
+        let fixture = Fixture::new(2 * BLOCK);
+        let (mut sink, all) = fixture.open();
+        fixture.complete_with(&mut sink, all);
+        // The second time, the file may be one that it only found to be right.
+        for _ in 0..2 {
+            change(&fixture);
+            let missing = sink.open(&fixture.layout).unwrap().complement().iter().collect();
+            assert_eq!(fixture.complete_with(&mut sink, missing), lacking);
+        }
+    }
+}
+
+#[test]
+fn a_copy_that_changes_after_it_was_found_to_be_right_is_not_confirmed() {
+    let fixture = Fixture::new(2 * BLOCK);
+    fixture.complete();
+    let (mut sink, missing) = fixture.open();
+    fs::write(fixture.path("other"), "other").unwrap();
+    fs::rename(fixture.path("other"), fixture.path("game.bin")).unwrap();
+    assert_eq!(fixture.complete_with(&mut sink, missing), [0, 1]);
+}
+
+#[test]
+fn a_check_of_the_installed_version_keeps_the_download_of_the_next() {
+    let (installed, mut next) = (Fixture::new(2 * BLOCK), Fixture::new(3 * BLOCK));
+    installed.complete();
+    next.folder = installed.folder;
+    next.write(&mut next.open().0, &[0, 2]).unwrap();
+    let mut sink = FileSink::new(next.path("game.bin")).unwrap();
+    assert!(sink.open(&installed.layout).unwrap().is_full());
+    sink.finish().unwrap();
+    drop(sink);
+    assert_eq!(next.complete(), [1]);
+}
+
+#[test]
+fn a_cancel_does_not_wait_for_the_last_check_and_keeps_every_block() {
+    let (fixture, control) = (Fixture::new(2 * BLOCK), Control::default());
+    let (mut sink, all) = fixture.open();
+    sink.begin(None, &control);
+    fixture.write(&mut sink, &all).unwrap();
+    control.cancel();
+    assert!(
+        matches!(sink.confirm(), Err(SinkError::Io(it)) if it.kind() == ErrorKind::Interrupted)
+    );
+    drop(sink);
+    assert_eq!(fixture.complete(), []);
 }
 
 proptest! {

@@ -1,163 +1,34 @@
 //! Coded rows on their way to a file, through crashes, rot and other versions. No fleet takes part.
 
-use std::cell::Cell;
+#[path = "storage/disk.rs"]
+mod disk;
+#[path = "storage/harness.rs"]
+mod harness;
+#[path = "storage/hotfixes.rs"]
+mod hotfixes;
+#[path = "storage/mixed.rs"]
+mod mixed;
+#[path = "storage/power_cuts.rs"]
+mod power_cuts;
+#[path = "storage/room.rs"]
+mod room;
+
 use std::fs::{self, File};
 use std::io::Read;
-use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
+use harness::{Memory, Run, SPAN, SURPLUS, Title, complete, overwrite};
 use tempfile::TempDir;
-use tidecast_console::storage::{Finding, Settings, Storage};
+use tidecast_console::storage::Finding;
 use tidecast_console::{
-    BlockReader, BlockSet, FileSink, Generation, Layout, ProvenBlock, Scratch, ScratchFile, Sink,
-    SinkError,
+    BlockReader, BlockSet, FileSink, Layout, ProvenBlock, Scratch, ScratchFile, Sink, SinkError,
 };
 use tidecast_testing::{system, with_private_mounts};
-use tidecast_wire::code::{Coding, Decoded, FIRST_CODED_ROW, HashList, Precoded, ROW_BYTES};
-use tidecast_wire::proof::{lone_block_hash, prove_all};
-
-const SPAN: usize = 256 << 10;
-/// Rows that a generation may take past its own, which a decode all but never needs.
-const SURPLUS: u32 = 12;
-
-struct Title {
-    bytes: Vec<u8>,
-    layout: Layout,
-    coding: Coding,
-    precoded: Precoded,
-    hashes: Arc<HashList>,
-}
-
-impl Title {
-    fn new(length: usize) -> Self {
-        let mut bytes = vec![0; length];
-        blake3::Hasher::new().update(&length.to_le_bytes()).finalize_xof().fill(&mut bytes);
-        Self::of(bytes)
-    }
-
-    fn of(bytes: Vec<u8>) -> Self {
-        let layout = Layout::new(lone_block_hash(&bytes), bytes.len() as u64, 16).unwrap();
-        let hashes = HashList::of(&layout, &bytes).unwrap().into();
-        let (coding, precoded) = (Coding::new(&layout), Precoded::of(&layout, &bytes));
-        Self { bytes, layout, coding, precoded, hashes }
-    }
-
-    /// The next version, in which these spans have changed.
-    fn changed(&self, spans: &[usize]) -> Self {
-        let mut bytes = self.bytes.clone();
-        for span in spans {
-            blake3::Hasher::new().finalize_xof().fill(&mut bytes[span * SPAN + 7..][..100_000]);
-        }
-        Self::of(bytes)
-    }
-
-    fn rows(&self) -> u32 {
-        self.bytes.len().div_ceil(ROW_BYTES) as u32
-    }
-}
-
-/// Stands in for the client: it feeds a storage what that lacks, and counts the rows.
-struct Run<'a, S> {
-    title: &'a Title,
-    sink: S,
-    storage: Storage,
-    woken: mpsc::Receiver<()>,
-    next_row: u64,
-    received: u32,
-}
-
-impl<'a> Run<'a, FileSink> {
-    fn in_folder(title: &'a Title, folder: &Path) -> Self {
-        Self::new(title, FileSink::new(folder.join("game")).unwrap())
-    }
-}
-
-impl<'a, S: Sink> Run<'a, S> {
-    fn new(title: &'a Title, sink: S) -> Self {
-        Self::on_threads(title, sink, 2)
-    }
-
-    fn on_threads(title: &'a Title, mut sink: S, threads: usize) -> Self {
-        thread_local!(static RUNS: Cell<u64> = const { Cell::new(2) });
-        let (wake, woken) = mpsc::channel();
-        let settings = Settings { uses_channels: true, threads, old_versions: Vec::new() };
-        let wake = Arc::new(move || _ = wake.send(()));
-        let storage = Storage::open(&mut sink, title.layout, &settings, wake).unwrap();
-        // No two runs get the same rows, as on a channel.
-        let next_row = FIRST_CODED_ROW * RUNS.replace(RUNS.get() + 1);
-        let mut run = Self { title, sink, storage, woken, next_row, received: 0 };
-        let searches = run.storage.has_old_versions();
-        run.storage.learn_hashes(title.hashes.clone()).unwrap();
-        assert!(!searches || matches!(run.finding(), Finding::Searched));
-        run
-    }
-
-    fn finding(&mut self) -> Finding {
-        loop {
-            match self.storage.poll(&mut self.sink).unwrap() {
-                None => self.woken.recv_timeout(Duration::from_secs(90)).unwrap(),
-                Some(Finding::Step) => {}
-                Some(finding) => return finding,
-            }
-        }
-    }
-
-    fn receive(&mut self, generation: Generation, rows: u32) {
-        for _ in 0..rows {
-            let row = self.title.precoded.row(generation, self.next_row);
-            self.storage.keep(&row.received(self.title.layout.symbol_size(), u16::MAX)).unwrap();
-            (self.next_row, self.received) = (self.next_row + 1, self.received + 1);
-        }
-    }
-
-    fn decode(&mut self, generation: Generation) -> Decoded {
-        self.storage.decode(generation).unwrap();
-        let Finding::Decoded(_, outcome) = self.finding() else { panic!("it was no search") };
-        outcome
-    }
-
-    /// The rows that a generation lacks, by what the storage says it holds.
-    fn lacking(&self, generation: Generation) -> Option<u32> {
-        let (holdings, Title { coding, layout, .. }) = (self.storage.holdings(), self.title);
-        let missing = coding.blocks(generation).filter(|block| !holdings.blocks.contains(*block));
-        let rows: u32 = missing.map(|block| coding.rows_in(block)).sum();
-        let symbols = holdings.symbols[generation as usize][..layout.columns()].iter().min();
-        (rows > 0).then(|| rows.saturating_sub(*symbols.unwrap()))
-    }
-
-    /// Returns how many rows this run received in all.
-    fn complete(mut self) -> (u32, S) {
-        for generation in 0..self.title.coding.generations() {
-            let mut lacking = self.lacking(generation);
-            while let Some(rows) = lacking {
-                self.receive(generation, rows);
-                lacking = match self.decode(generation) {
-                    Decoded::Proven => None,
-                    Decoded::Short(rows) => Some(rows),
-                    Decoded::Spoiled => self.lacking(generation),
-                };
-            }
-        }
-        drop(self.storage);
-        assert!(self.sink.confirm().unwrap());
-        self.sink.finish().unwrap();
-        (self.received, self.sink)
-    }
-}
-
-/// Resumes to the end, checks the copy, and returns how many rows that took.
-fn complete(title: &Title, folder: &Path) -> u32 {
-    let (rows, _) = Run::in_folder(title, folder).complete();
-    assert!(fs::read(folder.join("game")).unwrap() == title.bytes);
-    assert_eq!(fs::read_dir(folder).unwrap().count(), 1, "working files were left");
-    rows
-}
-
-fn overwrite(path: PathBuf, offset: u64, bytes: &[u8]) {
-    File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
-}
+use tidecast_wire::code::{Decoded, FIRST_CODED_ROW, ROW_BYTES};
+use tidecast_wire::proof::prove_all;
 
 #[test]
 fn rows_become_a_file_and_make_way_for_its_blocks() {
@@ -323,11 +194,7 @@ fn a_download_that_ends_at_any_step_of_a_decode_does_not_wait_for_it_and_keeps_i
     for steps in 0..4 {
         let mut run = Run::in_folder(&title, folder.path());
         run.storage.decode(0).unwrap();
-        for _ in 0..steps {
-            while run.storage.poll(&mut run.sink).unwrap().is_none() {
-                run.woken.recv().unwrap();
-            }
-        }
+        run.await_steps(steps);
         while run.woken.recv_timeout(Duration::from_millis(100)).is_ok() {}
     }
     assert_eq!(complete(&title, folder.path()), 0);
@@ -459,7 +326,7 @@ fn a_title_that_is_too_large_for_the_page_cache_is_decoded_past_it() {
 }
 
 #[test]
-fn a_second_hotfix_costs_only_the_generations_that_both_changed() {
+fn a_second_hotfix_costs_only_the_spans_that_either_changed() {
     let (first, folder) = (Title::new(400 * SPAN), TempDir::new().unwrap());
     let generations = first.coding.generations();
     assert!(generations >= 3);
@@ -469,7 +336,7 @@ fn a_second_hotfix_costs_only_the_generations_that_both_changed() {
     (0..generations).for_each(|generation| run.receive(generation, 500));
     drop(run);
     drop(Run::in_folder(&second, folder.path()));
-    let worth = 500 * (generations - 1) - 16;
+    let worth = 500 * generations - 3 * 16;
     assert!(complete(&third, folder.path()) - (third.rows() - worth) <= generations * SURPLUS);
 }
 
@@ -494,38 +361,6 @@ fn a_lost_record_costs_only_the_spans_that_are_damaged() {
     fs::write(folder.path().join("game.resume"), "").unwrap();
     overwrite(folder.path().join("game.partial"), 7 * SPAN as u64, b"rot");
     assert!((11 * 16..=11 * 16 + SURPLUS).contains(&complete(&title, folder.path())));
-}
-
-/// A sink with only the calls that every sink must have, unless it is given a reader.
-#[derive(Default)]
-struct Memory {
-    bytes: Vec<u8>,
-    held: BlockSet,
-    reader: Option<Arc<dyn BlockReader>>,
-}
-
-impl Sink for Memory {
-    fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
-        if self.bytes.is_empty() {
-            (self.bytes, self.held) =
-                (vec![0; layout.length() as usize], BlockSet::empty(layout.blocks()));
-        }
-        Ok(self.held.clone())
-    }
-
-    fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
-        assert!(self.held.insert(block.index()), "a block came twice");
-        self.bytes[offset as usize..][..block.data().len()].copy_from_slice(block.data());
-        Ok(())
-    }
-
-    fn finish(&mut self) -> Result<(), SinkError> {
-        Ok(())
-    }
-
-    fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
-        self.reader.clone()
-    }
 }
 
 struct Zeros;

@@ -21,7 +21,7 @@ use tidecast_wire::ids::ConsoleId;
 use crate::interrupt::Interrupt;
 use crate::logging::LogOptions;
 use crate::meter::Meter;
-use crate::output::counted;
+use crate::output::{counted, note};
 use crate::say;
 use crate::token_file::TokenFile;
 
@@ -106,7 +106,7 @@ impl Get {
             outcome.with_context(|| format!("can't get {:?}", self.name.as_str()))?;
 
         let Progress { total_bytes, multicast_bytes, unicast_bytes, .. } = summary.progress;
-        eprintln!(
+        note!(
             "{} verified in {:.1?}: {} came by multicast and {} by unicast",
             DecimalBytes(total_bytes),
             took,

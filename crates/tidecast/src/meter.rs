@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 
+use crate::output::note;
+
 const LINE_INTERVAL: Duration = Duration::from_secs(2);
 const TEMPLATE: &str = "{percent:>3}% {bar:20} {decimal_bytes}/{decimal_total_bytes} {decimal_bytes_per_sec} {wide_msg}";
 
@@ -21,7 +23,7 @@ impl Meter {
 
     /// Prints a line that stays.
     pub fn say(&self, line: &str) {
-        self.bar.suspend(|| eprintln!("{line}"));
+        self.bar.suspend(|| note!("{line}"));
     }
 
     /// `total` is 0 while it is not known.
@@ -29,8 +31,8 @@ impl Meter {
         if self.bar.is_hidden() && self.last_line.elapsed() >= LINE_INTERVAL {
             self.last_line = Instant::now();
             match (100 * done).checked_div(total) {
-                Some(percent) => eprintln!("{percent:>3}% of {}, {remark}", DecimalBytes(total)),
-                None => eprintln!("{remark}"),
+                Some(percent) => note!("{percent:>3}% of {}, {remark}", DecimalBytes(total)),
+                None => note!("{remark}"),
             }
         }
         self.bar.set_message(remark);

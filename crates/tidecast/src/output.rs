@@ -15,6 +15,15 @@ macro_rules! say {
 }
 pub(crate) use say;
 
+/// Prints a line to standard error. `eprintln!` would end the program if that is a full disk.
+macro_rules! note {
+    ($($text:tt)*) => {{
+        use std::io::Write;
+        let _nowhere_to_report_it = writeln!(std::io::stderr(), $($text)*);
+    }};
+}
+pub(crate) use note;
+
 pub fn print_json(value: &impl Serialize) -> Result<()> {
     Ok(say!("{}", serde_json::to_string_pretty(value)?)?)
 }

@@ -35,6 +35,8 @@ pub unsafe extern "C" fn tidecast_file_open(
 
 /// Copies up to `length` bytes from `offset`, as far as they are proven, and sets `*copied`. It never
 /// waits for the download: 0 bytes means not yet, or past the end. The rest of `buffer` is zeroed.
+/// What an earlier download left may be another version's, so it can be read only once a download to
+/// this file knows its title's hash: at its start if that is `expected_hash`, or else from an edge.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidecast_file_read(
     file: Option<&File>,
@@ -66,7 +68,8 @@ pub extern "C" fn tidecast_file_proven_until(
     })
 }
 
-/// Sets `*bytes` to how many can be read now. This needs no network, and counts earlier downloads too.
+/// Sets `*bytes` to how many are proven. This needs no network. Until a download to this file starts,
+/// it counts what an earlier one left, and from then on the bytes that can be read.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidecast_file_proven_bytes(
     file: Option<&File>,
@@ -94,6 +97,5 @@ impl File {
 }
 
 fn failure(error: io::Error) -> Failure {
-    let is_busy = error.kind() == io::ErrorKind::ResourceBusy;
-    if is_busy { Status::InUse } else { Status::of_storage(&error) }.because(error)
+    Status::of_storage(&error).because(error)
 }

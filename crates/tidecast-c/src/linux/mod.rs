@@ -43,6 +43,7 @@ impl Status {
     fn of_storage(error: &io::Error) -> Self {
         match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::DiskFull,
+            ErrorKind::ResourceBusy => Self::InUse,
             _ => Self::Storage,
         }
     }

@@ -151,5 +151,11 @@ fn outcome(callback: &str, code: c_int) -> Result<(), SinkError> {
         return Ok(());
     }
     let cause = io::Error::from_raw_os_error(code);
-    Err(io::Error::new(cause.kind(), format!("the storage's `{callback}` failed: {cause}")).into())
+    // `IN_USE` is for the library's own files.
+    let kind = Some(cause.kind()).filter(|kind| *kind != io::ErrorKind::ResourceBusy);
+    Err(io::Error::new(
+        kind.unwrap_or(io::ErrorKind::Other),
+        format!("the storage's `{callback}` failed: {cause}"),
+    )
+    .into())
 }

@@ -3,33 +3,32 @@
 //! A checkpoint syncs blocks, then claims them in the record, and only then frees the rows that they
 //! were decoded from. So at any moment a generation is on disk as its rows or as its blocks.
 
+use std::path::PathBuf;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use std::{io, mem};
+use std::{fs, io, mem};
 
 use tidecast_wire::code::HashList;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
 
-use super::read_back::ReadBack;
 use super::record::{Claim, Record};
+use crate::room::is_out_of_room;
 use crate::work_file::{WorkFile, naming};
 use crate::{
-    EachBatch, Generation, Layout, ReceivedRow, Scratch, ScratchFile, SymbolCounts, Threads, lock,
-    page_cache,
+    EachBatch, Generation, Layout, Need, ReceivedRow, Scratch, ScratchFile, SymbolCounts, Threads,
+    lock, page_cache,
 };
 
-/// About as much of the download as a power cut can cost, in blocks and in rows. Rows wait longer,
-/// because their sync is one write for each generation.
+/// About as much of the download as a power cut can cost, in blocks.
 const BLOCK_INTERVAL: Duration = Duration::from_millis(500);
-const ROW_INTERVAL: Duration = Duration::from_secs(2);
 /// Past this the download waits for the disk, which is then 1 GiB of the largest blocks behind.
 const MAX_UNCLAIMED: usize = 4096;
 /// Between checkpoints, the disk is given blocks this many bytes at a time.
 const WRITE_OUT: usize = 8 << 20;
 /// One generation in this many may be on disk twice, as rows and as blocks, while the next is written.
-const GENERATIONS_PER_DOUBLE: usize = 100;
+pub const GENERATIONS_PER_DOUBLE: usize = 100;
 /// With less room than this, which is four of the largest generations, none is on disk twice.
 const TIGHT_BYTES: u64 = 192 << 20;
 
@@ -45,6 +44,8 @@ pub struct Claims(Arc<Shared>);
 struct Shared {
     data: Arc<WorkFile>,
     record: Arc<Record>,
+    /// Rows may lie there that this download does not use.
+    rows_path: PathBuf,
     state: Mutex<State>,
     changed: Condvar,
 }
@@ -52,15 +53,11 @@ struct Shared {
 #[derive(Default)]
 struct State {
     scratch: Option<Arc<ScratchFile>>,
-    /// It is given each block once that is synced.
-    read_back: Option<ReadBack>,
     /// Whether synced data leaves the page cache.
     bypasses_cache: bool,
     waiting: Work,
     /// How many generations the running checkpoint has yet to free.
     running: Option<usize>,
-    /// Whether a row has come since a generation was last released.
-    is_receiving: bool,
     is_flushing: bool,
     is_ending: bool,
     failure: Option<io::Error>,
@@ -71,23 +68,30 @@ struct Work {
     claims: Vec<Claim>,
     /// Bytes of their blocks that the disk has not been given.
     unwritten: usize,
-    /// When the first of the claims came, and the first row that is not synced.
+    /// When the first of the claims came.
     claims_since: Option<Instant>,
-    rows_since: Option<Instant>,
     released: Vec<Generation>,
 }
 
-/// The file sink's scratch space, which its checkpoints sync and free.
+/// The file sink's scratch space, which its checkpoints free.
 struct CheckpointedScratch {
+    layout: Layout,
     file: Arc<ScratchFile>,
     shared: Arc<Shared>,
     most_doubles: usize,
+    /// When the partial file was last seen to be in place.
+    checked: Mutex<Instant>,
 }
 
 impl Checkpoints {
-    pub fn start(data: Arc<WorkFile>, record: Arc<Record>) -> io::Result<Self> {
-        let shared =
-            Arc::new(Shared { data, record, state: Mutex::default(), changed: Condvar::new() });
+    pub fn start(data: Arc<WorkFile>, record: Arc<Record>, rows_path: PathBuf) -> io::Result<Self> {
+        let shared = Arc::new(Shared {
+            data,
+            record,
+            rows_path,
+            state: Mutex::default(),
+            changed: Condvar::new(),
+        });
         let own = shared.clone();
         let thread = thread::Builder::new().name("checkpoint".into()).spawn(move || own.run())?;
         Ok(Self { shared, thread: Some(thread) })
@@ -97,13 +101,19 @@ impl Checkpoints {
         lock(&self.shared.state).bypasses_cache = bypasses;
     }
 
-    pub fn attach(&self, file: Arc<ScratchFile>) -> Arc<dyn Scratch> {
+    pub fn attach(&self, layout: Layout, file: Arc<ScratchFile>) -> Arc<dyn Scratch> {
         lock(&self.shared.state).scratch = Some(file.clone());
         let most_doubles = file.symbols().len() / GENERATIONS_PER_DOUBLE;
-        Arc::new(CheckpointedScratch { file, shared: self.shared.clone(), most_doubles })
+        Arc::new(CheckpointedScratch {
+            layout,
+            file,
+            shared: self.shared.clone(),
+            most_doubles,
+            checked: Instant::now().into(),
+        })
     }
 
-    /// Lets go of the scratch file, whose rows need no more syncing.
+    /// Lets go of the scratch file.
     pub fn detach(&self) {
         lock(&self.shared.state).scratch = None;
     }
@@ -112,22 +122,23 @@ impl Checkpoints {
         Claims(self.shared.clone())
     }
 
-    /// Returns the one before, unless a checkpoint has failed since that was set.
-    pub fn set_read_back(&self, read_back: Option<ReadBack>) -> Option<ReadBack> {
-        mem::replace(&mut lock(&self.shared.state).read_back, read_back)
-    }
-
     /// Returns once everything so far is synced and claimed.
     pub fn flush(&self) -> io::Result<()> {
-        lock(&self.shared.state).is_flushing = true;
-        self.shared.changed.notify_all();
-        let mut state = self.shared.wait_until(|it| it.running.is_none() && it.due().is_none());
-        state.is_flushing = false;
-        state.take_failure()
+        self.shared.flush()
     }
 }
 
 impl Claims {
+    /// Frees rows after a write has found the disk full, and returns whether to try again.
+    pub fn make_way(&self, layout: &Layout) -> io::Result<bool> {
+        let Some(scratch) = lock(&self.0.state).scratch.clone() else {
+            return Ok(fs::remove_file(&self.0.rows_path).is_ok());
+        };
+        let in_all = self.0.room_needed(layout).max(1);
+        Ok(self.0.await_frees(0)
+            || scratch.give_way(&Need { now: u64::MAX, in_all, decoded: None })?)
+    }
+
     /// Notes a block that was written. An error is that of an earlier checkpoint.
     pub fn add(&self, layout: &Layout, block: BlockIndex, proof: &[Node]) -> io::Result<()> {
         let mut state = self.0.wait_until(|state| state.waiting.claims.len() < MAX_UNCLAIMED);
@@ -149,7 +160,6 @@ impl Claims {
 impl Drop for Checkpoints {
     /// A failure here costs only a second look at the last blocks.
     fn drop(&mut self) {
-        self.set_read_back(None);
         let _ = self.flush();
         lock(&self.shared.state).is_ending = true;
         self.shared.changed.notify_all();
@@ -160,10 +170,9 @@ impl Drop for Checkpoints {
 impl State {
     /// When the next checkpoint starts, if there is work for one.
     fn due(&self) -> Option<Instant> {
-        let Work { claims, claims_since, rows_since, released, .. } = &self.waiting;
+        let Work { claims, claims_since, released, .. } = &self.waiting;
         let is_urgent = !released.is_empty() || claims.len() >= MAX_UNCLAIMED;
-        let blocks = claims_since.map(|since| since + BLOCK_INTERVAL);
-        let first = blocks.into_iter().chain(rows_since.map(|since| since + ROW_INTERVAL)).min();
+        let first = claims_since.map(|since| since + BLOCK_INTERVAL);
         if is_urgent || (self.is_flushing && first.is_some()) {
             Some(Instant::now())
         } else {
@@ -193,11 +202,7 @@ impl Shared {
                 }
                 continue;
             }
-            let mut work = mem::take(&mut state.waiting);
-            if !state.is_flushing {
-                state.waiting.rows_since =
-                    work.rows_since.take_if(|at| at.elapsed() < ROW_INTERVAL);
-            }
+            let work = mem::take(&mut state.waiting);
             state.running = Some(work.released.len());
             let (scratch, bypasses_cache) = (state.scratch.clone(), state.bypasses_cache);
             drop(state);
@@ -207,7 +212,7 @@ impl Shared {
             let mut state = lock(&self.state);
             if let Err(error) = outcome {
                 // A failed sync may have dropped later blocks' pages too, so their rows must stay.
-                (state.waiting, state.read_back) = Default::default();
+                state.waiting = Work::default();
                 state.failure.get_or_insert(error);
             }
             state.running = None;
@@ -223,31 +228,44 @@ impl Shared {
     ) -> io::Result<()> {
         self.data.check_in_place()?;
         if !work.claims.is_empty() {
-            self.data.file().sync_data().map_err(naming("can't sync", self.data.path()))?;
+            self.data.sync()?;
             if bypasses_cache {
                 page_cache::release(self.data.file());
             }
             self.record.claim(&work.claims).map_err(naming("can't write", self.record.0.path()))?;
         }
         if let Some(scratch) = &scratch {
-            work.released.iter().try_for_each(|generation| scratch.discard(*generation))?;
+            // On a full disk, the tally of rows that are gone may find no room, and is not needed.
+            let discard = |generation: &_| scratch.discard(*generation).err();
+            let failure = work.released.iter().filter_map(discard).find(|it| !is_out_of_room(it));
+            failure.map_or(Ok(()), Err)?;
         }
         // The next decode need not wait for the record, as the hash list proves whole spans without it.
         lock(&self.state).running = Some(0);
         self.changed.notify_all();
-        if !work.claims.is_empty() {
-            if let Some(read_back) = &lock(&self.state).read_back {
-                read_back.add(work.claims.iter().map(|claim| claim.block).collect());
-            }
-            self.record.0.file().sync_data().map_err(naming("can't sync", self.record.0.path()))?;
-        }
-        if let (Some(scratch), Some(_)) = (scratch, work.rows_since) {
-            scratch.sync()?;
-            if bypasses_cache {
-                scratch.leave_cache();
-            }
-        }
-        Ok(())
+        if work.claims.is_empty() { Ok(()) } else { self.record.0.sync() }
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        lock(&self.state).is_flushing = true;
+        self.changed.notify_all();
+        let mut state = self.wait_until(|it| it.running.is_none() && it.due().is_none());
+        state.is_flushing = false;
+        state.take_failure()
+    }
+
+    /// Waits until at most `most` released generations still have rows, and returns whether it had to.
+    fn await_frees(&self, most: usize) -> bool {
+        let is_met =
+            |state: &State| state.waiting.released.len() + state.running.unwrap_or(0) <= most;
+        let must_wait = !is_met(&lock(&self.state));
+        drop(self.wait_until(is_met));
+        must_wait
+    }
+
+    /// The room that the partial file has yet to take.
+    fn room_needed(&self, layout: &Layout) -> u64 {
+        layout.length().saturating_sub(self.data.taken())
     }
 
     fn wait_until(&self, is_met: impl Fn(&State) -> bool) -> MutexGuard<'_, State> {
@@ -261,15 +279,22 @@ impl Scratch for CheckpointedScratch {
         self.file.symbols()
     }
 
+    fn has_room_for(&self, missing_bytes: u64) -> bool {
+        self.file.has_room_beside(missing_bytes, self.shared.room_needed(&self.layout))
+    }
+
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
-        self.file.keep(row)?;
-        let mut state = lock(&self.shared.state);
-        state.is_receiving = true;
-        if state.waiting.rows_since.is_none() {
-            state.waiting.rows_since = Some(Instant::now());
-            self.shared.changed.notify_all();
+        let mut checked = lock(&self.checked);
+        if checked.elapsed() >= BLOCK_INTERVAL {
+            // Only rows may come for hours, and no checkpoint would notice that the file has gone.
+            self.shared.data.check_in_place()?;
+            *checked = Instant::now();
         }
-        state.take_failure()
+        self.file.keep(row)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.shared.flush().and(self.file.sync())
     }
 
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
@@ -294,10 +319,6 @@ impl Scratch for CheckpointedScratch {
         let mut state = lock(&self.shared.state);
         state.take_failure()?;
         if has_rows {
-            // Once no more rows come, syncing the last would only hold up the decode that frees them.
-            if !mem::take(&mut state.is_receiving) {
-                state.waiting.rows_since = None;
-            }
             state.waiting.released.push(generation);
             self.shared.changed.notify_all();
         }
@@ -316,15 +337,20 @@ impl Scratch for CheckpointedScratch {
         self.file.changed_spans(generation)
     }
 
-    fn make_room(&self, generation: Generation) -> io::Result<()> {
+    fn make_room(&self, _: Generation) -> io::Result<()> {
         let is_tight = self.shared.data.free_bytes()? < TIGHT_BYTES;
-        let most = if is_tight { 0 } else { self.most_doubles };
-        drop(
-            self.shared
-                .wait_until(|it| it.waiting.released.len() + it.running.unwrap_or(0) <= most),
-        );
-        // A crash now costs this generation, which is better than a download that can't finish.
-        let has_room = self.shared.data.free_bytes()? > 2 * self.file.bytes_of(generation);
-        if has_room { Ok(()) } else { self.file.discard(generation) }
+        self.shared.await_frees(if is_tight { 0 } else { self.most_doubles });
+        Ok(())
+    }
+
+    fn make_way(&self, need: &Need) -> io::Result<bool> {
+        // Where files have no holes, the partial file has had its room from the start.
+        let in_all = need.in_all.min(self.shared.room_needed(&self.layout));
+        let need = Need { now: need.now.min(in_all), in_all, ..*need };
+        if !self.file.is_in_the_way(&need)? {
+            return Ok(false);
+        }
+        self.shared.await_frees(0);
+        self.file.give_way(&need)
     }
 }

@@ -6,13 +6,28 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{Access, CWD, Mode, OFlags, ResolveFlags, access, openat2};
+use rustix::fs::{
+    Access, AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxAttributes, StatxFlags, access, openat2,
+    rmdir, statx,
+};
 use rustix::io::Errno;
 
-use crate::work_file::{WorkFile, naming};
+use super::permissions::Permissions;
+use crate::work_file::{WorkFile, naming, sync_folder_of};
 
 /// An absolute path with no symbolic link in it, at which there is a regular file or nothing.
+#[derive(Clone)]
 pub struct Destination(PathBuf);
+
+/// Which file it is, and when it last changed.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Stamp((u64, u64), (i64, i64));
+
+impl From<Metadata> for Stamp {
+    fn from(found: Metadata) -> Self {
+        Self((found.dev(), found.ino()), (found.ctime(), found.ctime_nsec()))
+    }
+}
 
 impl Destination {
     /// Follows symbolic links, so that the file they lead to is replaced and they stay.
@@ -45,23 +60,33 @@ impl Destination {
         File::open(&self.0).ok()
     }
 
-    /// The file that is there now. It is an error if that file can't be replaced, or shouldn't.
-    pub fn replaceable(&self) -> io::Result<Option<Metadata>> {
-        let Some(old) = self.occupant()? else { return Ok(None) };
+    /// Of the file that is there now.
+    pub fn stamp(&self) -> Option<Stamp> {
+        Some(self.occupant().ok()??.into())
+    }
+
+    /// Fails unless `partial` can take this name, and should. It gets the permissions of the file that
+    /// it is to replace, so that it has no other readers meanwhile.
+    pub fn prepare(&self, partial: &WorkFile) -> io::Result<()> {
+        check_movable(partial.path()).map_err(naming("can't rename", partial.path()))?;
+        let Some(old) = self.occupant()? else { return Ok(()) };
         if old.permissions().readonly() || access(&self.0, Access::WRITE_OK) == Err(Errno::ACCESS) {
             let why = format!("{} is read-only, and has other bytes", self.0.display());
             return Err(io::Error::new(ErrorKind::PermissionDenied, why));
         }
-        Ok(Some(old))
+        check_movable(&self.0).map_err(naming("can't replace", &self.0))?;
+        self.pass_permissions_to(partial)
+    }
+
+    pub fn pass_permissions_to(&self, file: &WorkFile) -> io::Result<()> {
+        let Some(old) = self.occupant()? else { return Ok(()) };
+        Permissions::of(&self.0, &old)?.give_to(file).map_err(naming("can't replace", &self.0))
     }
 
     /// Gives `partial` this name durably, with the permissions of the file that it replaces.
     pub fn replace_with(&self, partial: &WorkFile) -> io::Result<()> {
-        if let Some(old) = self.replaceable()? {
-            let mode = Mode::from_raw_mode(old.mode() & 0o777);
-            // Some file systems have no permissions to set.
-            let _ = rustix::fs::fchmod(partial.file(), mode);
-        }
+        self.prepare(partial)?;
+        partial.file().sync_all().map_err(naming("can't sync", partial.path()))?;
         partial.check_in_place()?;
         fs::rename(partial.path(), &self.0).map_err(naming("can't replace", &self.0))?;
         if !partial.is_at(&self.0) {
@@ -71,8 +96,7 @@ impl Destination {
     }
 
     pub fn sync_folder(&self) -> io::Result<()> {
-        let folder = self.0.parent().expect("it ends in a name");
-        File::open(folder).and_then(|open| open.sync_all()).map_err(naming("can't sync", folder))
+        sync_folder_of(&self.0)
     }
 
     fn occupant(&self) -> io::Result<Option<Metadata>> {
@@ -86,6 +110,23 @@ impl Destination {
             Err(error) => Err(naming("can't use", &self.0)(error)),
         }
     }
+}
+
+/// Fails if a regular file can't be renamed or replaced.
+fn check_movable(path: &Path) -> io::Result<()> {
+    let found = statx(CWD, path, AtFlags::SYMLINK_NOFOLLOW, StatxFlags::empty());
+    if found.is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT)) {
+        return Err(unusable("it is a mount point"));
+    }
+    // Linux makes all the checks of a rename before it finds that this is no folder.
+    let why = match rmdir(path) {
+        Err(Errno::PERM) => {
+            "it or its folder is immutable or append-only, or it is another user's in a sticky folder"
+        }
+        Err(Errno::ACCESS) => "its folder is read-only",
+        _ => return Ok(()),
+    };
+    Err(io::Error::new(ErrorKind::PermissionDenied, why))
 }
 
 fn follow(path: &Path) -> io::Result<PathBuf> {

@@ -3,17 +3,18 @@
 //! Bytes go to `PATH.partial`, each block's proof to `PATH.resume`, and coded rows to
 //! `PATH.partial-rows`. Invariants:
 //! - A file takes the name `PATH` only once each block has been proven, synced and read back from the
-//!   disk, and nothing else has written to the file since.
+//!   disk at the very end. A file that has the name already is held to the same.
 //! - A block's proof is written only after its bytes are synced.
 //! - No file is trusted: a block from an earlier download is held only once it is proven again.
+//! - No verdict outlives a download: the next one to the same sink checks the file again.
 
 mod checkpoint;
 mod destination;
+mod permissions;
 mod read_back;
 mod reader;
 mod record;
 mod survey;
-mod watch;
 mod writer;
 
 use std::fs::{self, File};
@@ -22,21 +23,23 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use checkpoint::Checkpoints;
-use destination::Destination;
-use read_back::ReadBack;
+use checkpoint::{Checkpoints, GENERATIONS_PER_DOUBLE};
+use destination::{Destination, Stamp};
 pub use reader::ProvenReader;
 use record::Record;
 use survey::{Leftovers, Survey};
-use watch::Watch;
+use tidecast_wire::code::{Coding, ROW_BYTES};
 use writer::Writer;
 
+use crate::room::{self, Demand, Plan, Room};
 use crate::work_file::{WorkFile, naming};
 use crate::{
-    BlockReader, BlockSet, Layout, ProvenBlock, Scratch, ScratchFile, Sink, SinkError, SpanWriter,
-    page_cache,
+    BlockReader, BlockSet, Control, Layout, ObjectId, ProvenBlock, Scratch, ScratchFile, Sink,
+    SinkError, SpanWriter, page_cache,
 };
 
+/// The extension of the scratch file.
+const ROWS: &str = "partial-rows";
 /// How often blocks that changed on disk are fetched again before the sink gives up.
 const MAX_REPAIRS: u32 = 3;
 
@@ -52,8 +55,8 @@ pub struct FileSink {
     written: BlockSet,
     has_searched: bool,
     writer: Option<Arc<Writer>>,
-    /// `None` if all of the file has to be read back at the end.
-    watch: Option<Watch>,
+    /// The present download's.
+    control: Control,
     repairs: u32,
     state: State,
 }
@@ -65,12 +68,12 @@ enum State {
     /// The files have been read, as those of the object that the record names.
     Surveyed(Layout),
     Open(Layout),
-    /// Every block is synced, and known to be right. The file last changed at this time.
-    Confirmed(Layout, ChangeTime),
-    Finished(Layout),
+    /// Every block is synced, and known to be right for as long as the file has this stamp.
+    Confirmed(Layout, Stamp),
+    /// The same, of the file at the destination.
+    Adopted(Stamp),
+    Finished,
 }
-
-type ChangeTime = (i64, i64);
 
 impl FileSink {
     /// Prepares to download to `path`. A file that is there now is replaced only at the end.
@@ -78,7 +81,14 @@ impl FileSink {
     /// This reads back and proves all that an earlier download left, so it can take a while.
     /// It fails with [`ErrorKind::ResourceBusy`] if another download is writing to `path`.
     pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
-        let destination = Destination::resolve(path.as_ref())?;
+        Self::lock(
+            Destination::resolve(path.as_ref())?,
+            ProvenReader::default(),
+            Control::default(),
+        )
+    }
+
+    fn lock(destination: Destination, held: ProvenReader, control: Control) -> io::Result<Self> {
         let is_afresh = !destination.with_extension("partial").exists();
         let partial = Arc::new(WorkFile::lock(destination.with_extension("partial"))?);
         let record = Arc::new(Record(WorkFile::lock(destination.with_extension("resume"))?));
@@ -88,13 +98,17 @@ impl FileSink {
             return Err(io::Error::new(ErrorKind::AlreadyExists, why));
         }
         let mut sink = Self {
-            checkpoints: Checkpoints::start(partial.clone(), record.clone())?,
+            checkpoints: Checkpoints::start(
+                partial.clone(),
+                record.clone(),
+                destination.with_extension(ROWS),
+            )?,
             rows: None,
-            held: ProvenReader::default(),
+            held,
             written: BlockSet::default(),
             has_searched: false,
             writer: None,
-            watch: None,
+            control,
             repairs: 0,
             state: State::Unchecked,
             destination,
@@ -105,7 +119,7 @@ impl FileSink {
             sink.remove_rows();
         }
         if let Some(layout) = sink.record.layout() {
-            sink.survey(&layout);
+            sink.survey(&layout)?;
         }
         Ok(sink)
     }
@@ -115,19 +129,18 @@ impl FileSink {
         self.held.clone()
     }
 
-    fn survey(&mut self, layout: &Layout) {
+    fn survey(&mut self, layout: &Layout) -> io::Result<()> {
         let file = self.partial.file();
-        drop(self.writer.take().and_then(|writer| writer.take_direct()));
-        self.watch = Watch::start(&self.partial, layout.length());
-        // What counts is what the disk has.
-        page_cache::release(file);
-        let Survey { proven, checksums, written } = Survey::read(layout, file, Some(&self.record));
+        self.writer = None;
+        let Survey { proven, checksums, written } =
+            Survey::read(layout, file, Some(&self.record), &self.control)?;
         self.held.reset(*layout, file.clone(), proven, checksums);
         (self.written, self.has_searched, self.state) = (written, false, State::Surveyed(*layout));
+        Ok(())
     }
 
     fn rows_path(&self) -> PathBuf {
-        self.destination.with_extension("partial-rows")
+        self.destination.with_extension(ROWS)
     }
 
     /// A failure only leaves the file lying there.
@@ -139,94 +152,121 @@ impl FileSink {
         }
     }
 
-    /// Finishes at once if the file at the destination is this very object.
-    fn adopt_finished_copy(&mut self, layout: &Layout) -> Option<()> {
-        let file = self.destination.open()?;
-        file.metadata().ok().filter(|found| found.len() == layout.length())?;
-        let Survey { proven, checksums, .. } = Survey::read(layout, &file, None);
-        proven.is_full().then(|| self.held.reset(*layout, file.into(), proven, checksums))?;
-        self.state = State::Finished(*layout);
-        self.remove_rows();
-        self.partial.remove();
+    /// Takes new working files, as the last have become the finished file or were taken away.
+    fn start_again(&mut self) -> io::Result<()> {
+        self.checkpoints.detach();
+        (self.rows, self.state) = (None, State::Unchecked);
         self.record.0.remove();
-        Some(())
+        let fresh = Self::lock(self.destination.clone(), self.held.clone(), self.control.clone())?;
+        let repairs = self.repairs;
+        *self = fresh;
+        self.repairs = repairs;
+        Ok(())
+    }
+
+    /// Returns whether the file at the destination is this very object, so that nothing is needed.
+    fn adopt_finished_copy(&mut self, layout: &Layout) -> io::Result<bool> {
+        let Some(file) = self.destination.open() else { return Ok(false) };
+        let found = file.metadata()?;
+        if found.len() != layout.length() || file.sync_all().is_err() {
+            return Ok(false);
+        }
+        let Survey { proven, checksums, .. } = Survey::read(layout, &file, None, &self.control)?;
+        if !proven.is_full() {
+            return Ok(false);
+        }
+        self.held.reset(*layout, file.into(), proven, checksums);
+        self.state = State::Adopted(found.into());
+        // To check the version that is installed must not end the download of the next.
+        if self.record.layout().is_none_or(|pending| pending.object() == layout.object()) {
+            self.remove_rows();
+            self.partial.remove();
+            self.record.0.remove();
+        }
+        self.destination.sync_folder().map(|()| true)
     }
 
     fn prepare(&mut self, layout: &Layout) -> io::Result<()> {
-        match self.state {
-            State::Open(open) | State::Confirmed(open, _) | State::Finished(open)
-                if open == *layout =>
-            {
-                return Ok(());
-            }
-            State::Finished(_) => {
-                return Err(io::Error::other("this sink has finished with another object"));
-            }
-            _ => {}
+        self.held.want(Some(layout.object()));
+        if self.partial.check_in_place().is_err() {
+            self.start_again()?;
         }
-        if self.adopt_finished_copy(layout).is_some() {
+        let was_open =
+            matches!(self.state, State::Open(open) | State::Confirmed(open, _) if open == *layout);
+        if !was_open && self.adopt_finished_copy(layout)? {
+            self.held.want(Some(layout.object()));
             return Ok(());
         }
-        self.destination.replaceable()?;
-        self.partial.check_in_place()?;
+        self.destination.prepare(&self.partial)?;
+        room::check_length(self.partial.file(), layout.length())
+            .map_err(naming("can't write", self.partial.path()))?;
         self.checkpoints.flush()?;
-        match self.state {
-            State::Surveyed(old) if is_cut_alike(&old, layout) => {}
-            _ => self.survey(layout),
+        let is_known =
+            was_open || matches!(self.state, State::Surveyed(old) if is_cut_alike(&old, layout));
+        if !is_known || self.held.has_failed() {
+            self.survey(layout)?;
         }
+        self.held.want(Some(layout.object()));
         self.state = State::Open(*layout);
         self.checkpoints.bypass_cache(page_cache::is_too_large(layout.length()));
-        self.check_room(layout)?;
-        // The resize would hide that it has been cut since the survey.
-        if self.partial.file().metadata()?.len()
-            < self.held.proven_ranges().last().map_or(0, |it| it.end)
+        if Room::of(self.partial.file())?.plan(self.demand(layout, self.partial.taken()))
+            == Plan::Refuse
         {
-            self.held.doubt();
+            return Err(ErrorKind::StorageFull.into());
         }
-        self.resize(layout.length())?;
+        self.size_files(layout).or_else(|error| {
+            // The plan counts on the room of the rows.
+            if room::is_disk_full(&error) {
+                self.remove_rows()
+            } else {
+                return Err(error);
+            }
+            self.size_files(layout)
+        })?;
         self.start_writer(*layout);
-        self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))?;
         self.destination.sync_folder()
+    }
+
+    fn size_files(&self, layout: &Layout) -> io::Result<()> {
+        self.resize(layout.length())?;
+        self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))
     }
 
     fn start_writer(&mut self, layout: Layout) {
         let (partial, held) = (self.partial.clone(), self.held.clone());
-        let is_on_disk = self.watch.as_ref().is_some_and(|watch| !watch.is_in_memory);
-        let read_back = is_on_disk.then(|| ReadBack::start(layout, &partial, held.clone()));
-        self.checkpoints.set_read_back(read_back.flatten());
-        let direct = is_on_disk.then(|| partial.open_direct(File::options().write(true)));
+        let is_direct = page_cache::suits_direct_writes(partial.file(), layout.length());
+        let direct = is_direct.then(|| partial.open_direct(File::options().write(true)));
         let (claims, direct) = (self.checkpoints.claims(), direct.flatten().into());
         self.writer = Some(Arc::new(Writer { layout, partial, held, claims, direct }));
     }
 
-    fn check_room(&self, layout: &Layout) -> io::Result<()> {
-        let full = self.partial.free_bytes()? < self.room_needed(layout, self.partial.taken());
-        if full { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
-    }
-
-    /// The room still needed, if `stored` bytes of the object have theirs. Rows make way for blocks.
-    fn room_needed(&self, layout: &Layout, stored: u64) -> u64 {
-        let rows = self.rows_path().symlink_metadata().map_or(0, |found| found.blocks() * 512);
-        layout.length().saturating_sub(stored + rows) + self.record.bytes_unreserved(layout)
+    /// What the download asks of its disk, if `stored` bytes of the object have their room.
+    fn demand(&self, layout: &Layout, stored: u64) -> Demand {
+        Demand {
+            blocks: layout.length().saturating_sub(stored) + self.record.bytes_unreserved(layout),
+            rows_taken: self.rows_path().symlink_metadata().map_or(0, |found| found.blocks() * 512),
+            ..Demand::default()
+        }
     }
 
     fn open_rows(&mut self, layout: &Layout) -> io::Result<Arc<dyn Scratch>> {
-        self.checkpoints.flush()?;
         self.checkpoints.detach();
         self.rows = None;
-        let rows = self.rows.insert(Arc::new(ScratchFile::open(self.rows_path(), layout)?));
+        let file = WorkFile::lock(self.rows_path())?;
+        self.destination.pass_permissions_to(&file)?;
+        let rows = self.rows.insert(Arc::new(ScratchFile::in_file(file, layout)?));
         if page_cache::is_too_large(layout.length()) {
             rows.leave_cache();
         }
-        Ok(self.checkpoints.attach(rows.clone()))
+        Ok(self.checkpoints.attach(*layout, rows.clone()))
     }
 
     fn resize(&self, length: u64) -> io::Result<()> {
         self.partial.file().set_len(length).map_err(naming("can't resize", self.partial.path()))
     }
 
-    fn changed_at(&self) -> io::Result<ChangeTime> {
-        self.partial.file().metadata().map(|found| (found.ctime(), found.ctime_nsec()))
+    fn stamp(&self) -> io::Result<Stamp> {
+        self.partial.file().metadata().map(Stamp::from)
     }
 
     /// Syncs the whole file, and lets go of the blocks that are no longer what was proven.
@@ -234,30 +274,20 @@ impl FileSink {
         self.partial.check_in_place()?;
         self.checkpoints.flush()?;
         if self.partial.file().metadata()?.len() != layout.length() {
-            self.held.doubt();
             self.resize(layout.length())?;
         }
         self.partial.file().sync_all().map_err(naming("can't sync", self.partial.path()))?;
-        let before = self.changed_at()?;
-        let was_read_back = self.checkpoints.set_read_back(None).is_some_and(ReadBack::finish);
-        let direct = self.writer.as_ref().and_then(|writer| writer.take_direct());
-        if direct.is_some() {
-            // A reader may have left pages in the cache from before a direct write.
-            page_cache::release(self.partial.file());
-        }
-        let is_untouched = self.watch.take().is_some_and(|watch| {
-            (was_read_back || watch.is_in_memory) && watch.saw_nothing(&self.partial, direct)
-        });
-        let is_right = (is_untouched && !self.held.has_failed()) || {
-            tracing::debug!("reading the file back");
-            let wrong = read_back::wrong_blocks(layout, &self.partial, &self.held);
-            wrong.iter().for_each(|block| self.held.remove(*block));
-            wrong.is_empty()
-        };
-        if is_right && self.changed_at()? == before {
+        let before = self.stamp()?;
+        let wrong = read_back::wrong_blocks(layout, &self.partial, &self.held, &self.control)?;
+        wrong.iter().for_each(|block| self.held.remove(*block));
+        if wrong.is_empty() && self.stamp()? == before {
             self.state = State::Confirmed(layout, before);
             return Ok(());
         }
+        self.count_repair()
+    }
+
+    fn count_repair(&mut self) -> io::Result<()> {
         self.repairs += 1;
         if self.repairs > MAX_REPAIRS { Err(self.changed()) } else { Ok(()) }
     }
@@ -268,13 +298,13 @@ impl FileSink {
         io::Error::new(ErrorKind::InvalidData, why)
     }
 
-    fn move_into_place(&mut self, layout: Layout, confirmed: ChangeTime) -> io::Result<()> {
+    fn move_into_place(&mut self, confirmed: Stamp) -> io::Result<()> {
         self.partial.check_in_place()?;
-        if self.changed_at()? != confirmed {
+        if self.stamp()? != confirmed {
             return Err(self.changed());
         }
         self.destination.replace_with(&self.partial)?;
-        self.state = State::Finished(layout);
+        (self.state, self.writer) = (State::Finished, None);
         self.remove_rows();
         self.record.0.remove();
         Ok(())
@@ -287,15 +317,42 @@ impl FileSink {
             return error.into();
         };
         self.state = State::Unchecked;
-        if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+        if !room::is_disk_full(&error) {
             return error.into();
         }
-        let needed = self.room_needed(&layout, self.held.proven_bytes());
+        let Demand { blocks, rows_taken, .. } = self.demand(&layout, self.held.proven_bytes());
+        let needed = blocks.saturating_sub(rows_taken);
         SinkError::DiskFull { needed: needed.max(layout.block_size() as u64) }
     }
 }
 
+impl Room {
+    /// The room that a [`FileSink`] needs for an object that comes by unicast.
+    pub fn least(layout: &Layout) -> u64 {
+        layout.length() + Record::length(layout)
+    }
+
+    /// About the most that its files take on this disk, if the object comes by channels.
+    pub fn most(&self, layout: &Layout) -> u64 {
+        let (coding, scratch_len) = (Coding::new(layout), ScratchFile::length_for(layout));
+        let demand = Demand {
+            blocks: Self::least(layout),
+            missing: layout.length(),
+            rows_taken: 0,
+            scratch_len,
+        };
+        let doubles = 1 + u64::from(coding.generations()) / GENERATIONS_PER_DOUBLE as u64;
+        let generation = u64::from(coding.rows(0)) * ROW_BYTES as u64;
+        self.with_channels(demand) + if self.can_punch { doubles * generation } else { 0 }
+    }
+}
+
 impl Sink for FileSink {
+    fn begin(&mut self, expected: Option<ObjectId>, control: &Control) {
+        self.held.want(expected);
+        (self.control, self.repairs) = (control.clone(), 0);
+    }
+
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
         self.prepare(layout).map_err(|error| self.fail(error))?;
         Ok(self.held.blocks())
@@ -316,15 +373,21 @@ impl Sink for FileSink {
         {
             self.check_whole(layout).map_err(|error| self.fail(error))?;
         }
-        Ok(matches!(self.state, State::Confirmed(..) | State::Finished(_)))
+        if let State::Adopted(stamp) = self.state
+            && self.destination.stamp() != Some(stamp)
+        {
+            self.state = State::Unchecked;
+            self.count_repair()?;
+        }
+        Ok(matches!(self.state, State::Confirmed(..) | State::Adopted(_) | State::Finished))
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {
         self.confirm()?;
         match self.state {
-            State::Finished(_) => Ok(()),
-            State::Confirmed(layout, at) => {
-                self.move_into_place(layout, at).map_err(|error| self.fail(error))
+            State::Adopted(_) | State::Finished => Ok(()),
+            State::Confirmed(_, stamp) => {
+                self.move_into_place(stamp).map_err(|error| self.fail(error))
             }
             _ => {
                 Err(io::Error::other("the sink does not hold every block as it was proven").into())
@@ -333,7 +396,8 @@ impl Sink for FileSink {
     }
 
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
-        self.open_rows(layout).map(Some).map_err(|error| self.fail(error))
+        self.checkpoints.flush().map_err(|error| self.fail(error))?;
+        Ok(Some(self.open_rows(layout)?))
     }
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_wire::ids::BlockIndex;
 
-use crate::{BlockReader, BlockSet, Layout};
+use crate::{BlockReader, BlockSet, Layout, ObjectId};
 
 /// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
 /// against accidents, at a fraction of the cost of proving them again.
@@ -20,10 +20,24 @@ pub(super) fn checksum(bytes: &[u8]) -> Checksum {
 }
 
 /// Reads the proven parts of a [`FileSink`](crate::FileSink)'s object. Clones share one view.
+///
+/// What an earlier download left may be another version's. So nothing can be read until the sink
+/// knows the hash of the object that is wanted, from an edge or because the download pins it.
 #[derive(Clone, Default)]
 pub struct ProvenReader(Arc<Mutex<Option<Held>>>);
 
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// An earlier download left it, and no new one has begun.
+    Left,
+    /// A download has begun whose object may be another.
+    InDoubt,
+    /// It is the download's object.
+    Current,
+}
+
 struct Held {
+    standing: Standing,
     layout: Layout,
     file: Arc<File>,
     blocks: BlockSet,
@@ -70,6 +84,14 @@ impl Held {
         self.layout.block_range(blocks.start).start..self.layout.block_range(blocks.end - 1).end
     }
 
+    fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        self.blocks.ranges().map(|run| self.bytes_of(run))
+    }
+
+    fn is_readable_at(&self, offset: u64) -> bool {
+        self.standing == Standing::Current && offset < self.layout.length()
+    }
+
     fn stored(&self, block: BlockIndex) -> Option<Stored> {
         self.blocks.contains(block).then(|| Stored {
             file: self.file.clone(),
@@ -81,21 +103,20 @@ impl Held {
 }
 
 impl ProvenReader {
-    /// The object, once it is known. Until an edge has answered, it is the one being resumed.
+    /// The object, once it is known. Until a download begins, it is the one that would be resumed.
     pub fn layout(&self) -> Option<Layout> {
-        self.lock().as_ref().map(|held| held.layout)
+        Some(self.lock().as_ref().filter(|held| held.standing != Standing::InDoubt)?.layout)
     }
 
     /// The offsets that can be read now, in rising order.
     pub fn proven_ranges(&self) -> Vec<Range<u64>> {
-        let held = self.lock();
-        held.iter().flat_map(|held| held.blocks.ranges().map(|run| held.bytes_of(run))).collect()
+        self.lock().iter().filter(|held| held.is_readable_at(0)).flat_map(Held::ranges).collect()
     }
 
     /// The first offset from `offset` on that can't be read now.
     pub fn proven_until(&self, offset: u64) -> u64 {
         let held = self.lock();
-        let Some(held) = held.as_ref().filter(|held| offset < held.layout.length()) else {
+        let Some(held) = held.as_ref().filter(|held| held.is_readable_at(offset)) else {
             return offset;
         };
         let rest = (offset >> held.layout.block_log2()) as BlockIndex..held.layout.blocks();
@@ -103,9 +124,12 @@ impl ProvenReader {
         gap.map_or(held.layout.length(), |gap| gap.start.max(offset))
     }
 
-    /// How many bytes can be read now.
+    /// How many bytes of [`Self::layout`]'s object are proven.
     pub fn proven_bytes(&self) -> u64 {
-        self.proven_ranges().iter().map(|range| range.end - range.start).sum()
+        let held = self.lock();
+        let ranges =
+            held.iter().filter(|held| held.standing != Standing::InDoubt).flat_map(Held::ranges);
+        ranges.map(|range| range.end - range.start).sum()
     }
 
     /// Fills `buffer` from `offset` up to the first byte that is not proven, and returns how many
@@ -113,6 +137,19 @@ impl ProvenReader {
     ///
     /// A block that has changed on disk since it was proven is an error.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
+        let current =
+            || Some(self.lock().as_ref().filter(|held| held.is_readable_at(0))?.layout.object());
+        let Some(object) = current() else { return Ok(0) };
+        let read = self.fill(offset, buffer);
+        if current() == Some(object) {
+            return read;
+        }
+        // A download of another object has begun meanwhile, so these may be bytes of either.
+        buffer.fill(0);
+        Ok(0)
+    }
+
+    fn fill(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {
             let (at, rest) = (offset + filled as u64, &mut buffer[filled..]);
@@ -134,7 +171,7 @@ impl ProvenReader {
     /// The proven block that starts at `offset`, if it fits in `room`, as it then needs no copy.
     fn whole_block_at(&self, offset: u64, room: usize) -> Option<Stored> {
         let held = self.lock();
-        let held = held.as_ref().filter(|held| offset < held.layout.length())?;
+        let held = held.as_ref().filter(|held| held.is_readable_at(offset))?;
         let stored = held.stored((offset >> held.layout.block_log2()) as BlockIndex)?;
         (stored.range.start == offset && stored.len() <= room).then_some(stored)
     }
@@ -142,7 +179,7 @@ impl ProvenReader {
     /// The proven block that has `offset`, and how far into it that is.
     fn block_at(&self, offset: u64) -> io::Result<Option<(Arc<Vec<u8>>, usize)>> {
         let mut guard = self.lock();
-        let Some(held) = guard.as_mut().filter(|held| offset < held.layout.length()) else {
+        let Some(held) = guard.as_mut().filter(|held| held.is_readable_at(offset)) else {
             return Ok(None);
         };
         let block = (offset >> held.layout.block_log2()) as BlockIndex;
@@ -163,6 +200,15 @@ impl ProvenReader {
         Ok(Some((bytes, skip)))
     }
 
+    /// Says which object is wanted, or that this is not known yet. Only that one can be read.
+    pub(super) fn want(&self, object: Option<ObjectId>) {
+        if let Some(held) = &mut *self.lock() {
+            let is_wanted = object == Some(held.layout.object());
+            held.standing = if is_wanted { Standing::Current } else { Standing::InDoubt };
+        }
+    }
+
+    /// Replaces what it holds. Another object than before can't be read until it is wanted.
     pub(super) fn reset(
         &self,
         layout: Layout,
@@ -171,7 +217,13 @@ impl ProvenReader {
         checksums: Vec<Checksum>,
     ) {
         let (has_failed, last_read) = Default::default();
-        *self.lock() = Some(Held { layout, file, blocks, checksums, has_failed, last_read });
+        let mut held = self.lock();
+        let standing = match &*held {
+            None => Standing::Left,
+            Some(held) if held.layout.object() == layout.object() => held.standing,
+            Some(_) => Standing::InDoubt,
+        };
+        *held = Some(Held { standing, layout, file, blocks, checksums, has_failed, last_read });
     }
 
     /// Adds a block that was just written.
@@ -193,12 +245,7 @@ impl ProvenReader {
         stored.is_some_and(|stored| stored.checksum == checksum(data))
     }
 
-    /// Notes that some block may have changed.
-    pub(super) fn doubt(&self) {
-        self.lock().iter().for_each(|held| held.has_failed.store(true, Ordering::Relaxed));
-    }
-
-    /// Whether it was told to doubt, or a read has found a block changed or unreadable.
+    /// Whether a read has found a block changed or unreadable.
     pub(super) fn has_failed(&self) -> bool {
         self.lock().as_ref().is_some_and(|held| held.has_failed.load(Ordering::Relaxed))
     }

@@ -22,14 +22,13 @@ pub struct Record(pub WorkFile);
 
 /// A proof, and where in the record it goes.
 pub struct Claim {
-    pub block: BlockIndex,
     offset: u64,
     proof: Box<[Node]>,
 }
 
 impl Claim {
     pub fn new(layout: &Layout, block: BlockIndex, proof: &[Node]) -> Self {
-        Self { block, offset: slot(layout, block), proof: proof.into() }
+        Self { offset: slot(layout, block), proof: proof.into() }
     }
 }
 
@@ -51,7 +50,7 @@ impl Record {
 
     /// Writes the header and reserves every slot, so that a disk that fills up loses no claim.
     pub fn prepare(&self, layout: &Layout) -> io::Result<()> {
-        let (file, length) = (self.0.file(), slot(layout, layout.blocks()));
+        let (file, length) = (self.0.file(), Self::length(layout));
         file.set_len(length)?;
         match fallocate(file, FallocateFlags::empty(), 0, length) {
             Ok(()) | Err(Errno::OPNOTSUPP) => {}
@@ -63,7 +62,11 @@ impl Record {
 
     /// The room that [`Self::prepare`] still needs.
     pub fn bytes_unreserved(&self, layout: &Layout) -> u64 {
-        slot(layout, layout.blocks()).saturating_sub(self.0.taken())
+        Self::length(layout).saturating_sub(self.0.taken())
+    }
+
+    pub fn length(layout: &Layout) -> u64 {
+        slot(layout, layout.blocks())
     }
 
     /// Claims blocks whose bytes are already synced.

@@ -4,6 +4,7 @@
 //! wait for the hash list, as an old version does.
 
 use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use tidecast_wire::ids::BlockIndex;
@@ -12,7 +13,7 @@ use tidecast_wire::proof::{NO_SIBLING, Node, check_leaf, leaf_hash, level_above,
 use super::reader::{Checksum, checksum};
 use super::record::Record;
 use crate::work_file::next_data;
-use crate::{BlockReader, BlockSet, Layout};
+use crate::{BlockReader, BlockSet, Control, Layout, page_cache};
 
 /// What a file was found to hold.
 pub struct Survey {
@@ -24,14 +25,23 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Reads the whole file. A block that can't be read counts as missing.
-    pub fn read(layout: &Layout, file: &File, record: Option<&Record>) -> Self {
+    /// Syncs the whole file, and reads it from the disk. A block that can't be read counts as missing.
+    pub fn read(
+        layout: &Layout,
+        file: &File,
+        record: Option<&Record>,
+        control: &Control,
+    ) -> io::Result<Self> {
+        // After a failed sync, the disk's bytes are read all the same, and only they count.
+        let _ = file.sync_all();
+        page_cache::release(file);
         let count = layout.blocks();
         let (mut leaves, mut checksums) =
             (vec![NO_SIBLING; count as usize], vec![0; count as usize]);
         let (mut proven, mut written) = (BlockSet::empty(count), BlockSet::empty(count));
         let (mut buffer, mut data) = (vec![0; layout.block_size()], Some(0));
         for block in 0..count {
+            unless_cancelled(control)?;
             let (range, bytes) =
                 (layout.block_range(block), &mut buffer[..layout.block_len(block)]);
             data = data
@@ -54,8 +64,13 @@ impl Survey {
         if is_whole(layout, leaves) {
             proven = BlockSet::full(count);
         }
-        Self { proven, checksums, written }
+        Ok(Self { proven, checksums, written })
     }
+}
+
+/// Reading a whole title can take minutes, which a cancel does not wait for.
+pub fn unless_cancelled(control: &Control) -> io::Result<()> {
+    if control.is_cancelled() { Err(ErrorKind::Interrupted.into()) } else { Ok(()) }
 }
 
 fn is_whole(layout: &Layout, mut level: Vec<Node>) -> bool {

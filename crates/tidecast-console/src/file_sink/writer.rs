@@ -8,12 +8,12 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, PoisonError, RwLock};
 
-use rustix::fs::{SeekFrom, seek};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
 
 use super::checkpoint::Claims;
 use super::reader::ProvenReader;
+use crate::room::is_disk_full;
 use crate::work_file::{WorkFile, naming};
 use crate::{Layout, ProvenBlock, ProvenSpan, SpanWriter};
 
@@ -33,16 +33,17 @@ impl Writer {
         self.note(block.index(), (block.data(), block.proof()))
     }
 
-    /// Later writes all go through the cache.
-    pub fn take_direct(&self) -> Option<File> {
-        self.direct.write().unwrap_or_else(PoisonError::into_inner).take()
+    /// Rows make way if the disk turns out to be full, as no count of its room is exact.
+    fn write(&self, first: BlockIndex, bytes: &[u8], is_span: bool) -> io::Result<()> {
+        loop {
+            match self.try_write(first, bytes, is_span) {
+                Err(error) if is_disk_full(&error) && self.claims.make_way(&self.layout)? => {}
+                outcome => return outcome,
+            }
+        }
     }
 
-    fn write(&self, first: BlockIndex, bytes: &[u8], is_span: bool) -> io::Result<()> {
-        // A write can make a file that was cut short long again.
-        if seek(self.partial.file(), SeekFrom::End(0)) != Ok(self.layout.length()) {
-            self.held.doubt();
-        }
+    fn try_write(&self, first: BlockIndex, bytes: &[u8], is_span: bool) -> io::Result<()> {
         let offset = self.layout.block_range(first).start;
         let direct = self.direct.read().unwrap_or_else(PoisonError::into_inner);
         let written = direct.as_ref().filter(|_| is_span).map(|it| it.write_all_at(bytes, offset));

@@ -1,81 +1,41 @@
-//! Scratch space in one sparse file, with a region for each generation that is only appended to.
-//!
-//! A decode then reads one run of the disk, and one sync covers every generation. Invariants:
-//! - A row counts only if its checksum holds, so no crash can make a wrong row.
-//! - A tally only saves reading its region at a resume. Rows past it are found by reading, and rows
-//!   that it counts wrongly are missed at the decode, and received again.
+//! The library's own scratch space, which syncs its rows and gives their room up to blocks.
 
-use std::fs::File;
-use std::io;
-use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::io::{self, ErrorKind};
 use std::path::Path;
-use std::sync::{Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
-use rustix::fs::{FallocateFlags, fallocate};
-use tidecast_wire::code::{
-    Coding, HashList, MAX_CHANGED_ROWS, MAX_ROWS, OLD_ROW, OLD_ROW_SURPLUS, ROW_BYTES,
-};
-use tidecast_wire::pages::Pages;
-use tidecast_wire::proof::{NO_SIBLING, Node};
+use tidecast_wire::code::HashList;
 
-use super::format::{self, Format, HEADER_LEN, MAX_STORED_ROW, SpanBits, TALLY_LEN, Tally};
-use super::scan::{self, Scan};
-use super::{EachBatch, Scratch, SymbolCounts, Threads};
-use crate::page_cache::{self, PAGE};
-use crate::work_file::{WorkFile, naming, next_data};
-use crate::{Generation, Layout, ReceivedRow, RowId, lock};
+use super::format::Format;
+use super::rows::Rows;
+use super::syncer::Syncer;
+use super::{EachBatch, Need, Scratch, SymbolCounts, Threads};
+use crate::room::{self, Demand, Plan, Room};
+use crate::work_file::WorkFile;
+use crate::{Generation, Layout, ReceivedRow, lock};
 
-/// Rows are gathered into aligned writes, which cost the system half as much from 64 KiB on. All
-/// generations' buffers together take at most this, and each one is between these sizes.
-const GATHERED: usize = 16 << 20;
-const WRITE: (usize, usize) = (16 << 10, 256 << 10);
-/// Until the first decode, those buffers have the decoder's memory too.
-const LENT: usize = MAX_ROWS as usize * ROW_BYTES;
-/// Rows stay in memory for no longer than this, while more come.
-const GATHER_TIME: Duration = Duration::from_secs(1);
-/// Room is set aside this much at a time, or else the generations would be interleaved row by row.
-const RESERVATION: u64 = 4 << 20;
+/// A disk with less than this left is as good as full, since a write takes some room besides its bytes.
+const MARGIN: u64 = 1 << 20;
 
-/// The library's own [`Scratch`]. It takes about as much room as the rows that it holds.
+/// The library's own [`Scratch`]. It takes about as much room as the rows that it holds, and a
+/// power cut costs only the last few seconds of them.
 pub struct ScratchFile {
-    file: WorkFile,
-    /// Reads past the page cache, once rows have left that.
-    direct: OnceLock<Option<File>>,
-    format: Format,
-    coding: Coding,
-    symbol_size: u16,
-    /// The hash list of the version that the rows are of, while that is not this one.
-    old_hashes: Mutex<Option<HashList>>,
-    regions: Vec<Mutex<Region>>,
-    /// The size of each buffer from the first decode on.
-    later_write_len: OnceLock<usize>,
-    last_flush: Mutex<Instant>,
-}
-
-#[derive(Default)]
-struct Region {
-    tally: Tally,
-    /// `None` until it is first added to.
-    tail: Option<Tail>,
-    /// Whether the file lacks any of that.
-    is_dirty: bool,
-    reserved: u64,
-    /// How many times it has been emptied.
-    discards: u32,
-}
-
-/// A region's last bytes, from the start of a page, since the system would first read a page that is
-/// written in part.
-struct Tail {
-    buffer: Pages,
-    len: usize,
+    rows: Arc<Rows>,
+    /// From the first row on.
+    syncer: Mutex<Option<Syncer>>,
+    /// The length that the file can reach.
+    length: u64,
+    can_punch: bool,
+    /// Whether it has run out of room, after which it takes no row.
+    is_full: AtomicBool,
+    /// Whether the blocks have once been too many for its disk. They must be going to another.
+    has_disk_to_itself: AtomicBool,
 }
 
 impl ScratchFile {
     /// Opens or creates `path`, and keeps the rows that it has of this object or of an earlier
-    /// version of the same length.
+    /// version of the same length. A file that has no rows when this is dropped is deleted.
     ///
     /// It fails with [`io::ErrorKind::ResourceBusy`] if another download is using `path`.
     pub fn open(path: impl AsRef<Path>, layout: &Layout) -> io::Result<Self> {
@@ -83,324 +43,135 @@ impl ScratchFile {
     }
 
     pub(crate) fn in_file(file: WorkFile, layout: &Layout) -> io::Result<Self> {
-        let mut header = [0; HEADER_LEN];
-        let named =
-            file.file().read_exact_at(&mut header, 0).ok().and(format::read_header(&header));
-        let (format, coding) = (Format::new(layout), Coding::new(layout));
-        let other = named.filter(|named| *named != (layout.object(), layout.length()));
-        let old_hashes =
-            other.filter(|(_, length)| *length == layout.length()).and_then(|(object, length)| {
-                let mut nodes = vec![NO_SIBLING; HashList::len_of(layout)];
-                file.file().read_exact_at(nodes.as_flattened_mut(), format.hash_list).ok()?;
-                let old = Layout::new(object, length, layout.block_log2()).ok()?;
-                HashList::prove(&old, nodes).ok().filter(|list| !list.nodes().is_empty())
-            });
-        if other.is_some() && old_hashes.is_none() {
-            file.file().set_len(0).map_err(naming("can't empty", file.path()))?;
-        }
-        let (symbol_size, old_hashes) = (layout.symbol_size() as u16, old_hashes.into());
-        let mut scratch = Self {
-            file,
-            direct: OnceLock::new(),
-            format,
-            coding,
-            symbol_size,
-            old_hashes,
-            regions: Vec::new(),
-            later_write_len: OnceLock::new(),
-            last_flush: Instant::now().into(),
-        };
-        let mut buffer = Pages::new(scan::BUFFER);
-        let recover = |generation| scratch.recover(generation, &mut buffer).into();
-        scratch.regions = (0..coding.generations()).map(recover).collect();
-        if !scratch.has_old_rows() {
-            scratch.write(&format::header(layout), 0)?;
-        }
-        Ok(scratch)
+        let (length, can_punch) = (Self::length_for(layout), Room::of(file.file())?.can_punch);
+        let is_full = room::check_length(file.file(), length).is_err().into();
+        let rows = Arc::new(Rows::open(file, layout)?);
+        Ok(Self {
+            rows,
+            syncer: Mutex::default(),
+            length,
+            can_punch,
+            is_full,
+            has_disk_to_itself: false.into(),
+        })
+    }
+
+    /// The length that the file can reach, holes included.
+    pub(crate) fn length_for(layout: &Layout) -> u64 {
+        Format::new(layout).file_len()
     }
 
     /// Makes every row so far survive a power cut.
     pub fn sync(&self) -> io::Result<()> {
-        let synced = self.flush()?;
-        self.file.file().sync_data().map_err(naming("can't sync", self.file.path()))?;
-        let regions: Vec<_> = self.regions.iter().map(lock).collect();
-        let mut tallies = Vec::with_capacity(regions.len() * TALLY_LEN);
-        for (generation, (region, (tally, discards))) in (0..).zip(regions.iter().zip(synced)) {
-            let tally = if region.discards == discards { tally } else { Tally::default() };
-            tallies.extend(self.format.tally(generation, self.symbol_size, &tally));
-        }
-        self.write(&tallies, Format::tally_offset(0))
+        self.rows.sync_if_changed()
     }
 
     /// Deletes the file, once the download is over.
     pub fn remove(&self) {
-        self.file.remove();
+        self.rows.file.remove();
     }
 
     /// The room that a generation's rows take.
     pub(crate) fn bytes_of(&self, generation: Generation) -> u64 {
-        lock(&self.regions[generation as usize]).tally.bytes.into()
+        self.rows.bytes_of(generation)
     }
 
-    /// Lets the page cache drop synced rows.
+    /// Keeps synced rows out of the page cache.
     pub(crate) fn leave_cache(&self) {
-        self.direct.get_or_init(|| self.file.open_direct(File::options().read(true)));
-        page_cache::release(self.file.file());
+        self.rows.leave_cache();
     }
 
-    /// Writes every row that is still in memory, and returns each region's tally and discards then.
-    fn flush(&self) -> io::Result<Vec<(Tally, u32)>> {
-        *lock(&self.last_flush) = Instant::now();
-        let flush = |generation: Generation| {
-            let mut region = lock(&self.regions[generation as usize]);
-            self.write_tail(generation, &mut region).map(|()| (region.tally, region.discards))
-        };
-        (0..self.coding.generations()).map(flush).collect()
+    /// Whether rows for `missing` bytes fit on its disk, where blocks will take `blocks` bytes more.
+    pub(crate) fn has_room_beside(&self, missing: u64, blocks: u64) -> bool {
+        let file = &self.rows.file;
+        let demand = Demand { blocks, missing, rows_taken: file.taken(), scratch_len: self.length };
+        let room = Room::of(file.file());
+        !self.is_full.load(Relaxed) && room.is_ok_and(|room| room.plan(demand) == Plan::Channels)
     }
 
-    fn write_len(&self) -> usize {
-        let first = || share_of(GATHERED + LENT, self.regions.len());
-        self.later_write_len.get().copied().unwrap_or_else(first)
+    /// Whether a write would find no room, though all the blocks would if the rows were gone. If they
+    /// would not, the download has to fail, and the rows are what it resumes from.
+    pub(crate) fn is_in_the_way(&self, need: &Need) -> io::Result<bool> {
+        let is_short = self.rows.file.free_bytes()? < need.now.saturating_add(MARGIN);
+        Ok(is_short
+            && need.in_all > 0
+            && self.rows.file.taken() > 0
+            && self.would_fit(need.in_all)?)
     }
 
-    /// Gives the decoder its memory, and shares the rest among the generations that need many rows.
-    fn shrink_tails(&self) -> io::Result<()> {
-        let is_unfilled = |&generation: &Generation| {
-            self.bytes_of(generation) < u64::from(self.coding.rows(generation)) * ROW_BYTES as u64
-        };
-        let unfilled = (0..self.coding.generations()).filter(is_unfilled).count();
-        self.later_write_len.get_or_init(|| share_of(GATHERED, unfilled));
-        for (generation, region) in (0..).zip(&self.regions) {
-            let mut region = lock(region);
-            self.write_tail(generation, &mut region)?;
-            region.tail = None;
+    /// Drops some rows if they are in the way of blocks that go to the same disk.
+    pub(crate) fn give_way(&self, need: &Need) -> io::Result<bool> {
+        if !self.is_in_the_way(need)? {
+            return Ok(false);
         }
-        Ok(())
-    }
-
-    /// Writes a region's tail, and keeps only its last page, if that is not full.
-    fn write_tail(&self, generation: Generation, region: &mut Region) -> io::Result<()> {
-        let end = u64::from(region.tally.bytes);
-        if region.is_dirty {
-            self.reserve(generation, region, end);
+        if let Some(decoded) = need.decoded.filter(|it| self.can_punch && self.bytes_of(*it) > 0) {
+            return self.discard(decoded).map(|()| true);
         }
-        let (Some(Tail { buffer, len }), true) = (&mut region.tail, region.is_dirty) else {
-            return Ok(());
-        };
-        let pages = &mut buffer[..len.next_multiple_of(PAGE)];
-        pages[*len..].fill(0);
-        self.write(pages, self.format.region(generation).start + end - *len as u64)?;
-        buffer.copy_within(*len - *len % PAGE..*len, 0);
-        (*len, region.is_dirty) = (*len % PAGE, false);
-        Ok(())
-    }
-
-    fn append(
-        &self,
-        generation: Generation,
-        region: &mut Region,
-        mut bytes: &[u8],
-    ) -> io::Result<()> {
-        while !bytes.is_empty() {
-            let end = region.tally.bytes as usize;
-            if region.tail.as_ref().is_some_and(|tail| end.is_multiple_of(tail.buffer.len())) {
-                self.write_tail(generation, region)?;
-            }
-            let Tail { buffer, len } = region.tail.get_or_insert_with(|| {
-                let (mut buffer, len) = (Pages::new(self.write_len()), end % PAGE);
-                let offset = self.format.region(generation).start + (end - len) as u64;
-                let _costs_one_row = self.file.file().read_exact_at(&mut buffer[..len], offset);
-                Tail { buffer, len }
-            });
-            let (piece, rest) = bytes.split_at(bytes.len().min(buffer.len() - end % buffer.len()));
-            buffer[*len..][..piece.len()].copy_from_slice(piece);
-            *len += piece.len();
-            (region.tally.bytes, region.is_dirty, bytes) = ((end + piece.len()) as u32, true, rest);
+        // Some file systems count freed room only once they have committed that.
+        let _only_sharpens_the_count = rustix::fs::syncfs(self.rows.file.file());
+        if !self.is_in_the_way(need)? {
+            return Ok(false);
         }
-        Ok(())
-    }
-
-    fn recover(&self, generation: Generation, buffer: &mut [u8]) -> Region {
-        let (region, mut bytes) = (self.format.region(generation), [0; TALLY_LEN]);
-        let read = self.file.file().read_exact_at(&mut bytes, Format::tally_offset(generation));
-        let mut tally = (read.ok())
-            .and(self.format.read_tally(generation, self.symbol_size, &bytes))
-            .unwrap_or_default();
-        let rest = region.start + u64::from(tally.bytes)..region.end;
-        let (mut end, scan) = (rest.start, self.scan(generation, rest));
-        let has_data =
-            |piece: &u64| next_data(self.file.file(), *piece).is_some_and(|at| at < region.end);
-        for piece in scan.pieces().take_while(has_data) {
-            let (rows, its_end) = scan.rows(piece, buffer);
-            rows.into_iter().filter_map(|row| self.fitted(row)).for_each(|row| tally.count(&row));
-            end = its_end.unwrap_or(end);
-        }
-        Region {
-            tally: Tally { bytes: tally.old_bytes.max((end - region.start) as u32), ..tally },
-            ..Region::default()
+        self.is_full.store(true, Relaxed);
+        match self.rows.emptiest().filter(|_| self.can_punch) {
+            Some(generation) => self.discard(generation).map(|()| true),
+            None => self.rows.discard_all(),
         }
     }
 
-    fn scan(&self, generation: Generation, range: Range<u64>) -> Scan<'_> {
-        let file = self.direct.get().and_then(Option::as_ref).unwrap_or(self.file.file());
-        Scan { file, format: &self.format, generation, range }
+    fn would_fit(&self, blocks: u64) -> io::Result<bool> {
+        let room = Room { free: self.rows.file.free_bytes()?, can_punch: self.can_punch };
+        let demand = Demand { blocks, rows_taken: self.rows.file.taken(), ..Demand::default() };
+        Ok(room.plan(demand) != Plan::Refuse)
     }
 
-    /// The pieces of a generation's rows, each with what is to be added to its rows' ids.
-    fn pieces(&self, generation: Generation) -> io::Result<Vec<(Range<u64>, u64, RowId)>> {
-        let mut region = lock(&self.regions[generation as usize]);
-        self.write_tail(generation, &mut region)?;
-        region.tail = None;
-        let start = self.format.region(generation).start;
-        let [old_end, end] =
-            [region.tally.old_bytes, region.tally.bytes].map(|it| start + u64::from(it));
-        let parts = [(start..old_end, OLD_ROW), (old_end..end, 0)].into_iter();
-        let pieces = parts.flat_map(|(range, mark)| {
-            let starts = self.scan(generation, range.clone()).pieces();
-            starts.map(move |piece| (range.clone(), piece, mark))
-        });
-        Ok(pieces.collect())
-    }
-
-    fn rows_in<'a>(
-        &self,
-        generation: Generation,
-        (range, piece, mark): (Range<u64>, u64, RowId),
-        buffer: &'a mut [u8],
-    ) -> Vec<ReceivedRow<&'a [u8]>> {
-        let rows = self.scan(generation, range).rows(piece, buffer).0.into_iter();
-        rows.filter_map(|row| self.fitted(ReceivedRow { id: row.id | mark, ..row })).collect()
-    }
-
-    /// A row, if it is of use. After a change of the title's MTU, only whole rows are.
-    fn fitted<'a>(&self, mut row: ReceivedRow<&'a [u8]>) -> Option<ReceivedRow<&'a [u8]>> {
-        if row.symbol_size != self.symbol_size && row.bytes.len() == ROW_BYTES {
-            let columns = ROW_BYTES.div_ceil(self.symbol_size.into());
-            (row.symbol_size, row.columns) = (self.symbol_size, u16::MAX >> (16 - columns));
-        }
-        (row.symbol_size == self.symbol_size).then_some(row)
-    }
-
-    /// Keeps what is of use of a generation's rows, given the old and the new hash of each span.
-    fn carry_over(&self, generation: Generation, old: &[Node], new: &[Node]) -> io::Result<()> {
-        let (mut changed, mut changed_rows) = (SpanBits::default(), 0);
-        for (place, span) in self.coding.spans_of(generation).enumerate() {
-            if old[span as usize] != new[span as usize] {
-                changed[place / 8] |= 1 << (place % 8);
-                changed_rows +=
-                    self.coding.blocks_in(span).map(|it| self.coding.rows_in(it)).sum::<u32>();
+    fn add(&self, row: &ReceivedRow) -> io::Result<()> {
+        let mut syncer = lock(&self.syncer);
+        match &mut *syncer {
+            None => *syncer = Some(Syncer::start(self.rows.clone())?),
+            Some(running) => {
+                if let Some(error) = running.take_failure() {
+                    *syncer = None;
+                    return Err(error);
+                }
             }
         }
-        if changed_rows == 0 {
-            return Ok(());
-        }
-        let mut region = lock(&self.regions[generation as usize]);
-        let Tally { bytes, symbols, old_bytes, .. } = region.tally;
-        let columns = &symbols[..ROW_BYTES.div_ceil(self.symbol_size.into())];
-        let are_enough =
-            columns.iter().all(|count| *count >= changed_rows + OLD_ROW_SURPLUS as u32);
-        if old_bytes > 0 || changed_rows as usize > MAX_CHANGED_ROWS || !are_enough {
-            drop(region);
-            return self.discard(generation);
-        }
-        let rows = self.coding.rows(generation);
-        let symbols = symbols.map(|count| count.min(rows).saturating_sub(changed_rows));
-        region.tally = Tally { bytes, symbols, old_bytes: bytes, changed };
-        Ok(())
+        drop(syncer);
+        self.rows.keep(row)
     }
-
-    /// Sets room aside up to `end` of a region, but none past what the generation should need.
-    fn reserve(&self, generation: Generation, region: &mut Region, end: u64) {
-        let needed = u64::from(self.coding.rows(generation)) * MAX_STORED_ROW as u64;
-        let wanted = end.next_multiple_of(RESERVATION).min(needed);
-        if wanted > region.reserved && self.regions.len() > 1 {
-            let start =
-                region.reserved.max(end.saturating_sub(self.write_len() as u64)).min(wanted - 1);
-            let offset = self.format.region(generation).start + start;
-            // The write that follows reports whatever matters, such as a full disk.
-            let _ = fallocate(self.file.file(), FallocateFlags::empty(), offset, wanted - start);
-            region.reserved = wanted;
-        }
-    }
-
-    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let written = self.file.file().write_all_at(bytes, offset);
-        written.map_err(naming("can't write", self.file.path()))
-    }
-
-    fn used(&self, generation: Generation) -> Range<u64> {
-        let start = self.format.region(generation).start;
-        start..start + self.bytes_of(generation)
-    }
-}
-
-/// The size of each buffer, if so many generations share `memory`.
-fn share_of(memory: usize, generations: usize) -> usize {
-    1 << (memory / generations.max(1)).clamp(WRITE.0, WRITE.1).ilog2()
 }
 
 impl Drop for ScratchFile {
     fn drop(&mut self) {
-        let _costs_only_the_last_rows = self.flush();
+        *lock(&self.syncer) = None;
+        if !self.rows.has_coded_rows() {
+            self.remove();
+        } else if self.rows.file.check_in_place().is_ok() {
+            let _costs_only_the_last_rows = self.sync();
+        }
     }
 }
 
 impl Scratch for ScratchFile {
     fn symbols(&self) -> Vec<SymbolCounts> {
-        let counts = self.regions.iter().map(|region| lock(region).tally.symbols);
-        if self.has_old_rows() { vec![[0; 16]; self.regions.len()] } else { counts.collect() }
+        self.rows.symbols()
     }
 
-    fn has_old_rows(&self) -> bool {
-        lock(&self.old_hashes).is_some()
-    }
-
-    fn learn_hashes(&self, hashes: &HashList) -> io::Result<()> {
-        let mut old_hashes = lock(&self.old_hashes);
-        if let Some(old) = &*old_hashes {
-            for generation in 0..self.coding.generations() {
-                self.carry_over(generation, old.nodes(), hashes.nodes())?;
-            }
-            // The tallies must say which rows are old before the header stops saying that all are.
-            self.sync()?;
-            self.file.file().sync_data().map_err(naming("can't sync", self.file.path()))?;
-            self.write(&format::header(hashes.layout()), 0)?;
-        }
-        *old_hashes = None;
-        self.write(hashes.nodes().as_flattened(), self.format.hash_list)
-    }
-
-    fn changed_spans(&self, generation: Generation) -> Vec<u32> {
-        let changed = lock(&self.regions[generation as usize]).tally.changed;
-        let spans = self.coding.spans_of(generation).enumerate();
-        spans
-            .filter(|(place, _)| changed[place / 8] >> (place % 8) & 1 == 1)
-            .map(|(_, span)| span)
-            .collect()
+    fn has_room_for(&self, missing_bytes: u64) -> bool {
+        self.has_room_beside(missing_bytes, 0)
     }
 
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
-        let room = self.format.region(row.generation);
-        if self.used(row.generation).end + (MAX_STORED_ROW + PAGE) as u64 > room.end {
-            // So much of it has rotted that the generation starts again.
-            self.discard(row.generation)?;
+        if self.is_full.load(Relaxed) {
+            let why = format!("{} has no room for more rows", self.rows.file.path().display());
+            return Err(io::Error::new(ErrorKind::StorageFull, why));
         }
-        let mut region = lock(&self.regions[row.generation as usize]);
-        self.append(row.generation, &mut region, &self.format.row_header(row))?;
-        self.append(row.generation, &mut region, &row.bytes)?;
-        region.tally.count(row);
-        drop(region);
-        let is_due = lock(&self.last_flush).elapsed() >= GATHER_TIME;
-        if is_due { self.flush().map(drop) } else { Ok(()) }
+        self.add(row)
+            .inspect_err(|error| _ = self.is_full.fetch_or(room::is_out_of_room(error), Relaxed))
     }
 
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
-        let mut buffer = Pages::new(scan::BUFFER);
-        for piece in self.pieces(generation)? {
-            let rows = self.rows_in(generation, piece, &mut buffer);
-            rows.iter().for_each(|row| each(&row.with_bytes(row.bytes.to_vec())));
-        }
-        Ok(())
+        self.rows.read(generation, each)
     }
 
     fn read_on(
@@ -409,27 +180,33 @@ impl Scratch for ScratchFile {
         threads: &Threads<'_>,
         each: &EachBatch<'_>,
     ) -> io::Result<()> {
-        if self.later_write_len.get().is_none() {
-            let _the_next_write_reports_a_failure = self.shrink_tails();
-        }
-        let pieces = Mutex::new(self.pieces(generation)?.into_iter());
-        threads(&|buffer| {
-            while let Some(piece) = { lock(&pieces).next() } {
-                each(&self.rows_in(generation, piece, buffer));
-            }
-        });
-        Ok(())
+        self.rows.read_on(generation, threads, each)
     }
 
     fn discard(&self, generation: Generation) -> io::Result<()> {
-        let mut region = lock(&self.regions[generation as usize]);
-        let (room, used) = (self.format.region(generation), region.tally.bytes);
-        *region = Region { discards: region.discards + 1, ..Region::default() };
-        if used == 0 {
-            return Ok(());
+        self.rows.discard(generation)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        Self::sync(self)
+    }
+
+    fn has_old_rows(&self) -> bool {
+        self.rows.has_old_rows()
+    }
+
+    fn learn_hashes(&self, hashes: &HashList) -> io::Result<()> {
+        self.rows.learn_hashes(hashes)
+    }
+
+    fn changed_spans(&self, generation: Generation) -> Vec<u32> {
+        self.rows.changed_spans(generation)
+    }
+
+    fn make_way(&self, need: &Need) -> io::Result<bool> {
+        if need.decoded.is_none() && !self.would_fit(need.in_all)? {
+            self.has_disk_to_itself.store(true, Relaxed);
         }
-        let tally = self.format.tally(generation, self.symbol_size, &region.tally);
-        let freed = self.file.punch(room);
-        self.write(&tally, Format::tally_offset(generation)).and(freed)
+        if self.has_disk_to_itself.load(Relaxed) { Ok(false) } else { self.give_way(need) }
     }
 }

@@ -38,6 +38,7 @@ pub struct Format {
     pub hash_list: u64,
     first_region: u64,
     region_len: u64,
+    generations: Generation,
 }
 
 /// A bit for each span of a generation, the first span's being the lowest of the first byte.
@@ -85,7 +86,13 @@ impl Format {
             first_region: (hash_list + 32 * u64::from(coding.spans())).next_multiple_of(ALIGNMENT),
             // The slack is for rows that rot, and takes no room until it is used.
             region_len: (rows_len + rows_len / 2 + ALIGNMENT).next_multiple_of(ALIGNMENT),
+            generations: coding.generations(),
         }
+    }
+
+    /// The length that the file can reach.
+    pub fn file_len(&self) -> u64 {
+        self.region(self.generations).start
     }
 
     pub fn tally_offset(generation: Generation) -> u64 {

@@ -2,13 +2,16 @@
 
 mod file;
 mod format;
+mod hotfix;
+mod rows;
 mod scan;
+mod syncer;
 mod temporary;
 
 use std::io;
 
 pub use file::ScratchFile;
-pub(crate) use temporary::TemporaryScratch;
+pub(crate) use temporary::open_temporary;
 
 use tidecast_wire::code::{HashList, Loader};
 
@@ -24,6 +27,17 @@ pub type Threads<'a> = dyn Fn(&(dyn Fn(&mut [u8]) + Sync)) + 'a;
 /// Takes some rows, on any thread.
 pub type EachBatch<'a> = dyn Fn(&[ReceivedRow<&[u8]>]) + Sync + 'a;
 
+/// The room that blocks are about to need.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    /// The bytes that are written next.
+    pub now: u64,
+    /// The bytes that are yet to be written, with those.
+    pub in_all: u64,
+    /// The generation that they were decoded from. All of it is written once its rows have gone.
+    pub decoded: Option<Generation>,
+}
+
 /// Keeps coded rows by generation, and gives them back. They are not the object's bytes.
 ///
 /// Nothing that it returns is trusted. Rows that it loses are received again, and a damaged row that
@@ -35,7 +49,13 @@ pub trait Scratch: Send + Sync {
     /// The coded symbols that earlier downloads left, by generation. It may be empty for none.
     fn symbols(&self) -> Vec<SymbolCounts>;
 
-    /// Adds a row to its generation.
+    /// Whether rows for so many bytes would fit. If not, the rest comes by unicast.
+    fn has_room_for(&self, missing_bytes: u64) -> bool {
+        let _ = missing_bytes;
+        true
+    }
+
+    /// Adds a row to its generation. If there is no room for it, the rest comes by unicast.
     fn keep(&self, row: &ReceivedRow) -> io::Result<()>;
 
     /// Gives `each` every undamaged row of a generation, in any order.
@@ -74,6 +94,11 @@ pub trait Scratch: Send + Sync {
         self.discard(generation)
     }
 
+    /// Makes what it has survive a power cut, as a download ends early.
+    fn sync(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Whether it has rows of a previous version, which [`Self::learn_hashes`] may find a use for.
     /// Until then, it is given no row.
     fn has_old_rows(&self) -> bool {
@@ -98,5 +123,12 @@ pub trait Scratch: Send + Sync {
     fn make_room(&self, generation: Generation) -> io::Result<()> {
         let _ = generation;
         Ok(())
+    }
+
+    /// Drops some rows if they take room that blocks need, and returns whether it did. It is called
+    /// on either thread, and again for as long as it returns `true`.
+    fn make_way(&self, need: &Need) -> io::Result<bool> {
+        let _ = need;
+        Ok(false)
     }
 }

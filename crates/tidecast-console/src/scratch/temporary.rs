@@ -7,8 +7,9 @@ use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
+
+use rustix::process::geteuid;
 
 use super::ScratchFile;
 use crate::Layout;
@@ -17,47 +18,35 @@ use crate::work_file::{WorkFile, naming};
 /// The rows of a download that has not been resumed for this long are deleted.
 const ABANDONED: Duration = Duration::from_secs(7 * 24 * 3600);
 
-pub struct TemporaryScratch(pub Arc<ScratchFile>);
-
-impl TemporaryScratch {
-    /// Fails unless there is room for the rows of `missing_bytes`.
-    pub fn open(layout: &Layout, missing_bytes: u64) -> io::Result<Self> {
-        let folder = private_folder()?;
-        remove_abandoned(&folder);
-        let file = match WorkFile::lock(folder.join(layout.object().to_string())) {
-            // Another download of the same object has it, so this one's rows get no lasting name.
-            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
-                let name = format!("{:016x}", rand::random::<u64>());
-                WorkFile::lock(folder.join(name)).inspect(WorkFile::remove)?
-            }
-            file => file?,
-        };
-        if file.free_bytes()? < (missing_bytes + missing_bytes / 32).saturating_sub(file.taken()) {
-            let why = format!("{} has too little room", folder.display());
-            return Err(io::Error::new(ErrorKind::StorageFull, why));
-        }
-        Ok(Self(ScratchFile::in_file(file, layout)?.into()))
+/// Opens the object's file. Unless it `may_create` one, that must have been left by an earlier download.
+pub fn open_temporary(layout: &Layout, may_create: bool) -> io::Result<Option<ScratchFile>> {
+    let (folder, name) = (folder(), layout.object().to_string());
+    if !may_create && !folder.join(&name).exists() {
+        return Ok(None);
     }
+    make_private(&folder)?;
+    remove_abandoned(&folder);
+    let file = match WorkFile::lock(folder.join(name)) {
+        // Another download of the same object has it, so this one's rows get no lasting name.
+        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+            let name = format!("{:016x}", rand::random::<u64>());
+            WorkFile::lock(folder.join(name)).inspect(WorkFile::remove)?
+        }
+        file => file?,
+    };
+    ScratchFile::in_file(file, layout).map(Some)
 }
 
-impl Drop for TemporaryScratch {
-    fn drop(&mut self) {
-        if crate::Scratch::symbols(&*self.0).as_flattened().iter().all(|count| *count == 0) {
-            self.0.remove();
-        } else {
-            let _costs_only_time = self.0.sync();
-        }
-    }
-}
-
-fn private_folder() -> io::Result<PathBuf> {
-    let user = rustix::process::geteuid().as_raw();
+fn folder() -> PathBuf {
     let parent = std::env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into());
-    let folder = Path::new(&parent).join(format!("tidecast-{user}"));
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
-    let found = made.and(folder.symlink_metadata()).map_err(naming("can't make", &folder))?;
-    if found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0 {
-        return Ok(folder);
+    Path::new(&parent).join(format!("tidecast-{}", geteuid().as_raw()))
+}
+
+fn make_private(folder: &Path) -> io::Result<()> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+    let found = made.and(folder.symlink_metadata()).map_err(naming("can't make", folder))?;
+    if found.is_dir() && found.uid() == geteuid().as_raw() && found.mode() & 0o077 == 0 {
+        return Ok(());
     }
     let why = format!("{} is not this user's private folder", folder.display());
     Err(io::Error::new(ErrorKind::PermissionDenied, why))

@@ -1,0 +1,77 @@
+//! Who may read a file, so that its replacement has the same readers.
+
+use std::fs::Metadata;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::Path;
+
+use rustix::buffer::spare_capacity;
+use rustix::fs::{Mode, XattrFlags, fchmod, fremovexattr, fsetxattr, lgetxattr};
+use rustix::io::Errno;
+
+use crate::work_file::{WorkFile, naming};
+
+const ACL: &str = "system.posix_acl_access";
+/// The longest value that Linux lets an attribute have.
+const LONGEST_ACL: usize = 64 << 10;
+
+#[derive(PartialEq)]
+pub struct Permissions {
+    owner: u32,
+    group: u32,
+    mode: u32,
+    acl: Option<Vec<u8>>,
+}
+
+impl Permissions {
+    pub fn of(path: &Path, found: &Metadata) -> io::Result<Self> {
+        let mut acl = Vec::with_capacity(LONGEST_ACL);
+        let acl = match lgetxattr(path, ACL, spare_capacity(&mut acl)) {
+            Ok(_) => Some(acl),
+            Err(Errno::NODATA | Errno::OPNOTSUPP) => None,
+            Err(errno) => return Err(naming("can't read the ACL of", path)(errno.into())),
+        };
+        Ok(Self { owner: found.uid(), group: found.gid(), mode: found.mode() & 0o777, acl })
+    }
+
+    /// Gives `file` as much of them as this user can, and fails unless that makes for the same readers.
+    pub fn give_to(&self, file: &WorkFile) -> io::Result<()> {
+        let now = || Self::of(file.path(), &file.file().metadata()?);
+        if now()? == *self {
+            return Ok(());
+        }
+        // Any step may be refused, and only the outcome counts. It is private until it has its group.
+        let open = file.file();
+        let _ = fchmod(open, Mode::from_raw_mode(0o600));
+        let has_group = fchown(open, None, Some(self.group)).is_ok();
+        let _ = fremovexattr(open, ACL);
+        let _ = match &self.acl {
+            Some(acl) if has_group => fsetxattr(open, ACL, acl, XattrFlags::empty()),
+            Some(_) => Ok(()),
+            None if has_group => fchmod(open, Mode::from_raw_mode(self.mode)),
+            // Another group gets only what everyone has.
+            None => fchmod(open, Mode::from_raw_mode(self.mode & 0o707 | (self.mode & 0o7) << 3)),
+        };
+        let _ = fchown(open, Some(self.owner), None);
+        if now()?.readers() == self.readers() {
+            return Ok(());
+        }
+        let Self { owner, group, mode, .. } = self;
+        let why = format!(
+            "this user can't give a new file the old one's permissions (user {owner}, group {group}, mode \
+             {mode:o}{}), so other users would be able to read it. Download it as its owner or as root",
+            if self.acl.is_some() { ", and an ACL" } else { "" }
+        );
+        Err(io::Error::new(ErrorKind::PermissionDenied, why))
+    }
+
+    /// All that decides who can read. An owner or a group that is treated like everyone is left out.
+    fn readers(&self) -> (Option<u32>, Option<u32>, u32, Option<Vec<u8>>) {
+        let [owner, group, others] = [0o400, 0o040, 0o004].map(|bit| self.mode & bit != 0);
+        let group_matters = self.acl.is_some() || group != others;
+        let owner_matters = group_matters || owner != others;
+        let (owner, group) =
+            (owner_matters.then_some(self.owner), group_matters.then_some(self.group));
+        (owner, group, self.mode & 0o444, self.acl.clone())
+    }
+}

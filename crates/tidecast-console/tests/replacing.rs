@@ -1,0 +1,121 @@
+//! A replaced file has the same readers as before, and one that can't be replaced is refused at once.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::path::Path;
+use std::thread;
+
+use rustix::fs::{Gid, Uid, XattrFlags, getxattr, setxattr};
+use rustix::thread::{set_thread_groups, set_thread_res_gid, set_thread_res_uid};
+use tempfile::TempDir;
+use tidecast_console::{FileSink, Layout, Sink};
+use tidecast_testing::{system, with_private_mounts};
+use tidecast_wire::proof::{lone_block_hash, prove_all};
+
+const ACL: &str = "system.posix_acl_access";
+const ROOT: (u32, u32) = (0, 0);
+/// A user, and the one group that it is in besides its own.
+const PLAYER: (u32, u32) = (1234, 50);
+
+/// Runs `test` with the path of an old version, in a folder that anyone may write to.
+fn with_old_file(owner: (u32, u32), mode: u32, test: impl FnOnce(&Path) + Send) {
+    let folder = TempDir::new().unwrap();
+    with_private_mounts(|| {
+        system(&format!("mount -t tmpfs -o mode=777 tmpfs {}", folder.path().display()));
+        let path = folder.path().join("game");
+        fs::write(&path, "old").unwrap();
+        chown(&path, Some(owner.0), Some(owner.1)).unwrap();
+        fs::set_permissions(&path, Permissions::from_mode(mode)).unwrap();
+        test(&path);
+    });
+}
+
+/// Replaces the file as this user, or says why that was refused at the start. While it runs, the
+/// working files must have the permissions that the new file ends up with.
+fn replace_as((user, group): (u32, u32), path: &Path) -> Result<(), String> {
+    let replace = || {
+        let (uid, gid) = (Uid::from_raw(user), Gid::from_raw(user));
+        set_thread_groups(&[Gid::from_raw(group)]).unwrap();
+        set_thread_res_gid(gid, gid, gid).and(set_thread_res_uid(uid, uid, uid)).unwrap();
+        let layout = Layout::new(lone_block_hash(b"new"), 3, 14).unwrap();
+        let mut sink = FileSink::new(path).unwrap();
+        sink.open(&layout).map_err(|error| error.to_string())?;
+        let _rows = sink.scratch(&layout).unwrap();
+        let meanwhile = ["partial", "partial-rows"].map(|it| permissions(&path.with_extension(it)));
+        sink.write(0, &prove_all(&layout, b"new").unwrap()[0]).unwrap();
+        sink.finish().unwrap();
+        assert_eq!(meanwhile, [permissions(path), permissions(path)]);
+        Ok(())
+    };
+    let outcome = thread::scope(|scope| scope.spawn(replace).join().unwrap());
+    assert_eq!(fs::read(path).unwrap(), if outcome.is_ok() { b"new" } else { b"old" });
+    outcome
+}
+
+fn permissions(path: &Path) -> ((u32, u32), u32, Option<Vec<u8>>) {
+    let (found, mut acl) = (path.metadata().unwrap(), [0; 256]);
+    let acl = getxattr(path, ACL, &mut acl).ok().map(|length| acl[..length].to_vec());
+    ((found.uid(), found.gid()), found.mode() & 0o777, acl)
+}
+
+/// The owner may write, and user 77 may read, but the owner's group may not.
+fn set_acl(path: &Path, name: &str) {
+    let mut acl = 2u32.to_le_bytes().to_vec();
+    for (tag, rights, id) in [(1u16, 6u16, !0u32), (2, 4, 77), (4, 0, !0), (16, 4, !0), (32, 0, !0)]
+    {
+        acl.extend([&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat());
+    }
+    setxattr(path, name, &acl, XattrFlags::empty()).unwrap();
+}
+
+#[test]
+fn the_owner_group_mode_and_acl_are_passed_on() {
+    let changes: [fn(&Path); 3] = [
+        |_| {},
+        |path| set_acl(path, ACL),
+        // A new file would get this, which the old one does not have.
+        |path| set_acl(path.parent().unwrap(), "system.posix_acl_default"),
+    ];
+    for (user, change) in [ROOT, PLAYER].into_iter().flat_map(|user| changes.map(|it| (user, it))) {
+        with_old_file(PLAYER, 0o640, |path| {
+            change(path);
+            let before = permissions(path);
+            replace_as(user, path).unwrap();
+            assert_eq!(permissions(path), before);
+        });
+    }
+}
+
+#[test]
+fn an_owner_or_group_that_cannot_be_passed_on_is_refused_if_it_decides_who_reads() {
+    for (owner, mode, new_mode) in [
+        ((999, 50), 0o660, None),
+        ((1234, 999), 0o640, None),
+        ((999, 50), 0o664, Some(0o664)),
+        ((1234, 999), 0o664, Some(0o644)),
+        ((1234, 999), 0o600, Some(0o600)),
+    ] {
+        with_old_file(owner, mode, |path| {
+            let outcome = replace_as(PLAYER, path).map(|()| permissions(path).1);
+            assert_eq!(outcome.clone().ok(), new_mode, "{owner:?} {mode:o}");
+            assert!(outcome.err().is_none_or(|why| why.contains("the old one's permissions")));
+        });
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_replaced_is_refused_before_the_download() {
+    for (command, user, cause) in [
+        ("chattr +i FILE", ROOT, "immutable"),
+        ("chattr +a FILE", ROOT, "append-only"),
+        ("mount --bind FILE FILE", ROOT, "mount point"),
+        ("chmod +t FOLDER", PLAYER, "sticky folder"),
+    ] {
+        with_old_file((999, 999), 0o666, |path| {
+            let folder = path.parent().unwrap().to_str().unwrap();
+            system(&command.replace("FILE", "FOLDER/game").replace("FOLDER", folder));
+            let refusal = replace_as(user, path).unwrap_err();
+            assert!(refusal.contains(cause), "{refusal}");
+        });
+    }
+}

@@ -1,0 +1,91 @@
+//! A small disk of a test's own, which can be filled up and can lose power.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tempfile::TempDir;
+use tidecast_testing::system;
+
+/// An ext4 file system as `mkfs` makes it, with blocks kept for root. It needs private mounts.
+pub struct Disk(TempDir);
+
+impl Disk {
+    pub fn new(bytes: u64) -> Self {
+        let disk = Self(TempDir::new().unwrap());
+        let image = disk.0.path().join("image");
+        fs::File::create(&image).unwrap().set_len(bytes).unwrap();
+        system(&format!("mkfs.ext4 -q -b 4096 {}", image.display()));
+        fs::create_dir(disk.root()).unwrap();
+        disk.mount();
+        fs::create_dir(disk.folder()).unwrap();
+        disk.sync();
+        disk
+    }
+
+    /// A folder that starts empty.
+    pub fn folder(&self) -> PathBuf {
+        self.root().join("games")
+    }
+
+    /// Fills it until there is this much room, counting what the folder's working files take.
+    pub fn leave_room(&self, bytes: Option<u64>) {
+        let filler = self.root().join("filler");
+        let _ = fs::remove_file(&filler);
+        self.sync();
+        if let Some(bytes) = bytes {
+            let figures = rustix::fs::statvfs(self.root()).unwrap();
+            let room = figures.f_bavail * figures.f_frsize + taken(&self.folder());
+            system(&format!("fallocate -l {} {}", room - bytes, filler.display()));
+        }
+        self.sync();
+    }
+
+    pub fn sync(&self) {
+        system(&format!("sync -f {}", self.root().display()));
+    }
+
+    /// Nothing more reaches the disk, and all that `running` does to it fails. It then comes back.
+    pub fn cut_power<T>(&self, running: T) {
+        // This is EXT4_IOC_SHUTDOWN, with no flush.
+        let script = "import fcntl, os, struct, sys
+fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587d, struct.pack('I', 2))";
+        let cut = Command::new("python3").args(["-c", script]).arg(self.root()).status();
+        assert!(cut.unwrap().success());
+        drop(running);
+        self.unmount();
+        self.mount();
+    }
+
+    fn root(&self) -> PathBuf {
+        self.0.path().join("root")
+    }
+
+    fn mount(&self) {
+        system(&format!("mount -o loop {0}/image {0}/root", self.0.path().display()));
+    }
+
+    /// A child that another test is starting has this test's files open until it has `exec`ed.
+    fn unmount(&self) {
+        let try_once =
+            |_| Command::new("umount").arg(self.root()).output().unwrap().status.success();
+        assert!((0..1000).any(try_once), "the disk stays in use");
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        system(&format!("umount --lazy {}", self.root().display()));
+    }
+}
+
+/// The room that a download's working files take.
+pub fn taken(folder: &Path) -> u64 {
+    use std::os::unix::fs::MetadataExt;
+    let files = ["game.partial", "game.partial-rows", "game.resume"];
+    files
+        .iter()
+        .flat_map(|name| folder.join(name).metadata())
+        .map(|found| found.blocks() * 512)
+        .sum()
+}

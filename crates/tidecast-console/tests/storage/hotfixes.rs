@@ -1,0 +1,55 @@
+//! What a hotfix costs, by unicast, after another hotfix, and for a sink that reads nothing back.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use tempfile::TempDir;
+use tidecast_console::storage::Settings;
+use tidecast_console::{BlockReader, FileSink};
+
+use crate::harness::{Memory, Run, SPAN, SURPLUS, Title, complete, settings};
+
+#[test]
+fn unicast_brings_only_what_the_rows_of_the_previous_version_lack() {
+    let (old, folder) = (Title::new(40 * SPAN), TempDir::new().unwrap());
+    let new = old.changed(&[39]);
+    Run::in_folder(&old, folder.path()).receive(0, 580);
+    let sink = FileSink::new(folder.path().join("game")).unwrap();
+    let run = Run::with(&new, sink, Settings { uses_channels: false, ..settings() }).unwrap();
+    assert_eq!(run.storage.inventory().changed, [156, 157, 158, 159]);
+    assert!(run.finish().0 <= 60 + 16 + SURPLUS);
+}
+
+#[test]
+fn of_two_earlier_versions_the_one_with_more_rows_counts() {
+    let first = Title::new(40 * SPAN);
+    let second = first.changed(&[3]);
+    let third = second.changed(&[30]);
+    for (rows, worth) in [([400, 60], 400 - 32), ([100, 400], 400 - 16)] {
+        let folder = TempDir::new().unwrap();
+        Run::in_folder(&first, folder.path()).receive(0, rows[0]);
+        Run::in_folder(&second, folder.path()).receive(0, rows[1]);
+        Run::in_folder(&third, folder.path()).receive(0, 10);
+        let extra = 10 + complete(&third, folder.path()) + worth - third.rows();
+        assert!(extra <= SURPLUS, "{rows:?}: {extra} rows too many");
+    }
+}
+
+#[test]
+fn a_sink_that_reads_nothing_back_needs_rows_only_for_what_changed() {
+    let old = Title::new(41 * SPAN);
+    let (new, mut file) = (old.changed(&[3, 4]), tempfile::tempfile().unwrap());
+    file.write_all(&old.bytes).unwrap();
+    let old_versions = vec![Arc::new(file) as Arc<dyn BlockReader>];
+    let run = Run::with(&new, Memory::default(), Settings { old_versions, ..settings() });
+    let (rows, sink) = run.unwrap().complete();
+    assert!(rows <= 32 + SURPLUS && sink.bytes == new.bytes, "{rows} rows");
+}
+
+#[test]
+fn blocks_that_such_a_sink_got_before_any_row_count_too() {
+    let title = Title::new(42 * SPAN);
+    let mut run = Run::new(&title, Memory::default());
+    (0..16).for_each(|_| _ = run.fetch(0));
+    assert!(run.complete().0 <= title.rows() + SURPLUS);
+}

@@ -1,0 +1,73 @@
+//! What is left on a real file system after its power has failed.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
+
+use tidecast_console::{FileSink, Sink};
+use tidecast_testing::with_private_mounts;
+
+use crate::disk::Disk;
+use crate::harness::{Memory, Run, SPAN, SURPLUS, Title, overwrite};
+
+#[test]
+fn a_copy_that_was_found_to_be_right_is_there_afterwards() {
+    let title = Title::new(8 * SPAN);
+    with_private_mounts(|| {
+        let disk = Disk::new(64 << 20);
+        let path = disk.folder().join("game");
+        fs::write(&path, &title.bytes).unwrap();
+        let mut sink = FileSink::new(&path).unwrap();
+        assert!(sink.open(&title.layout).unwrap().is_full());
+        sink.finish().unwrap();
+        disk.cut_power(sink);
+        assert!(fs::read(path).unwrap() == title.bytes);
+    });
+}
+
+#[test]
+fn the_rows_of_any_sink_are_synced_while_it_runs() {
+    let title = Title::new(16 * SPAN);
+    with_private_mounts(|| {
+        let disk = Disk::new(64 << 20);
+        let start = || Run::new(&title, Memory::reading_back(&title, disk.folder().join("rows")));
+        let mut run = start();
+        run.receive(0, 200);
+        // The first tally follows the header, and counts a generation's bytes once they are synced.
+        let synced_bytes = || {
+            let mut bytes = [0; 4];
+            File::open(disk.folder().join("rows")).unwrap().read_exact_at(&mut bytes, 64).unwrap();
+            u32::from_be_bytes(bytes)
+        };
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while synced_bytes() < 200 << 14 {
+            assert!(Instant::now() < deadline, "the rows were never synced");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        disk.cut_power(run);
+        assert_eq!(start().all_lacking(), title.rows() - 200);
+    });
+}
+
+#[test]
+fn rows_outlast_a_cut_at_the_start_of_a_hotfix() {
+    let old = Title::new(40 * SPAN);
+    let new = old.changed(&[7]);
+    for has_lost_header in [false, true] {
+        with_private_mounts(|| {
+            let disk = Disk::new(64 << 20);
+            let path = disk.folder().join("game.partial-rows");
+            Run::in_folder(&old, &disk.folder()).receive(0, 400);
+            disk.sync();
+            let before = fs::read(&path).unwrap();
+            disk.cut_power(Run::in_folder(&new, &disk.folder()));
+            if has_lost_header {
+                // So it is if the cut comes a moment earlier, when only the one tally has changed.
+                overwrite(path.clone(), 0, &before[..64]);
+                overwrite(path, 64 + 106, &before[64 + 106..1 << 20]);
+            }
+            let (fetched, _) = Run::in_folder(&new, &disk.folder()).finish();
+            assert!(fetched <= new.rows() - 400 + 16 + SURPLUS, "{fetched} rows");
+        });
+    }
+}
