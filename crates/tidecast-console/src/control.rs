@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_net::Waker;
 
-use crate::Progress;
+use crate::{Progress, Tokens};
 
 /// A handle on a [`crate::Download`]. Changes take effect within a tenth of a second.
 #[derive(Clone, Default)]
@@ -14,6 +14,7 @@ pub struct Control(Arc<Mutex<Shared>>);
 #[derive(Default)]
 struct Shared {
     wishes: Wishes,
+    tokens: Tokens,
     progress: Progress,
     waiting_for_sink: bool,
     waiting_for_turn: bool,
@@ -29,7 +30,6 @@ pub(crate) struct Wishes {
     pub priority: i32,
     pub only_wanted: bool,
     pub wanted: Arc<Vec<Range<u64>>>,
-    pub token: Option<Arc<str>>,
 }
 
 impl Control {
@@ -61,7 +61,8 @@ impl Control {
     /// Replaces the token, without interrupting the download. Call it at any time before the old one
     /// expires, such as on [`crate::Event::TokenExpiring`], or within 30 s of its refusal.
     pub fn renew_token(&self, token: impl Into<String>) {
-        self.change(|wishes| wishes.token = Some(token.into().into()));
+        self.tokens().renew(&token.into());
+        self.wake();
     }
 
     /// Replaces the ranges of bytes to fetch before the rest, the most urgent first.
@@ -104,6 +105,14 @@ impl Control {
     /// Whether a generation is being decoded. More may be arriving meanwhile.
     pub fn is_decoding(&self) -> bool {
         self.shared().decoding
+    }
+
+    pub(crate) fn tokens(&self) -> Tokens {
+        self.shared().tokens.clone()
+    }
+
+    pub(crate) fn set_tokens(&self, tokens: Tokens) {
+        self.shared().tokens = tokens;
     }
 
     pub(crate) fn set_decoding(&self, decoding: bool) {

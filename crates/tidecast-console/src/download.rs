@@ -18,7 +18,7 @@ use crate::storage::Settings;
 use crate::streams::Streams;
 use crate::{
     BlockReader, BlockSet, ConsoleProfile, Control, Event, Layout, Line, Name, ObjectId, Progress,
-    ProvenBlock, Refusal, Sink, SinkError, TimeSpent,
+    ProvenBlock, Refusal, Sink, SinkError, TimeSpent, Tokens,
 };
 
 /// With this many threads, a decode waits for even a fast disk.
@@ -105,10 +105,12 @@ impl Download {
     /// A download that has not started.
     pub fn new(options: Options) -> Self {
         let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
+        let control = Control::default();
+        control.renew_token(&options.token);
         Self {
             settings: Settings { uses_channels: options.multicast, threads, old_versions: vec![] },
             options,
-            control: Control::default(),
+            control,
             line: Line::of_process(),
             expected: None,
             reveal_channel_keys: false,
@@ -127,6 +129,13 @@ impl Download {
     /// Takes turns with the downloads on `line`, instead of with all others of this process.
     pub fn on_line(self, line: &Line) -> Self {
         Self { line: line.clone(), ..self }
+    }
+
+    /// Shows `tokens` in place of its options' token. Downloads that share them share each renewal,
+    /// and what edges have said of it.
+    pub fn sharing_tokens(self, tokens: &Tokens) -> Self {
+        self.control.set_tokens(tokens.clone());
+        self
     }
 
     /// Asks for [`Event::Key`], which has the secrets that a channel's members share. It is for audits.
@@ -232,6 +241,7 @@ impl Download {
             let resolver = Resolver::new(now(), profile, socket.waker());
             let place = self.line.join(now(), socket.waker());
             let mut client = Client::new(now(), config);
+            client.share_tokens(self.control.tokens());
             if matches!(profile.network, Network::Kernel { .. }) {
                 client.allow_https(WAS_TUNNELLED.load(Relaxed));
             }

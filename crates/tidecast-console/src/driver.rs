@@ -155,9 +155,6 @@ impl<'a> Driver<'a> {
                 continue;
             }
             self.is_asleep = false;
-            if let Some(token) = &wishes.token {
-                self.client.renew_token(now(), token);
-            }
             self.client.learn_edges(now(), self.resolver.poll(now(), self.is_searching));
             self.client.handle_timeout(now());
             self.take_outputs();
@@ -246,7 +243,11 @@ impl<'a> Driver<'a> {
             self.tell(Event::Waiting(Wait::Turn));
         }
         let is_fetching = self.client.line_use().lacks_wanted && !wishes.paused;
-        let is_idle = is_queued && total_bytes > 0 && !is_fetching && !has_all;
+        let is_idle = is_queued
+            && total_bytes > 0
+            && !is_fetching
+            && !has_all
+            && !self.client.has_untried_token(now());
         self.idle_since = is_idle.then(|| self.idle_since.unwrap_or_else(now));
         grant
     }
@@ -270,8 +271,11 @@ impl<'a> Driver<'a> {
             return Ok(false);
         }
         if was_idle == is_idle {
+            let warning = self.client.warn_of_expiry(now());
+            self.take_outputs();
             self.exchange_jobs();
-            socket.receive(now() + if is_idle { LONG_SLEEP } else { SLOT_POLL }, &mut |_| {})?;
+            let until = now() + if is_idle { LONG_SLEEP } else { SLOT_POLL };
+            socket.receive(warning.map_or(until, |at| at.min(until)), &mut |_| {})?;
         }
         Ok(true)
     }

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use tidecast_console::{Control, Download, Error, Event, Layout, Name, Refusal, Wait};
+use tidecast_console::{Download, Error, Event, Layout, Name, Refusal, Wait};
 use tidecast_net::now;
 use tidecast_receiver::WORTH_TELLING;
 use tidecast_wire::time::Time;
@@ -34,7 +34,7 @@ const AT_ONCE: usize = 3;
 const MAX_QUESTIONS: usize = 4096;
 
 pub(crate) struct Names {
-    fleet: Arc<Fleet>,
+    fleet: Fleet,
     answers: Mutex<Answers>,
     questions: Mutex<HashMap<Name, Question>>,
     turns: Semaphore,
@@ -48,12 +48,10 @@ struct Question {
     asked: Time,
     /// What holds it up, and since when.
     hindrance: Option<(Problem, Time)>,
-    /// Once it has its turn.
-    control: Option<Control>,
 }
 
 impl Names {
-    pub fn new(fleet: Arc<Fleet>) -> Self {
+    pub fn new(fleet: Fleet) -> Self {
         let (answers, questions, news) = Default::default();
         Self { fleet, answers, questions, turns: Semaphore::new(AT_ONCE), news }
     }
@@ -128,10 +126,8 @@ impl Names {
         lock(&self.answers).doubt(now(), name, problem);
     }
 
-    pub fn token_changed(&self, token: &str) {
-        let questions = lock(&self.questions);
-        questions.values().flat_map(|it| &it.control).for_each(|it| it.renew_token(token));
-        drop(questions);
+    pub fn renew_token(&self, token: &str) {
+        self.fleet.tokens.renew(token);
         lock(&self.answers).token_changed(now());
     }
 
@@ -146,7 +142,7 @@ impl Names {
         if let Some(question) = questions.get_mut(name) {
             question.needed = now;
         } else if questions.len() < MAX_QUESTIONS {
-            let question = Question { needed: now, asked: now, hindrance: None, control: None };
+            let question = Question { needed: now, asked: now, hindrance: None };
             questions.insert(name.clone(), question);
             tokio::spawn(self.clone().ask(name.clone()));
         }
@@ -188,9 +184,7 @@ impl Names {
         let download = self.fleet.download(name).on_one_thread();
         let (control, (done, mut outcome)) = (download.control(), oneshot::channel());
         control.set_priority(i32::MAX);
-        self.question(name, |it| {
-            (it.asked, it.hindrance, it.control) = (now(), None, Some(control.clone()))
-        });
+        self.question(name, |it| (it.asked, it.hindrance) = (now(), None));
         let (names, its_name) = (self.clone(), name.clone());
         let run = move || _ = done.send(names.run(&its_name, download));
         if let Err(failed) = thread::Builder::new().name("question".into()).spawn(run) {
@@ -220,8 +214,10 @@ impl Names {
         let (control, mut verdict) = (download.control(), None);
         let outcome = download.look_up(&mut |event| {
             self.hear(&event);
-            if let Event::Refused { reason: Some(why), retry_after: Some(Duration::ZERO) } = event {
-                self.fleet.note_refused_renewal(why);
+            if let Event::Refused { reason: Some(why), retry_after: Some(Duration::ZERO) } = event
+                && Problem::Refused(why).is_about_the_token()
+            {
+                tracing::warn!(reason = %why, "trying again with another token");
             }
             match (Problem::of_event(&event), event) {
                 (Some(problem), _) if problem.is_verdict() => {

@@ -44,7 +44,6 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Serves a fleet's titles over HTTP/1.1.
 pub struct Gateway {
-    fleet: Arc<Fleet>,
     pub(crate) names: Arc<Names>,
     store: Arc<Store>,
     hosts: Hosts,
@@ -55,14 +54,8 @@ impl Gateway {
     /// A gateway that keeps what it downloads in `store`. It answers to IP addresses, `localhost`
     /// and the names in `hosts`.
     pub fn new(fleet: Fleet, store: Store, hosts: Vec<String>) -> Arc<Self> {
-        let (fleet, hosts, metrics) = (Arc::new(fleet), Hosts(hosts), Metrics::new().into());
-        Arc::new(Self {
-            names: Names::new(fleet.clone()).into(),
-            fleet,
-            store: store.into(),
-            hosts,
-            metrics,
-        })
+        let (names, metrics) = (Names::new(fleet).into(), Metrics::new().into());
+        Arc::new(Self { names, store: store.into(), hosts: Hosts(hosts), metrics })
     }
 
     /// Answers requests until the future is dropped.
@@ -88,9 +81,7 @@ impl Gateway {
 
     /// Replaces the token, for the downloads that are running too.
     pub fn renew_token(&self, token: String) {
-        self.fleet.set_token(token.clone());
-        self.store.open_objects().iter().for_each(|object| object.control.renew_token(&*token));
-        self.names.token_changed(&token);
+        self.names.renew_token(&token);
     }
 
     /// Ends every download, and gives them up to `patience` to save what they have.

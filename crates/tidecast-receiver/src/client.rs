@@ -21,6 +21,7 @@ use crate::https::{Heard, StreamCommand, StreamId, Streams, Tunnels};
 use crate::outbox::Output;
 use crate::policy::{LineUse, Turn};
 use crate::relay_link::RelayLink;
+use crate::token::Tokens;
 
 /// What a [`Client`] downloads, from where, and as whom.
 pub struct Config {
@@ -245,6 +246,22 @@ impl Client {
     /// Replaces the token, on the present connection and for later ones. The same token changes nothing.
     pub fn renew_token(&mut self, now: Time, token: &str) {
         self.download.renew_token(now, token);
+    }
+
+    /// Has a new client show these in place of its config's token, and take up each that is added.
+    pub fn share_tokens(&mut self, tokens: Tokens) {
+        self.download.token.tokens = tokens;
+    }
+
+    /// Puts out [`Event::TokenExpiring`] if that is due, and returns when it will be. It is for a
+    /// client that has hung up, as [`Self::handle_timeout`] does the same.
+    pub fn warn_of_expiry(&mut self, now: Time) -> Option<Time> {
+        self.download.warn_of_expiry(now)
+    }
+
+    /// Whether it must stay connected to learn when a renewal expires.
+    pub fn has_untried_token(&self, now: Time) -> bool {
+        self.download.token.has_untried(now)
     }
 
     /// Replaces the ranges of bytes to fetch before the rest, the most urgent first.

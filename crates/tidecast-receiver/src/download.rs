@@ -7,6 +7,7 @@
 mod dispatch;
 mod offers;
 mod relays;
+mod tokens;
 mod waiting;
 
 use std::net::SocketAddr;
@@ -109,7 +110,7 @@ impl DownloadState {
         outbox.reveal_channel_keys = settings.reveal_channel_keys;
         Self {
             reporter: Reporter::new(now, settings.seed),
-            token: Token::new(settings.token.clone()),
+            token: Token::new(&settings.token),
             receipt: None,
             settings,
             cap_bps: None,
@@ -217,13 +218,6 @@ impl DownloadState {
         self.wanted.turn = turn;
     }
 
-    /// Replaces the token.
-    pub fn renew_token(&mut self, now: Time, token: &str) {
-        if self.token.renew(token, &mut self.outbox) {
-            self.stall.refused(now, Duration::ZERO);
-        }
-    }
-
     /// Takes back a block's buffer.
     pub fn recycle(&mut self, block: ProvenBlock) {
         if let Some(transfer) = &mut self.transfer {
@@ -296,7 +290,7 @@ impl DownloadState {
     pub fn connected(&mut self, now: Time) {
         self.disconnected();
         self.connection = Some((now, false));
-        let (token, name) = (self.token.for_hello(), self.settings.name.clone());
+        let (token, name) = (self.token.for_hello(now), self.settings.name.clone());
         let hello = Request::Hello { token, name, receipt: self.receipt };
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
@@ -340,9 +334,10 @@ impl DownloadState {
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
             (Message::Own(Notice::Receipt(receipt)), _) => self.receipt = Some(receipt),
-            (Message::Own(Notice::TokenExpiring(left)), _) => {
-                outbox.event(Event::TokenExpiring { left })
+            (Message::Own(Notice::TokenAccepted { mark, left }), _) => {
+                self.token.accept(now, mark, left)
             }
+            (Message::Own(Notice::TokenExpiring(left)), _) => self.token.expiring(now, left),
             (Message::Own(Notice::Wait(release)), None) => self.wait_for(now, release),
             (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {
                 outbox.commands.push_back(Command::LearnEdges(edges));
@@ -369,9 +364,7 @@ impl DownloadState {
 
     /// Does what is due, and returns when it next has something to do.
     pub fn run(&mut self, now: Time) -> Time {
-        if let Some(reason) = self.token.given_up(now) {
-            self.fail(Failure::Refused(reason));
-        }
+        self.follow_token(now);
         self.check_on_edge(now);
         let last_run = std::mem::replace(&mut self.last_run, now);
         if now - last_run > 2 * LONGEST_SLEEP || !self.is_owed_data() {

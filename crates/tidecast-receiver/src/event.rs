@@ -36,8 +36,8 @@ pub enum Event {
     /// No block has come for a few seconds, for this reason. It holds until the next event of this
     /// kind, the next refusal or the next progress.
     Waiting(Wait),
-    /// The token is about to expire, so the application should renew it. Each edge says so once for
-    /// each token, a minute ahead or as soon as it sees the token.
+    /// The token is about to expire, so the application should renew it. It comes once for each
+    /// token, a minute ahead. After a renewal with a shorter life, it waits 15 s or half that life.
     TokenExpiring {
         /// The time that is left, by the fleet's clock.
         left: Duration,

@@ -40,4 +40,4 @@ pub use policy::{LineUse, Turn};
 pub use relay_link::relay_tls;
 pub use tidecast_quic::Transmit;
 pub use tidecast_wire::code::Decoded;
-pub use token::RENEWAL_WAIT;
+pub use token::{RENEWAL_WAIT, Tokens};

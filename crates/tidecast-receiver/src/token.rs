@@ -1,85 +1,219 @@
-//! A download's token, which the application may replace at any time.
+//! A console's tokens, which the application may add to at any time.
 //!
-//! The console never reads its token or its own wall clock. It learns of expiry from its edge. A
-//! renewal may be damaged or early, so the tokens before it are kept, and the console shows the
-//! newest that no edge has refused.
+//! The console never reads a token or its own wall clock. An edge says which it accepts, and how long
+//! that has left. A renewal may be damaged or early, so [`Tokens`] keeps the last accepted token and those
+//! given since. Each download's [`Token`] shows the newest that no edge has refused it.
 
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tidecast_wire::message::{MAX_TOKEN_LEN, Message, Request};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
+use tidecast_wire::token::{EXPIRY_WARNING, LONGEST_LIFE, token_mark};
 
+use crate::event::Event;
 use crate::outbox::{Command, Outbox};
 
 /// How long a download whose token was refused waits for another, without dialling any edge.
 pub const RENEWAL_WAIT: Duration = Duration::from_secs(30);
-/// Tokens that are kept. An edge does not answer a good renewal, so any of them may be the good one.
-const KEPT: usize = 4;
+const KEPT: usize = 8;
+/// An edge refuses a console that renews more often.
+const RENEWAL_GAP: Duration = Duration::from_secs(1);
+/// Warnings are this far apart, or half of what the token has left, so that an application which
+/// answers each with a short token does not spin.
+const WARNING_GAP: Duration = Duration::from_secs(15);
+/// Showing an early token costs the connection. So it is shown again when the accepted one has used up
+/// half of what it had left, but no sooner than this.
+const EARLY_PAUSE: Duration = Duration::from_secs(2);
 
+/// The tokens that downloads may show. Clones are the same tokens.
+#[derive(Clone, Default)]
+pub struct Tokens(Arc<Mutex<Vec<Held>>>);
+
+#[derive(Clone)]
+struct Held {
+    /// Rises with each token that the application gives.
+    number: u64,
+    text: Arc<str>,
+    /// Once an edge has accepted it.
+    expires: Option<Time>,
+    /// Whether an edge has last called it bad or expired. It is then tried after the others.
+    is_doubted: bool,
+}
+
+/// One download's use of the [`Tokens`].
 pub(crate) struct Token {
-    /// Oldest first, and never empty.
-    held: Vec<Held>,
-    /// Whether one is newer than the last hello's. A refusal may then be of either.
+    pub tokens: Tokens,
+    /// The last that was accepted for this download. Another title's may not be for this one.
+    accepted: Option<Held>,
+    /// Each refused token's number, and when to show it again if it was only early.
+    refused: Vec<(u64, Option<Time>)>,
+    /// The last that was shown, and when another may be.
+    shown: Option<Held>,
+    next_renewal: Time,
+    /// Whether that one has replaced the hello's, and has no answer. A refusal may then be of either.
     is_renewed: bool,
+    /// The last token that the application was warned of, and when.
+    warned: Option<(Arc<str>, Time)>,
     /// Why another is needed, and when the download gives up waiting for it.
     awaited: Option<(Refusal, Time)>,
 }
 
-struct Held {
-    text: String,
-    refusal: Option<Refusal>,
+impl Tokens {
+    /// Holds one token.
+    pub fn new(text: &str) -> Self {
+        let tokens = Self::default();
+        tokens.renew(text);
+        tokens
+    }
+
+    /// Adds a token, to be tried before the others. The newest one again changes nothing.
+    pub fn renew(&self, text: &str) {
+        // One that was read from a file may still have the file's line end and byte order mark.
+        let (text, mut all) = (text.trim_start_matches('\u{feff}').trim(), self.held());
+        if all.last().is_some_and(|newest| *newest.text == *text) {
+            return;
+        }
+        let number = all.last().map_or(0, |newest| newest.number + 1);
+        let same = all.extract_if(.., |held| *held.text == *text).next();
+        if all.len() == KEPT {
+            // A login service's error text is no JWT, and must not push out a token that is only untried.
+            let worth =
+                |it: &Held| (it.expires.is_some(), !it.is_doubted, it.text.split('.').count() == 3);
+            let least = (0..KEPT).min_by_key(|at| worth(&all[*at])).expect("there are some");
+            all.remove(least);
+        }
+        all.push(Held {
+            number,
+            text: text.into(),
+            expires: same.and_then(|it| it.expires),
+            is_doubted: false,
+        });
+    }
+
+    /// Takes in an edge's word on a token. One that it accepts replaces all before it.
+    fn note(&self, judged: &Held) {
+        let mut all = self.held();
+        if let Some(at) = all.iter().position(|held| held.number == judged.number) {
+            all[at] = judged.clone();
+            all.drain(..if judged.is_doubted { 0 } else { at });
+        }
+    }
+
+    fn held(&self) -> MutexGuard<'_, Vec<Held>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
 
 impl Token {
-    pub fn new(text: String) -> Self {
-        let held = vec![Held { text: trimmed(&text).to_owned(), refusal: None }];
-        Self { held, is_renewed: false, awaited: None }
-    }
-
-    pub fn for_hello(&mut self) -> String {
-        self.is_renewed = false;
-        self.sendable()
-    }
-
-    /// Takes up another token, and returns whether the download was waiting for it.
-    pub fn renew(&mut self, text: &str, outbox: &mut Outbox) -> bool {
-        let text = trimmed(text);
-        if self.held.last().is_some_and(|newest| newest.text == text) {
-            return false;
+    pub fn new(text: &str) -> Self {
+        let (accepted, refused, shown, next_renewal, is_renewed, warned, awaited) =
+            Default::default();
+        Self {
+            tokens: Tokens::new(text),
+            accepted,
+            refused,
+            shown,
+            next_renewal,
+            is_renewed,
+            warned,
+            awaited,
         }
-        self.held.retain(|held| held.refusal.is_none() && held.text != text);
-        self.held.drain(..self.held.len().saturating_sub(KEPT - 1));
-        self.held.push(Held { text: text.to_owned(), refusal: None });
-        self.is_renewed = true;
-        outbox
-            .commands
-            .push_back(Command::Send(Message::Own(Request::RenewToken(self.sendable()))));
+    }
+
+    pub fn for_hello(&mut self, now: Time) -> String {
+        let newest = || self.tokens.held().last().cloned().expect("a console has a token");
+        let best = self.best(now).unwrap_or_else(newest);
+        self.is_renewed = false;
+        self.show(best)
+    }
+
+    /// Shows a renewal to the edge, if it `is_connected`, and warns of expiry. Returns whether a
+    /// token has come that the download was waiting for.
+    pub fn run(&mut self, now: Time, is_connected: bool, outbox: &mut Outbox) -> bool {
+        self.warn(now, outbox);
+        let Some(best) = self.best(now) else { return false };
+        let is_newer = self.shown.as_ref().is_some_and(|shown| best.number > shown.number);
+        if is_connected && is_newer && now >= self.next_renewal {
+            (self.is_renewed, self.next_renewal) = (true, now + RENEWAL_GAP);
+            let renewal = Request::RenewToken(self.show(best));
+            outbox.commands.push_back(Command::Send(Message::Own(renewal)));
+        }
         self.awaited.take().is_some()
+    }
+
+    /// Warns once of each token, and returns when it next has to.
+    pub fn warn(&mut self, now: Time, outbox: &mut Outbox) -> Option<Time> {
+        let renewal = self.best(now).filter(|best| best.expires.is_some());
+        let Held { text, expires, .. } = renewal.or(self.accepted.clone())?;
+        let expires = expires?;
+        let earliest = match &self.warned {
+            Some((last, _)) if *last == text => return None,
+            Some((_, at)) => *at + WARNING_GAP.min((expires - *at) / 2),
+            None => now,
+        };
+        if now < earliest || expires - now > EXPIRY_WARNING {
+            return Some(earliest.max(now + (expires - now).saturating_sub(EXPIRY_WARNING)));
+        }
+        self.warned = Some((text, now));
+        outbox.event(Event::TokenExpiring {
+            left: Duration::from_secs((expires - now).as_secs_f64().round() as u64),
+        });
+        None
+    }
+
+    /// Whether it has a renewal whose expiry it can only learn by showing it to an edge.
+    pub fn has_untried(&self, now: Time) -> bool {
+        let last = self.accepted.as_ref().map_or(u64::MAX, |accepted| accepted.number);
+        self.best(now).is_some_and(|best| best.number > last && best.expires.is_none())
+    }
+
+    /// An edge has accepted the token with this mark, which has so long left.
+    pub fn accept(&mut self, now: Time, mark: u64, left: Duration) {
+        let Some(shown) = self.shown.as_mut().filter(|it| token_mark(&it.text) == mark) else {
+            return;
+        };
+        (shown.expires, shown.is_doubted, self.is_renewed) =
+            (Some(now + left.min(LONGEST_LIFE)), false, false);
+        self.tokens.note(shown);
+        self.refused.retain(|(number, _)| *number > shown.number);
+        self.accepted = Some(shown.clone());
+    }
+
+    /// An edge has warned of the token that it has in use. That corrects the console's own count.
+    pub fn expiring(&mut self, now: Time, left: Duration) {
+        let is_answered = !self.is_renewed || self.accepted.is_none();
+        if let Some(shown) = self.shown.as_ref().filter(|_| is_answered) {
+            self.accept(now, token_mark(&shown.text), left.min(EXPIRY_WARNING));
+        }
     }
 
     /// How long a refusal of the token may hold the download up, unless it ends it. Zero means that
     /// there is another token to try. One that is wrong from the start is a mistake that waiting
     /// will not mend.
     pub fn refused(&mut self, now: Time, reason: Refusal, has_begun: bool) -> Option<Duration> {
-        if !reason.needs_another_token() && reason != Refusal::TokenNotYetValid {
-            return None;
-        }
+        let is_early = reason == Refusal::TokenNotYetValid;
+        let shown = self.shown.clone().filter(|_| reason.needs_another_token() || is_early)?;
         if self.is_renewed {
             return Some(Duration::ZERO);
         }
-        let shown = self.current();
-        self.held[shown].refusal = Some(reason);
-        if self.held.iter().all(|held| held.refusal.is_some()) {
+        if matches!(reason, Refusal::BadToken | Refusal::TokenExpired) {
+            self.tokens.note(&Held { is_doubted: true, ..shown.clone() });
+        }
+        let expires = self.candidates().filter_map(|held| held.expires).max().unwrap_or(now);
+        let again = is_early.then(|| now + EARLY_PAUSE.max((expires - now) / 2));
+        let kept = Vec::from_iter(self.candidates().map(|held| held.number));
+        self.refused.retain(|(number, _)| *number != shown.number && kept.contains(number));
+        self.refused.push((shown.number, again));
+        if self.best(now).is_none() {
             // An early token's time may have come since it was refused.
-            self.held.iter_mut().for_each(|held| {
-                held.refusal.take_if(|refusal| *refusal == Refusal::TokenNotYetValid);
-            });
-            if reason == Refusal::TokenNotYetValid {
+            self.refused.retain(|(_, again)| again.is_none());
+            if is_early {
                 return None;
             }
         }
-        if self.held.iter().any(|held| held.refusal.is_none()) {
+        if self.best(now).is_some() {
             return Some(Duration::ZERO);
         }
         let may_pass = has_begun || reason == Refusal::TokenExpired;
@@ -96,39 +230,67 @@ impl Token {
         self.awaited.filter(|(_, until)| now >= *until).map(|(reason, _)| reason)
     }
 
-    fn current(&self) -> usize {
-        self.held.iter().rposition(|held| held.refusal.is_none()).unwrap_or(self.held.len() - 1)
+    fn candidates(&self) -> impl Iterator<Item = Held> + use<> {
+        self.accepted.clone().into_iter().chain(self.tokens.held().clone())
+    }
+
+    fn best(&self, now: Time) -> Option<Held> {
+        let is_out = |held: &Held| {
+            self.refused
+                .iter()
+                .any(|(it, again)| *it == held.number && again.is_none_or(|at| now < at))
+        };
+        let all = self.tokens.held();
+        let usable = self.accepted.iter().chain(all.iter()).filter(|held| !is_out(held));
+        usable.max_by_key(|held| (!held.is_doubted, held.number)).cloned()
     }
 
     /// One that is too long for a message goes empty, so that the edge refuses the token and not the console.
-    fn sendable(&self) -> String {
-        let text = &self.held[self.current()].text;
-        if text.len() <= MAX_TOKEN_LEN { text.clone() } else { String::new() }
+    fn show(&mut self, held: Held) -> String {
+        let text = &self.shown.insert(held).text;
+        if text.len() <= MAX_TOKEN_LEN { text.to_string() } else { String::new() }
     }
-}
-
-/// A token that was read from a file may still have the file's line end and byte order mark.
-fn trimmed(text: &str) -> &str {
-    text.trim_start_matches('\u{feff}').trim()
 }
 
 #[cfg(test)]
 mod tests {
-    use Refusal::{BadToken, TokenExpired, TokenNotYetValid};
+    use Refusal::{BadToken, NotEntitled, TokenExpired, TokenNotYetValid};
 
     use super::*;
+    use crate::outbox::Output;
 
     const AT_ONCE: Option<Duration> = Some(Duration::ZERO);
 
+    fn at(seconds: u64) -> Time {
+        Time(Duration::from_secs(seconds))
+    }
+
     fn renewed(texts: &[&str]) -> Token {
-        let mut token = Token::new(texts[0].into());
-        texts[1..].iter().for_each(|text| _ = token.renew(text, &mut Outbox::default()));
+        let token = Token::new(texts[0]);
+        texts[1..].iter().for_each(|text| token.tokens.renew(text));
         token
     }
 
     /// The token that the next hello shows, and the wait after an edge refuses that.
     fn refuse(token: &mut Token, reason: Refusal) -> (String, Option<Duration>) {
-        (token.for_hello(), token.refused(Time::default(), reason, true))
+        (token.for_hello(at(0)), token.refused(at(0), reason, true))
+    }
+
+    /// The token that a hello shows at this second, which an edge accepts for so many.
+    fn accept(token: &mut Token, second: u64, life: u64) -> String {
+        let shown = token.for_hello(at(second));
+        token.accept(at(second), token_mark(&shown), Duration::from_secs(life));
+        shown
+    }
+
+    fn warns(token: &mut Token, second: u64) -> bool {
+        let mut outbox = Outbox::default();
+        token.warn(at(second), &mut outbox);
+        matches!(outbox.pop(), Some(Output::Event(Event::TokenExpiring { .. })))
+    }
+
+    fn another_download(token: &Token) -> Token {
+        Token { tokens: token.tokens.clone(), ..Token::new("") }
     }
 
     #[test]
@@ -136,9 +298,9 @@ mod tests {
         let mut token = renewed(&["first", "\u{feff}good\r\n", "cut", "damaged"]);
         assert_eq!(refuse(&mut token, BadToken), ("damaged".into(), AT_ONCE));
         assert_eq!(refuse(&mut token, BadToken), ("cut".into(), AT_ONCE));
-        assert_eq!(token.for_hello(), "good");
-        for text in ["a", "b", "c", "d", "e"] {
-            token.renew(text, &mut Outbox::default());
+        assert_eq!(token.for_hello(at(0)), "good");
+        for text in ["a", "b", "c", "d", "e", "f", "g", "h", "i"] {
+            token.tokens.renew(text);
             assert_eq!(refuse(&mut token, BadToken), (text.into(), AT_ONCE));
         }
         assert_eq!(refuse(&mut token, TokenExpired), ("good".into(), AT_ONCE));
@@ -153,6 +315,56 @@ mod tests {
         assert_eq!(refuse(&mut token, TokenExpired), ("old".into(), AT_ONCE));
         // The edge's own time to retry applies, so the console does not spin.
         assert_eq!(refuse(&mut token, TokenNotYetValid), ("early".into(), None));
-        assert_eq!((token.for_hello().as_str(), token.is_awaited()), ("early", false));
+        assert_eq!((token.for_hello(at(0)).as_str(), token.is_awaited()), ("early", false));
+    }
+
+    #[test]
+    fn no_run_of_untried_renewals_pushes_out_the_accepted_token_or_a_likely_one() {
+        let mut token = renewed(&["accepted"]);
+        accept(&mut token, 0, 3600);
+        token.tokens.renew("a.likely.one");
+        (0..100).for_each(|number| token.tokens.renew(&format!("error {number}")));
+        let mut later = another_download(&token);
+        let shown = Vec::from_iter((0..KEPT).map(|_| refuse(&mut later, BadToken).0));
+        assert_eq!(shown[KEPT - 2..], ["a.likely.one", "accepted"]);
+    }
+
+    #[test]
+    fn a_download_keeps_its_own_token_when_a_newer_one_is_for_other_titles() {
+        let mut token = renewed(&["both"]);
+        accept(&mut token, 0, 3600);
+        token.tokens.renew("other");
+        assert_eq!(accept(&mut another_download(&token), 0, 3600), "other");
+        assert_eq!(refuse(&mut token, NotEntitled), ("other".into(), AT_ONCE));
+        assert_eq!(token.for_hello(at(0)), "both");
+    }
+
+    #[test]
+    fn an_early_renewal_is_shown_again_before_the_old_token_ends_with_no_second_warning() {
+        let mut token = renewed(&["old"]);
+        accept(&mut token, 0, 60);
+        assert!(warns(&mut token, 0));
+        token.tokens.renew("early");
+        assert_eq!(refuse(&mut token, TokenNotYetValid), ("early".into(), AT_ONCE));
+        assert_eq!(accept(&mut token, 1, 59), "old");
+        assert!(!warns(&mut token, 1));
+        assert_eq!((1..60).find(|second| token.has_untried(at(*second))), Some(30));
+    }
+
+    #[test]
+    fn a_warning_comes_a_minute_ahead_with_no_edge_and_short_tokens_cannot_spin() {
+        for (life, expected) in [(100, &[40, 80][..]), (60, &[0, 15, 30, 45, 60, 75, 90])] {
+            let mut token = renewed(&["first"]);
+            accept(&mut token, 0, life);
+            let renews = |second: &u64| {
+                let is_warned = warns(&mut token, *second);
+                if is_warned {
+                    token.tokens.renew(&second.to_string());
+                    accept(&mut token, *second, life);
+                }
+                is_warned
+            };
+            assert_eq!(Vec::from_iter((0..100).filter(renews)), expected);
+        }
     }
 }

@@ -275,6 +275,16 @@ pub enum Notice {
     /// Replaces the receipt that the console shows in its hellos.
     #[n(21)]
     Receipt(#[n(0)] Receipt),
+    /// Answers a hello or a renewal whose token is good. It comes before any other answer.
+    #[n(22)]
+    TokenAccepted {
+        /// The first 8 bytes of the token's BLAKE3 hash, big-endian.
+        #[n(0)]
+        mark: u64,
+        /// How long from now it expires, by the fleet's time of day.
+        #[n(1)]
+        left: Duration,
+    },
     /// Concerns relays.
     #[n(30)]
     Relay(#[n(0)] RelayNotice),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +12,16 @@ use crate::refusal::Refusal;
 
 /// The most token keys in a fleet. A token that names none is tried against each of its algorithm.
 pub const MAX_TOKEN_KEYS: usize = 16;
+
+/// An application is warned this long before its token expires.
+pub const EXPIRY_WARNING: Duration = Duration::from_secs(60);
+/// A token that has longer left is said to have this long.
+pub const LONGEST_LIFE: Duration = Duration::from_secs(1 << 32);
+
+/// How an edge names a token to its console: the first 8 bytes of its BLAKE3 hash, big-endian.
+pub fn token_mark(token: &str) -> u64 {
+    u64::from_be_bytes(Fingerprint::of(token.as_bytes()).0)
+}
 
 /// The keys that a fleet trusts, each by its [`TokenKey::id`].
 pub type TokenKeys = BTreeMap<Fingerprint, TokenKey>;

@@ -11,14 +11,16 @@ use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayKey;
-use tidecast_wire::token::{Claims, Fingerprint, TokenKeys};
+use tidecast_wire::token::{
+    Claims, EXPIRY_WARNING, Fingerprint, LONGEST_LIFE, TokenKeys, token_mark,
+};
 
-use super::connections::{Connections, Tell};
+use super::connections::{Connections, SessionId, Tell};
 use crate::base::moment::Moment;
 use crate::base::tuning::RENEWAL_COST;
 
 /// A console is warned this many seconds before its token expires.
-const WARNING_SECONDS: u64 = 60;
+const WARNING_SECONDS: u64 = EXPIRY_WARNING.as_secs();
 
 pub(super) struct Identity {
     pub console: ConsoleId,
@@ -99,6 +101,14 @@ impl Identity {
         }
         *self = Self { renewals: self.renewals, ..renewed };
         Ok(())
+    }
+
+    /// Tells the console that `token`, which it has just shown, is good, and for how long.
+    pub fn confirm(&self, token: &str, session_id: SessionId, connections: &mut dyn Connections) {
+        let left = Duration::from_secs(self.expires.saturating_sub(connections.wall_clock()));
+        let accepted =
+            Notice::TokenAccepted { mark: token_mark(token), left: left.min(LONGEST_LIFE) };
+        connections.tell(session_id, &ToConsole::Own(accepted));
     }
 
     /// Whether its token is still good, at this many seconds since 1970.

@@ -191,6 +191,7 @@ impl SessionTable {
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
                 in_service(moment, &self.fleet_view, connections)
                     .and_then(|()| Identity::accept((&token, name), moment.catalogue, connections))
+                    .inspect(|who| who.confirm(&token, session_id, connections))
                     .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
             }
             (
@@ -214,12 +215,14 @@ impl SessionTable {
             (Some(Entry::Unadmitted { .. }), _) => Err(Refusal::Misbehaved),
             (Some(Entry::Waiting(waiter, rest)), Message::Own(Request::RenewToken(token))) => {
                 *rest = Rest::default();
-                waiter.identity.renew(&token, moment, connections)
+                let renewed = waiter.identity.renew(&token, moment, connections);
+                renewed.map(|()| waiter.identity.confirm(&token, session_id, connections))
             }
             // It only checks that the edge is there, which the acknowledgement shows.
             (Some(Entry::Waiting(..)), _) => return,
             (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
-                session.identity.renew(&token, moment, connections)
+                let renewed = session.identity.renew(&token, moment, connections);
+                renewed.map(|()| session.identity.confirm(&token, session_id, connections))
             }
             (Some(Entry::Admitted(session)), Message::Own(Request::Stalled(_)))
                 if session.due().is_some() && may_be_stale(&self.fleet_view, connections) =>

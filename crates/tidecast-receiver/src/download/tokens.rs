@@ -1,0 +1,29 @@
+//! Has a download act on the tokens that its application gives it.
+
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
+use super::DownloadState;
+use crate::outbox::Failure;
+
+impl DownloadState {
+    /// Replaces the token.
+    pub fn renew_token(&mut self, now: Time, token: &str) {
+        self.token.tokens.renew(token);
+        self.follow_token(now);
+    }
+
+    pub(super) fn follow_token(&mut self, now: Time) {
+        if self.token.run(now, self.connection.is_some(), &mut self.outbox) {
+            self.stall.refused(now, Duration::ZERO);
+        }
+        if let Some(reason) = self.token.given_up(now) {
+            self.fail(Failure::Refused(reason));
+        }
+    }
+
+    pub(crate) fn warn_of_expiry(&mut self, now: Time) -> Option<Time> {
+        self.token.warn(now, &mut self.outbox)
+    }
+}
