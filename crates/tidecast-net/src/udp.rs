@@ -31,13 +31,36 @@ pub fn bind(address: SocketAddr, buffer: usize) -> io::Result<UdpSocket> {
 
 /// Binds `count` sockets that share one address, and fails if anything else holds it.
 pub fn bind_shared(address: SocketAddr, count: usize, buffer: usize) -> io::Result<Vec<UdpSocket>> {
+    share(address, count, || open(address, buffer))
+}
+
+/// The same, beside sockets of the other family on that port. `[::]` would otherwise take IPv4 too.
+pub(crate) fn bind_one_family(
+    address: SocketAddr,
+    count: usize,
+    buffer: usize,
+) -> io::Result<Vec<UdpSocket>> {
+    share(address, count, || {
+        let socket = open(address, buffer)?;
+        address.is_ipv6().then(|| socket.set_only_v6(true)).transpose()?;
+        Ok(socket)
+    })
+}
+
+fn share(
+    address: SocketAddr,
+    count: usize,
+    open: impl Fn() -> io::Result<Socket>,
+) -> io::Result<Vec<UdpSocket>> {
     // Sharing is switched on only after the first bind, so a second process can't quietly take half the traffic.
-    let first = bind(address, buffer)?;
+    let first = open()?;
+    bind_to(&first, address)?;
+    let first = UdpSocket::from(first);
     setsockopt(&first, sockopt::ReusePort, &(count > 1))?;
     let address = first.local_addr()?;
     let mut sockets = vec![first];
     for _ in 1..count {
-        let socket = open(address, buffer)?;
+        let socket = open()?;
         socket.set_reuse_port(true)?;
         bind_to(&socket, address)?;
         sockets.push(socket.into());

@@ -7,9 +7,10 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use tidecast_console::{
-    BlockReader, BlockSet, ConsoleProfile, Download, Error, Event, Layout, Line, Options,
-    ProvenBlock, Scratch, ScratchFile, Sink, SinkError, Sockets,
+    BlockReader, BlockSet, ConsoleProfile, Download, EdgeAddress, Error, Event, Layout, Line,
+    Options, ProvenBlock, Scratch, ScratchFile, Sink, SinkError, Sockets,
 };
+use tidecast_sender::CurrentLease;
 use tidecast_store::Replica;
 
 use crate::stock::{Job, Kind, Stock};
@@ -18,6 +19,8 @@ const POLL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Filler {
     pub profile: ConsoleProfile,
+    /// It names the fleet's present edges, which may have replaced all of the profile's.
+    pub lease: CurrentLease,
     pub credential: String,
     pub sockets: &'static dyn Sockets,
     pub stock: Arc<Stock>,
@@ -31,8 +34,10 @@ impl Filler {
                 thread::sleep(POLL);
                 continue;
             };
+            let mut profile = self.profile.clone();
+            profile.edges.extend(self.lease.get().edges.iter().copied().map(EdgeAddress::Ip));
             let download = Download::new(Options {
-                profile: self.profile.clone(),
+                profile,
                 token: self.credential.clone(),
                 name: job.title.name.clone(),
                 multicast: job.kind == Kind::Fill,

@@ -8,6 +8,7 @@
 mod caches;
 mod fill;
 mod https;
+mod repeats;
 mod run;
 mod stock;
 mod uplink;

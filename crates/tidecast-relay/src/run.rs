@@ -25,6 +25,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::caches::Caches;
 use crate::fill::Filler;
 use crate::https::Chunks;
+use crate::repeats::Repeats;
 use crate::stock::Stock;
 use crate::uplink::Uplink;
 
@@ -158,11 +159,11 @@ async fn serve(
         credential: credential.clone(),
         stock: stock.clone(),
         stats,
-        lease,
+        lease: lease.clone(),
         caches,
         prefers_https: https_server.as_ref().is_some_and(|server| server.has_bbr),
     };
-    let filler = Filler { profile: on(filling), credential, sockets, stock };
+    let filler = Filler { profile: on(filling), lease, credential, sockets, stock };
     let (stops, runtime) = ([stop.clone(), stop.clone()], tokio::runtime::Handle::current());
     let [stop_uplink, stop_filler] = stops;
     threads.push(spawn("uplink", move || uplink.run(sockets, &stop_uplink))?);
@@ -173,7 +174,9 @@ async fn serve(
     tracing::info!(%key, address = %config.listen, "the relay has started");
     ready();
 
+    let mut repeats = https_server.as_ref().map(|_| Repeats::default());
     while !threads.iter().any(JoinHandle::is_finished) {
+        chunks.holders.note_repeats(now(), repeats.as_mut().map_or(0, Repeats::take));
         chunks.holders.sweep(now());
         tokio::select! {
             _ = terminate.recv() => break,

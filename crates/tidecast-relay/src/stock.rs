@@ -38,6 +38,7 @@ struct State {
     /// The titles to hold, the newest first. Until an edge has said, nothing is deleted.
     wanted: Option<Vec<ListedTitle>>,
     left_out: usize,
+    swept: Option<Instant>,
     copies: HashMap<Layout, Copy>,
     failed: HashMap<Layout, Failure>,
     running: HashMap<Layout, (Kind, Control)>,
@@ -98,7 +99,7 @@ impl Stock {
             titles,
             stored_bytes: self.store.layouts().iter().map(Replica::bytes_of).sum(),
             damaged_blocks: state.copies.values().map(|copy| copy.replica.damaged_blocks()).sum(),
-            disk_failing: state.failed.values().any(|failure| failure.is_the_disks),
+            disk_failing: state.is_disk_failing(),
             ..RelayState::default()
         }
     }
@@ -118,6 +119,7 @@ impl Stock {
                 Err(error) => tracing::error!(%error, "can't delete a copy"),
             }
         }
+        self.delete_strays(&wanted);
         let spare = self.size.saturating_sub(distinct(&wanted).iter().map(Replica::bytes_of).sum());
         // A new title's copy may need the room that older ones' rows take.
         if !lock(&self.state).cancel_beyond(spare) {
@@ -144,6 +146,19 @@ impl Stock {
         let state = &mut *lock(&self.state);
         state.running.remove(&job.title.layout);
         state.note(job.title.layout, is_the_disks);
+    }
+
+    /// Copies that it could not open or delete earlier take room too.
+    fn delete_strays(&self, wanted: &[ListedTitle]) {
+        let mut state = lock(&self.state);
+        if state.swept.is_none_or(|at| at.elapsed() >= RETRY) {
+            state.swept = Some(Instant::now());
+            drop(state);
+            let kept = Vec::from_iter(wanted.iter().map(|title| title.layout));
+            if let Err(error) = self.store.delete_unopened(&kept) {
+                tracing::error!(%error, "can't delete a copy");
+            }
+        }
     }
 
     fn rows_of(&self, layout: &Layout) -> PathBuf {
@@ -195,6 +210,11 @@ impl State {
             Some(is_the_disks) => self.failed.insert(layout, Failure { retry_at, is_the_disks }),
             None => self.failed.remove(&layout),
         };
+    }
+
+    /// A copy that is whole again needs no download, so none would clear its failure.
+    fn is_disk_failing(&self) -> bool {
+        self.failed.iter().any(|(layout, it)| it.is_the_disks && self.need(layout).is_some())
     }
 
     fn is_resting(&self, layout: &Layout) -> bool {

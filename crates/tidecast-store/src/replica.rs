@@ -45,6 +45,16 @@ impl Store {
         Ok(Replica { store: self.clone(), object, held: held.into() })
     }
 
+    /// Deletes the copies on disk that it does not have open, other than those to be `kept`.
+    pub fn delete_unopened(&self, kept: &[Layout]) -> Result<(), Error> {
+        let (_reshaping, folder) = (lock(&self.0.reshaping), &self.0.disk.folder);
+        let mut strays = folder.list()?;
+        strays.retain(|layout| !kept.contains(layout) && !self.entries().contains_key(layout));
+        let remove = |it| folder.remove_partial(it).and_then(|()| folder.remove_whole(it));
+        // One that still can't be deleted keeps no other there.
+        strays.iter().map(remove).fold(Ok(()), Result::and).map_err(Error::at(&folder.path))
+    }
+
     /// Deletes a relay's copy of an object.
     pub fn delete(&self, layout: &Layout) -> Result<(), Error> {
         let _reshaping = lock(&self.0.reshaping);

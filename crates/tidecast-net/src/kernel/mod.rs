@@ -48,7 +48,7 @@ impl Sockets for KernelSockets {
         shards: u8,
     ) -> io::Result<Vec<Socket>> {
         settings(network)?;
-        let others = udp::bind_shared(other, shards.into(), SOCKET_BUFFER)?;
+        let others = udp::bind_one_family(other, shards.into(), SOCKET_BUFFER)?;
         let both = |(socket, other): (KernelSocket, _)| {
             Socket::new(KernelSocket { other_family: Some(prepared(other)?), ..socket })
         };

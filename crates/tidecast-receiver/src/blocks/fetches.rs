@@ -46,6 +46,8 @@ pub(crate) struct Fetches {
     allowed_bps: Option<f64>,
     hashes: Hashes,
     last_piece: Option<Time>,
+    /// When the block that is arriving from the present source began to.
+    arriving_since: Option<Time>,
 }
 
 enum Hashes {
@@ -72,6 +74,7 @@ impl Fetches {
             allowed_bps: None,
             hashes: Hashes::Partial(Vec::new(), false),
             last_piece: None,
+            arriving_since: None,
         }
     }
 
@@ -146,14 +149,16 @@ impl Fetches {
 
     /// Sends the orders that have built up, and the pace at which to answer them.
     pub fn send(&mut self, now: Time, allowance_bps: f64, outbox: &mut Outbox) {
-        let source =
-            self.sources.choose(now, Orders { any: self.on_order() > 0, allowance_bps }, outbox);
+        let is_coming = self.last_piece.is_some_and(|at| now - at < STEADY_SPAN);
+        let arriving_since = self.arriving_since.filter(|_| is_coming);
+        let orders = Orders { any: self.on_order() > 0, arriving_since, allowance_bps };
+        let source = self.sources.choose(now, orders, outbox);
         if source != self.source {
             self.recall(outbox);
             let unsent = BTreeSet::from_iter(self.unsent.iter().copied());
             self.unsent.splice(..0, self.on_order.difference(&unsent).copied());
             (self.source, self.allowed_bps, self.partial[1].0) = (source, None, None);
-            self.last_relayed = None;
+            (self.last_relayed, self.arriving_since) = (None, None);
         }
         let Some(source) = source else { return };
         let has_moved = |told: f64| (allowance_bps - told).abs() > 0.05 * told;
@@ -236,6 +241,9 @@ impl Fetches {
         }
         bytes.extend_from_slice(piece);
         self.last_piece = (end < length).then_some(now);
+        if self.source == Some(source) {
+            self.arriving_since = self.last_piece.map(|now| self.arriving_since.unwrap_or(now));
+        }
         if end < length {
             return Ok(None);
         }
@@ -314,6 +322,7 @@ impl Fetches {
     }
 
     fn forget_orders(&mut self) {
+        self.arriving_since = None;
         self.on_order.clear();
         self.unsent.clear();
         self.ordered_rows.fill(0);

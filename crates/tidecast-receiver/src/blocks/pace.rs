@@ -60,6 +60,16 @@ impl Pace {
         self.steps.back_mut().into_iter().for_each(|step| step.1 += bytes);
     }
 
+    /// Whether a new source has so far been slow for any line, with so many bits still on their way.
+    /// It takes a whole step to tell.
+    pub fn has_begun_poorly(&self, now: Time, allowance_bps: f64, slack_bits: u64) -> Option<bool> {
+        let elapsed = Some(now - self.steps.front()?.0).filter(|elapsed| *elapsed >= STEP)?;
+        let bytes: usize = self.steps.iter().map(|step| step.1).sum();
+        let allowed_bps = self.steps.iter().map(|step| step.2).fold(allowance_bps, f64::min);
+        let poor_bps = self.expected_bps.min(self.slowest_line_bps).min(allowed_bps);
+        Some(((8 * bytes as u64 + slack_bits) as f64) < SLOW * poor_bps * elapsed.as_secs_f64())
+    }
+
     /// Judges the source at the end of each step. An edge's unicast is scarce, so with no other
     /// relay to try, one is left only if it is slow for any line.
     pub fn judge(

@@ -1,7 +1,9 @@
 //! Which source of blocks takes a console's orders: a relay that its edge has named, or the edge.
 //!
 //! A relay that fails in any way is rested, and the next is dialled. Orders wait for that only a
-//! moment, and then go to the edge until some relay has accepted the console.
+//! moment, and then go to the edge until some relay has accepted the console. Accepting is
+//! no proof, since caches that share a slow origin all do that. So the relay after a failed one is on
+//! *probation*, and if it sends too little, the edge takes over for a while.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -25,11 +27,14 @@ const SILENCE: (Duration, u64) = (Duration::from_millis(1100), 24_000);
 const ACCEPTANCE: Duration = Duration::from_millis(700);
 /// How long orders wait for a relay. With [`SILENCE`], this bounds what a failure costs.
 const GRACE: Duration = Duration::from_millis(1400);
-/// A relay that has failed rests about this long, doubled for each failure in a row up to so many.
-/// After that many, a relay that works is no longer left for it.
-const REST: (Duration, u32) = (Duration::from_secs(4), 3);
-/// A slow one rests this many times as long, since only using it shows whether it still is.
-const SLOW_RESTS: u32 = 8;
+/// How long after a failure the next relay must be sending well, and for how long none is dialled if not.
+const PROBATION: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
+/// A relay that has failed rests about the first time, doubled for each failure in a row, up to about
+/// the second. One that is slow or wrong rests that long at once, since only using it shows whether
+/// it still is.
+const REST: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(32));
+/// A change of source loses the block that is arriving, so it can wait once that has taken this long.
+const BLOCK_BEGUN: Duration = Duration::from_millis(250);
 /// How often a console looks whether a relay's time is up.
 const WATCH: Duration = Duration::from_millis(100);
 
@@ -55,6 +60,8 @@ pub(crate) enum RelayFault {
 #[derive(Clone, Copy)]
 pub(super) struct Orders {
     pub any: bool,
+    /// When the block that is arriving began to.
+    pub arriving_since: Option<Time>,
     pub allowance_bps: f64,
 }
 
@@ -74,6 +81,11 @@ pub(crate) struct Sources {
     /// The source that was last chosen, and since when orders have had none.
     chosen: Option<Source>,
     waiting_since: Option<Time>,
+    /// When a relay failed, until another has shown that it works.
+    failed_at: Option<Time>,
+    next_dial: Time,
+    /// Whether the edge has named a better relay than the present one.
+    has_better: bool,
     last_wanted: Time,
     pace: Pace,
 }
@@ -111,6 +123,9 @@ impl Sources {
             dials: 0,
             chosen,
             waiting_since,
+            failed_at: None,
+            next_dial: Time::default(),
+            has_better: false,
             last_wanted: Time::default(),
             pace: Pace::new(slowest_line_bps),
         }
@@ -146,12 +161,7 @@ impl Sources {
         self.rests.retain(|_, rest| now - rest.until < MEMORY);
         let current = self.visit.as_ref().map(|visit| visit.relay.key);
         let mut better = named.iter().take_while(|it| Some(it.key) != current);
-        let is_worth_a_try = |it: &NamedRelay| {
-            self.rests.get(&it.key).is_none_or(|rest| now >= rest.until && rest.failures < REST.1)
-        };
-        if better.any(is_worth_a_try) {
-            self.visit = None;
-        }
+        self.has_better = better.any(|relay| self.is_rested(now, relay.key));
         if let Some(visit) = &mut self.visit {
             match named
                 .iter()
@@ -182,13 +192,17 @@ impl Sources {
         let failures = self.rests.get(&relay.key).map_or(0, |rest| rest.failures);
         // Tickets differ at random, so a crowd does not come back together.
         let spread = 0.5 + f32::from(relay.ticket.tag[0]) / 256.0;
-        let rest = (REST.0 * (1 << failures.min(REST.1))).mul_f32(spread);
         let rest = match fault {
-            RelayFault::Lied => MEMORY,
-            RelayFault::Slow => rest * SLOW_RESTS,
-            RelayFault::Unavailable => rest,
+            RelayFault::Unavailable => REST.1.min(REST.0 * (1 << failures.min(8))),
+            RelayFault::Slow | RelayFault::Lied => REST.1,
         };
-        self.rests.insert(relay.key, Rest { until: now + rest, fault, failures: failures + 1 });
+        if self.chosen != Some(Source::Edge) {
+            self.failed_at.get_or_insert(now);
+        }
+        self.rests.insert(
+            relay.key,
+            Rest { until: now + rest.mul_f32(spread), fault, failures: failures + 1 },
+        );
     }
 
     /// A new edge must be asked again, as the last may have left a question unanswered.
@@ -240,7 +254,7 @@ impl Sources {
         // No source is to blame for a time with no orders, or one that the console slept through.
         if !orders.any || rested > SILENCE.0 / 2 {
             self.visit.iter_mut().for_each(|visit| visit.heard = now);
-            self.waiting_since = None;
+            (self.waiting_since, self.failed_at) = (None, None);
             self.pace.restart(now);
         }
         if !orders.any {
@@ -249,9 +263,17 @@ impl Sources {
         self.last_wanted = now;
         self.judge(now, orders.allowance_bps);
         let is_asking = self.ask(now, outbox);
+        let is_mid_block = orders.arriving_since.is_some_and(|since| now - since > BLOCK_BEGUN);
+        if !is_mid_block && std::mem::take(&mut self.has_better) {
+            self.visit = None;
+        }
+        // A relay that has failed before may do so again, and on a slow line no block would ever end.
+        let can_wait = is_mid_block && self.chosen == Some(Source::Edge);
         if self.visit.is_none()
             && let Some(&relay) = self.candidate(now)
+            && !(can_wait && self.rests.contains_key(&relay.key))
         {
+            self.has_better = false;
             let (is_accepted, owed, requests) = Default::default();
             self.visit
                 .insert(Visit { relay, is_accepted, heard: now, owed, requests })
@@ -260,12 +282,13 @@ impl Sources {
         }
         let may_wait = self.chosen != Some(Source::Edge)
             && (is_asking || self.visit.is_some())
-            && now - self.waiting_since.unwrap_or(now) < GRACE;
+            && now - self.failed_at.or(self.waiting_since).unwrap_or(now) < GRACE;
         let source = match &self.visit {
             Some(visit) if visit.is_accepted => Some(Source::Relay(self.dials)),
             _ => (!may_wait).then_some(Source::Edge),
         };
         self.waiting_since = source.is_none().then(|| self.waiting_since.unwrap_or(now));
+        self.failed_at.take_if(|_| source == Some(Source::Edge));
         if std::mem::replace(&mut self.chosen, source) != source {
             self.pace.restart(now);
         }
@@ -295,6 +318,16 @@ impl Sources {
             }
         }
         let Some(source) = self.chosen else { return };
+        if self.failed_at.is_some_and(|at| now - at >= PROBATION.0)
+            && source == Source::Relay(self.dials)
+            && let Some(is_poor) = self.pace.has_begun_poorly(now, allowance_bps, SILENCE.1)
+        {
+            if is_poor {
+                self.next_dial = now + PROBATION.1;
+                return self.fail(now, RelayFault::Slow);
+            }
+            self.failed_at = None;
+        }
         let (is_relay, has_other) = (source != Source::Edge, self.candidate(now).is_some());
         match self.pace.judge(now, allowance_bps, (is_relay, has_other)) {
             Some(Verdict::Slow) => self.fail(now, RelayFault::Slow),
@@ -307,6 +340,7 @@ impl Sources {
     }
 
     fn pardon_slow(&mut self) {
+        self.next_dial = Time::default();
         self.rests.retain(|_, rest| rest.fault != RelayFault::Slow);
     }
 
@@ -317,9 +351,12 @@ impl Sources {
     /// The best relay to dial next.
     fn candidate(&self, now: Time) -> Option<&NamedRelay> {
         let current = self.visit.as_ref().map(|visit| visit.relay.key);
-        let is_free =
-            |key| current != Some(key) && self.rests.get(&key).is_none_or(|rest| now >= rest.until);
+        let is_free = |key| current != Some(key) && self.is_rested(now, key);
         self.named.iter().find(|relay| is_free(relay.key)).filter(|_| self.has_fresh_tickets(now))
+    }
+
+    fn is_rested(&self, now: Time, key: RelayKey) -> bool {
+        now >= self.next_dial && self.rests.get(&key).is_none_or(|rest| now >= rest.until)
     }
 }
 

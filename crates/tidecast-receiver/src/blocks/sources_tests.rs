@@ -13,6 +13,8 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::{NamedRelay, RelayKey, RelayNotice, RelayRequest, Ticket, relayed_len};
 use tidecast_wire::time::Time;
 
+use super::sources::{Orders, RelayFault, Sources};
+use crate::outbox::Outbox;
 use crate::{Command, DownloadState, Output, Settings};
 
 /// The line carries a block in each tick, and so the object in 20 s.
@@ -51,6 +53,8 @@ enum Kind {
 struct Outcome {
     lost: Duration,
     from_edge: u32,
+    /// The tick of the first of those.
+    first_from_edge: Option<u32>,
     /// The relay that it ended at.
     last_relay: Option<u8>,
 }
@@ -60,6 +64,16 @@ fn obey(request: Request, orders: &mut VecDeque<BlockIndex>) {
         Request::Fetch(blocks) => orders.extend(blocks),
         Request::CancelFetches => orders.clear(),
         _ => {}
+    }
+}
+
+fn relay(index: u8) -> NamedRelay {
+    NamedRelay {
+        address: ([192, 0, 2, index], 4433).into(),
+        key: RelayKey([index; 32]),
+        ticket: Ticket { sequence: 1, holder: 1, rate_bps: u64::MAX, tag: [128; 16] },
+        is_cache: false,
+        prefers_https: false,
     }
 }
 
@@ -94,13 +108,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
     };
     download.hear_edge(now, Message::Own(Notice::Offer(offer.into()))).unwrap();
     download.resume(BlockSet::empty(BLOCKS).into());
-    let named = (0..kinds.len() as u8).map(|index| NamedRelay {
-        address: ([192, 0, 2, index], 4433).into(),
-        key: RelayKey([index; 32]),
-        ticket: Ticket { sequence: 1, holder: 1, rate_bps: u64::MAX, tag: [128; 16] },
-        is_cache: false,
-        prefers_https: false,
-    });
+    let (named, mut first_from_edge) = ((0..kinds.len() as u8).map(relay), None);
     let (mut at_edge, mut at_relay, mut from_edge) = (VecDeque::new(), (0, VecDeque::new()), 0);
     let (mut chances, mut last) = (0, None);
     for tick in 0..100 * BLOCKS {
@@ -117,6 +125,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
                     return Outcome {
                         lost: TICK * slowdown * (chances - BLOCKS),
                         from_edge,
+                        first_from_edge,
                         last_relay,
                     };
                 }
@@ -143,6 +152,7 @@ fn download(kinds: &[Kind], slowdown: u32) -> Outcome {
         let relay = relay.map(|(dial, relay)| (dial, kinds[usize::from(relay.key.0[0])]));
         if let Some(block) = has_room.then(|| at_edge.pop_front()).flatten() {
             from_edge += 1;
+            first_from_edge.get_or_insert(tick);
             download.hear_edge(now, whole(&blocks[block as usize])).unwrap();
         }
         let Some((dial, kind)) = relay else { continue };
@@ -223,6 +233,31 @@ fn the_edge_takes_over_within_3_s_once_every_relay_has_failed() {
                 outcome.lost < MOST_LOST && outcome.from_edge > BLOCKS / 2,
                 "{kinds:?}: {outcome:?}"
             );
+        }
+    }
+}
+
+#[test]
+fn the_edge_takes_over_within_3_s_from_caches_that_share_a_slow_origin() {
+    let outcome = download(&[Kind::Slows; 4], 1);
+    assert!(outcome.first_from_edge < Some(ONSET + 150), "{outcome:?}");
+}
+
+#[test]
+fn a_relay_that_keeps_failing_in_any_way_is_still_tried_every_minute() {
+    for fault in [RelayFault::Unavailable, RelayFault::Slow, RelayFault::Lied] {
+        let layout = Layout::new(lone_block_hash(&[0]), 1, 14).unwrap();
+        let (mut sources, mut last_tried) = (Sources::new(layout, 1e6), 0);
+        for tenth in 0..6000 {
+            let now = Time(Duration::from_millis(100 * tenth));
+            sources.name(now, vec![relay(0)]);
+            let orders = Orders { any: true, arriving_since: None, allowance_bps: 1e6 };
+            sources.choose(now, orders, &mut Outbox::default());
+            if sources.relay().is_some() {
+                last_tried = tenth;
+                sources.fail(now, fault);
+            }
+            assert!(tenth - last_tried < 600, "{fault:?}");
         }
     }
 }

@@ -136,6 +136,7 @@ impl ChannelSender {
             } => {
                 let (hears_me, standing) =
                     (hears.contains(&self.me), Standing { impaired, missed_percent, unheard });
+                self.shared.stats.relays.hear_edge(now, from);
                 self.peers.hear(
                     from,
                     Peer { heard: now, hears_me, ready, standing, lacks, vouches, connections },

@@ -149,8 +149,10 @@ impl Attachment {
     /// Its share of the links below a relay's.
     pub fn relay_share_bps(&self, relays_link: LinkIndex) -> u64 {
         let below = self.hops.iter().take_while(|hop| hop.link != relays_link);
-        let share =
-            |hop: &Hop| self.table.state(hop.link).relay_share_bps(2 * self.counted.0.line_bps);
+        let share = |hop: &Hop| {
+            let part = hop.part.map(|part| part.link).unwrap_or_default();
+            self.table.state(hop.link).relay_share_bps(&part, 2 * self.counted.0.line_bps)
+        };
         below.map(share).fold(u64::MAX, u64::min)
     }
 

@@ -20,7 +20,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::base::count::Count;
 use crate::base::lock::lock;
 
-/// A relay that has not reported to its edge for this long is down.
+/// A relay that has not reported to its edge for this long is down, as is one whose edge has been
+/// silent for as long. One that outlives its edge has found another by then.
 const RELAY_SILENCE: Duration = Duration::from_millis(3500);
 /// How often an edge tells the others of its relays, and how long they believe it.
 const REPEAT: Duration = Duration::from_secs(5);
@@ -93,6 +94,8 @@ pub struct Relays {
 struct Table {
     map: Option<Arc<NetworkMap>>,
     up: BTreeMap<RelayKey, Known>,
+    /// When each other edge was last heard.
+    edges: BTreeMap<EdgeId, Time>,
 }
 
 #[derive(Debug)]
@@ -135,7 +138,7 @@ impl Relays {
 
     /// Takes in a relay's report, which came through another `edge` or straight to this one.
     pub(crate) fn note(&self, now: Time, edge: Option<EdgeId>, key: RelayKey, state: RelayState) {
-        let Table { map, up } = &mut *lock(&self.table);
+        let Table { map, up, .. } = &mut *lock(&self.table);
         let Some(relay) = map.as_ref().and_then(|map| map.relay_or_cache(key)) else { return };
         let same = up.get(&key).filter(|known| known.state.titles == state.titles);
         self.version.add(same.is_none().into());
@@ -144,6 +147,10 @@ impl Relays {
         });
         let next_telling = told.map_or(now, |known| known.next_telling);
         up.insert(key, Known { state, heard: now, edge, next_telling });
+    }
+
+    pub(crate) fn hear_edge(&self, now: Time, edge: EdgeId) {
+        lock(&self.table).edges.insert(edge, now);
     }
 
     pub(crate) fn hear(&self, now: Time, from: EdgeId, RelayItem { key, state }: RelayItem) {
@@ -165,7 +172,9 @@ impl Relays {
             (table.up.len(), table.map.as_ref().map(Arc::as_ptr) == map.map(Arc::as_ptr));
         table.map = map.cloned();
         table.up.retain(|&key, known| {
-            let is_up = now - known.heard < known.edge.map_or(RELAY_SILENCE, |_| MEMORY);
+            let its_edge = known.edge.and_then(|edge| table.edges.get(&edge).copied());
+            let vouched = known.heard.max(its_edge.unwrap_or_default());
+            let is_up = now - vouched < RELAY_SILENCE && now - known.heard < MEMORY;
             if known.edge.is_none() && (!is_up || now >= known.next_telling) {
                 known.next_telling = now + REPEAT;
                 items.push(RelayItem { key, state: is_up.then(|| known.state.clone()) });
@@ -185,7 +194,7 @@ impl Relays {
         (name, title): (&Name, &Title),
         Asking { current, https, now }: Asking,
     ) -> Vec<Choice> {
-        let Table { map, up } = &*lock(&self.table);
+        let Table { map, up, .. } = &*lock(&self.table);
         let Some(map) = map.as_ref().filter(|map| !map.relays().is_empty()) else {
             return Vec::new();
         };

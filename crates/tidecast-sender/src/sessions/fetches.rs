@@ -65,6 +65,20 @@ pub(super) fn wire_bits(bytes: usize) -> u64 {
     bytes as u64 * 8 * 21 / 20
 }
 
+/// How many of the bits that a connection sends have been booked.
+#[derive(Default)]
+pub(super) struct PaidBits(u64);
+
+impl PaidBits {
+    /// The bits to book for a turn of so many bytes. What the connection has sent beyond its bookings
+    /// is mostly repeats, and is booked with them.
+    pub fn book(&mut self, bytes: usize, sent_bits: u64) -> u64 {
+        let (bits, unpaid_bits) = (wire_bits(bytes), sent_bits.saturating_sub(self.0));
+        self.0 += bits + unpaid_bits;
+        bits + unpaid_bits.min(bits)
+    }
+}
+
 impl Fetches {
     pub fn new(layout: Layout, slowest_line_bps: u64) -> Self {
         let (hashes, blocks, offset, channel_bps, sent, recent, pacer) = Default::default();

@@ -19,6 +19,7 @@ use crate::links::{self, Class};
 
 /// How far a console may run ahead of its ticket's rate. One that keeps to that never waits.
 const BURST: Duration = Duration::from_millis(500);
+const FRAME_BITS: u64 = 8 * 1514;
 
 /// The holders of tickets who have lately asked for blocks.
 pub struct Holders {
@@ -81,6 +82,11 @@ impl Holders {
         let booking =
             permit.booking.get_or_insert_with(|| port.book(now, Class::Bulk, permit.bits));
         port.turn(now, Class::Bulk, *booking)
+    }
+
+    /// Books the port for so many full packets that TCP has sent again.
+    pub fn note_repeats(&self, now: Time, packets: u64) {
+        self.shared.port.book(now, Class::Bulk, packets * FRAME_BITS);
     }
 
     /// Gives back the places of those who have been idle for so long that they have hung up.

@@ -1,5 +1,6 @@
 //! An edge's dealings with relays: the leases of those that report to it, and consoles' tickets.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -89,8 +90,13 @@ impl RelaySession {
         self.heard = now;
         let is_its_own = |cache: &&Relay| cache.origin == Some(self.key);
         for (key, consoles) in caches {
-            if map.relay_or_cache(key).filter(is_its_own).is_some() {
-                let titles = state.titles.clone();
+            if let Some(cache) = map.relay_or_cache(key).filter(is_its_own) {
+                let mut titles = state.titles.clone();
+                if cache.title_prefix.is_some() {
+                    let allowed = catalogue.titles.iter().filter(|(name, _)| cache.may_hold(name));
+                    let allowed = BTreeSet::from_iter(allowed.map(|(_, title)| title.number));
+                    titles.retain(|number| allowed.contains(number));
+                }
                 relays.note(now, None, key, RelayState { titles, consoles, ..Default::default() });
             }
         }

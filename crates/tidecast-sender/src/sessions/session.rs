@@ -19,7 +19,7 @@ use tidecast_wire::time::Time;
 
 use super::admission::{edges, released, standing};
 use super::connections::{Connections, SessionId, Tell};
-use super::fetches::{Fetches, wire_bits};
+use super::fetches::{Fetches, PaidBits, wire_bits};
 use super::grants::Grants;
 use super::identity::Identity;
 use super::keyring::Keyring;
@@ -63,8 +63,7 @@ pub(super) struct Session {
 struct Turn {
     /// The bytes that its links have been booked for.
     bytes: usize,
-    /// How many of the bits that its connection sends have been booked.
-    paid_bits: u64,
+    paid: PaidBits,
     /// How many it had acknowledged at the last look, and how many of its turns' it still had not.
     acknowledged_bits: u64,
     owed_bits: u64,
@@ -221,6 +220,8 @@ impl Session {
                     moment,
                     &shared.stats.relays,
                 )));
+                // The next console's ticket must allow for this one's.
+                self.attachment.update(now, self.needs(now));
             }
             Message::Own(Request::Allow(bps)) => self
                 .fetches
@@ -349,14 +350,10 @@ impl Session {
         now
     }
 
-    /// What the connection has sent beyond its bookings is mostly repeats, and is booked with the
-    /// next turn.
     fn book(&mut self, now: Time, shared: &SharedState, sent_bits: u64) {
         self.turn.bytes = self.fetches.quantum(self.attachment.fair_rate_bps());
-        let bits = wire_bits(self.turn.bytes);
-        let unpaid_bits = sent_bits.saturating_sub(self.turn.paid_bits);
-        self.turn.paid_bits += bits + unpaid_bits;
-        self.attachment.book(now, &shared.port, self.fetches.class(), bits + unpaid_bits.min(bits));
+        let bits = self.turn.paid.book(self.turn.bytes, sent_bits);
+        self.attachment.book(now, &shared.port, self.fetches.class(), bits);
     }
 
     fn join(

@@ -14,7 +14,7 @@ use tidecast_wire::relay::{Lease, RelayNotice, RelayRequest, Ticket};
 use tidecast_wire::time::Time;
 
 use super::connections::{Connections, SessionId, Tell};
-use super::fetches::{Fetches, wire_bits};
+use super::fetches::{Fetches, PaidBits};
 use super::service::Service;
 use super::strain::Strain;
 use super::turns::Turns;
@@ -79,6 +79,7 @@ struct Visit {
     ticket_bps: u64,
     /// The turn that it has booked at the port, and that turn's bytes.
     booking: Option<(links::Ticket, usize)>,
+    paid: PaidBits,
     last_served: Time,
 }
 
@@ -130,6 +131,7 @@ impl TicketTable {
                 asked_bps: lease.slowest_line_bps,
                 ticket_bps: 0,
                 booking: None,
+                paid: PaidBits::default(),
                 last_served: now,
             }));
             connections.tell(session_id, &ToConsole::Own(Notice::Relay(RelayNotice::Accepted)));
@@ -215,7 +217,8 @@ impl Visit {
         }
         let (place, bytes) = *self.booking.get_or_insert_with(|| {
             let bytes = self.fetches.quantum(fair_bps);
-            (shared.port.book(now, Class::Bulk, wire_bits(bytes)), bytes)
+            let bits = self.paid.book(bytes, connections.sent_bits(session_id));
+            (shared.port.book(now, Class::Bulk, bits), bytes)
         });
         let turn = shared.port.turn(now, Class::Bulk, place);
         if turn > now {

@@ -320,6 +320,51 @@ fn other_edges_hear_at_once_that_a_relay_is_up_or_down_and_seldom_otherwise() {
 }
 
 #[test]
+fn a_relay_that_dies_with_its_edge_is_down_at_the_others_within_5_s() {
+    let (mut shard, mut other) = (edge_with(vec![relay(0, 1, 1)]), Edge::new(1, room_for(1)));
+    set_relays(&mut other, vec![relay(0, 1, 1)]);
+    (0..10).for_each(|_| other.tick());
+    shard.run_until(400);
+    for heartbeat in shard.edge.heartbeats.drain(..) {
+        other.channel_sender.hear(other.now, EdgeId(1), &heartbeat);
+    }
+    let is_up = |other: &Edge| other.stats.relays.statuses(&other.catalogue)[0].state.is_some();
+    assert!(is_up(&other));
+    (0..490).for_each(|_| other.tick());
+    assert!(!is_up(&other));
+}
+
+#[test]
+fn a_cache_lists_no_title_outside_its_prefix() {
+    let (origin, title_prefix) = (Some(key_and_credential(0).0), "other/".parse().ok());
+    let mut shard = edge_with(vec![relay(0, 0, 1)]);
+    set_relays(
+        &mut shard.edge,
+        vec![relay(0, 0, 1), Relay { origin, title_prefix, ..relay(1, 1, 10) }],
+    );
+    shard.run_until(1000);
+    let state = RelayState { titles: vec![0], ..RelayState::default() };
+    let (sent, caches) = (shard.edge.now, vec![(key_and_credential(1).0, 0)]);
+    ask(&mut shard, RELAY, RelayRequest::Report { sent, state, caches });
+    let statuses = shard.edge.stats.relays.statuses(&shard.edge.catalogue);
+    let titles = statuses.iter().map(|it| it.state.is_some().then_some(it.titles.len()));
+    assert_eq!(Vec::from_iter(titles), [Some(1), Some(0)]);
+}
+
+#[test]
+fn a_consoles_first_ticket_allows_for_itself_and_for_those_just_before_it() {
+    let mut shard = edge_with(vec![relay(0, 0, 100)]);
+    (0..40).for_each(|console| _ = shard.hello(console, &console.to_string()));
+    for console in 0..40 {
+        let rate_bps = named(&mut shard, console)[0].ticket.rate_bps;
+        assert!(
+            rate_bps <= PROVIDER.narrowest_link_bps / (console as u64 + 1),
+            "{console}: {rate_bps}"
+        );
+    }
+}
+
+#[test]
 fn a_relay_keeps_its_consoles_to_their_shares_of_the_links_below_it() {
     let (mut shard, mut serving) =
         (edge_with(vec![relay(0, 0, 100), relay(1, 1, 100)]), Serving::new());
