@@ -146,15 +146,14 @@ impl LinkState {
     }
 
     /// What a relay may send down it to a console that could take `demand_bps`: an even share, or
-    /// more while the others can't take theirs. That console counts in place of the `part` that it has.
+    /// what the others can't take, if that is more. That console counts in place of the `part` that it has.
     pub fn relay_share_bps(&self, part: &LinkUsage, demand_bps: u64) -> u64 {
         // A ticket lasts for seconds, so it goes by the counts of now and not of the last division.
         let mut rest = self.own;
         rest.remove(part);
         self.others.values().for_each(|(_, usage)| rest.add(usage));
-        let met = self.unicast_bps as f64 / (rest.demand_bps + demand_bps).max(1) as f64;
         let even_bps = self.unicast_bps / u64::from(rest.fetching + 1);
-        even_bps.max((demand_bps as f64 * met.min(1.0)) as u64)
+        even_bps.max(demand_bps.min(self.unicast_bps.saturating_sub(rest.demand_bps)))
     }
 
     pub fn has_room_for_handshake(&self, now: Time) -> bool {
