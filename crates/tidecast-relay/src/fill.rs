@@ -8,7 +8,7 @@ use std::{fs, io, thread};
 
 use tidecast_console::{
     BlockReader, BlockSet, ConsoleProfile, Download, EdgeAddress, Error, Event, Layout, Line,
-    Options, ProvenBlock, Scratch, ScratchFile, Sink, SinkError, Sockets,
+    Options, Progress, ProvenBlock, Scratch, ScratchFile, Sink, SinkError, Sockets,
 };
 use tidecast_sender::CurrentLease;
 use tidecast_store::Replica;
@@ -66,7 +66,8 @@ fn fetch(download: Download, Job { title, kind, replica, rows }: &Job) -> Option
     });
     match outcome {
         Ok(summary) => {
-            tracing::info!(title, unicast_bytes = summary.progress.unicast_bytes, "downloaded");
+            let Progress { multicast_bytes, unicast_bytes, .. } = summary.progress;
+            tracing::info!(title, multicast_bytes, unicast_bytes, "downloaded");
             None
         }
         Err(Error::Cancelled) => None,

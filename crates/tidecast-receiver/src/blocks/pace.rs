@@ -62,12 +62,21 @@ impl Pace {
 
     /// Whether a new source has so far been slow for any line, with so many bits still on their way.
     /// It takes a whole step to tell.
-    pub fn has_begun_poorly(&self, now: Time, allowance_bps: f64, slack_bits: u64) -> Option<bool> {
+    pub fn has_begun_poorly(
+        &mut self,
+        now: Time,
+        allowance_bps: f64,
+        slack_bits: u64,
+    ) -> Option<bool> {
         let elapsed = Some(now - self.steps.front()?.0).filter(|elapsed| *elapsed >= STEP)?;
         let bytes: usize = self.steps.iter().map(|step| step.1).sum();
         let allowed_bps = self.steps.iter().map(|step| step.2).fold(allowance_bps, f64::min);
         let poor_bps = self.expected_bps.min(self.slowest_line_bps).min(allowed_bps);
-        Some(((8 * bytes as u64 + slack_bits) as f64) < SLOW * poor_bps * elapsed.as_secs_f64())
+        let [rate_bps, most_bps] =
+            [0, slack_bits].map(|more| (8 * bytes as u64 + more) as f64 / elapsed.as_secs_f64());
+        let is_poor = most_bps < SLOW * poor_bps;
+        self.left_bps = is_poor.then_some(rate_bps).or(self.left_bps);
+        Some(is_poor)
     }
 
     /// Judges the source at the end of each step. An edge's unicast is scarce, so with no other

@@ -290,6 +290,7 @@ impl Sources {
         self.waiting_since = source.is_none().then(|| self.waiting_since.unwrap_or(now));
         self.failed_at.take_if(|_| source == Some(Source::Edge));
         if std::mem::replace(&mut self.chosen, source) != source {
+            tracing::debug!(?source, allowance_bps = orders.allowance_bps, "moving the orders");
             self.pace.restart(now);
         }
         source

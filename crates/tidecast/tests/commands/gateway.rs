@@ -113,9 +113,7 @@ impl<'a> Gateway<'a> {
 
     /// The values of one field in its log.
     pub fn logged(&self, field: &str) -> Vec<u64> {
-        let printed = self.process.printed();
-        let value = |word: &str| word.strip_prefix(field)?.strip_prefix('=')?.parse().ok();
-        printed.split_whitespace().filter_map(value).collect()
+        self.process.logged(field)
     }
 }
 

@@ -182,6 +182,12 @@ impl Running {
         fs::read_to_string(&self.log).unwrap()
     }
 
+    /// The values of one field in its log.
+    pub fn logged(&self, field: &str) -> Vec<u64> {
+        let value = |word: &str| word.strip_prefix(field)?.strip_prefix('=')?.parse().ok();
+        self.printed().split_whitespace().filter_map(value).collect()
+    }
+
     /// The processes that `up` says it started: the fabric, then the edges.
     pub fn children(&self) -> Vec<Pid> {
         let pid = |rest: &str| Pid::from_raw(rest.split([',', '\n']).next()?.parse().ok()?);

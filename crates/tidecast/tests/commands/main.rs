@@ -12,6 +12,7 @@ mod gateway;
 mod harness;
 mod library;
 mod missing_multicast;
+mod old_stores;
 mod planning;
 mod real_homes;
 mod real_multicast;

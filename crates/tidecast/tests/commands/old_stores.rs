@@ -13,7 +13,10 @@ const PART_BYTES: u64 = 20_000_003;
 /// With a new fleet that has the same titles.
 fn unpack() -> (Workdir, Running) {
     let work = Workdir::new();
-    work.tool("tar", &["-xf", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/stores-3.tar.xz")]);
+    work.tool(
+        "tar",
+        &["-xf", concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/stores-3.tar.xz")],
+    );
     let rates = "--backbone 1Gbit --slowest-line 8Mbit --fastest-line 16Mbit";
     work.run(&format!("init --dir fleet {rates} --interface lo 127.0.0.2"));
     let edge = work.start("edge --config fleet/edge-0/edge.toml");
@@ -32,7 +35,10 @@ fn a_gateways_store_of_version_3_opens_whole() {
         assert_eq!(gateway.hash("whole"), work.hash("whole"));
         assert_eq!(gateway.logged("missing_bytes"), [0; 0], "the store had all of it");
         assert_eq!(gateway.hash("part"), work.hash("part"));
-        assert!(gateway.logged("missing_bytes")[0] < PART_BYTES * 2 / 3, "the store had rows of it");
+        assert!(
+            gateway.logged("missing_bytes")[0] < PART_BYTES * 2 / 3,
+            "the store had rows of it"
+        );
     });
 }
 

@@ -294,7 +294,11 @@ fn expiry_ends_a_consoles_keys_and_a_renewal_brings_them_back() {
     while refusals.is_empty() || Some(tidecast_net::now()) < last_key_ends {
         match events.recv_timeout(Duration::from_millis(100)) {
             Ok(Event::Key { ends, .. }) => {
-                assert_eq!(refusals, [], "a key came after the refusal");
+                // A layer that it joins later is given the keys that it already holds.
+                assert!(
+                    refusals.is_empty() || Some(ends) <= last_key_ends,
+                    "a key came after the refusal"
+                );
                 last_key_ends = last_key_ends.max(Some(ends));
             }
             Ok(Event::TokenExpiring { .. }) => warnings += 1,
