@@ -8,7 +8,7 @@ use std::{fs, io, thread};
 
 use tidecast_console::{
     BlockReader, BlockSet, ConsoleProfile, Download, EdgeAddress, Error, Event, Layout, Line,
-    Options, Progress, ProvenBlock, Scratch, ScratchFile, Sink, SinkError, Sockets,
+    Options, ProvenBlock, Scratch, ScratchFile, Sink, SinkError, Sockets,
 };
 use tidecast_sender::CurrentLease;
 use tidecast_store::Replica;
@@ -59,15 +59,16 @@ fn fetch(download: Download, Job { title, kind, replica, rows }: &Job) -> Option
     let (copy, title) =
         (Copy { replica: replica.clone(), layout: title.layout }, title.name.as_str());
     tracing::info!(title, ?kind, "downloading");
-    let outcome = download.run(&mut ReplicaSink { copy, rows }, &mut |event| {
-        if let Event::NoMulticast(cause) = event {
-            tracing::warn!(%cause, "no multicast reaches this relay");
-        }
+    let mut held_bytes = None;
+    let outcome = download.run(&mut ReplicaSink { copy, rows }, &mut |event| match event {
+        Event::NoMulticast(cause) => tracing::warn!(%cause, "no multicast reaches this relay"),
+        Event::Progress(progress) => _ = held_bytes.get_or_insert(progress.received_bytes),
+        _ => {}
     });
     match outcome {
         Ok(summary) => {
-            let Progress { multicast_bytes, unicast_bytes, .. } = summary.progress;
-            tracing::info!(title, multicast_bytes, unicast_bytes, "downloaded");
+            let unicast_bytes = summary.progress.unicast_bytes;
+            tracing::info!(title, held_bytes, unicast_bytes, "downloaded");
             None
         }
         Err(Error::Cancelled) => None,

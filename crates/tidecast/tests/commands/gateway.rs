@@ -215,11 +215,14 @@ fn a_clients_pause_and_its_limit_reach_the_line() {
     let before = gateway.wait_for_quiet();
     let mut client = gateway.connect();
     client.write_all(b"GET /limited HTTP/1.0\r\n\r\n").unwrap();
-    for _ in 0..150 {
-        client.read_exact(&mut [0; 40_000]).unwrap();
+    // It reads 400 kB/s at most, for 15 s. Once its limit is known it gets only drips, so it must not wait
+    // for a number of bytes.
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(15) {
+        assert!(client.read(&mut [0; 40_000]).unwrap() > 0);
         sleep(Duration::from_millis(100));
     }
-    // The line would have carried 75 MB. The client has taken 6, and buffers hold some more.
+    // The line would have carried 75 MB. The client has taken up to 6, and buffers hold some more.
     let carried = gateway.wait_for_quiet() - before;
     assert!(carried < 30_000_000, "{carried}");
 }

@@ -55,8 +55,7 @@ fn a_relays_store_of_version_3_opens_whole() {
         wait_to_hold(&work, 0, &["part", "whole"]);
         relay.wait_to_print("downloaded");
         assert!(!relay.printed().contains("title=\"whole\""), "{}", relay.printed());
-        let fetched = relay.logged("multicast_bytes")[0] + relay.logged("unicast_bytes")[0];
-        assert!(fetched < PART_BYTES * 2 / 3, "{}", relay.printed());
+        assert!(relay.logged("held_bytes")[0] > PART_BYTES / 3, "the store had rows of it");
 
         let before = edge_unicast(&work);
         for name in ["whole", "part"] {
