@@ -336,6 +336,7 @@ impl ChannelSender {
             is_stuttering: self.shared.stats.faults.has(Fault::Stuttering),
             links: self.links.table(),
             loads: EdgeLoads {
+                limit: self.shared.limits.members.min(self.shared.limits.connections),
                 me: Some(self.me),
                 connections: self.peers.loads().chain([own_load]).collect(),
             },

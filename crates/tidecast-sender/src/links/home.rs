@@ -17,6 +17,10 @@ const LARGEST_PIECE: f64 = 1.0 / 64.0;
 /// No console is invited to an edge with more than this many times the mean load, plus so many.
 const FULLEST: (f64, f64) = (1.1, 64.0);
 
+/// Nor does any move from or to an edge that has more than this share of the consoles that it may. A
+/// console gives up its place and its channel before it knows that it has others.
+const ROOM_TO_MOVE: f64 = 0.9;
+
 /// How many consoles each edge has.
 #[derive(Clone, Default)]
 pub(crate) struct EdgeLoads {
@@ -24,6 +28,8 @@ pub(crate) struct EdgeLoads {
     pub me: Option<EdgeId>,
     /// The edges that can serve every title, this one included.
     pub connections: BTreeMap<EdgeId, u64>,
+    /// The most that this edge would put on channels, which the others are taken to match.
+    pub limit: u64,
 }
 
 /// For each link, the hash of its name and its share of all the access links' rate.
@@ -50,7 +56,7 @@ impl Homes {
 
     /// Where a console of this link should move from this edge, if anywhere.
     pub(super) fn better_edge(&self, link: LinkIndex, loads: &EdgeLoads) -> Option<EdgeId> {
-        let (me, loads) = (loads.me?, &loads.connections);
+        let (me, limit, loads) = (loads.me?, loads.limit as f64, &loads.connections);
         let edges = loads.len() as f64;
         let count = (self.0[usize::from(link)].1 * edges / LARGEST_PIECE).ceil() as usize;
         // This is asked at every report, and nearly every console is at home already.
@@ -62,7 +68,8 @@ impl Homes {
         let mean = loads.values().map(|load| *load as f64).sum::<f64>() / edges;
         let emptiest = homes.iter().copied().min_by_key(|edge| loads[edge])?;
         let has_room = loads[&emptiest] as f64 <= mean * FULLEST.0 + FULLEST.1;
-        has_room.then_some(emptiest)
+        let fuller = loads[&emptiest].max(loads.get(&me).copied().unwrap_or(0));
+        (has_room && fuller as f64 <= ROOM_TO_MOVE * limit).then_some(emptiest)
     }
 
     fn rank(&self, link: LinkIndex, edge: EdgeId) -> Reverse<u64> {
@@ -95,7 +102,7 @@ mod tests {
 
     fn even_loads(edges: u16) -> EdgeLoads {
         let connections = (0..edges).map(|edge| (EdgeId(edge), 1000)).collect();
-        EdgeLoads { me: Some(EdgeId(0)), connections }
+        EdgeLoads { me: Some(EdgeId(0)), connections, limit: 2000 }
     }
 
     #[test]
@@ -114,6 +121,13 @@ mod tests {
         let links_of = |edge| before.iter().filter(|home| **home == edge).count();
         assert!((0..24).all(|edge| (350..480).contains(&links_of(edge))));
         assert!(before.iter().zip(&after).all(|(old, new)| old == new || *old == 23));
+    }
+
+    #[test]
+    fn no_console_moves_in_a_fleet_that_is_nearly_full() {
+        let homes = homes(10_000);
+        let moves = |limit| homes.better_edge(7, &EdgeLoads { limit, ..even_loads(24) }).is_some();
+        assert_eq!([1000, 1100, 1200].map(moves), [false, false, true]);
     }
 
     #[test]
