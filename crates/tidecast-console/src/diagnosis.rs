@@ -13,6 +13,8 @@ use crate::{Event, NoMulticast, Wait};
 
 /// Longer than a slow gateway takes to join, or a standby to take over.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Multicast comes back later than unicast after a cut, so unicast must have worked for this long.
+const UNICAST_LEAD: Duration = Duration::from_millis(2500);
 /// More multicast than a home's own chatter, and more unicast than could all be in small packets.
 const EVIDENCE_BYTES: u64 = 30_000;
 /// Sends that have all failed for this long are why no edge answers. It is time to try both families.
@@ -35,9 +37,13 @@ pub(crate) struct Diagnosis {
 struct Silence {
     /// The time spent joined to some group.
     lasted: Duration,
+    /// The part of that time since unicast was seen to work.
+    beside_unicast: Duration,
     /// The machine's count of multicast bytes when it began.
     counted: Option<u64>,
+    /// By UDP, and by TCP, which shows nothing of the packet sizes that pass.
     unicast_bytes: u64,
+    stream_bytes: u64,
     largest_unicast: usize,
     refusal: Option<String>,
     reported: bool,
@@ -84,6 +90,10 @@ impl Diagnosis {
         self.silence.largest_unicast = self.silence.largest_unicast.max(len);
     }
 
+    pub fn heard_stream(&mut self, len: usize) {
+        self.silence.stream_bytes += len as u64;
+    }
+
     /// Returns the cause once in each silence. `path` asks the system, which is done only then.
     pub fn review(&mut self, now: Time, path: impl Fn() -> MulticastPath) -> Option<NoMulticast> {
         let (elapsed, silence) =
@@ -97,7 +107,10 @@ impl Diagnosis {
             silence.counted = Some(path().multicast_bytes);
         }
         // With unicast down too, multicast is not what is wrong.
-        if silence.lasted < PATIENCE || silence.unicast_bytes < EVIDENCE_BYTES {
+        if silence.unicast_bytes.max(silence.stream_bytes) >= EVIDENCE_BYTES {
+            silence.beside_unicast += elapsed.min(PATIENCE / 6);
+        }
+        if silence.lasted < PATIENCE || silence.beside_unicast < UNICAST_LEAD {
             return None;
         }
         silence.reported = true;
@@ -110,14 +123,45 @@ impl Diagnosis {
                 NoMulticast::WrongInterface { joined_on, toward_edges }
             }
             (_, Some(interface), _) if joins_name_no_source => NoMulticast::OldQuerier(interface),
-            _ if silence.largest_unicast < self.packet_len => NoMulticast::PacketSize {
-                channel: self.packet_len,
-                largest: silence.largest_unicast,
-            },
+            _ if silence.largest_unicast < self.packet_len
+                && silence.unicast_bytes > silence.stream_bytes =>
+            {
+                NoMulticast::PacketSize {
+                    channel: self.packet_len,
+                    largest: silence.largest_unicast,
+                }
+            }
             _ if arrived > EVIDENCE_BYTES => {
                 NoMulticast::Firewall { port: self.joined.first()?.port() }
             }
             _ => NoMulticast::NotDelivered,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second in which a cause is given, and that cause, if `hear` runs from the tenth on.
+    fn cause(hear: fn(&mut Diagnosis)) -> Option<(u64, NoMulticast)> {
+        let mut diagnosis = Diagnosis { packet_len: 1400, ..Diagnosis::default() };
+        diagnosis.joined(([232, 0, 0, 1], 4434).into(), Ok(()));
+        (0..60_000).step_by(100).find_map(|millis| {
+            if millis >= 10_000 {
+                (0..100).for_each(|_| hear(&mut diagnosis));
+            }
+            let cause = diagnosis.review(Time(Duration::from_millis(millis)), Default::default);
+            Some((millis / 1000, cause?))
+        })
+    }
+
+    #[test]
+    fn tcp_shows_that_unicast_works_and_nothing_of_packet_sizes() {
+        let by_relay = cause(|it| (it.heard_stream(5000), it.heard_unicast(400)).0);
+        assert_eq!(by_relay, Some((12, NoMulticast::NotDelivered)));
+        let too_large = NoMulticast::PacketSize { channel: 1400, largest: 1200 };
+        assert_eq!(cause(|it| it.heard_unicast(1200)), Some((12, too_large)));
+        assert_eq!(cause(|_| {}), None);
     }
 }

@@ -238,7 +238,7 @@ impl Download {
         let network = |jobs: &mut dyn Jobs| {
             let profile = &self.options.profile;
             let socket = self.sockets.console(&profile.network, first_address(profile)?)?;
-            let resolver = Resolver::new(now(), profile, socket.waker());
+            let resolver = Resolver::new(profile, socket.waker());
             let place = self.line.join(now(), socket.waker());
             let mut client = Client::new(now(), config);
             client.share_tokens(self.control.tokens());

@@ -155,6 +155,9 @@ impl<'a> Driver<'a> {
                 continue;
             }
             self.is_asleep = false;
+            if self.client.poll_lookup(now()) {
+                self.resolver.look_up();
+            }
             self.client.learn_edges(now(), self.resolver.poll(now(), self.is_searching));
             self.client.handle_timeout(now());
             self.take_outputs();
@@ -193,8 +196,13 @@ impl<'a> Driver<'a> {
                     self.client.handle_unicast(datagram.arrived, datagram.from, datagram.bytes);
                 }
             })?;
-            self.streams
-                .receive(&mut |stream, bytes| self.client.handle_stream(now(), stream, bytes));
+            self.streams.receive(&mut |stream, bytes| match bytes {
+                Some([]) => self.client.handle_connected(stream),
+                _ => {
+                    self.diagnosis.heard_stream(bytes.map_or(0, <[u8]>::len));
+                    self.client.handle_stream(now(), stream, bytes);
+                }
+            });
         }
     }
 

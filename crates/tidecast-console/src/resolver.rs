@@ -18,8 +18,6 @@ use tidecast_wire::time::Time;
 const GATHER: Duration = Duration::from_millis(50);
 /// How long the first family has to itself. That is time for a second edge, if the first is dead.
 const HEAD_START: Duration = Duration::from_millis(1500);
-/// While no edge answers, a name is looked up again after a pause that doubles from the first to the second.
-const PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(16));
 
 type Answer = (usize, Vec<SocketAddr>);
 
@@ -40,19 +38,17 @@ pub(crate) struct Resolver {
 struct Name {
     place: usize,
     host: (String, u16),
-    /// When it may be looked up again, or none while it is being.
-    due: Option<Time>,
-    pause: Duration,
+    is_being_looked_up: bool,
 }
 
 impl Resolver {
-    pub fn new(now: Time, profile: &ConsoleProfile, waker: Waker) -> Self {
+    pub fn new(profile: &ConsoleProfile, waker: Waker) -> Self {
         let (mut names, mut found) = (Vec::new(), Vec::new());
         for (place, edge) in profile.edges.iter().cloned().enumerate() {
             match edge {
                 EdgeAddress::Ip(address) => found.push((place, address)),
                 EdgeAddress::Name(host, port) => {
-                    names.push(Name { place, host: (host, port), due: Some(now), pause: PAUSE.0 })
+                    names.push(Name { place, host: (host, port), is_being_looked_up: false })
                 }
             }
         }
@@ -74,16 +70,13 @@ impl Resolver {
     /// The addresses that the client should now learn. It `is_searching` until an edge has answered,
     /// and again whenever none does.
     pub fn poll(&mut self, now: Time, is_searching: bool) -> Vec<SocketAddr> {
-        self.take_answers(now);
-        if is_searching {
-            self.look_up(now);
-        }
+        self.take_answers();
         if self.found.is_empty() {
             return Vec::new();
         }
         let first_found = *self.first_found.get_or_insert(now);
         if self.first_given.is_none() {
-            if now < first_found + GATHER && self.names.iter().any(|name| name.due.is_none()) {
+            if now < first_found + GATHER && self.names.iter().any(|name| name.is_being_looked_up) {
                 return Vec::new();
             }
             (self.first_given, self.is_ipv6_first) = (Some(now), self.first_address().is_ipv6());
@@ -99,8 +92,7 @@ impl Resolver {
     pub fn deadline(&self) -> Option<Time> {
         let gathered = self.first_found.map(|at| at + GATHER);
         let more = self.first_given.map(|at| at + HEAD_START).or(gathered);
-        let lookups = self.names.iter().filter_map(|name| name.due);
-        lookups.chain(more.filter(|_| !self.found.is_empty())).min()
+        more.filter(|_| !self.found.is_empty())
     }
 
     /// The first in the profile's order that this machine has a route to. The system has sorted
@@ -112,11 +104,10 @@ impl Resolver {
         addresses.find(is_reachable).unwrap_or(self.found[0].1)
     }
 
-    fn take_answers(&mut self, now: Time) {
+    fn take_answers(&mut self) {
         for (index, addresses) in self.answers.1.try_iter() {
             let name = &mut self.names[index];
-            name.due = Some(now + name.pause.mul_f32(rand::random_range(0.8..1.2)));
-            name.pause = PAUSE.1.min(2 * name.pause);
+            name.is_being_looked_up = false;
             // A resolver may give an IPv4 address in IPv6's form.
             let plain = |address: SocketAddr| match address.ip().to_canonical() {
                 ip if ip.is_ipv4() => SocketAddr::new(ip, address.port()),
@@ -126,9 +117,10 @@ impl Resolver {
         }
     }
 
-    fn look_up(&mut self, now: Time) {
+    /// Starts to look up each name that is not being looked up already.
+    pub fn look_up(&mut self) {
         for (index, name) in self.names.iter_mut().enumerate() {
-            if name.due.take_if(|due| now >= *due).is_none() {
+            if name.is_being_looked_up {
                 continue;
             }
             let (host, answers, waker) =
@@ -141,9 +133,8 @@ impl Resolver {
                     waker.wake();
                 }
             };
-            if thread::Builder::new().name("tidecast-dns".into()).spawn(lookup).is_err() {
-                name.due = Some(now + name.pause);
-            }
+            name.is_being_looked_up =
+                thread::Builder::new().name("tidecast-dns".into()).spawn(lookup).is_ok();
         }
     }
 }

@@ -8,7 +8,9 @@ use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
 use std::time::{Duration, Instant};
 use std::{iter, thread};
 
+use rustix::io::Errno;
 use rustix::net::sockopt::set_tcp_user_timeout;
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use rustls::{ClientConfig, ClientConnection};
 use tidecast_net::Waker;
 use tidecast_receiver::{StreamCommand, StreamId};
@@ -62,7 +64,8 @@ impl Streams {
         Ok(())
     }
 
-    /// Hands over a bounded amount of what has arrived, and `None` for a stream that has ended.
+    /// Hands over a bounded amount of what has arrived. A stream that has just connected gives no
+    /// bytes, and one that has ended gives `None`.
     pub fn receive(&mut self, each: &mut dyn FnMut(StreamId, Option<&[u8]>)) {
         self.open.retain(|&id, stream| {
             for _ in 0..=BATCH.1 {
@@ -119,11 +122,8 @@ impl Stream {
 
 impl Pump {
     fn run(&self, to: SocketAddr, mut tls: ClientConnection) -> io::Result<()> {
-        let mut socket = TcpStream::connect_timeout(&to, PATIENCE)?;
-        socket.set_nodelay(true)?;
-        socket.set_nonblocking(true)?;
-        set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32)?;
-        let mut is_readable = false;
+        let mut socket = begin_to_connect(to)?;
+        let (mut is_connected, mut has_request, mut is_readable) = (false, false, false);
         loop {
             // Requests are far smaller than any buffer, so a full one is an error.
             let ended = loop {
@@ -131,14 +131,21 @@ impl Pump {
                     Ok(bytes) => tls.writer().write_all(&bytes)?,
                     Err(ended) => break ended,
                 }
+                has_request = true;
             };
-            while tls.wants_write() {
+            while is_connected && has_request && tls.wants_write() {
                 tls.write_tls(&mut socket)?;
             }
             if ended == TryRecvError::Disconnected {
                 return Ok(());
             }
-            if std::mem::take(&mut is_readable) {
+            if !is_connected {
+                is_connected = self.own_waker.wait_to_write(socket.as_fd())?;
+                socket.take_error()?.map_or(Ok(()), Err)?;
+                if is_connected && self.received.send(Vec::new()).is_ok() {
+                    self.owners_waker.wake();
+                }
+            } else if std::mem::take(&mut is_readable) {
                 let mut bytes = Vec::new();
                 let outcome = read(&mut tls, &mut socket, &mut bytes);
                 // The owner may have closed the stream, which the next turn finds.
@@ -150,6 +157,20 @@ impl Pump {
                 is_readable = self.own_waker.wait(iter::once(socket.as_fd()), Duration::MAX)? != 0;
             }
         }
+    }
+}
+
+/// The socket can be written to once it has connected or failed. Until then, closing it ends that.
+fn begin_to_connect(to: SocketAddr) -> io::Result<TcpStream> {
+    let family = if to.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket =
+        TcpStream::from(rustix::net::socket_with(family, SocketType::STREAM, flags, None)?);
+    socket.set_nodelay(true)?;
+    set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32)?;
+    match rustix::net::connect(&socket, &to) {
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(socket),
+        Err(error) => Err(error.into()),
     }
 }
 

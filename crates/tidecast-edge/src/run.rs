@@ -178,11 +178,12 @@ fn start_shards(
         Network::Fabric(_) => (None, sockets),
         Network::Kernel { .. } => {
             let addresses = [address].into_iter().chain(config.ipv6_address);
-            let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();
+            let consoles = u64::from(config.max_connections.unwrap_or(MAX_CONNECTIONS));
             let limits = HttpsLimits {
                 threads: count.div_ceil(4),
                 niceness: InFleet::NICENESS,
-                connections,
+                connections: consoles + tunnels::MARGIN,
+                refusals: tunnels::MARGIN,
             };
             let started = tunnels::start((addresses, sockets), (tls.clone(), limits));
             started

@@ -43,9 +43,21 @@ impl Waker {
             watched[count] = PollFd::from_borrowed_fd(socket, PollFlags::IN);
             count += 1;
         }
+        self.poll(&mut watched[..count], timeout)
+    }
+
+    /// Waits for a wake, or until `socket` can be written to or has failed. Returns whether it was the socket.
+    pub fn wait_to_write(&self, socket: BorrowedFd<'_>) -> io::Result<bool> {
+        let own = PollFd::from_borrowed_fd(self.0.as_fd(), PollFlags::IN);
+        let mut watched = [own, PollFd::from_borrowed_fd(socket, PollFlags::OUT)];
+        Ok(self.poll(&mut watched, LONGEST_WAIT)? != 0)
+    }
+
+    /// The first of `watched` is the waker's own.
+    fn poll(&self, watched: &mut [PollFd<'_>], timeout: Duration) -> io::Result<u32> {
         let timeout =
             Timespec::try_from(timeout.min(LONGEST_WAIT)).expect("an hour fits in a timespec");
-        match poll(&mut watched[..count], Some(&timeout)) {
+        match poll(watched, Some(&timeout)) {
             Ok(_) => {}
             Err(Errno::INTR) => return Ok(0),
             Err(error) => return Err(error.into()),
@@ -53,7 +65,7 @@ impl Waker {
         if !watched[0].revents().is_empty() {
             rustix::io::read(&self.0, &mut [0; 8])?;
         }
-        Ok(watched[1..count]
+        Ok(watched[1..]
             .iter()
             .rev()
             .fold(0, |ready, socket| ready << 1 | u32::from(!socket.revents().is_empty())))

@@ -93,6 +93,11 @@ impl Availability {
         }
     }
 
+    /// The datagram that says this in answer to a probe.
+    pub fn to_answer(self) -> Vec<u8> {
+        [PROBE_STEM, &[self.to_byte()]].concat()
+    }
+
     /// What a datagram says, if it is the answer to a probe.
     pub fn from_answer(datagram: &[u8]) -> Option<Self> {
         match *datagram.strip_prefix(PROBE_STEM)? {
@@ -155,7 +160,7 @@ impl Endpoint {
     /// Tells a console that the edge is there, and how it fares.
     pub fn answer_probe(&mut self, console: SocketAddr, availability: Availability) {
         if self.queued.len() < MAX_ANSWERS {
-            self.queued.push_back((console, [PROBE_STEM, &[availability.to_byte()]].concat()));
+            self.queued.push_back((console, availability.to_answer()));
         }
     }
 

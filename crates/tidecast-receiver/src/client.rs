@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use tidecast_quic::{Availability, Endpoint, PROBE, Transmit};
+use tidecast_quic::{Endpoint, PROBE, Transmit};
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::ids::{BlockIndex, Name};
@@ -17,7 +17,7 @@ use crate::blocks::Holdings;
 use crate::connections::Connections;
 use crate::download::{DownloadState, Settings};
 use crate::event::{Event, Progress, TimeSpent};
-use crate::https::{Heard, StreamCommand, StreamId, Streams, Tunnels};
+use crate::https::{StreamCommand, StreamId, Streams, Tunnels};
 use crate::outbox::Output;
 use crate::policy::{LineUse, Turn};
 use crate::relay_link::RelayLink;
@@ -94,14 +94,20 @@ impl Client {
 
     /// Lets it use HTTPS, for relays and for when UDP gets no answer. With `doubts_udp`, it tries
     /// both from the start. The caller must then carry out every [`Self::poll_stream`] after it has
-    /// sent its datagrams, and pass what arrives to [`Self::handle_stream`].
+    /// sent its datagrams, and pass what comes of it to [`Self::handle_connected`] and [`Self::handle_stream`].
     pub fn allow_https(&mut self, doubts_udp: bool) {
         (self.streams.are_allowed, self.tunnels.doubts_udp) = (true, doubts_udp);
     }
 
-    /// Whether it reaches its edge over HTTPS.
+    /// Whether it last reached an edge over HTTPS.
     pub fn is_tunnelled(&self) -> bool {
-        self.tunnels.are_in_use()
+        self.tunnels.doubts_udp
+    }
+
+    /// Whether to look up the edges' host names now, and pass their addresses to [`Self::learn_edges`].
+    /// That is due at the start, and now and then while no edge answers.
+    pub fn poll_lookup(&mut self, now: Time) -> bool {
+        self.connections.is_lookup_due(now)
     }
 
     /// Adds edges to try, such as those that a host name has turned out to stand for.
@@ -117,10 +123,14 @@ impl Client {
     pub fn handle_unicast(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
         self.download.count_unicast(datagram);
         if !self.relay.handle_datagram(arrived, from, datagram) {
-            let is_probe_answer = Availability::from_answer(datagram).is_some();
-            self.tunnels.heard_udp(from, is_probe_answer, &mut self.streams);
-            self.connections.handle_datagram(arrived, from, datagram);
+            let Self { connections, tunnels, streams, .. } = self;
+            tunnels.receive_udp((arrived, from, datagram), connections, streams);
         }
+    }
+
+    /// Notes that a stream's TCP connection has been made.
+    pub fn handle_connected(&mut self, stream: StreamId) {
+        self.tunnels.connected(stream);
     }
 
     /// Takes in a stream's next bytes, or `None` once it has failed or ended.
@@ -128,10 +138,7 @@ impl Client {
         let Self { download, connections, relay, tunnels, streams, .. } = self;
         bytes.inspect(|bytes| download.count_unicast(bytes));
         relay.handle_stream(now, (stream, bytes), download);
-        tunnels.receive(now, (stream, bytes), streams, &mut |edge, heard| match heard {
-            Heard::Accepted => connections.redial(now, edge),
-            Heard::Datagram(datagram) => connections.handle_datagram(now, edge, datagram),
-        });
+        tunnels.receive(now, (stream, bytes), connections, streams);
     }
 
     /// The next thing to do with a stream.
@@ -157,7 +164,9 @@ impl Client {
             *due = download.run(now);
             connections.obey(now, download);
             connections.dial(now, download);
-            self.tunnels.doubts_udp |= download.reaches_no_edge && self.streams.are_allowed;
+            if self.streams.are_allowed {
+                self.tunnels.run(now, connections, &mut self.streams);
+            }
         }
     }
 
@@ -174,13 +183,13 @@ impl Client {
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let Self { download, connections, relay, tunnels, streams, .. } = self;
         connections.obey(now, download);
-        relay.obey(now, download, (streams, tunnels.are_in_use()));
+        relay.obey(now, download, (streams, tunnels.doubts_udp));
         while let Some(transmit) = connections.poll_transmit(now, buffer) {
             if !tunnels.send(transmit.to, buffer.chunks(transmit.segment_size), streams) {
                 return Some(transmit);
             }
         }
-        if let Some(edge) = tunnels.run(now, streams) {
+        if let Some(edge) = tunnels.tidy(now, connections, streams) {
             PROBE.clone_into(buffer);
             return Some(Transmit { to: edge, segment_size: PROBE.len() });
         }
@@ -189,7 +198,7 @@ impl Client {
 
     /// When [`Self::handle_timeout`] is due if nothing arrives first.
     pub fn poll_timeout(&self) -> Time {
-        [self.connections.deadline(), self.relay.deadline()]
+        [self.connections.deadline(), self.relay.deadline(), self.tunnels.deadline()]
             .into_iter()
             .flatten()
             .fold(self.due, Time::min)

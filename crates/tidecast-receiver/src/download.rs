@@ -99,7 +99,6 @@ pub struct DownloadState {
     congested_at: Time,
     /// What the application was last told of its wait, and when it last had a block or a refusal then.
     told: Option<(Wait, Time)>,
-    pub(crate) reaches_no_edge: bool,
     dropped_packets: u64,
 }
 
@@ -134,7 +133,6 @@ impl DownloadState {
             stall: StallTimer::new(now),
             congested_at: now,
             told: None,
-            reaches_no_edge: false,
             dropped_packets: 0,
         }
     }
@@ -441,8 +439,6 @@ impl DownloadState {
     /// Tells the application why it waits, if it does, and has not been told since its last news.
     pub(crate) fn note_wait(&mut self, now: Time, wait: Option<Wait>) {
         let news = self.last_news();
-        self.reaches_no_edge = matches!(wait, Some(Wait::NoAnswer { .. } | Wait::NoHandshake))
-            && now - news >= WORTH_TELLING;
         if let Some(wait) = wait.filter(|_| now - news >= WORTH_TELLING)
             && self.told.replace((wait, news)) != Some((wait, news))
         {
@@ -456,14 +452,23 @@ impl DownloadState {
         last_progress.max(self.stall.waiting_since).max(self.counted_from)
     }
 
-    /// An edge has said, without a handshake, that it has no room. The next is asked after `rest`.
-    pub(crate) fn turned_away(&mut self, now: Time, rest: Duration) {
+    /// An edge has said, without a handshake, that it has no room, and to ask again after `rest`.
+    /// With no rest, the console is asking another at once.
+    pub(crate) fn turned_away(&mut self, now: Time, rest: Option<Duration>) {
         let last_block = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
         // The slow probes that follow a rest take most of the time that a silence may last.
-        if !rest.is_zero() || now - last_block >= 2 * WORTH_TELLING {
-            let reason = Some(Refusal::Overloaded);
+        let is_news = rest.is_some() || now - last_block >= 2 * WORTH_TELLING;
+        if is_news && !self.is_told_to_wait(now) {
+            let (reason, rest) = (Some(Refusal::Overloaded), rest.unwrap_or_default());
             self.outbox.event(Event::Refused { reason, retry_after: Some(rest) });
             self.stall.wait(now, rest);
+        }
+    }
+
+    /// An edge had no time for a handshake.
+    pub(crate) fn handshake_refused(&mut self, now: Time) {
+        if !self.is_told_to_wait(now) {
+            self.outbox.event(Event::Refused { reason: None, retry_after: None });
         }
     }
 
@@ -477,7 +482,7 @@ impl DownloadState {
     }
 
     /// How long it has been awake with no new block.
-    fn waited(&self, now: Time) -> Duration {
+    pub(crate) fn waited(&self, now: Time) -> Duration {
         let since = self.transfer.as_ref().map_or(self.stall.waiting_since, |t| t.last_progress);
         now - since.max(self.counted_from)
     }

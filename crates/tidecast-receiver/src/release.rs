@@ -14,15 +14,14 @@ use tidecast_wire::time::Time;
 /// One check comes this many seconds before the release, so that those whose edge has gone have
 /// another by then.
 const LAST_CHECK: Range<f64> = 5.0..13.0;
-/// An edge that has made no offer this many seconds after the release is checked on again.
-const OVERDUE: Range<f64> = 4.0..6.0;
+/// An edge that has made no offer this many seconds after the release is checked on again. That
+/// leaves time to find it silent, to try other edges by UDP, and then to open a tunnel.
+const OVERDUE: Range<f64> = 2.0..4.0;
 
 pub(crate) struct ReleaseWait {
     /// The checks around the release, by the console's clock, if the title has a release time.
     checks: Option<[Time; 2]>,
     next_check: Time,
-    /// Whether the edge has yet to acknowledge the last check.
-    pub is_checking: bool,
 }
 
 impl ReleaseWait {
@@ -30,7 +29,7 @@ impl ReleaseWait {
         let mut seconds = |range| Duration::from_secs_f64(rng.random_range(range));
         let at = release.map(|release| now + release.left);
         let checks = at.map(|at| [at - seconds(LAST_CHECK), at + seconds(OVERDUE)]);
-        let mut wait = Self { checks, next_check: now, is_checking: false };
+        let mut wait = Self { checks, next_check: now };
         wait.is_check_due(now);
         wait
     }
@@ -64,6 +63,6 @@ mod tests {
         let checks =
             (0..110).filter(|second| wait.is_check_due(Time(Duration::from_secs(*second))));
         let checks = Vec::from_iter(checks);
-        assert!(matches!(checks[..], [25, 50, 75, 77..=85, 94..=96]), "{checks:?}");
+        assert!(matches!(checks[..], [25, 50, 75, 77..=85, 92..=94]), "{checks:?}");
     }
 }

@@ -18,6 +18,14 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 pub(super) const SHORT_PATIENCE: Duration = Duration::from_millis(700);
 /// An edge that has been no use for this long is left, and one that may be dead is tried again.
 pub(super) const HOPELESS: Duration = Duration::from_secs(20);
+/// A search goes round the whole fleet in this long, so one live edge is found within promise 3's time.
+pub(super) const ROUND: Duration = Duration::from_secs(4);
+/// The first gaps between probes, and those between handshakes, double from this. Consoles that
+/// lose one edge come back spread over as long.
+pub(super) const FIRST_GAP: Duration = Duration::from_millis(300);
+/// The gap between probes on a lossy line. Once the reserve is spent it is twice this, which is
+/// what each console of a fleet of 24 keeps anyway.
+pub(super) const HURRIED_GAP: Duration = Duration::from_millis(80);
 /// So many tries get through a burst of loss. A console fits them into the time that it has left.
 pub(super) const TRIES: u32 = 24;
 /// Once it is owed an answer it asks this often, and faster as its time runs out. That also gets

@@ -143,7 +143,12 @@ async fn serve(
     let https_server = match serving {
         Network::Fabric(_) => None,
         Network::Kernel { .. } => {
-            let limits = HttpsLimits { threads: shards, niceness: 0, connections: MAX_CONSOLES };
+            let limits = HttpsLimits {
+                threads: shards,
+                niceness: 0,
+                connections: MAX_CONSOLES,
+                refusals: 0,
+            };
             let (addresses, chunks) =
                 ([config.listen].into_iter().chain(config.listen_ipv6), chunks.clone());
             let answer = move |request, _| chunks.clone().answer(request);

@@ -38,6 +38,8 @@ pub struct Receiver {
     hashes: Option<Arc<HashList>>,
     /// What the program has passed in since `OPEN`, until the next poll.
     holdings: Option<Holdings>,
+    /// The profile's host names, and those that the program has yet to be asked for in this look-up.
+    names: Vec<(String, u16)>,
     unresolved: Vec<(String, u16)>,
     discards: VecDeque<Generation>,
     decodes: usize,
@@ -168,7 +170,7 @@ pub extern "C" fn tidecast_receiver_tcp_connected(
     receiver: Option<&mut Receiver>,
     connection: u32,
 ) -> Status {
-    guard(|| required(receiver, "receiver").map(|it| it.tcp.connected(connection)))
+    guard(|| required(receiver, "receiver").map(|it| it.tcp.connected(connection, &mut it.client)))
 }
 
 /// Passes in a TCP connection's next bytes. A `length` of 0 says that it has failed or ended.
@@ -332,7 +334,7 @@ pub extern "C" fn tidecast_receiver_free(receiver: Option<Box<Receiver>>) {
 }
 
 impl Receiver {
-    fn new(client: Client, expected: Option<ObjectId>, unresolved: Vec<(String, u16)>) -> Self {
+    fn new(client: Client, expected: Option<ObjectId>, names: Vec<(String, u16)>) -> Self {
         let (layout, hashes, holdings, discards, decodes, has_run) = Default::default();
         let (sending, datagrams, tcp, outcome, is_closed, lent) = Default::default();
         Self {
@@ -341,7 +343,8 @@ impl Receiver {
             layout,
             hashes,
             holdings,
-            unresolved,
+            names,
+            unresolved: Vec::new(),
             discards,
             decodes,
             has_run,
@@ -367,6 +370,9 @@ impl Receiver {
     fn poll(&mut self, now: Time) -> Result<Action> {
         if let Some(holdings) = self.holdings.take() {
             self.client.resume(holdings);
+        }
+        if self.outcome.is_none() && self.unresolved.is_empty() && self.client.poll_lookup(now) {
+            self.unresolved.clone_from(&self.names);
         }
         if let Some((host, port)) = self.unresolved.pop() {
             self.lent.host = c_text(host);

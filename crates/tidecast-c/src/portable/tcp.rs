@@ -19,6 +19,8 @@ pub(super) struct Connections {
 struct Connection {
     tls: ClientConnection,
     is_connected: bool,
+    /// TLS starts only once there is something to send.
+    has_request: bool,
     /// It is closed once what it has to send has gone.
     is_closing: bool,
 }
@@ -35,7 +37,12 @@ impl Connections {
                         Some(tls) => {
                             self.open.insert(
                                 id,
-                                Connection { tls, is_connected: false, is_closing: false },
+                                Connection {
+                                    tls,
+                                    is_connected: false,
+                                    has_request: false,
+                                    is_closing: false,
+                                },
                             );
                             return Some(Action {
                                 address: to.into(),
@@ -47,6 +54,7 @@ impl Connections {
                 }
                 // Requests are far smaller than any buffer, so a full one is an error.
                 StreamCommand::Send(id, bytes) => {
+                    self.open.entry(id).and_modify(|it| it.has_request = true);
                     self.attempt(now, id, client, |tls, _| tls.writer().write_all(&bytes))
                 }
                 StreamCommand::Close(id) => {
@@ -54,7 +62,7 @@ impl Connections {
                 }
             }
         }
-        let has_bytes = |it: &Connection| it.is_connected && it.tls.wants_write();
+        let has_bytes = |it: &Connection| it.is_connected && it.has_request && it.tls.wants_write();
         let (&id, it) = self.open.iter_mut().find(|(_, it)| has_bytes(it) || it.is_closing)?;
         if !has_bytes(it) {
             self.open.remove(&id);
@@ -65,8 +73,9 @@ impl Connections {
         Some(Action { connection: id, ..Action::with_bytes(ActionKind::TcpSend, &self.lent) })
     }
 
-    pub fn connected(&mut self, id: StreamId) {
+    pub fn connected(&mut self, id: StreamId, client: &mut Client) {
         self.open.get_mut(&id).into_iter().for_each(|it| it.is_connected = true);
+        client.handle_connected(id);
     }
 
     /// Takes in a connection's next bytes. With none, it has ended.

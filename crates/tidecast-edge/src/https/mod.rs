@@ -31,6 +31,8 @@ const HANDSHAKE: Duration = Duration::from_secs(5);
 const IDLE: Duration = Duration::from_secs(30);
 /// One address may take one in this many of the connections. It may be a cache, or many homes.
 const ADDRESS_SHARE: u64 = 8;
+/// Connections that are being refused take no more than one in this many of its file descriptors.
+const REFUSALS_SHARE: u64 = 4;
 /// The longest head of a request, and what is gathered of an answer before it is written.
 const BUFFER_BYTES: usize = 64 << 10;
 /// Connections that wait for each thread, which takes so many in a quarter of a second. The kernel
@@ -54,17 +56,21 @@ pub struct HttpsLimits {
     pub niceness: i32,
     /// Its connections. They also take no more than half of the process's file descriptors.
     pub connections: u64,
+    /// How many more it takes, past any limit, only to say that it is full.
+    pub refusals: u64,
 }
 
 /// A client. Its connection counts against the limits for as long as this is kept.
 pub struct Peer {
     /// Where it connects from.
     pub address: SocketAddr,
+    /// Whether it is past a limit, and is to be told so at once.
+    pub is_refused: bool,
     counts: Arc<Mutex<Counts>>,
 }
 
-/// Connections in all, and from each address.
-type Counts = (u64, HashMap<IpAddr, u64>);
+/// Connections in all and from each address, of those that are served and those that are refused.
+type Counts = [(u64, HashMap<IpAddr, u64>); 2];
 
 impl HttpsServer {
     /// Listens on each address, and gives each request to `answer`.
@@ -77,7 +83,7 @@ impl HttpsServer {
         B: Body<Data: Send, Error: std::error::Error + Send + Sync> + Send + 'static,
         F: Future<Output = Response<B>> + Send + 'static,
     {
-        let HttpsLimits { threads, niceness, connections } = limits;
+        let HttpsLimits { threads, niceness, connections, refusals } = limits;
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(threads).max_blocking_threads(32 * threads).thread_name("https");
         let runtime = runtime.on_thread_start(move || _ = rustix::process::nice(niceness));
@@ -86,7 +92,9 @@ impl HttpsServer {
 
         tls.alpn_protocols = vec![ALPN.to_vec()];
         let (tls, counts) = (TlsAcceptor::from(Arc::new(tls)), Arc::default());
-        let most = connections.min(most_descriptors() / 2);
+        let descriptors = most_descriptors() / 2;
+        let refusals = refusals.min(descriptors / REFUSALS_SHARE);
+        let most = [connections.min(descriptors - refusals), refusals];
         for address in addresses {
             let (listener, tls, counts, answer) =
                 (listen(address, threads)?, tls.clone(), Arc::clone(&counts), answer.clone());
@@ -123,20 +131,28 @@ impl Drop for HttpsServer {
 }
 
 impl Peer {
-    fn admit(address: SocketAddr, counts: &Arc<Mutex<Counts>>, most: u64) -> Option<Arc<Self>> {
-        let (all, by_address) = &mut *lock(counts);
-        let own = by_address.get(&address.ip()).copied().unwrap_or(0);
-        (*all < most && own < most.div_ceil(ADDRESS_SHARE)).then(|| {
-            *all += 1;
-            by_address.insert(address.ip(), own + 1);
-            Arc::new(Self { address, counts: counts.clone() })
-        })
+    fn admit(
+        address: SocketAddr,
+        counts: &Arc<Mutex<Counts>>,
+        most: [u64; 2],
+    ) -> Option<Arc<Self>> {
+        let admit = |is_refused: bool| {
+            let kind = usize::from(is_refused);
+            let (all, by_address) = &mut lock(counts)[kind];
+            let own = by_address.get(&address.ip()).copied().unwrap_or(0);
+            (*all < most[kind] && own < most[kind].div_ceil(ADDRESS_SHARE)).then(|| {
+                *all += 1;
+                by_address.insert(address.ip(), own + 1);
+                Arc::new(Self { address, is_refused, counts: counts.clone() })
+            })
+        };
+        admit(false).or_else(|| admit(true))
     }
 }
 
 impl Drop for Peer {
     fn drop(&mut self) {
-        let (all, by_address) = &mut *lock(&self.counts);
+        let (all, by_address) = &mut lock(&self.counts)[usize::from(self.is_refused)];
         *all -= 1;
         if let Entry::Occupied(own) = by_address.entry(self.address.ip()).and_modify(|it| *it -= 1)
             && *own.get() == 0
@@ -192,11 +208,20 @@ mod tests {
     #[test]
     fn one_address_takes_only_its_share_of_the_connections() {
         let counts = Arc::default();
-        let admit = |host: u8| Peer::admit(([192, 0, 2, host], 1).into(), &counts, 16);
+        let admit = |host: u8| Peer::admit(([192, 0, 2, host], 1).into(), &counts, [16, 0]);
         let first = Vec::from_iter((0..5).filter_map(|_| admit(0)));
         let others = Vec::from_iter((1..50).filter_map(admit));
         assert_eq!((first.len(), others.len()), (2, 14));
         drop((first, others));
         assert_eq!(*lock(&counts), Counts::default());
+    }
+
+    #[test]
+    fn a_few_connections_past_either_limit_are_taken_to_be_refused() {
+        let counts = Arc::default();
+        let admit = |host: u8| Peer::admit(([192, 0, 2, host], 1).into(), &counts, [2, 2]);
+        let peers = [0, 0, 0, 1, 2, 3].map(admit);
+        let are_refused = peers.each_ref().map(|peer| peer.as_ref().map(|it| it.is_refused));
+        assert_eq!(are_refused, [Some(false), Some(true), None, Some(false), Some(true), None]);
     }
 }

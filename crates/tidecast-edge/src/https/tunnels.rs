@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -17,6 +18,8 @@ use hyper::header::{CONNECTION, UPGRADE};
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tidecast_net::{Datagram, Socket, SocketCounters, Transport, Waker, now};
+use tidecast_quic::Availability;
+use tidecast_sender::shard_of;
 use tidecast_wire::https::{TUNNEL, put_datagram, take_datagram};
 use tidecast_wire::time::Time;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -30,6 +33,11 @@ const WAITING: (usize, usize) = (4096, 32);
 /// A console that waits for a release sends something twice in this long.
 const IDLE: Duration = Duration::from_secs(60);
 const READ_BYTES: usize = 2048;
+/// Tunnels that may be open beyond the limit on consoles, so that a shard can tell those that it is
+/// full. As many again may be open past the limits on TCP, and are told so here.
+pub(crate) const MARGIN: u64 = 256;
+/// The seconds that such a console is told to wait, and how long it has to read that.
+const REFUSAL: (Range<u64>, Duration) = (3..9, Duration::from_secs(2));
 
 type Arrival = (Time, SocketAddr, Vec<u8>);
 type Outlets = Arc<Mutex<HashMap<SocketAddr, mpsc::Sender<Vec<u8>>>>>;
@@ -83,13 +91,24 @@ impl Tunnels {
     async fn carry(self: Arc<Self>, request: Request<Incoming>, peer: Arc<Peer>) {
         let Ok(stream) = hyper::upgrade::on(request).await else { return };
         let (mut reader, mut writer) = tokio::io::split(TokioIo::new(stream));
+        if peer.is_refused {
+            let (mut bytes, wait) =
+                (Vec::new(), Duration::from_secs(rand::random_range(REFUSAL.0)));
+            put_datagram(&mut bytes, &Availability::Full(wait).to_answer());
+            // Closing with bytes unread would reset the connection, and might lose the answer.
+            let refuse = async {
+                writer.write_all(&bytes).await?;
+                writer.flush().await?;
+                tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
+            };
+            return drop(timeout(REFUSAL.1, refuse).await);
+        }
         let number = self.opened.fetch_add(1, Relaxed).max(1);
         let ip = match peer.address.ip() {
             IpAddr::V4(ip) => ip.to_ipv6_mapped(),
             IpAddr::V6(ip) => ip,
         };
         let address = SocketAddrV6::new(ip, peer.address.port(), number, 0).into();
-        let (queue, waker) = &self.shards[number as usize % self.shards.len()];
         let (outlet, mut batches) = mpsc::channel(WAITING.1);
         lock(&self.outlets).insert(address, outlet);
 
@@ -98,10 +117,14 @@ impl Tunnels {
             while let Ok(Ok(1..)) = timeout(IDLE, reader.read_buf(&mut bytes)).await {
                 let mut rest = &bytes[..];
                 while let Some(datagram) = take_datagram(&mut rest) {
+                    // A connection may have begun by UDP, or in another tunnel.
+                    let shard = shard_of(datagram, self.shards.len());
+                    let (queue, waker) =
+                        &self.shards[shard.unwrap_or(number as usize % self.shards.len())];
                     let _lost_if_full = queue.try_send((now(), address, datagram.to_vec()));
+                    waker.wake();
                 }
                 bytes.drain(..bytes.len() - rest.len());
-                waker.wake();
                 // No console sends a datagram of this size.
                 if bytes.len() >= READ_BYTES {
                     break;

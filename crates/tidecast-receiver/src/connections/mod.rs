@@ -1,6 +1,8 @@
 //! Keeps a download connected to some edge.
 
 mod dialer;
+mod lookups;
+mod paths;
 mod retries;
 
 use std::net::SocketAddr;
@@ -15,11 +17,12 @@ use tidecast_wire::message::Notice;
 use tidecast_wire::time::Time;
 
 use self::dialer::{Call, Dialer, Need, OVERLOADED_GRACE, Pace};
+use self::lookups::Lookups;
 pub use self::retries::Retries;
 use crate::download::DownloadState;
 use crate::event::{Event, Wait};
 use crate::outbox::{Command, Failure};
-use crate::stall::{PATIENCE, SHORT_PATIENCE, STALL};
+use crate::stall::{HOPELESS, LONGEST_SILENCE, PATIENCE, SHORT_PATIENCE, STALL};
 use crate::tuning::DOUBT;
 
 /// How long one handshake may take before it is abandoned.
@@ -37,6 +40,7 @@ pub(crate) struct Connections {
     endpoint: Endpoint,
     dialer: Dialer,
     retries: Retries,
+    lookups: Lookups,
     attempts: Vec<Attempt>,
     /// How long the line keeps a handshake's packet from being answered, and when that is over for
     /// the last. A repeat or another handshake that went sooner would only queue behind it.
@@ -50,8 +54,13 @@ pub(crate) struct Connections {
     last_turn: Time,
     /// Whether channels were bringing blocks at the last turn.
     is_served: bool,
-    /// If an edge has said since then that it has no room, how long until the next is asked.
-    turned_away: Option<Duration>,
+    /// If an edge has said since then that it has no room, how much of the console's rest it
+    /// named, if the console rests.
+    turned_away: Option<Option<Duration>>,
+    /// How long it goes with only small packets before it takes its path to drop large ones, and
+    /// whether that time is up.
+    narrow_after: Duration,
+    is_narrow: bool,
 }
 
 /// A handshake under way.
@@ -68,6 +77,8 @@ struct Attempt {
 struct Current {
     connection: Connection,
     heard: Time,
+    /// Whether the tunnel that carried it has ended, and nothing has been acknowledged since.
+    has_lost_tunnel: bool,
     /// Frames that had been sent at the last transmit, of those that must be acknowledged.
     requests: u64,
     /// Packets of data in a row, when the last came, and how many there were at the last prompt answer.
@@ -76,12 +87,14 @@ struct Current {
 
 impl Connections {
     pub fn new(now: Time, endpoint: Endpoint, edges: &[SocketAddr], rng: &mut impl Rng) -> Self {
-        let (dialer, retries) = (Dialer::new(edges, rng.random()), Retries::new(now, rng.random()));
+        let seed = rng.random();
+        let (dialer, retries) = (Dialer::new(edges, seed), Retries::new(now, rng.random()));
         let (attempts, current, moving, patience_ends) = Default::default();
         Self {
             endpoint,
             dialer,
             retries,
+            lookups: Lookups::new(seed),
             attempts,
             line_delay: Duration::ZERO,
             uplink_free: now,
@@ -90,19 +103,26 @@ impl Connections {
             patience_ends,
             is_served: false,
             turned_away: None,
+            // On a jammed link a whole crowd waits so long, and must not open its tunnels together.
+            narrow_after: HOPELESS.mul_f64(1.0 + seed as f64 / u64::MAX as f64),
+            is_narrow: false,
             last_turn: now,
         }
     }
 
-    pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
+    /// Returns whether the datagram was for the present connection.
+    pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         self.retries.new_since = None;
-        let (handle, event) = match self.endpoint.handle(arrived, from, datagram) {
-            Arrival::ForConnection(handle, event) => (handle, event),
-            Arrival::ProbeAnswer(said) => return self.on_probe_answer(arrived, from, said),
-            // An edge that has restarted answers with stateless resets, under a key that is new. So
-            // it is up and keeping up, and any further silence is the line's doing.
-            Arrival::Dropped if self.is_current_edge(from) => return self.retries.reached(arrived),
-            Arrival::Probe | Arrival::Incoming(_) | Arrival::Dropped => return,
+        let arrival = self.endpoint.handle(arrived, from, datagram);
+        let Arrival::ForConnection(handle, event) = arrival else {
+            match arrival {
+                Arrival::ProbeAnswer(said) => self.on_probe_answer(arrived, from, said),
+                // An edge that has restarted answers with stateless resets, under a key that is new. So
+                // it is up and keeping up, and any further silence is the line's doing.
+                Arrival::Dropped if self.edge() == Some(from) => self.retries.reached(arrived),
+                _ => {}
+            }
+            return false;
         };
         let mut attempts = self.attempts.iter_mut();
         if let Some(current) =
@@ -118,10 +138,12 @@ impl Connections {
                     if goes_on { (packets + 1, arrived, answered) } else { (1, arrived, 0) };
             }
             self.endpoint.deliver(&mut current.connection, event);
+            return true;
         } else if let Some(attempt) = attempts.find(|a| a.connection.handle() == handle) {
             attempt.credit = FLIGHT_PACKETS;
             self.endpoint.deliver(&mut attempt.connection, event);
         }
+        false
     }
 
     /// Passes on what has arrived, and gives up an edge that has failed.
@@ -130,13 +152,16 @@ impl Connections {
             && self.moving.is_none_or(|(_, last)| now - last >= MOVE_INTERVAL)
         {
             self.moving = Some((home, now));
+            self.probe(home);
             self.shake_hands(now, home);
         }
         if let Some(rest) = self.turned_away.take() {
             download.turned_away(now, rest);
         }
         self.follow_handshakes(now, download);
-        let Some(Current { connection, run, .. }) = &mut self.current else { return };
+        let Some(Current { connection, run, has_lost_tunnel, .. }) = &mut self.current else {
+            return;
+        };
         let (packets, _, answered) = run;
         if *answered < *PROMPT_ANSWERS.end()
             && *packets >= u32::max(*PROMPT_ANSWERS.start(), *answered * 3 / 2)
@@ -149,7 +174,7 @@ impl Connections {
         let fault = read_events(now, connection, download);
         if connection.take_acknowledged() {
             self.retries.answered();
-            download.acknowledged(now);
+            *has_lost_tunnel = false;
             if let Some(sources) = download.sources() {
                 sources.round_trip = connection.round_trip();
             }
@@ -181,7 +206,7 @@ impl Connections {
                 Command::Ping => self.current.iter_mut().for_each(|it| it.connection.ping()),
                 Command::HoldOff(time) => self.retries.hold(now, time),
                 Command::Queue => {
-                    self.dialer.crowded_out(now);
+                    self.dialer.crowded_out();
                     self.retries.blame_fleet(now);
                 }
                 Command::HangUp(retry_after) => {
@@ -193,13 +218,9 @@ impl Connections {
         }
     }
 
-    /// A new way to an edge has opened. A handshake can't change its way, so it begins again.
-    pub fn redial(&mut self, now: Time, edge: SocketAddr) {
-        if self.dialer.need().is_some() {
-            let stale = self.attempts.extract_if(.., |it| it.connection.remote_address() == edge);
-            stale.for_each(|attempt| self.endpoint.close(now, attempt.connection));
-            self.shake_hands(now, edge);
-        }
+    /// Whether the edges' host names are to be looked up now.
+    pub fn is_lookup_due(&mut self, now: Time) -> bool {
+        self.lookups.is_due(now, self.dialer.has_failed(now))
     }
 
     /// A block has come.
@@ -226,7 +247,12 @@ impl Connections {
         // On a slow line, the acknowledgement queues behind the pieces of a block.
         let last_piece = download.last_piece().unwrap_or_default();
         let patience_ends = unanswered_since.map(|since| since.max(last_piece) + patience);
-        let silent = patience_ends.is_some_and(|end| now >= end);
+        let silent = patience_ends.is_some_and(|end| now >= end)
+            || self.current.as_ref().is_some_and(|current| current.has_lost_tunnel);
+        self.is_narrow = download.waited(now) >= self.narrow_after
+            && self.current.as_ref().is_some_and(|Current { heard, run, .. }| {
+                now - *heard < LONGEST_SILENCE && now - run.1 >= self.narrow_after
+            });
         self.patience_ends = patience_ends.filter(|_| !silent);
         let need = match &self.current {
             None => (!download.token.is_awaited()).then_some(Need::Connection),
@@ -312,14 +338,24 @@ impl Connections {
         self.attempts.drain(..).for_each(|attempt| self.endpoint.close(now, attempt.connection));
     }
 
-    fn is_current_edge(&self, address: SocketAddr) -> bool {
-        self.current.as_ref().is_some_and(|current| current.connection.remote_address() == address)
+    fn edge(&self) -> Option<SocketAddr> {
+        self.current.as_ref().map(|current| current.connection.remote_address())
+    }
+
+    /// The edge that it is trying to move to at this time.
+    fn home_edge(&self, at: Time) -> Option<SocketAddr> {
+        let (home, began) = self.moving?;
+        (began..began + HANDSHAKE_PATIENCE).contains(&at).then_some(home)
     }
 
     fn on_probe_answer(&mut self, now: Time, edge: SocketAddr, availability: Availability) {
+        // A full edge ends the handshake before it refuses, and by then the console has left its own.
+        if availability != Availability::Open && self.is_moving_to(now, edge) {
+            return self.give_up_handshakes(now, edge);
+        }
         let rest = self.dialer.answered(now, edge, availability);
-        if let Availability::Full(_) = availability {
-            self.turned_away = Some(rest.unwrap_or_default());
+        if let Availability::Full(named) = availability {
+            self.turned_away = Some(rest.map(|rest| rest.min(named)));
             self.retries.reached(now + rest.unwrap_or_default());
         }
         let Some(need) = self.dialer.need() else { return };
@@ -361,7 +397,7 @@ impl Connections {
         for under_way in std::mem::take(&mut self.attempts) {
             let Attempt { connection: mut attempt, began, .. } = under_way;
             let edge = attempt.remote_address();
-            let is_move = self.moving == Some((edge, began));
+            let is_move = self.home_edge(began) == Some(edge);
             let wanted = is_move || self.dialer.need().is_some();
             let is_confirmed = attempt.take_acknowledged() && under_way.is_finished;
             let event = if under_way.is_finished {
@@ -387,8 +423,9 @@ impl Connections {
                     self.current = Some(Current {
                         connection: attempt,
                         heard: now,
+                        has_lost_tunnel: false,
                         requests: 0,
-                        run: Default::default(),
+                        run: (0, now, 0),
                     });
                     continue;
                 }
@@ -399,9 +436,9 @@ impl Connections {
                 // The console is being served, so a home edge that fails it costs it nothing.
                 _ if is_move => None,
                 Some(ConnectionEvent::Refused) if wanted => {
-                    download.tell_application(Event::Refused { reason: None, retry_after: None });
+                    download.handshake_refused(now);
                     self.dialer.rebuffed(now, None);
-                    self.dialer.crowded_out(now);
+                    self.dialer.crowded_out();
                     self.retries.blame_fleet(now);
                     None
                 }

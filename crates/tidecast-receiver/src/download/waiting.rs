@@ -1,9 +1,6 @@
 //! Waits for a title that is not released. Silence counts from the time that the edge last named.
 
-use std::time::Duration;
-
 use tidecast_wire::message::{Message, Release, Request, WAITING_REPORTS};
-use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::DownloadState;
@@ -12,15 +9,9 @@ use crate::outbox::Command;
 use crate::release::ReleaseWait;
 
 impl DownloadState {
-    /// Its edge has acknowledged something. For a title that nobody has published, that is how an
-    /// edge answers a check, as it would otherwise have made an offer.
-    pub fn acknowledged(&mut self, now: Time) {
-        if let Some(wait) = &mut self.release_wait
-            && std::mem::take(&mut wait.is_checking)
-            && wait.reason() == Refusal::UnknownTitle
-        {
-            self.told_to_wait(now, Refusal::UnknownTitle, WAITING_REPORTS);
-        }
+    /// Whether its edge has named a time that is still to come. No other edge's word replaces that.
+    pub(super) fn is_told_to_wait(&self, now: Time) -> bool {
+        self.release_wait.is_some() && now < self.counted_from
     }
 
     pub(super) fn wait_for(&mut self, now: Time, release: Option<Release>) {
@@ -29,7 +20,10 @@ impl DownloadState {
         if let Some(Release { at, left }) = release {
             self.outbox.event(Event::Release { at, left });
         }
-        self.told_to_wait(now, reason, release.map_or(WAITING_REPORTS, |release| release.left));
+        let span = release.map_or(WAITING_REPORTS, |release| release.left);
+        self.outbox.event(Event::Refused { reason: Some(reason), retry_after: Some(span) });
+        self.stall.wait(now, span);
+        self.counted_from = now + span;
         self.outbox.commands.push_back(Command::Admitted);
     }
 
@@ -37,7 +31,6 @@ impl DownloadState {
         if let Some(wait) = &mut self.release_wait
             && wait.is_check_due(now)
         {
-            wait.is_checking = true;
             let check = Request::ReportInterval(WAITING_REPORTS);
             self.outbox.commands.push_back(Command::Send(Message::Own(check)));
         }
@@ -50,11 +43,5 @@ impl DownloadState {
             self.stall.waiting_since = self.stall.waiting_since.min(now);
             self.connection = self.connection.map(|_| (now, false));
         }
-    }
-
-    fn told_to_wait(&mut self, now: Time, reason: Refusal, span: Duration) {
-        self.outbox.event(Event::Refused { reason: Some(reason), retry_after: Some(span) });
-        self.stall.wait(now, span);
-        self.counted_from = now + span;
     }
 }

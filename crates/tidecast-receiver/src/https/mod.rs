@@ -3,6 +3,7 @@
 //! The caller keeps the TCP connections and their TLS, and passes on their bytes.
 
 mod blocks;
+mod tunnel_search;
 mod tunnels;
 
 use std::collections::VecDeque;
@@ -11,7 +12,7 @@ use std::net::SocketAddr;
 use tidecast_wire::https::ALPN;
 
 pub(crate) use self::blocks::BlockRequests;
-pub(crate) use self::tunnels::{Heard, Tunnels};
+pub(crate) use self::tunnels::Tunnels;
 
 /// The longest head of a response, and the most fields in it.
 const MAX_HEAD: (usize, usize) = (8 << 10, 32);
@@ -22,7 +23,8 @@ pub type StreamId = u32;
 /// What a [`Client`](crate::Client) wants done with a stream, which is TLS on a TCP connection.
 #[derive(Debug)]
 pub enum StreamCommand {
-    /// Connect to a server that has this name in its certificate.
+    /// Connect by TCP to a server that has this name in its certificate, and then call
+    /// [`Client::handle_connected`](crate::Client::handle_connected). Start TLS only at the first `Send`.
     Open(StreamId, SocketAddr, Box<rustls::ClientConfig>, String),
     /// Send these bytes, once it is connected.
     Send(StreamId, Vec<u8>),

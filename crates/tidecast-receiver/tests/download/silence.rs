@@ -70,7 +70,7 @@ fn busy(download: &mut DownloadState, millis: u64, request: &Request) {
 }
 
 #[test]
-fn an_unknown_title_is_refused_again_only_when_the_edge_has_acknowledged_a_check() {
+fn an_unknown_title_is_refused_again_only_when_the_edge_has_answered_a_check() {
     let refusals = |edge: fn(&mut DownloadState, u64, &Request)| {
         let mut console = Console::told(settings(), Notice::Wait(None));
         console.run(0..80_000, edge);
@@ -78,10 +78,12 @@ fn an_unknown_title_is_refused_again_only_when_the_edge_has_acknowledged_a_check
         (times, console.download.wants_another_edge(at(80_000)))
     };
     assert_eq!(refusals(mute), (vec![0], true));
-    assert_eq!(
-        refusals(|download, millis, _| download.acknowledged(at(millis))),
-        (vec![0, 25_000, 50_000, 75_000], false)
-    );
+    let answered = refusals(|download, millis, request| {
+        if let Request::ReportInterval(_) = request {
+            download.hear_edge(at(millis), Message::Own(Notice::Wait(None))).unwrap();
+        }
+    });
+    assert_eq!(answered, (vec![0, 25_000, 50_000, 75_000], false));
 }
 
 #[test]

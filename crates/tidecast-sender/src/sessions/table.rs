@@ -218,8 +218,7 @@ impl SessionTable {
                 let renewed = waiter.identity.renew(&token, moment, connections);
                 renewed.map(|()| waiter.identity.confirm(&token, session_id, connections))
             }
-            // It only checks that the edge is there, which the acknowledgement shows.
-            (Some(Entry::Waiting(..)), _) => return,
+            (Some(Entry::Waiting(waiter, rest)), _) => return waiter.hear_check(rest),
             (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
                 let renewed = session.identity.renew(&token, moment, connections);
                 renewed.map(|()| session.identity.confirm(&token, session_id, connections))

@@ -113,6 +113,14 @@ impl Waiter {
         if has_room(shared) { Ok(false) } else { Err(reason) }
     }
 
+    /// The console checks that its edge is there, which the acknowledgement shows. If its title is
+    /// unknown, the wait that it was told has run out, so its next review tells it again.
+    pub fn hear_check(&mut self, rest: &mut Rest) {
+        if self.told.take_if(|at| at.is_none()).is_some() {
+            *rest = Rest::default();
+        }
+    }
+
     /// The rest that follows a review which found its title held back.
     pub fn rest(&self, outlook: Outlook) -> Rest {
         Rest { outlook, until: self.identity.next_news() }

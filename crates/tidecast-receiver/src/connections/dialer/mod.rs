@@ -7,7 +7,6 @@
 //! turn, like a dead one. As probes may be filtered, some handshakes don't wait for an answer.
 
 use std::net::SocketAddr;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
@@ -16,21 +15,12 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::Availability;
 use tidecast_wire::time::Time;
 
-use crate::stall::{HOPELESS, TRIES};
+use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, PATIENCE, ROUND, TRIES};
 use crate::{Failure, Wait};
 
-/// Probes go round the whole fleet in this long, so one live edge is found within promise 3's time.
-const ROUND: Duration = Duration::from_secs(4);
-/// The first gaps between probes, and those between handshakes, double from this. Consoles that
-/// lose one edge come back spread over as long.
-const FIRST_GAP: Duration = Duration::from_millis(300);
-/// The gap between probes on a lossy line. Once the reserve is spent it is twice this, which is
-/// what each console of a fleet of 24 keeps anyway.
-const HURRIED_GAP: Duration = Duration::from_millis(80);
-/// A console that full edges turn away asks again after a quarter of the time that it has waited,
-/// within these bounds, or when the edge tells it to if that is later. No other rest is longer than
-/// the least of these, which keeps its silence short.
-const QUEUE_REST: RangeInclusive<Duration> = Duration::from_secs(3)..=Duration::from_secs(12);
+/// A console that full edges turn away asks again when the edge tells it to, and no sooner than
+/// this. No other rest is longer, which keeps its silence short.
+const QUEUE_REST: Duration = Duration::from_secs(3);
 /// The gaps after its unanswered probes, in milliseconds. An edge that is out of CPU answers late,
 /// and must not be asked more for that. Then, as its 10 s run out, it hurries.
 const QUEUE_GAPS: [u64; 6] = [1500, 1500, 1500, 1500, 750, 500];
@@ -77,8 +67,8 @@ pub(crate) struct Dialer {
     rebuffs: u32,
     /// Whether it was last turned away for want of room. It then asks with probes alone.
     is_queueing: bool,
-    /// When that first happened, since it last had a place.
-    queueing_since: Option<Time>,
+    /// Whether that has happened since it last had a place.
+    was_crowded_out: bool,
     /// The last edge to say that it was full.
     last_full: Option<usize>,
     probes_pass: bool,
@@ -103,6 +93,10 @@ struct Search {
     handshakes: u32,
     /// The last handshake, or else the search's start.
     last_handshake: Time,
+    /// When it began, or the last rest that an edge's answer called for ends.
+    asks_from: Time,
+    /// When an edge first said since then that it is open.
+    invited: Option<Time>,
     any_answered: bool,
     began_pressed: bool,
     is_pressed: bool,
@@ -119,7 +113,7 @@ impl Dialer {
             resting_until,
             rebuffs,
             is_queueing: false,
-            queueing_since: None,
+            was_crowded_out: false,
             last_full: None,
             probes_pass,
             persists: false,
@@ -155,6 +149,8 @@ impl Dialer {
             next_probe: start,
             handshakes: 0,
             last_handshake: start,
+            asks_from: start,
+            invited: None,
             any_answered: false,
             began_pressed: false,
             is_pressed: false,
@@ -231,16 +227,17 @@ impl Dialer {
         search.any_answered = true;
         if let Availability::Full(named) = availability {
             // Other edges are asked at once the first time, as one full edge says little of them.
-            let since = self.queueing_since;
-            (self.is_queueing, self.queueing_since) = (true, since.or(Some(now)));
-            self.last_full = since.and(Some(index));
-            let gap = ((now - since?) / 4).clamp(*QUEUE_REST.start(), *QUEUE_REST.end());
+            (self.is_queueing, search.asks_from, search.invited) = (true, now, None);
+            self.last_full = std::mem::replace(&mut self.was_crowded_out, true).then_some(index);
+            self.last_full?;
             let named =
                 named.min(Availability::LONGEST_WAIT).mul_f32(self.rng.random_range(0.9..1.0));
-            let gap = gap.mul_f32(self.rng.random_range(0.7..1.3)).max(named);
-            (search.probes, search.next_probe, search.began_pressed) = (0, now + gap, false);
+            let gap = QUEUE_REST.mul_f32(self.rng.random_range(0.7..1.0)).max(named);
+            // Its 10 s run from the end of the named time, so a longer rest counts as its first gaps.
+            let probes = if gap > named { 2 } else { 0 };
+            (search.probes, search.next_probe, search.began_pressed) = (probes, now + gap, false);
             // Probes are getting through, so there is no call for a handshake without an answer.
-            search.last_handshake = now + gap;
+            (search.last_handshake, search.asks_from) = (now + gap, now + gap);
             return Some(gap);
         }
         let overloaded = availability == Availability::Congested;
@@ -250,6 +247,10 @@ impl Dialer {
             _ if overloaded && !search.is_pressed => OVERLOADED_GRACE,
             _ => FIRST_GAP,
         };
+        match overloaded {
+            true => (search.asks_from, search.invited) = (now + grace, None),
+            false => _ = search.invited.get_or_insert(now),
+        }
         let edge = &mut self.edges[index];
         let is_being_dialled = edge.dialled.is_some_and(|at| now - at < 4 * FIRST_GAP);
         if !is_being_dialled {
@@ -259,6 +260,37 @@ impl Dialer {
             }
         }
         None
+    }
+
+    /// The edges to ask over HTTPS, in order. There are none until UDP has had its chance, unless
+    /// the console already `doubts_udp`.
+    pub fn edges_to_tunnel_to(&self, now: Time, doubts_udp: bool) -> Vec<SocketAddr> {
+        let is_due = self.search.as_ref().is_some_and(|it| doubts_udp && now >= it.asks_from);
+        let edges = self.usable().map(|(_, edge)| edge.address);
+        if is_due || self.has_failed(now) { edges.collect() } else { Vec::new() }
+    }
+
+    /// Whether its search should have had a connection or a refusal by now.
+    pub fn has_failed(&self, now: Time) -> bool {
+        self.search.as_ref().is_some_and(|search| match (search.invited, search.need) {
+            (Some(invited), _) => now >= invited + PATIENCE,
+            (None, Need::Connection) => now >= search.asks_from + PATIENCE,
+            // Its own edge has already had its time.
+            (None, Need::Replacement) => now >= search.asks_from + 2 * FIRST_GAP,
+        })
+    }
+
+    /// A tunnel to an edge has opened. Returns whether a handshake is to go through it without
+    /// waiting for the answer to a probe. If it `is_own` edge, the old connection may answer first.
+    pub fn tunnelled(&mut self, now: Time, address: SocketAddr, is_own: bool) -> bool {
+        let (Some(index), Some(search)) = (self.edge(address), &mut self.search) else {
+            return false;
+        };
+        // The handshakes that went by UDP cost the fleet nothing.
+        let is_due = !self.is_queueing && !is_own;
+        (search.handshakes, search.last_handshake) = (u32::from(is_due), now);
+        self.edges[index].dialled = is_due.then_some(now);
+        is_due
     }
 
     /// An edge's certificate or version was not acceptable. Returns that once it is true of all.
@@ -274,7 +306,7 @@ impl Dialer {
 
     /// An edge made an offer, so the console no longer waits for a place.
     pub fn admitted(&mut self) {
-        (self.is_queueing, self.queueing_since) = (false, None);
+        (self.is_queueing, self.was_crowded_out) = (false, false);
     }
 
     /// A block has come.
@@ -293,15 +325,14 @@ impl Dialer {
     pub fn rebuffed(&mut self, now: Time, retry_after: Option<Duration>) {
         (self.rebuffs, self.is_queueing) = (self.rebuffs.saturating_add(1), false);
         let least = if retry_after.is_some() { 25 } else { 250 };
-        let backoff = Duration::from_millis(least << self.rebuffs.min(8)).min(*QUEUE_REST.start());
+        let backoff = Duration::from_millis(least << self.rebuffs.min(8)).min(QUEUE_REST);
         let backoff = backoff.mul_f32(self.rng.random_range(0.5..1.0));
         self.restart(now + backoff.max(retry_after.unwrap_or_default()));
     }
 
     /// The last edge to turn the console away had no room for it.
-    pub fn crowded_out(&mut self, now: Time) {
-        self.is_queueing = true;
-        self.queueing_since.get_or_insert(now);
+    pub fn crowded_out(&mut self) {
+        (self.is_queueing, self.was_crowded_out) = (true, true);
     }
 
     /// What the search has found so far, unless the console is resting after a refusal, or has
@@ -329,7 +360,7 @@ impl Dialer {
             self.usable().filter_map(|(index, edge)| Some((edge.dialled, index, edge.answered?)));
         if let Some((_, index, ready)) = answered.min() {
             let gap = handshakes.checked_sub(1).map_or(Duration::ZERO, doubled);
-            return Some((index, ready.max(last + gap.min(*QUEUE_REST.start()))));
+            return Some((index, ready.max(last + gap.min(QUEUE_REST))));
         }
         let gap = match (need, handshakes) {
             (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,

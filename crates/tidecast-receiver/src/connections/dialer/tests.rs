@@ -40,7 +40,7 @@ fn search(edges: &[Kind], need: Need, seed: u64) -> Outcome {
                     Kind::Foreign => outcome.failure = dialer.rejected(edge, Failure::Incompatible),
                     Kind::Full => {
                         dialer.rebuffed(now, None);
-                        dialer.crowded_out(now);
+                        dialer.crowded_out();
                     }
                     Kind::Dead | Kind::DropsLargePackets => {}
                 }
@@ -100,18 +100,28 @@ fn a_fleet_that_is_down_or_slow_costs_few_handshakes() {
 }
 
 #[test]
-fn a_full_fleet_is_asked_with_probes_alone_and_ever_less_often() {
+fn a_full_fleet_is_asked_with_probes_alone_every_few_seconds() {
     let full = search(&[Kind::Full; 24], Need::Connection, 1);
-    assert!(full.handshakes == 1 && (9..16).contains(&full.probes), "{full:?}");
-    assert!(
-        slowest(&[Kind::Full, Kind::Full, Kind::Good], Need::Connection) < *QUEUE_REST.start() * 3
-    );
+    assert!(full.handshakes == 1 && (22..28).contains(&full.probes), "{full:?}");
+    assert!(slowest(&[Kind::Full, Kind::Full, Kind::Good], Need::Connection) < QUEUE_REST * 3);
+}
+
+#[test]
+fn a_console_rests_no_longer_than_it_is_told_however_long_it_has_queued() {
+    let (mut dialer, mut now) = (Dialer::new(&[address(1)], 1), Time::default());
+    dialer.crowded_out();
+    dialer.set_need(now, Some(Need::Connection));
+    for _ in 0..100 {
+        let rest = dialer.answered(now, address(1), Availability::Full(QUEUE_REST)).unwrap();
+        assert!(rest <= QUEUE_REST, "{rest:?}");
+        now += rest;
+    }
 }
 
 #[test]
 fn a_long_wait_for_a_turn_is_not_cut_short_by_a_handshake() {
     let (mut dialer, mut now) = (Dialer::new(&[address(1)], 1), Time::default());
-    dialer.crowded_out(now);
+    dialer.crowded_out();
     dialer.set_need(now, Some(Need::Connection));
     for _ in 0..5 {
         assert_eq!(dialer.dial(now, Pace::Steady), Some(Call::Probe(address(1))));
@@ -139,7 +149,7 @@ fn a_console_that_no_longer_queues_goes_round_the_fleet_in_time() {
     for end_queue in [Dialer::admitted, refused_otherwise] {
         let edges: Vec<_> = (0..24).map(address).collect();
         let (mut dialer, mut now, mut probes) = (Dialer::new(&edges, 1), Time::default(), 0);
-        dialer.crowded_out(now);
+        dialer.crowded_out();
         end_queue(&mut dialer);
         dialer.set_need(now, Some(Need::Replacement));
         while probes < edges.len() {
@@ -154,7 +164,7 @@ fn a_console_that_no_longer_queues_goes_round_the_fleet_in_time() {
 fn a_console_that_queues_soon_asks_the_only_edge_that_answers_again() {
     let edges: Vec<_> = (0..24).map(address).collect();
     let (mut dialer, now) = (Dialer::new(&edges, 1), Time::default());
-    dialer.crowded_out(now);
+    dialer.crowded_out();
     dialer.set_need(now, Some(Need::Connection));
     let Some(Call::Probe(live)) = dialer.dial(now, Pace::Steady) else { panic!("no probe") };
     dialer.answered(now, live, Availability::Full(Duration::ZERO));

@@ -1,0 +1,174 @@
+//! Goes round the fleet by TCP, until an edge accepts a tunnel.
+//!
+//! A fleet that is down looks like blocked UDP, so in an outage every console does this. A connect
+//! costs as little as a probe, and goes at a probe's pace. A TLS handshake is costly, so it goes only
+//! to an edge that has taken the connection and then left a probe unanswered.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidecast_wire::https::TUNNEL;
+use tidecast_wire::time::Time;
+
+use super::{HeadReader, StreamId, Streams};
+use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, ROUND, SHORT_PATIENCE};
+
+/// A connect is given up after this long, in which the system repeats it once.
+const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
+/// How long an edge that has taken a connection has to accept the tunnel.
+const ACCEPTANCE: Duration = Duration::from_secs(5);
+/// A frozen edge's system still takes connections, so this many handshakes in a row may follow each
+/// other closely. Later ones are a round apart.
+const PROMPT_HANDSHAKES: u32 = 8;
+const SWITCHING_PROTOCOLS: u16 = 101;
+
+pub(super) struct TunnelSearch {
+    tls: (rustls::ClientConfig, String),
+    openings: Vec<Opening>,
+    /// The place of the next edge, and when its turn is unless a connect fails before then.
+    next: (usize, Time),
+    /// When this round began, and the edges that it has tried.
+    round: (Time, usize),
+    /// When the next TLS handshake may begin, and how many have since a tunnel was accepted.
+    handshakes: (Time, u32),
+    pub deadline: Option<Time>,
+    rng: SmallRng,
+}
+
+struct Opening {
+    stream: StreamId,
+    edge: SocketAddr,
+    began: Time,
+    stage: Stage,
+}
+
+enum Stage {
+    Connecting,
+    Connected,
+    /// UDP has until this time to show that no tunnel is needed.
+    Ready(Time),
+    Upgrading(HeadReader),
+}
+
+impl TunnelSearch {
+    pub fn new(tls: rustls::ClientConfig, server_name: String, seed: u64) -> Self {
+        let (openings, next, round, handshakes, deadline) = Default::default();
+        let (tls, rng) = ((tls, server_name), SmallRng::seed_from_u64(seed));
+        Self { tls, openings, next, round, handshakes, deadline, rng }
+    }
+
+    /// Takes the steps that are due. Returns the edges to probe by UDP, unless it already `doubts_udp`.
+    pub fn run(
+        &mut self,
+        now: Time,
+        (edges, doubts_udp): (&[SocketAddr], bool),
+        streams: &mut Streams,
+    ) -> Vec<SocketAddr> {
+        let is_late = |it: &mut Opening| now >= it.end();
+        self.openings.extract_if(.., is_late).for_each(|it| streams.close(it.stream));
+        let mut probes = Vec::new();
+        for opening in self.openings.iter_mut().filter(|it| matches!(it.stage, Stage::Connected)) {
+            probes.extend((!doubts_udp).then_some(opening.edge));
+            opening.stage = Stage::Ready(if doubts_udp { now } else { now + FIRST_GAP });
+        }
+        if let Some((_, place)) = self.next_handshake().filter(|(due, _)| now >= *due) {
+            self.shake_hands(now, place, streams);
+        }
+        if self.next_handshake().is_none() && now >= self.next_connect(edges) {
+            self.connect(now, edges, streams);
+        }
+        let step = self.next_handshake().map_or(self.next_connect(edges), |(due, _)| due);
+        self.deadline = Some(self.openings.iter().map(Opening::end).fold(step, Time::min));
+        probes
+    }
+
+    /// Gives up every tunnel that no edge has accepted yet.
+    pub fn stop(&mut self, now: Time, streams: &mut Streams) {
+        self.openings.drain(..).for_each(|opening| streams.close(opening.stream));
+        self.deadline = None;
+        if now - self.round.0 >= ROUND {
+            self.round.1 = 0;
+        }
+        if now - self.handshakes.0 >= HOPELESS {
+            self.handshakes.1 = 0;
+        }
+    }
+
+    pub fn connected(&mut self, stream: StreamId) {
+        let is_it = |it: &&mut Opening| it.stream == stream;
+        if let Some(Opening { stage: stage @ Stage::Connecting, .. }) =
+            self.openings.iter_mut().find(is_it)
+        {
+            *stage = Stage::Connected;
+        }
+    }
+
+    /// Takes an edge's answer off a stream's bytes, and returns the edge if it has accepted the tunnel.
+    pub fn receive(
+        &mut self,
+        now: Time,
+        (stream, bytes): (StreamId, Option<&mut &[u8]>),
+        streams: &mut Streams,
+    ) -> Option<SocketAddr> {
+        let place = self.openings.iter().position(|it| it.stream == stream)?;
+        let status = match (&mut self.openings[place].stage, bytes) {
+            (Stage::Upgrading(reader), Some(bytes)) => reader.read(bytes).transpose()?.ok(),
+            _ => None,
+        };
+        let edge = self.openings.remove(place).edge;
+        self.next.1 = now;
+        if status.is_none_or(|head| head.status != SWITCHING_PROTOCOLS) {
+            streams.close(stream);
+            return None;
+        }
+        self.handshakes = (now, 0);
+        self.stop(now, streams);
+        Some(edge)
+    }
+
+    fn next_connect(&self, edges: &[SocketAddr]) -> Time {
+        let (began, tried) = self.round;
+        let round = if tried < edges.len() { began } else { began + ROUND };
+        round.max(self.next.1).max(self.handshakes.0)
+    }
+
+    fn connect(&mut self, now: Time, edges: &[SocketAddr], streams: &mut Streams) {
+        if !(1..edges.len()).contains(&self.round.1) {
+            self.round = (now, 0);
+        }
+        let (place, gap) = (self.next.0 % edges.len(), ROUND / edges.len() as u32);
+        let gap = gap.clamp(HURRIED_GAP, FIRST_GAP).mul_f32(self.rng.random_range(0.8..1.2));
+        (self.next, self.round.1) = ((place + 1, now + gap), self.round.1 + 1);
+        let edge = edges[place];
+        let stream = streams.open(edge, self.tls.0.clone(), &self.tls.1);
+        self.openings.push(Opening { stream, edge, began: now, stage: Stage::Connecting });
+    }
+
+    /// When the next handshake is due, and the place of its connection.
+    fn next_handshake(&self) -> Option<(Time, usize)> {
+        let due = |(place, opening): (usize, &Opening)| match opening.stage {
+            Stage::Ready(at) => Some((at.max(self.handshakes.0), place)),
+            _ => None,
+        };
+        self.openings.iter().enumerate().filter_map(due).min()
+    }
+
+    fn shake_hands(&mut self, now: Time, place: usize, streams: &mut Streams) {
+        let (Opening { stream, edge, began, stage }, (path, protocol)) =
+            (&mut self.openings[place], TUNNEL);
+        let fields = format!("Host: {edge}\r\nConnection: upgrade\r\nUpgrade: {protocol}");
+        streams.send(*stream, format!("GET {path} HTTP/1.1\r\n{fields}\r\n\r\n"));
+        (*began, *stage) = (now, Stage::Upgrading(HeadReader::default()));
+        let gap = if self.handshakes.1 < PROMPT_HANDSHAKES { SHORT_PATIENCE } else { ROUND };
+        self.handshakes = (now + gap, self.handshakes.1 + 1);
+    }
+}
+
+impl Opening {
+    fn end(&self) -> Time {
+        let is_connecting = matches!(self.stage, Stage::Connecting);
+        self.began + if is_connecting { CONNECT_PATIENCE } else { ACCEPTANCE }
+    }
+}
