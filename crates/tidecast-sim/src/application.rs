@@ -41,6 +41,10 @@ impl Application {
         self.renews_at.get_or_insert(now + RENEWING);
     }
 
+    pub fn lacks_wanted(&self) -> bool {
+        self.wanting_since.is_some()
+    }
+
     pub fn damage_token(&mut self) {
         self.has_damaged_token = true;
     }

@@ -8,7 +8,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
-use tidecast_receiver::{Client, Config, Event, Failure, Output};
+use tidecast_quic::PROBE;
+use tidecast_receiver::{Client, Config, Event, Failure, Output, Turn};
 use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::code::Decoded;
 use tidecast_wire::ids::BlockIndex;
@@ -21,10 +22,11 @@ use crate::disk::ConsoleDisk;
 use crate::meddler::{MEDDLING, Meddler};
 use crate::network::{Arrival, console_address, console_at, v4};
 use crate::object::title_name;
+use crate::streams::Streams;
 use crate::tls;
 use crate::traffic::second_of;
 use crate::world::{START, Surroundings};
-use crate::{Breach, Intake, Sabotage, Scenario};
+use crate::{Breach, Firewall, Intake, Sabotage, Scenario, Trouble};
 
 pub(crate) struct Console {
     index: usize,
@@ -40,8 +42,11 @@ pub(crate) struct Console {
     pub spoiled_decodes: usize,
     process: Option<Box<Client>>,
     meddler: Option<Box<Meddler>>,
-    /// Processes started so far.
-    starts: u16,
+    /// How often its port has changed.
+    ports: u16,
+    pub streams: Streams,
+    /// Whether it takes nothing until it has the hash list.
+    awaits_hashes: bool,
     disk: Option<ConsoleDisk>,
     /// Where a channel packet is opened.
     buffer: Vec<u8>,
@@ -53,7 +58,7 @@ pub(crate) struct Console {
 pub(crate) enum Fate {
     /// It completed, this long after it arrived.
     Complete(Duration),
-    /// It was revoked, or had no token.
+    /// It was revoked, had no token, or its title was lost.
     Refused,
     /// A meddler ended it, or its time with one is up.
     Misled,
@@ -67,8 +72,20 @@ pub(crate) struct Restraints {
     pub paused: bool,
     pub cut_off: bool,
     pub tokenless: bool,
+    pub lacks_line: bool,
+    pub firewall: Option<Firewall>,
     pub cap_bps: Option<u64>,
     pub wanted: Vec<Range<u64>>,
+}
+
+impl Restraints {
+    fn passes(&self, datagram: &[u8]) -> bool {
+        self.firewall.is_none_or(|firewall| match firewall {
+            Firewall::All => false,
+            Firewall::Quic => datagram.len() == PROBE.len(),
+            Firewall::Large => datagram.len() <= 1000,
+        })
+    }
 }
 
 impl Console {
@@ -84,7 +101,9 @@ impl Console {
             intake: Vec::new(),
             process: None,
             meddler: meddling.map(|meddling| Meddler::new(meddling, &mut rng).into()),
-            starts: 0,
+            ports: 0,
+            streams: Streams::default(),
+            awaits_hashes: false,
             disk: None,
             received: Duration::ZERO,
             short_decodes: 0,
@@ -96,9 +115,15 @@ impl Console {
 
     /// Whether it is owed a block or a refusal, provided that some edge is up.
     pub fn is_waiting(&self) -> bool {
-        let Restraints { frozen, paused, cut_off, .. } = self.restraints;
-        let paused = paused || self.application.lacks_token;
+        let Restraints { frozen, paused, cut_off, lacks_line, .. } = self.restraints;
+        let is_idle = lacks_line && !self.application.lacks_wanted();
+        let paused = paused || is_idle || self.application.lacks_token;
         self.process.is_some() && self.meddler.is_none() && !(frozen || paused || cut_off)
+    }
+
+    pub fn change_address(&mut self) {
+        self.ports += 1;
+        self.streams.forget();
     }
 
     pub fn step(&mut self, around: &mut Surroundings<'_>) {
@@ -110,6 +135,7 @@ impl Console {
         if self.restraints.dead || self.fate.is_some() || now < START + customer.arrives {
             if self.process.take().is_some() {
                 self.disk.iter_mut().for_each(ConsoleDisk::close);
+                self.streams.close();
                 around.network.lines[index].leave(now, |_| true);
             }
             return around.network.at_consoles[index].clear();
@@ -119,13 +145,17 @@ impl Console {
         }
         let _span = tracing::debug_span!("download", console = index).entered();
         let mut client = self.process.take().unwrap_or_else(|| self.start(around));
-        let address = console_address(index, self.starts);
-        client.restrain(self.restraints.cap_bps, self.restraints.paused);
+        let address = console_address(index, self.ports);
+        client.restrain(self.restraints.cap_bps, self.restraints.paused || self.awaits_hashes);
+        let waiting = Turn::Waiting { borrowed_bps: customer.rate_bps / 2 };
+        client.set_turn(if self.restraints.lacks_line { waiting } else { Turn::default() });
         let state = (&self.restraints, self.disk.as_ref());
         let mut woken = self.application.step(index, &mut client, state, around);
+        woken |= self.streams.step(&mut client, self.restraints.cut_off, around);
         while let Some((arrived, arrival)) = around.network.at_consoles[index].take(now) {
             woken = true;
             match arrival {
+                Arrival::Channel(_, packet) if !self.restraints.passes(&packet) => {}
                 Arrival::Channel(mut arrived, packet) => {
                     second_of(&mut self.intake, arrived).channel_bytes +=
                         (packet.len() + IP_UDP_OVERHEAD) as u64;
@@ -136,7 +166,9 @@ impl Console {
                     }
                     client.handle_multicast(arrived, &mut self.buffer)
                 }
-                Arrival::Unicast(from, to, datagram) if to == address => {
+                Arrival::Unicast(from, to, datagram)
+                    if to == address && self.restraints.passes(&datagram) =>
+                {
                     let (index, bytes) = (self.index, datagram.len());
                     let what = format_args!("console {index} gets {bytes} from {from}");
                     around.checks.trace(now, what);
@@ -145,7 +177,9 @@ impl Console {
                         None => client.handle_unicast(arrived, from, &datagram),
                     }
                 }
-                Arrival::Unicast(..) => {}
+                Arrival::Unicast(_, to, datagram) => {
+                    self.streams.receive((arrived, to.port()), &datagram, &mut client)
+                }
             }
         }
         if let Some(meddler) = &mut self.meddler {
@@ -184,7 +218,7 @@ impl Console {
     }
 
     fn start(&mut self, around: &mut Surroundings<'_>) -> Box<Client> {
-        self.starts += 1;
+        self.ports += 1;
         let config = Config {
             edges: (0..around.scenario.edges).map(edge_address).collect(),
             tls: tls::console(),
@@ -193,10 +227,14 @@ impl Console {
             name: title_name(around.scenario.customers[self.index].title),
             multicast: around.scenario.customers[self.index].multicast,
             reveal_channel_keys: false,
-            hashes: false,
+            hashes: around.scenario.has_old_versions,
             seed: self.rng.random(),
         };
-        Box::new(Client::new(around.now, config))
+        let mut client = Box::new(Client::new(around.now, config));
+        if around.scenario.https {
+            client.allow_https(false);
+        }
+        client
     }
 
     fn obey(&mut self, output: Output, client: &mut Client, around: &mut Surroundings<'_>) {
@@ -218,8 +256,12 @@ impl Console {
                 let disk =
                     self.disk.get_or_insert_with(|| ConsoleDisk::new(layout, around.scenario));
                 client.resume(disk.holdings());
+                self.awaits_hashes = around.scenario.has_old_versions;
             }
-            Output::Hashes(hashes) => self.disk().keep_hashes(hashes),
+            Output::Hashes(hashes) => {
+                self.awaits_hashes = false;
+                self.disk().keep_hashes(hashes);
+            }
             Output::Block(block) => {
                 self.deliver(block.index(), Some(&block), around);
                 self.count(block.data().len(), around);
@@ -239,7 +281,13 @@ impl Console {
                 if reason.is_some_and(Refusal::needs_another_token) {
                     self.application.ask_for_token(now);
                 }
-                checks.silence.answered(index, now + retry_after.unwrap_or_default());
+                let wait = retry_after.unwrap_or_default();
+                // QUIC's own refusal has no reason, and names no wait.
+                if let Some(reason) = reason.filter(|_| is_honest) {
+                    let made = checks.refusals.passed_on(index, reason, wait);
+                    checks.record(made);
+                }
+                checks.silence.answered(index, now + wait);
             }
             Output::Event(Event::TokenExpiring { .. }) => self.application.ask_for_token(now),
             Output::Event(Event::EdgeMisbehaved(why)) => checks.record(misunderstood(why)),
@@ -261,6 +309,15 @@ impl Console {
             }
             Output::Finished(Err(Failure::Refused(Refusal::TokenExpired)))
                 if self.restraints.tokenless =>
+            {
+                self.fate = Some(Fate::Refused);
+            }
+            Output::Finished(Err(Failure::Refused(Refusal::Lost)))
+                if around
+                    .scenario
+                    .faults
+                    .iter()
+                    .any(|it| matches!(it.trouble, Trouble::LoseTitles)) =>
             {
                 self.fate = Some(Fate::Refused);
             }
@@ -307,9 +364,13 @@ impl Console {
                     .trace(around.now, format_args!("console {console} sends {bytes} to {to}"));
                 match &mut self.meddler {
                     Some(meddler) => meddler.hear_console(around.now, to, datagram),
+                    None if !self.restraints.passes(datagram) => {}
                     None => around.network.send_up(around.now, from, to, datagram),
                 }
             }
+        }
+        while let Some(command) = client.poll_stream() {
+            self.streams.obey(command, from, around);
         }
     }
 }

@@ -17,8 +17,10 @@ use tidecast_wire::time::Time;
 
 use crate::forger::Forger;
 use crate::log::{Log, Replica};
+use crate::object::title_name;
 use crate::servers::Servers;
 use crate::storage::{Contents, Reads, Storage};
+use crate::streams::Listener;
 use crate::world::Surroundings;
 use crate::{Disk, Sabotage, Scenario};
 
@@ -51,6 +53,7 @@ pub(crate) struct Ailments {
     pub read_latency: Duration,
     pub skew: Duration,
     pub rot: Option<u32>,
+    pub has_lost_titles: bool,
     pub wrong_rows: Option<u64>,
 }
 
@@ -76,6 +79,23 @@ impl Edge {
         self.process.is_some() && !self.ailments.frozen
     }
 
+    pub fn listener(&self) -> Listener {
+        match self.process {
+            None => Listener::None,
+            Some(_) if self.ailments.frozen => Listener::Frozen,
+            Some(_) => Listener::Running(self.stats.len()),
+        }
+    }
+
+    /// Tells its process which titles no edge has, as its store would find out.
+    pub fn find_losses(&self, scenario: &Scenario) {
+        let lost = (0..scenario.titles()).filter(|_| self.ailments.has_lost_titles).map(title_name);
+        self.stats
+            .last()
+            .into_iter()
+            .for_each(|it| it.faults.set_lost_titles(lost.clone().collect()));
+    }
+
     pub fn step(&mut self, log: &mut Log, forger: &mut Forger, around: &mut Surroundings<'_>) {
         let (now, index) = (around.now, self.index);
         let drained = self.process.as_ref().is_some_and(|p| p.drained && !self.ailments.draining);
@@ -90,6 +110,7 @@ impl Edge {
         }
         if self.process.is_none() {
             self.process = Some(self.start(log, around));
+            self.find_losses(around.scenario);
         }
         let Some(Process {
             replica,
@@ -115,6 +136,7 @@ impl Edge {
             is_filled: filled_at.is_some_and(|at| now >= at),
             is_precoded: filled_at.is_some_and(|at| now >= at + PRECODING),
             rot: self.ailments.rot,
+            is_lost: self.ailments.has_lost_titles,
             wrong_rows: self
                 .ailments
                 .wrong_rows

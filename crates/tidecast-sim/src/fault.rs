@@ -38,6 +38,14 @@ pub enum Trouble {
     CapDownload(usize, u64),
     /// A console's application wants these bytes first.
     Want(usize, Range<u64>),
+    /// Another title has a console's line, so it fetches only the ranges that it wants.
+    WaitForTurn(usize),
+    /// A console's home drops UDP.
+    BlockUdp(usize, Firewall),
+    /// A console's gateway forgets its flows, and gives it another port.
+    ChangeAddress(usize),
+    /// No edge can read a block or a hash list, and each knows it.
+    LoseTitles,
     /// A console's application gets no new token.
     WithholdToken(usize),
     /// A console's application renews its token with a damaged one.
@@ -86,6 +94,17 @@ pub enum Trouble {
     WrongMap(f64),
     /// This share of the heartbeats between edges is lost.
     LoseHeartbeats(f64),
+}
+
+/// Which datagrams a home drops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Firewall {
+    /// All of them.
+    All,
+    /// All but probes and their answers.
+    Quic,
+    /// Those of over 1,000 bytes.
+    Large,
 }
 
 /// What an edge finds when it restarts.
@@ -184,6 +203,26 @@ impl Fault {
             _ => Trouble::WrongMap(pick(rng, &[0.3, 3.0])),
         };
         Self::at_random(rng, trouble)
+    }
+
+    /// Troubles of waiting and of finding a way to an edge. Lines lose no more than they always do.
+    pub(crate) fn draw_waits(rng: &mut SmallRng, scenario: &Scenario) -> Vec<Self> {
+        let console = rng.random_range(0..scenario.customers.len());
+        let some = (0..scenario.edges).filter(|_| rng.random_bool(0.4)).collect();
+        let from = rng.random_range(0..scenario.length);
+        let trouble = match rng.random_range(0..12) {
+            0..3 => Trouble::BlockUdp(console, pick(rng, &[Firewall::All, Firewall::Quic])),
+            3 | 4 => Trouble::ChangeAddress(console),
+            5 | 6 => Trouble::KillEdges(some, Disk::Kept),
+            7 => Trouble::FreezeEdges(some),
+            8 => Trouble::Line(console, Change::Cut),
+            9 => Trouble::LoseTitles,
+            _ => Trouble::WaitForTurn(console),
+        };
+        let fault = Self::at_random(rng, trouble);
+        let want = Self { trouble: Trouble::Want(console, from..from + 300_000), ..fault };
+        let waits = matches!(fault.trouble, Trouble::WaitForTurn(_));
+        [fault].into_iter().chain(waits.then_some(want)).collect()
     }
 
     pub(crate) fn slow_disk(rng: &mut SmallRng, scenario: &Scenario) -> Self {

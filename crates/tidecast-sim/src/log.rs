@@ -15,7 +15,7 @@ use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 
 use crate::object::title_name;
-use crate::world::Surroundings;
+use crate::world::{START, Surroundings};
 use crate::{Sabotage, Scenario};
 
 const ELECTION: Duration = Duration::from_millis(600);
@@ -37,6 +37,8 @@ pub(crate) struct Log {
     pub revoking: Vec<usize>,
     /// The factor on the backbone of a map that the operator has asked to set.
     pub remapping: Option<f64>,
+    /// Titles that the operator is to publish, and when.
+    publishing: Option<(Time, Vec<Arc<Title>>)>,
     rng: SmallRng,
 }
 
@@ -57,6 +59,9 @@ impl Replica {
 
 impl Log {
     pub fn new(scenario: &Scenario, titles: &[Arc<Title>]) -> Self {
+        let late = scenario.release.filter(|release| release.is_unannounced);
+        let publishing = late.map(|it| (START + Duration::from_secs(it.at), titles.to_vec()));
+        let titles = if publishing.is_some() { &[] } else { titles };
         let catalogue = Catalogue {
             edges: (0..scenario.edges).map(|e| (EdgeId(e as u16), edge_address(e))).collect(),
             titles: (0..).map(title_name).zip(titles.iter().cloned()).collect(),
@@ -71,6 +76,7 @@ impl Log {
             leader: None,
             revoking: Vec::new(),
             remapping: None,
+            publishing,
             rng: scenario.generator("log"),
         }
     }
@@ -122,10 +128,15 @@ impl Log {
         let (now, (last, end)) = (around.now, self.last_epoch());
         let fleet_now = self.anchor.map_or(end, |(then, fleet)| fleet + (now - then));
         let epoch_due = fleet_now + EPOCH_LEAD >= end;
-        if self.revoking.is_empty() && self.remapping.is_none() && !epoch_due {
+        let published = self.publishing.take_if(|(at, _)| now >= *at);
+        if self.revoking.is_empty() && self.remapping.is_none() && published.is_none() && !epoch_due
+        {
             return;
         }
         let mut catalogue = self.latest().clone();
+        if let Some((_, titles)) = published {
+            catalogue.titles = (0..).map(title_name).zip(titles).collect();
+        }
         if let Some(factor) = self.remapping.take() {
             catalogue.network = Some(around.scenario.network_map(factor).into());
         }

@@ -14,6 +14,7 @@ use tidecast_wire::time::Time;
 
 use crate::Scenario;
 use crate::scenario::pick;
+use crate::streams::Listener;
 use crate::traffic::{Cause, Traffic};
 
 /// Packets that a socket holds for a process that is not reading.
@@ -40,6 +41,8 @@ pub(crate) struct Network {
     /// Edges that are cut off from every console.
     pub stranded: Vec<usize>,
     pub heartbeat_loss: f64,
+    /// Each edge's TCP port.
+    pub listeners: Vec<Listener>,
     /// The packets a second that each edge's port takes from consoles, if that is limited.
     pub throttle: Option<u32>,
     /// The share of channel packets that comes again, and how much later.
@@ -108,6 +111,7 @@ impl Network {
             severed: Vec::new(),
             stranded: Vec::new(),
             heartbeat_loss: 0.0,
+            listeners: vec![Listener::None; scenario.edges],
             throttle: None,
             echo: None,
             copies: Mailbox { items: VecDeque::new() },
@@ -268,9 +272,9 @@ impl<T> Mailbox<T> {
     }
 }
 
-/// A console's address. Each of its processes has another port.
-pub(crate) fn console_address(console: usize, process: u16) -> SocketAddr {
-    (Ipv4Addr::from_bits(FIRST_CONSOLE + console as u32), 1024 + process).into()
+/// A console's address. Its port changes with each new process, and when its gateway forgets it.
+pub(crate) fn console_address(console: usize, changes: u16) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_CONSOLE + console as u32), 1024 + changes).into()
 }
 
 pub(crate) fn console_at(address: SocketAddr) -> usize {

@@ -15,6 +15,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::{self, NO_SIBLING, Node, ProvenBlock, lone_block_hash, prove_all};
 use tidecast_wire::secret::Secret;
 
+use crate::world::START;
 use crate::{Mode, Scenario};
 
 static ZERO_ROW: Row = [0; ROW_BYTES];
@@ -60,7 +61,9 @@ impl Object {
         let mut rng = scenario.generator("incarnation");
         let secret = std::iter::repeat_with(|| rng.random()).nth(nth).expect("it is endless");
         let title = Title::new(self.layout, plan_for(&self.layout, scenario), Secret::new(secret));
-        Arc::new(Title { number: nth as u32, ..title })
+        let release = scenario.release.filter(|release| !release.is_unannounced);
+        let release_at = release.map(|release| START.0.as_secs() + release.at);
+        Arc::new(Title { number: nth as u32, release_at, ..title })
     }
 
     pub fn layout(&self) -> &Layout {

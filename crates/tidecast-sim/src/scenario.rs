@@ -11,7 +11,7 @@ use tidecast_wire::catalogue::Provider;
 use tidecast_wire::network_map::{Link, NetworkMap};
 
 use crate::network::console_address;
-use crate::{Fault, Meddling, Sabotage, Vice};
+use crate::{Fault, Firewall, Meddling, Sabotage, Trouble, Vice};
 
 /// Lines are slow so that a download lasts several key epochs and still costs few packets.
 const PROVIDERS: [Provider; 3] = [provider(1, 4, 100), provider(2, 2, 100), provider(1, 8, 24)];
@@ -52,6 +52,12 @@ pub struct Scenario {
     pub customers: Vec<Customer>,
     /// How long honest consoles' tokens last, if they expire.
     pub token_life: Option<Duration>,
+    /// When the titles come out, if consoles have to wait for that.
+    pub release: Option<Release>,
+    /// Whether honest consoles may use tunnels.
+    pub https: bool,
+    /// Whether they take nothing until they have the hash list, as when they search an old version.
+    pub has_old_versions: bool,
     /// The hostile members. They are numbered after the honest ones.
     pub hostile: Vec<Vice>,
     /// Forged packets, as a share of each channel's own.
@@ -64,6 +70,15 @@ pub struct Scenario {
     pub sabotage: Option<Sabotage>,
     /// What the run is for.
     pub mode: Mode,
+}
+
+/// When titles come out.
+#[derive(Clone, Copy, Debug)]
+pub struct Release {
+    /// Seconds after the start.
+    pub at: u64,
+    /// Whether they are published only then, so that no edge knows of them before.
+    pub is_unannounced: bool,
 }
 
 /// What a run is for.
@@ -121,6 +136,9 @@ impl Scenario {
                 .collect(),
             hostile: Vec::new(),
             token_life: None,
+            release: None,
+            https: false,
+            has_old_versions: false,
             forged_share: 0.0,
             meddling: None,
             faults: Vec::new(),
@@ -184,6 +202,32 @@ impl Scenario {
         self
     }
 
+    /// Adds a wait for a release or a place, homes that block UDP, changes of address and lost titles.
+    pub fn with_waits(mut self) -> Self {
+        let rng = &mut self.generator("waits");
+        let release = Release { at: rng.random_range(5..70), is_unannounced: rng.random() };
+        self.release = rng.random_bool(0.5).then_some(release);
+        (self.https, self.has_old_versions) = (true, rng.random_bool(0.3));
+        if rng.random_bool(0.15) {
+            self.limits.connections = rng.random_range(1..=3);
+        }
+        for _ in 0..rng.random_range(1..=5) {
+            self.faults.extend(Fault::draw_waits(rng, &self));
+        }
+        // Half of the faults are moved to around the release.
+        let shift =
+            Duration::from_secs(self.release.map_or(0, |it| it.at)).saturating_sub(BUSY / 2);
+        self.faults
+            .iter_mut()
+            .filter(|it| it.at.subsec_millis() < 500)
+            .for_each(|it| it.at += shift);
+        if rng.random_bool(0.4) {
+            let trouble = Trouble::BlockUdp(0, pick(rng, &[Firewall::All, Firewall::Quic]));
+            self.faults.push(Fault { at: Duration::ZERO, lasts: self.healed() + BUSY, trouble });
+        }
+        self
+    }
+
     /// Adds one or two hostile members, who sometimes forge packets too.
     pub fn with_hostile_members(mut self) -> Self {
         let rng = &mut self.generator("hostile");
@@ -234,10 +278,15 @@ impl Scenario {
         SmallRng::seed_from_u64(purpose.bytes().fold(mix(self.seed, 0), mix))
     }
 
-    /// When the last console has arrived and the last fault has healed.
+    /// When the last console has arrived, the titles are out and the last fault has healed.
     pub(crate) fn healed(&self) -> Duration {
         let arrivals = self.customers.iter().map(|customer| customer.arrives);
-        arrivals.chain(self.faults.iter().map(|f| f.at + f.lasts)).max().unwrap_or_default()
+        let release = self.release.map(|release| Duration::from_secs(release.at));
+        arrivals
+            .chain(release)
+            .chain(self.faults.iter().map(|f| f.at + f.lasts))
+            .max()
+            .unwrap_or_default()
     }
 }
 

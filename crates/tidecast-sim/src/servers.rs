@@ -82,7 +82,11 @@ impl Servers {
             server.handle_timeout(moment, blocks, &mut host);
             while let Some(transmit) = server.poll_transmit(moment.now, &mut buffer) {
                 for datagram in buffer.chunks(transmit.segment_size) {
-                    host.around.checks.unicast_packet(moment.now, datagram);
+                    host.around.checks.unicast_packet(
+                        moment.now,
+                        console_at(transmit.to),
+                        datagram,
+                    );
                     host.around.network.send_down(*edge, transmit.to, datagram);
                 }
             }

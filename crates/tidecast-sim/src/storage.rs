@@ -34,6 +34,8 @@ pub(crate) struct Contents {
     pub is_precoded: bool,
     /// One block in this many is unreadable, and so is one precoded row in as many.
     pub rot: Option<u32>,
+    /// No block can be read, and nor can the hash list.
+    pub is_lost: bool,
     /// One row in this many comes out wrong, and the edge does not notice.
     pub wrong_rows: Option<u64>,
 }
@@ -52,8 +54,8 @@ impl<'a> Storage<'a> {
     }
 
     fn is_readable(&self, block: BlockIndex) -> bool {
-        let Contents { is_filled, rot, .. } = self.contents;
-        is_filled && rot.is_none_or(|one_in| !block.is_multiple_of(one_in))
+        let Contents { is_filled, rot, is_lost, .. } = self.contents;
+        is_filled && !is_lost && rot.is_none_or(|one_in| !block.is_multiple_of(one_in))
     }
 
     fn read<T: 'static>(&mut self, result: Option<T>) -> Read<T> {
@@ -86,7 +88,8 @@ impl Blocks for Storage<'_> {
     }
 
     fn read_hashes(&mut self, layout: &Layout) -> Read<Arc<HashList>> {
-        self.read(self.contents.is_filled.then(|| self.object(layout).hashes.clone()))
+        let is_readable = self.contents.is_filled && !self.contents.is_lost;
+        self.read(is_readable.then(|| self.object(layout).hashes.clone()))
     }
 
     fn read_block(&mut self, layout: &Layout, block: BlockIndex) -> Read<Arc<ProvenBlock>> {

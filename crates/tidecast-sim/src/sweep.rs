@@ -30,6 +30,10 @@ pub enum Trial {
     Large,
     /// The same as `faults`, with wanted ranges, tokens and wrong maps.
     Mixed,
+    /// Releases, turns, homes that block UDP, changes of address and lost titles.
+    Waits,
+    /// Large blocks on small shares of a link, where consoles must keep what they are sent.
+    Thin,
     /// Troubles in the middle of a long download, after which every console must have its share again.
     Recovery,
     /// A crowd whose shared link all but fails. A seed takes seconds.
@@ -49,6 +53,8 @@ impl Trial {
             Self::Faults => run(&Scenario::calm(seed).with_faults(), trace),
             Self::Large => run(&Scenario::large(seed).with_faults(), trace),
             Self::Mixed => run(&Scenario::calm(seed).with_faults().with_other_faults(), trace),
+            Self::Waits => run(&Scenario::calm(seed).with_waits(), trace),
+            Self::Thin => crate::thin::trial(seed, trace),
             Self::Recovery => crate::recovery::trial(seed, trace),
             Self::Collapse => crate::collapse::trial(seed, trace),
             Self::OddEdge | Self::OddConsole => {

@@ -57,6 +57,10 @@ pub struct Outcome {
     pub traffic: Vec<Second>,
     /// What each console took in, in each second.
     pub intake: Vec<Vec<Intake>>,
+    /// The bytes of blocks that each console was sent.
+    pub blocks_sent: Vec<u64>,
+    /// How many TLS handshakes consoles began, for tunnels.
+    pub tunnel_handshakes: usize,
     /// How long each wanted range took, console by console.
     pub wants: Vec<Duration>,
     /// How many tokens were renewed.
@@ -150,6 +154,8 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
             .collect(),
         traffic: world.around.network.traffic.0,
         intake: world.consoles.iter().map(|console| console.intake.clone()).collect(),
+        blocks_sent: world.around.checks.blocks_sent.clone(),
+        tunnel_handshakes: world.consoles.iter().map(|console| console.streams.handshakes).sum(),
         wants: world
             .consoles
             .iter()
@@ -203,6 +209,8 @@ impl<'a> World<'a> {
         self.log.step(&mut replicas.collect::<Vec<_>>(), around);
         let now = around.now;
         in_turn(&mut self.edges, now).for_each(|e| e.step(&mut self.log, &mut self.forger, around));
+        let listeners = around.network.listeners.iter_mut().zip(&self.edges);
+        listeners.for_each(|(listener, edge)| *listener = edge.listener());
         around.network.carry(now);
         in_turn(&mut self.consoles, now).for_each(|console| console.step(around));
         self.hostile.iter_mut().for_each(|hostile| hostile.step(around));
@@ -267,6 +275,7 @@ impl<'a> World<'a> {
                 Trouble::DamageToken(console) if on => {
                     self.consoles[*console].application.damage_token()
                 }
+                Trouble::ChangeAddress(console) if on => self.consoles[*console].change_address(),
                 Trouble::ExpireGroups(console) if on => network.lines[*console].expire(),
                 Trouble::Revoke(console) if on => {
                     checks.lockout.requested(*console, *now);
@@ -308,6 +317,13 @@ impl<'a> World<'a> {
                 Trouble::Want(console, range) => {
                     consoles[*console].restraints.wanted.push(range.clone())
                 }
+                Trouble::WaitForTurn(console) => consoles[*console].restraints.lacks_line = true,
+                Trouble::BlockUdp(console, firewall) => {
+                    consoles[*console].restraints.firewall = Some(*firewall)
+                }
+                Trouble::LoseTitles => {
+                    edges.iter_mut().for_each(|edge| edge.ailments.has_lost_titles = true)
+                }
                 Trouble::WithholdToken(console) => consoles[*console].restraints.tokenless = true,
                 Trouble::FreezeConsole(console) => consoles[*console].restraints.frozen = true,
                 Trouble::KillConsole(console) => consoles[*console].restraints.dead = true,
@@ -347,9 +363,11 @@ impl<'a> World<'a> {
                 | Trouble::StopRival(_)
                 | Trouble::WrongMap(_)
                 | Trouble::DamageToken(_)
+                | Trouble::ChangeAddress(_)
                 | Trouble::Revoke(_) => {}
             }
         }
+        edges.iter().for_each(|edge| edge.find_losses(scenario));
     }
 }
 

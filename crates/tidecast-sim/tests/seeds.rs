@@ -36,6 +36,20 @@ fn the_promises_hold_with_wanted_ranges_tokens_and_wrong_maps() {
 }
 
 #[test]
+fn the_promises_hold_for_consoles_that_wait_and_for_homes_that_block_udp() {
+    let (outcomes, failures) = sweep(Trial::Waits, 0..120, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert!(outcomes.iter().any(|outcome| outcome.tunnel_handshakes > 0));
+    assert!(outcomes.iter().any(|outcome| outcome.took.contains(&None)), "no title was lost");
+}
+
+#[test]
+fn consoles_keep_what_they_are_sent_on_a_small_share_of_a_link() {
+    let (_, failures) = sweep(Trial::Thin, 0..12, 2, false);
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
 fn every_console_has_its_share_again_soon_after_any_trouble() {
     let (_, failures) = sweep(Trial::Recovery, 0..40, 2, false);
     assert!(failures.is_empty(), "{}", failures.join("\n"));

@@ -5,6 +5,7 @@ mod leftovers;
 mod lockout;
 mod nonces;
 mod overload;
+mod refusals;
 mod silence;
 
 use std::fmt;
@@ -47,6 +48,12 @@ pub enum Breach {
     Silence { console: usize, at: Duration },
     #[error("promise 3: console {console} did not complete once the faults had healed")]
     Incomplete { console: usize },
+    #[error(
+        "promise 3: console {console} told of a refusal that no edge made: {reason}, for {wait:?}"
+    )]
+    MadeUpRefusal { console: usize, reason: Refusal, wait: Duration },
+    #[error("promise 5: console {console} was sent {sent} bytes of blocks, and kept {kept}")]
+    Waste { console: usize, sent: u64, kept: u64 },
     #[error("promise 4: revoked console {console} was given the key of epoch {sequence}")]
     KeyAfterRevocation { console: usize, sequence: u64 },
     #[error("promise 4: console {console} could decrypt {after:?} after its revocation or expiry")]
@@ -80,6 +87,9 @@ pub(crate) struct Checks<'a> {
     bytes: bytes::Bytes<'a>,
     pub nonces: nonces::Nonces,
     pub silence: silence::Silence,
+    pub refusals: refusals::Refusals,
+    /// The bytes of blocks that each console has been sent.
+    pub blocks_sent: Vec<u64>,
     pub lockout: lockout::Lockout,
     pub overload: overload::Overload,
     pub leftovers: leftovers::Leftovers,
@@ -105,6 +115,8 @@ impl<'a> Checks<'a> {
             bytes: bytes::Bytes::new(asked().map(|title| &*objects[title])),
             nonces: Default::default(),
             silence: silence::Silence::new(honest),
+            refusals: Default::default(),
+            blocks_sent: vec![0; honest + scenario.hostile.len()],
             lockout: Default::default(),
             overload: overload::Overload::new(scenario.limits, by_all.map(|title| &*titles[title])),
             leftovers: Default::default(),
@@ -181,7 +193,8 @@ impl<'a> Checks<'a> {
     }
 
     /// An edge sent a QUIC datagram.
-    pub fn unicast_packet(&mut self, now: Time, datagram: &[u8]) {
+    pub fn unicast_packet(&mut self, now: Time, console: usize, datagram: &[u8]) {
+        self.refusals.sent(console, datagram);
         (now, datagram.len()).hash(&mut self.digest);
     }
 
@@ -197,6 +210,10 @@ impl<'a> Checks<'a> {
         let Party { edge, console, .. } = party;
         if let Message::Own(notice) = message {
             self.trace(now, format_args!("edge {edge} tells console {console}: {notice:?}"));
+        }
+        self.refusals.told(console, message);
+        if let Message::Block { bytes, .. } = message {
+            self.blocks_sent[console] += bytes.len() as u64;
         }
         let result = match message {
             Message::Draft(Frame::Key(key)) if !self.overload.is_on(party, key.channel) => {

@@ -1,0 +1,80 @@
+//! Homes that block UDP find the live edges, and an outage draws no crowd of TLS handshakes.
+
+use std::time::Duration;
+
+use tidecast_sim::{Disk, Fault, Firewall, Release, Scenario, Trouble, run};
+
+const CONSOLES: usize = 8;
+
+fn fault(at: u64, lasts: u64, trouble: Trouble) -> Fault {
+    Fault { at: Duration::from_secs(at), lasts: Duration::from_secs(lasts), trouble }
+}
+
+fn for_each_home(at: u64, lasts: u64, trouble: impl Fn(usize) -> Trouble) -> Vec<Fault> {
+    (0..CONSOLES).map(|console| fault(at, lasts, trouble(console))).collect()
+}
+
+fn homes(edges: usize, faults: Vec<Fault>) -> Scenario {
+    Scenario { https: true, faults, ..Scenario::steady(edges, CONSOLES as u64) }
+}
+
+fn behind(firewall: Firewall, edges: usize, others: Vec<Fault>) -> Scenario {
+    let walls = for_each_home(0, 100, |console| Trouble::BlockUdp(console, firewall));
+    homes(edges, [walls, others].concat())
+}
+
+#[test]
+fn the_one_live_edge_of_24_is_found_in_time() {
+    let dead = fault(0, 30, Trouble::KillEdges((1..24).collect(), Disk::Kept));
+    run(&behind(Firewall::All, 24, vec![dead]), false).unwrap();
+}
+
+#[test]
+fn a_download_goes_on_in_time_when_edges_die_or_freeze_or_the_address_changes() {
+    let some = Vec::from_iter(0..4);
+    for faults in [
+        vec![fault(10, 40, Trouble::KillEdges(some.clone(), Disk::Kept))],
+        vec![fault(10, 40, Trouble::FreezeEdges(some))],
+        for_each_home(10, 1, Trouble::ChangeAddress),
+    ] {
+        run(&behind(Firewall::All, 9, faults), false).unwrap();
+    }
+}
+
+#[test]
+fn a_waiting_console_keeps_its_tunnel_if_only_probes_pass() {
+    let release = Some(Release { at: 30, is_unannounced: false });
+    let outcome =
+        run(&Scenario { release, ..behind(Firewall::Quic, 3, Vec::new()) }, false).unwrap();
+    assert_eq!(outcome.tunnel_handshakes, CONSOLES);
+}
+
+#[test]
+fn a_waiting_console_that_has_gone_back_to_udp_hears_of_its_title_at_once() {
+    let walls = for_each_home(0, 6, |console| Trouble::BlockUdp(console, Firewall::All));
+    let release = Some(Release { at: 14, is_unannounced: true });
+    let outcome = run(&Scenario { release, ..homes(3, walls) }, false).unwrap();
+    assert_eq!(outcome.tunnel_handshakes, CONSOLES);
+    assert!(outcome.intake.iter().all(|seconds| seconds[16].channel_bytes > 0));
+}
+
+#[test]
+fn homes_that_pass_udp_make_no_tls_handshake_as_their_fleet_comes_back() {
+    let outage = fault(10, 30, Trouble::KillEdges((0..5).collect(), Disk::Kept));
+    assert_eq!(run(&homes(5, vec![outage]), false).unwrap().tunnel_handshakes, 0);
+}
+
+#[test]
+fn consoles_whose_path_begins_to_drop_large_packets_go_on_in_tunnels() {
+    let walls = for_each_home(10, 200, |console| Trouble::BlockUdp(console, Firewall::Large));
+    let outcome = run(&homes(3, walls), false).unwrap();
+    assert!(outcome.lasted < Duration::from_secs(200), "{:?}", outcome.took);
+}
+
+#[test]
+fn a_console_whose_address_changes_keeps_its_place_at_a_full_edge() {
+    let mut scenario = behind(Firewall::All, 1, vec![fault(10, 1, Trouble::ChangeAddress(0))]);
+    scenario.limits.connections = CONSOLES as u64;
+    let outcome = run(&scenario, false).unwrap();
+    assert!(outcome.intake[0][15].needed_bytes > 0);
+}
