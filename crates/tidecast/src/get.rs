@@ -7,7 +7,7 @@ use std::{mem, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use indicatif::{DecimalBytes, HumanDuration};
+use indicatif::{BinaryBytes, DecimalBytes, HumanDuration};
 use tidecast_console::{
     Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
     Summary, Wait, open_old_version,
@@ -22,8 +22,8 @@ use crate::interrupt::Interrupt;
 use crate::logging::LogOptions;
 use crate::meter::Meter;
 use crate::output::{counted, note};
-use crate::say;
 use crate::token_file::TokenFile;
+use crate::{memory, say};
 
 const TICK: Duration = Duration::from_millis(100);
 /// An edge may learn of a title a moment after `publish` has returned.
@@ -75,12 +75,18 @@ pub struct Get {
 }
 
 impl Get {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
         ensure!(self.max_rate != Some(Rate(0)), "--max-rate must be above 0");
         ensure!(
             self.output != Path::new("-"),
             "blocks arrive in any order, so the output must be a file, and can't be standard output"
         );
+        if !memory::fit_to_limit()? && !mem::replace(&mut self.unicast_only, true) {
+            note!(
+                "Channels need {} of memory, so this comes by unicast",
+                BinaryBytes(memory::FOR_CHANNELS)
+            );
+        }
         self.log.start()?;
         let mut tokens = self.tokens()?;
         let mut download =

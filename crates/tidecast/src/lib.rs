@@ -16,6 +16,7 @@ mod interrupt;
 mod lab;
 mod logging;
 mod membership;
+mod memory;
 mod meter;
 mod network;
 mod output;
@@ -124,7 +125,7 @@ pub fn main() -> ExitCode {
     command.run().unwrap_or_else(|error| {
         // `tidecast list | head` is no failure worth a message.
         if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
-            eprintln!("error: {error:#}");
+            output::note!("error: {error:#}");
         }
         ExitCode::FAILURE
     })

@@ -1,5 +1,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -43,6 +44,43 @@ fn a_killed_download_resumes_and_mends_its_partial_file() {
     assert!(fetched(&get.printed()) < 8e6, "{}", get.printed());
     for name in ["copy.partial", "copy.partial-rows", "copy.resume"] {
         assert!(!work.path(name).exists(), "{name}");
+    }
+}
+
+#[test]
+fn partial_downloads_of_version_3_resume() {
+    let (work, _up) = Workdir::with_fleet();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/partial-3.tar.xz");
+    work.tool("tar", &["--extract", "--file", archive]);
+    let mut title = b"the bytes of a title\n".repeat(600_000)[..12_000_000].to_vec();
+    for (name, most) in [("plain", 7e6), ("hotfix", 5e6)] {
+        fs::write(work.path("title"), &title).unwrap();
+        work.run(&format!("publish --fleet fleet title --name {name}"));
+        let mut get = work.start(&format!("get --fleet fleet {name} -o {name} --unicast-only"));
+        get.succeed();
+        assert_eq!(work.hash(name), work.hash("title"));
+        assert!(fetched(&get.printed()) < most, "{}", get.printed());
+        title[11_000_000..][..6].copy_from_slice(b"hotfix");
+    }
+}
+
+#[test]
+fn a_limit_on_memory_or_on_files_or_a_full_standard_error_aborts_nothing() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 45_000_000);
+    for (limit, to, code) in [
+        ("--as=300000000", "/dev/null", 0),
+        ("--as=160000000", "/dev/full", 0),
+        ("--as=100000000", "/dev/full", 1),
+        ("--fsize=50000000", "/dev/full", 0),
+        ("--fsize=40000000", "/dev/null", 1),
+    ] {
+        let _ = fs::remove_file(work.path("copy"));
+        let mut get = Command::new("prlimit");
+        get.args([limit, env!("CARGO_BIN_EXE_tidecast")]).current_dir(work.path(""));
+        get.args("get --fleet fleet patch -o copy".split(' ')).stderr(File::create(to).unwrap());
+        assert_eq!(get.output().unwrap().status.code(), Some(code), "{limit}");
+        assert!(code != 0 || work.hash("copy") == object);
     }
 }
 
