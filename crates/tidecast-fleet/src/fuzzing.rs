@@ -15,6 +15,7 @@ use tidecast_wire::time::Time;
 
 use crate::clock::{Clock, Reading, TimedReading};
 use crate::codec::{decode, encode};
+use crate::log::boot_witness::BootWitness;
 use crate::log::command::{Command, EncodedCommand, Outcome};
 use crate::log::contents::{Contents, Write};
 use crate::log::disk::{self, FILE_NAME, Opened};
@@ -131,7 +132,8 @@ impl LogFile {
 }
 
 fn open(dir: &Path) -> Opened {
-    disk::open(dir, EdgeId(0), Freshness::new(Duration::default, Duration::MAX)).unwrap()
+    let witness = BootWitness { path: dir.join("witness") };
+    disk::open(dir, EdgeId(0), Freshness::new(Duration::default, None, witness)).unwrap()
 }
 
 /// Returns what the file held when it was opened.

@@ -3,6 +3,7 @@
 
 mod clock;
 mod codec;
+mod elections;
 mod error;
 mod fleet;
 #[cfg(any(fuzzing, test))]

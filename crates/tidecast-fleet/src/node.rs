@@ -50,6 +50,8 @@ pub struct Node {
     /// When this edge asked for the last quorum read that it has applied.
     pub current_at: Mutex<Option<Time>>,
     pub readers: Mutex<Readers>,
+    /// When this machine's clocks last showed that it may have been rolled back with its memory.
+    pub woke_at: Mutex<Option<Time>>,
     /// Held by the leader while it changes the membership.
     pub changing_members: tokio::sync::Mutex<()>,
     pub waiting_for: Mutex<Option<Wait>>,
@@ -63,6 +65,7 @@ pub struct Node {
 /// What a leader found when it judged the disks.
 pub struct Judgement {
     pub term: u64,
+    pub began: Time,
     /// The latest session with each edge before the survey.
     pub sessions: Vec<(EdgeId, u64)>,
     /// The members that vouched for their disks.
@@ -98,6 +101,11 @@ impl Node {
     /// Resolves at once if this edge leads, and otherwise when it does. False if the log has stopped.
     pub async fn leads(&self) -> bool {
         self.raft.wait(None).state(ServerState::Leader, "").await.is_ok()
+    }
+
+    /// Whether what this edge learnt at `time` may have come back with a snapshot of its memory.
+    pub fn has_woken_since(&self, time: Time) -> bool {
+        self.woke_at.lock().unwrap().is_some_and(|woke_at| woke_at >= time)
     }
 
     /// What keeps this edge from taking part, if recovery knows.

@@ -4,17 +4,22 @@
 //! fleet then has no peer to tell it that its key is out of date. But the emulated hardware clock
 //! usually follows the host's, and some guest agents set the wall clock as the guest wakes. Neither
 //! is trusted for the time: a jump only makes the edge ask the fleet again.
+//!
+//! A machine that is rolled back with its memory wakes in the same way, and these clocks are the only sign of
+//! it. So after a long jump the edge also stops vouching for its log, until it has caught up again.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidecast_wire::time::Time;
 
-use crate::clock::Clock;
+use crate::node::Node;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A clock has jumped once it gains this many seconds. The hardware clock shows only whole ones.
 const JUMP: f64 = 1.5;
+/// A shorter jump is a clock being corrected, or a migration. No machine is saved and restored so fast.
+const ROLLBACK: Duration = Duration::from_secs(10);
 /// A clock may gain this share of the time that passes, as it does while NTP slews it.
 const DRIFT: f64 = 0.001;
 const HARDWARE_CLOCK: &str = "/sys/class/rtc/rtc0/since_epoch";
@@ -36,20 +41,19 @@ pub fn system_clocks() -> Vec<ReadClock> {
     vec![Box::new(hardware), Box::new(wall)]
 }
 
-/// Voids the anchor whenever one of `others` jumps ahead, for as long as `clock` is in use. It has
-/// a thread of its own, as a hardware clock can take milliseconds to read.
-pub fn start(clock: &Arc<Clock>, others: Vec<ReadClock>) -> std::io::Result<()> {
-    let clock = Arc::downgrade(clock);
+/// Acts whenever one of `others` jumps ahead, for as long as `node` is in use. It has a thread of its own,
+/// as a hardware clock can take milliseconds to read.
+pub fn start(node: &Arc<Node>, others: Vec<ReadClock>) -> std::io::Result<()> {
+    let node = Arc::downgrade(node);
     let mut others: Vec<_> = others.into_iter().map(|read| (read, Lead::default())).collect();
     let watch = move || {
-        while let Some(clock) = clock.upgrade() {
+        while node.strong_count() > 0 {
             for (read, lead) in &mut others {
                 let (before, reading, after) = (tidecast_net::now(), read(), tidecast_net::now());
-                if reading.is_some_and(|reading| lead.has_jumped(before, reading, after)) {
-                    tracing::warn!(
-                        "this machine may have been paused; asking the fleet for the time"
-                    );
-                    clock.void();
+                if let Some(gap) = reading.and_then(|reading| lead.jump(before, reading, after))
+                    && let Some(node) = node.upgrade()
+                {
+                    wake(&node, gap);
                 }
             }
             std::thread::sleep(LOOK_EVERY);
@@ -58,15 +62,25 @@ pub fn start(clock: &Arc<Clock>, others: Vec<ReadClock>) -> std::io::Result<()> 
     std::thread::Builder::new().name("pause-watch".into()).spawn(watch).map(drop)
 }
 
+fn wake(node: &Node, gap: Duration) {
+    tracing::warn!("this machine may have been paused; asking the fleet for the time");
+    let mut woke_at = node.woke_at.lock().unwrap();
+    if gap >= ROLLBACK && node.freshness.doubt_after(gap) {
+        *woke_at = Some(tidecast_net::now());
+    }
+    *node.current_at.lock().unwrap() = None;
+    node.clock.void();
+}
+
 impl Lead {
-    /// Takes a reading that was made between two times of the boot clock.
-    fn has_jumped(&mut self, before: Time, reading: f64, after: Time) -> bool {
+    /// Takes a reading that was made between two times of the boot clock. Returns how far it has jumped, if it has.
+    fn jump(&mut self, before: Time, reading: f64, after: Time) -> Option<Duration> {
         let [most, fewest] = [before, after].map(|time| reading - time.0.as_secs_f64());
         let least =
             self.least.map_or(most, |(least, at)| least + DRIFT * (after - at).as_secs_f64());
         let has_jumped = fewest > least + JUMP;
         self.least = Some((if has_jumped { most } else { least.min(most) }, after));
-        has_jumped
+        has_jumped.then(|| Duration::from_secs_f64(fewest - least))
     }
 }
 
@@ -80,7 +94,7 @@ mod tests {
         let has_jumped = |tenths: &u32| {
             let now = f64::from(*tenths) / 10.0;
             let time = Time(Duration::from_secs_f64(now));
-            lead.has_jumped(time, (1e9 + 0.37 + now + gained(now)).floor(), time)
+            lead.jump(time, (1e9 + 0.37 + now + gained(now)).floor(), time).is_some()
         };
         (0..36_000).filter(has_jumped).collect()
     }
@@ -107,7 +121,7 @@ mod tests {
         let (mut lead, at) = (Lead::default(), |seconds| Time(Duration::from_secs(seconds)));
         let readings = [(0, 100.0, 0), (1, 101.0, 31), (32, 162.0, 62), (63, 163.0, 63)];
         for (before, reading, after) in readings {
-            assert!(!lead.has_jumped(at(before), reading, at(after)), "at {after}");
+            assert_eq!(lead.jump(at(before), reading, at(after)), None, "at {after}");
         }
     }
 }

@@ -9,8 +9,10 @@ pub const SNAPSHOT_EVERY: u64 = 256;
 /// How long an edge that has heard the leader votes for no other. A leader is sure of its place only
 /// this long after it sent what a majority has answered: the edge that campaigns may have heard less.
 pub const LEADER_LEASE: Duration = Duration::from_millis(600);
-/// A vote that comes later than this is not counted. Recovery relies on it.
+/// A vote that comes later than this counts only if no edge has restarted since it was asked for. Recovery relies on it.
 pub const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a slow disk may take over a vote.
+pub const SLOW_VOTE_TIMEOUT: Duration = Duration::from_secs(10);
 /// For entries and snapshots, to an edge that stays up.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 

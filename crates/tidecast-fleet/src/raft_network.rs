@@ -22,8 +22,8 @@ use tidecast_wire::ids::EdgeId;
 use crate::log::snapshot::Snapshot;
 use crate::log::store::LogStore;
 use crate::log::types::{Addresses, DiskId, NodeId, Types, Vote};
-use crate::protocol::{RaftCall, Request, Unavailable, ask};
-use crate::raft_config::{TRANSFER_TIMEOUT, VOTE_TIMEOUT};
+use crate::protocol::{RaftCall, Request, Unavailable, ask, poll};
+use crate::raft_config::{SLOW_VOTE_TIMEOUT, TRANSFER_TIMEOUT, VOTE_TIMEOUT};
 use crate::recovery::gate::Gate;
 use crate::transport::mesh::Mesh;
 
@@ -68,10 +68,23 @@ impl Client {
         reply.map(|(_, reply)| reply).map_err(|unavailable| Unreachable::new(&unavailable))
     }
 
+    /// Sends what only a leader sends.
+    async fn lead<T: DeserializeOwned>(
+        &self,
+        call: RaftCall,
+        limit: Duration,
+    ) -> Result<T, Unreachable<Types>> {
+        if self.network.store.elections.is_silent() {
+            return Err(Unreachable::new(&Unavailable::NotLeading));
+        }
+        self.call(call, limit).await
+    }
+
     async fn campaign(
         &self,
         request: VoteRequest<Types>,
         call: fn(VoteRequest<Types>) -> RaftCall,
+        limit: Duration,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         match self
             .network
@@ -80,9 +93,21 @@ impl Client {
             .map_err(|unavailable| Unreachable::new(&unavailable))?
         {
             Some(denial) => Ok(denial),
-            None => Ok(self.call(call(request), VOTE_TIMEOUT).await?),
+            None => Ok(self.call(call(request), limit).await?),
         }
     }
+}
+
+/// Whether each of these edges answers now, in the session that it had.
+///
+/// A vote that is cast late might otherwise be counted beside one from an edge that has since restarted, and
+/// has forgotten its own and found no other in its survey.
+async fn are_still_up(mesh: &Mesh, sessions: &[(EdgeId, u64)]) -> bool {
+    let answers = poll::<bool>(mesh, &Request::Revoking).await;
+    let now = mesh.sessions();
+    sessions
+        .iter()
+        .all(|session| now.contains(session) && answers.iter().any(|(edge, ..)| *edge == session.0))
 }
 
 impl RaftNetworkV2<Types> for Client {
@@ -94,7 +119,7 @@ impl RaftNetworkV2<Types> for Client {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let result: StreamAppendResult<Types> =
-            self.call(RaftCall::Append(request), TRANSFER_TIMEOUT).await?;
+            self.lead(RaftCall::Append(request), TRANSFER_TIMEOUT).await?;
         Ok(result.map_err(Into::into))
     }
 
@@ -103,7 +128,13 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.campaign(request, RaftCall::Vote).await
+        let mesh = &self.network.mesh;
+        let (asked, sessions) = (tidecast_net::now(), mesh.sessions());
+        let answer = self.campaign(request, RaftCall::Vote, SLOW_VOTE_TIMEOUT).await?;
+        if tidecast_net::now() - asked > VOTE_TIMEOUT && !are_still_up(mesh, &sessions).await {
+            return Err(Unreachable::new(&Unavailable::Silent).into());
+        }
+        Ok(answer)
     }
 
     async fn pre_vote(
@@ -111,7 +142,10 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.campaign(request, RaftCall::PreVote).await
+        if self.network.store.elections.is_resting() {
+            return Err(Unreachable::new(&Unavailable::NotLeading).into());
+        }
+        self.campaign(request, RaftCall::PreVote, VOTE_TIMEOUT).await
     }
 
     async fn full_snapshot(
@@ -122,7 +156,7 @@ impl RaftNetworkV2<Types> for Client {
         option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
-            reply = self.call(RaftCall::Snapshot(vote, snapshot.snapshot), option.soft_ttl()) => Ok(reply?),
+            reply = self.lead(RaftCall::Snapshot(vote, snapshot.snapshot), option.soft_ttl()) => Ok(reply?),
             closed = cancel => Err(closed.into()),
         }
     }

@@ -28,7 +28,7 @@ use crate::raft_network::Network;
 use crate::recovery::gate::Gate;
 use crate::tasks::{
     certificates, changes, epochs, founding, membership, reads, rejoin, revocations, server,
-    witnesses,
+    silence, witnesses,
 };
 use crate::transport::listener::{Inbox, listen};
 use crate::transport::mesh::Mesh;
@@ -91,7 +91,6 @@ async fn start(
 ) -> Result<(Arc<Node>, Inbox), Error> {
     let (id, fresh_disk) = (opened.id, opened.fresh);
     let clock = Arc::<Clock>::default();
-    pause_watch::start(&clock, pause_watch::system_clocks()).map_err(cant_start)?;
     let mesh = Arc::new(Mesh::bind(config, application, clock.clone())?);
     let network = Network {
         mesh,
@@ -129,18 +128,21 @@ async fn start(
         judgement: tokio::sync::Mutex::default(),
         current_at: Mutex::default(),
         readers: Mutex::default(),
+        woke_at: Mutex::default(),
         changing_members: tokio::sync::Mutex::default(),
         given_up: Mutex::default(),
         waiting_for: Mutex::default(),
         #[cfg(test)]
         runtime: Handle::current(),
     });
+    pause_watch::start(&node, pause_watch::system_clocks()).map_err(cant_start)?;
     tokio::spawn(server::serve(node.clone(), calls));
     tokio::spawn(certificates::spread(node.clone()));
     tokio::spawn(certificates::store(node.clone()));
     tokio::spawn(founding::found(node.clone()));
     tokio::spawn(rejoin::rejoin(node.clone()));
     tokio::spawn(reads::synchronise(node.clone()));
+    tokio::spawn(silence::keep_silent_without_quorum(node.clone()));
     tokio::spawn(epochs::commit_epochs(node.clone()));
     tokio::spawn(membership::follow_membership(node.clone()));
     tokio::spawn(changes::announce_move(node.clone(), config.console_address));

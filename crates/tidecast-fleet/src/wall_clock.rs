@@ -20,6 +20,8 @@ const OWN_READING_LASTS: Duration = Duration::from_millis(200);
 const AGREEMENT: Duration = Duration::from_secs(1);
 /// An edge is heard several times in this long, unless it is down or cut off.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
+/// The start of 2026. A late origin keeps the numbers that count from it small.
+const ORIGIN: Duration = Duration::from_secs(1_767_225_600);
 
 pub struct WallClock {
     config: EdgeConfig,
@@ -89,6 +91,13 @@ impl WallClock {
     /// The earlier bound.
     pub fn median(&self, now: Time) -> SystemTime {
         *self.bounds(now).start()
+    }
+
+    /// The median since 2026, for numbers that must not recur after a rollback. It has a limit, so that a clock
+    /// which is centuries ahead does not use them up.
+    pub fn since_origin(&self, now: Time) -> Duration {
+        let elapsed = self.median(now).duration_since(UNIX_EPOCH + ORIGIN).unwrap_or_default();
+        elapsed.min(Duration::from_secs(u32::MAX.into()))
     }
 
     /// How far this edge's own clock is ahead of the median, in whole seconds.

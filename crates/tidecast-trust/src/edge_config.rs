@@ -45,7 +45,7 @@ pub struct EdgeConfig {
     /// How often every stored object is checked for rot, read or not. A day, if not given.
     pub scrub_every: Option<Span>,
     /// How long the edge can be down and still trust that its disk was not rolled back meanwhile.
-    /// 15 minutes, if not given.
+    /// If not given, it is 15 minutes, and only while its machine has not restarted.
     pub max_outage: Option<Span>,
     /// Where it notes the newest change, which shows a rollback of `data_dir`. It is beside `edge.toml`,
     /// unless the command line says otherwise.

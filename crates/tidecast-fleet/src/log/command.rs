@@ -120,7 +120,7 @@ pub enum Edit {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HoldReason {
-    /// Most edges were down for so long that their disks may be from backups.
+    /// Most edges can't vouch that their disks are not from backups.
     LongOutage,
     /// Most edges have come back without the disks that they had.
     #[default]
@@ -133,8 +133,8 @@ impl fmt::Display for HoldReason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::LongOutage => {
-                "most of its edges were down for longer than `max_outage`, or lost their disks, so \
-                 its log may be from a backup"
+                "most of its edges' machines have restarted, or were down for longer than \
+                 `max_outage`, or lost their disks, so its log may be from a backup"
             }
             Self::LostDisks => "most of its edges lost their disks, so its log may be out of date",
             Self::LostChanges => "it has lost changes that it had confirmed",

@@ -1,6 +1,8 @@
 //! The replicated log: its types, its file and its state machine.
 
 pub mod applied;
+pub mod boot_witness;
+mod checked_file;
 pub mod command;
 pub mod contents;
 pub mod disk;
@@ -10,6 +12,7 @@ pub mod guard;
 mod ledger;
 pub mod machine;
 mod restore;
+mod rows;
 pub mod snapshot;
 mod stamped;
 pub mod state;

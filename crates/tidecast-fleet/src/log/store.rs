@@ -13,7 +13,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::contents::{Contents, Write};
 use super::disk::Synced;
-use super::types::{Entry, FleetId, LogId, Types, Vote};
+use super::types::{Entry, FleetId, LogId, NOBODY, Types, Vote};
+use crate::elections::Elections;
 
 #[derive(Clone)]
 pub struct LogStore {
@@ -22,12 +23,23 @@ pub struct LogStore {
     writes: mpsc::WeakSender<(Write, Synced)>,
     /// When each write that is not synced yet was started.
     unsynced: Arc<Mutex<VecDeque<Instant>>>,
+    pub elections: Arc<Elections>,
+    /// How much longer each write takes.
+    #[cfg(test)]
+    pub delay: Arc<Mutex<Duration>>,
 }
 
 impl LogStore {
     pub fn new(contents: Contents, writes: &mpsc::Sender<(Write, Synced)>) -> Self {
         let contents = Arc::new(Mutex::new(contents));
-        Self { contents, writes: writes.downgrade(), unsynced: Arc::default() }
+        Self {
+            contents,
+            writes: writes.downgrade(),
+            unsynced: Arc::default(),
+            elections: Arc::default(),
+            #[cfg(test)]
+            delay: Arc::default(),
+        }
     }
 
     /// How long the oldest write that is not synced has waited.
@@ -82,7 +94,11 @@ impl LogStore {
         contents.apply(write.clone());
         let unsynced = self.unsynced.clone();
         unsynced.lock().unwrap().push_back(Instant::now());
+        #[cfg(test)]
+        let due = Instant::now() + *self.delay.lock().unwrap();
         let done = move || {
+            #[cfg(test)]
+            std::thread::sleep(due.saturating_duration_since(Instant::now()));
             synced();
             unsynced.lock().unwrap().pop_front();
         };
@@ -127,7 +143,12 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.write(Write::Vote(*vote)).await
+        let started = Instant::now();
+        self.write(Write::Vote(*vote)).await?;
+        if vote.leader_id.node_id != NOBODY {
+            self.elections.note_vote(vote.leader_id.term, started.elapsed());
+        }
+        Ok(())
     }
 
     /// Kept only as evidence for recovery. It is not read back: after a restart, a leader says what to apply.

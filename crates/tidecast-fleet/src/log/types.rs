@@ -33,6 +33,9 @@ pub struct NodeId {
     pub disk: DiskId,
 }
 
+/// Whom a vote is for that only raises the term.
+pub const NOBODY: NodeId = NodeId { edge: EdgeId(0), disk: DiskId(0) };
+
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}/{:016x}", self.edge, self.disk.0)

@@ -1,15 +1,20 @@
 //! Deciding whether a survey has found everything that a restarted edge can have forgotten.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 
 use crate::log::command::HoldReason;
-use crate::log::types::{DiskId, FleetId, LogId, Membership, NodeId, Vote};
+use crate::log::types::{DiskId, FleetId, LogId, Membership, NOBODY, NodeId, Vote};
 
-/// Terms between one fence and the next. No run of elections gets that far.
-const FENCE_EVERY: u64 = 1_000_000;
+/// A fence is at least this far above every term that was found. No run of elections gets that far.
+pub const FENCE_GAP: u64 = 1 << 16;
+/// A fence is no lower than the seconds since 2026 times this, so a later one is above those that were lost.
+const TERMS_A_SECOND: f64 = (1 << 24) as f64;
+/// It is raised by a random number under this, so that it is new even if the clocks were rolled back too.
+const FENCE_SPREAD: u64 = 1 << 22;
 
 /// What one edge holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,25 +38,50 @@ pub struct Report {
 pub struct Floor {
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
-    /// A term above any that an absent edge can have reached, which `vote` is then no lower than.
+    /// A term above any that an absent edge or a lost disk can have reached, which `vote` is then no lower than.
     pub fence: Option<u64>,
 }
 
 impl Floor {
-    /// The floor of a survey, whose first report is the surveying edge's own.
-    ///
-    /// If absent edges may hold more, it gets a fence. Whatever they hold then loses every election, and
-    /// shares no entry ID with what the fleet writes next, so they can tell the two histories apart.
-    pub fn of(reports: &[Report], certain: bool) -> Self {
+    /// The floor of a survey, whose first report is the surveying edge's own, with the fence that it has drawn.
+    pub fn of(reports: &[Report], drawn: Option<u64>) -> Self {
         let found = own_fleet(reports).filter_map(|report| report.vote).max_by_key(|v| v.leader_id);
         let term = found.map_or(0, |vote| vote.leader_id.term);
-        // Edges that recover together share a fence, or each would depose the leader of the last.
-        let shared = own_fleet(reports).filter_map(|report| report.fence).max();
-        let fence = shared.or((!certain).then(|| (term + 1).next_multiple_of(FENCE_EVERY)));
-        let nobody = NodeId { edge: EdgeId(0), disk: DiskId::default() };
-        let vote = fence.filter(|fence| *fence > term).map(|fence| Vote::new(fence, nobody));
+        // Edges that recover together share the highest fence, or each would depose the leader of the last.
+        let fence = own_fleet(reports).filter_map(|report| report.fence).max().max(drawn);
+        let vote = fence.filter(|fence| *fence > term).map(|fence| Vote::new(fence, NOBODY));
         Self { vote: vote.or(found), last: newest(reports).last, fence }
     }
+}
+
+/// Draws a fence, if the disks that answered may all have forgotten some term.
+///
+/// Whatever other disks hold then loses every election, and shares no entry ID with what the fleet writes next,
+/// so an edge that has such a disk can tell the two histories apart.
+pub fn draw_fence(reports: &[Report], since_2026: Duration) -> Option<u64> {
+    let terms = own_fleet(reports).flat_map(|r| [r.vote.map(|vote| vote.leader_id.term), r.fence]);
+    let above_all = terms.flatten().max().unwrap_or(0) + FENCE_GAP;
+    let by_clock = (since_2026.as_secs_f64() * TERMS_A_SECOND) as u64;
+    (newest(reports).last.is_some() && !enough_remember(reports))
+        .then(|| above_all.max(by_clock) + rand::random_range(0..FENCE_SPREAD))
+}
+
+/// Whether every majority includes an edge that answered and remembers.
+fn enough_remember(reports: &[Report]) -> bool {
+    let forgets = |voter: &NodeId| !own_fleet(reports).any(|r| r.id == *voter && r.remembers);
+    newest(reports).last.is_some() && !some_majority(&newest(reports).membership, forgets)
+}
+
+/// Whether the edge `suspect`, which holds an entry of `term`, has another history than the fleet.
+///
+/// A majority voted in any term that has an entry. So it has, if a majority of others remember no such term.
+pub fn is_foreign(reports: &[Report], suspect: EdgeId, term: u64) -> bool {
+    let others = own_fleet(reports).filter(|r| r.id.edge != suspect && r.remembers);
+    let others = Vec::from_iter(others.filter(|report| report.last.is_some()));
+    others.iter().max_by_key(|report| report.last).is_some_and(|newest| {
+        is_quorum(&newest.membership, |voter| others.iter().any(|report| report.id == *voter))
+            && others.iter().all(|report| report.vote.is_none_or(|vote| vote.leader_id.term < term))
+    })
 }
 
 /// Whether the absent edges can hold a confirmed change that the survey did not find.
@@ -83,11 +113,13 @@ pub fn judge(reports: &[Report], absent: &[EdgeId]) -> Verdict {
     let outnumbered = |voters: &BTreeSet<NodeId>| {
         voters.iter().filter(|voter| !absent.contains(&voter.edge)).count() <= voters.len() / 2
     };
-    if absent.is_empty() || spare(&|report| report.remembers).is_some() {
+    if absent.is_empty() || enough_remember(reports) {
         return Verdict::Certain;
     }
+    // If a newcomer is absent, the voters themselves may be out of date.
+    let only_voters = absent.iter().all(|edge| membership.voter_ids().any(|v| v.edge == *edge));
     match spare(&|report| report.remembers || report.last >= committed) {
-        Some(spare @ 1..) => Verdict::Likely { old_disks: spare + 1 },
+        Some(spare @ 1..) if only_voters => Verdict::Likely { old_disks: spare + 1 },
         _ if membership.get_joint_config().iter().any(outnumbered) => Verdict::NoMajority,
         _ => Verdict::Doubtful,
     }
@@ -119,19 +151,36 @@ pub fn some_majority(membership: &Membership, is_chosen: impl Fn(&NodeId) -> boo
     configs.any(|voters| voters.iter().filter(|voter| is_chosen(voter)).count() > voters.len() / 2)
 }
 
-/// The voters that did not answer or, if no edge has a log, the configured edges that did not.
-pub fn absent(reports: &[Report], configured: impl Iterator<Item = EdgeId>) -> Vec<EdgeId> {
-    let voters: BTreeSet<EdgeId> = match newest(reports) {
-        Report { last: Some(_), membership, .. } => {
-            membership.voter_ids().map(|voter| voter.edge).collect()
-        }
-        _ => configured.collect(),
-    };
-    voters.into_iter().filter(|edge| reports.iter().all(|report| report.id.edge != *edge)).collect()
+/// Whether the chosen voters are a majority, of both sets of voters while those change.
+pub fn is_quorum(membership: &Membership, is_chosen: impl Fn(&NodeId) -> bool) -> bool {
+    let mut configs = membership.get_joint_config().iter();
+    configs.all(|voters| voters.iter().filter(|voter| is_chosen(voter)).count() > voters.len() / 2)
+}
+
+/// The edges that did not answer, and may be voters.
+///
+/// A log that is old may not know that an edge was added, or that one which was joining now votes. So these
+/// count too, unless enough edges remember: the `configured` edges that are not among those that this edge's
+/// log has ever had, and the joining edges if this edge can't vouch for its disk.
+pub fn absent(
+    reports: &[Report],
+    configured: &[EdgeId],
+    ever_had: &BTreeSet<EdgeId>,
+) -> Vec<EdgeId> {
+    let Report { last, membership, .. } = newest(reports);
+    let mut edges = BTreeSet::from_iter(membership.voter_ids().map(|voter| voter.edge));
+    if last.is_none() {
+        edges = configured.iter().copied().collect();
+    } else if !enough_remember(reports) {
+        let members = BTreeSet::from_iter(membership.nodes().map(|(member, _)| member.edge));
+        edges.extend(configured.iter().filter(|e| !ever_had.contains(e) && !members.contains(e)));
+        edges.extend(members.iter().filter(|_| !reports[0].vouches));
+    }
+    edges.into_iter().filter(|edge| reports.iter().all(|report| report.id.edge != *edge)).collect()
 }
 
 /// The lost disk that the surveying edge must answer for, if too few voters have theirs to elect a
-/// leader and replace it. Only a survey of every voter that is not given up can show that.
+/// leader and replace it. The survey must have found all that the lost disk can have held, or been told to go on.
 pub fn lost_disk(reports: &[Report], given_up: &[EdgeId]) -> Option<DiskId> {
     let (own, membership) = (reports[0].id, &newest(reports).membership);
     let all_answered = membership.voter_ids().all(|voter| {
@@ -142,7 +191,8 @@ pub fn lost_disk(reports: &[Report], given_up: &[EdgeId]) -> Option<DiskId> {
     let stuck =
         |voters: &BTreeSet<NodeId>| voters.intersection(&intact).count() <= voters.len() / 2;
     let lost = membership.voter_ids().find(|voter| voter.edge == own.edge && *voter != own)?;
-    (all_answered && membership.get_joint_config().iter().any(stuck)).then_some(lost.disk)
+    let is_sure = all_answered || enough_remember(reports);
+    (is_sure && membership.get_joint_config().iter().any(stuck)).then_some(lost.disk)
 }
 
 /// The report with the highest log.
@@ -190,14 +240,14 @@ mod tests {
 
     fn verdict(fleet: &str) -> Verdict {
         let reports = survey(fleet);
-        judge(&reports, &absent(&reports, std::iter::empty()))
+        judge(&reports, &absent(&reports, &[], &BTreeSet::new()))
     }
 
     #[test]
     fn everyone_or_enough_that_remember_is_certain() {
         for fleet in ["L", "BLE", "BRR", "BRRR-", "BRR-", "BBLEE"] {
             assert_eq!(verdict(fleet), Verdict::Certain, "{fleet}");
-            let Floor { vote, last, fence } = Floor::of(&survey(fleet), true);
+            let Floor { vote, last, fence } = Floor::of(&survey(fleet), None);
             assert_eq!(
                 (vote.unwrap().leader_id.term, last.unwrap().leader_id.term, fence),
                 (2, 2, None)
@@ -238,14 +288,52 @@ mod tests {
     }
 
     #[test]
-    fn edges_that_recover_together_share_one_fence() {
+    fn edges_that_recover_together_share_the_highest_fence() {
         let mut reports = survey("LLL-");
-        let first = Floor::of(&reports, false);
-        assert_eq!(first.vote.unwrap().leader_id.term, FENCE_EVERY);
-        let elected = Vote::new_committed(FENCE_EVERY + 1, reports[1].id);
-        (reports[1].fence, reports[1].vote) = (first.fence, Some(elected));
-        assert_eq!(Floor::of(&reports, false).vote, Some(elected));
-        reports[1].fence = None;
-        assert_eq!(Floor::of(&reports, false).fence, Some(2 * FENCE_EVERY), "a later recovery");
+        let first = draw_fence(&reports, Duration::ZERO).unwrap();
+        assert_eq!(Floor::of(&reports, Some(first)).vote.unwrap().leader_id.term, first);
+        reports[1].fence = draw_fence(&reports, Duration::from_secs(1));
+        assert_eq!(Floor::of(&reports, Some(first)).fence, reports[1].fence);
+        let elected = Vote::new_committed(reports[1].fence.unwrap() + 1, reports[1].id);
+        reports[1].vote = Some(elected);
+        assert_eq!(Floor::of(&reports, Some(first)).vote, Some(elected));
+        assert!(draw_fence(&reports, Duration::ZERO) > Some(elected.leader_id.term + FENCE_GAP));
+    }
+
+    #[test]
+    fn a_fence_is_new_whenever_too_few_remember_whatever_the_clocks_say() {
+        for fleet in ["L", "LLL", "RLL", "LL-", "REE"] {
+            let fence = |seconds| draw_fence(&survey(fleet), Duration::from_secs(seconds)).unwrap();
+            assert!(fence(1001) > fence(1000) + FENCE_GAP, "{fleet}");
+            assert!((0..3).any(|_| fence(1000) != fence(1000)), "{fleet}");
+        }
+        for fleet in ["LRR", "LR", "LRRR-", "EEE"] {
+            assert_eq!(draw_fence(&survey(fleet), Duration::ZERO), None, "{fleet}");
+        }
+    }
+
+    #[test]
+    fn a_configured_edge_that_the_log_never_had_is_waited_for() {
+        let (configured, none) = ([0, 1, 2, 3].map(EdgeId), BTreeSet::new());
+        let missed = absent(&survey("LLL"), &configured, &none);
+        assert_eq!((judge(&survey("LLL"), &missed), missed), (Verdict::Doubtful, vec![EdgeId(3)]));
+        assert_eq!(absent(&survey("LLL"), &configured, &[EdgeId(3)].into()), [], "it was removed");
+        assert_eq!(absent(&survey("LRR"), &configured, &none), []);
+    }
+
+    #[test]
+    fn a_term_is_foreign_only_if_a_majority_remember_none_so_high() {
+        let foreign = |fleet, term| is_foreign(&survey(fleet), EdgeId(0), term);
+        assert!(foreign("LRR", 3) && foreign("RRRR-", 3));
+        assert!(
+            !foreign("LRR", 2) && !foreign("RRL", 3) && !foreign("LRE", 3) && !foreign("RR-", 3)
+        );
+    }
+
+    #[test]
+    fn an_empty_disk_stands_in_beside_half_the_fleet_if_that_half_remembers() {
+        assert_eq!(lost_disk(&survey("ERR-"), &[]), Some(DiskId(1)));
+        assert_eq!(lost_disk(&survey("ELR-"), &[]), None);
+        assert_eq!(lost_disk(&survey("ERRR"), &[]), None);
     }
 }

@@ -7,17 +7,47 @@ use tidecast_wire::ids::{ConsoleId, EdgeId};
 use tokio::task::spawn_blocking;
 
 use super::changes::submit;
+use super::reports::survey;
 use super::revocations;
 use crate::log::command::Command;
 use crate::log::contents::Contents;
 use crate::log::types::{Types, Vote};
 use crate::node::Node;
-use crate::protocol::{Change, Unavailable, stopped};
+use crate::protocol::{Change, RaftCall, Unavailable, stopped};
 use crate::recovery::contradiction::{by_entry, by_snapshot, replay, uncommitted_revocations};
+use crate::recovery::survey::{FENCE_GAP, is_foreign};
 use crate::recovery::wait::Wait;
 
 /// How many of its newest marks a contradicted edge shows the fleet. A loss is always of the newest.
 const MARKS_SHOWN: usize = 4096;
+
+/// Looks into a call from across a fence. The side with the higher term is the fleet, unless clocks were wrong
+/// when a fence was drawn. An edge that was left out can then be the higher, and must depose no one.
+pub async fn check_fence(node: &Arc<Node>, call: &RaftCall) -> Result<(), Unavailable> {
+    let caller = call.vote().leader_id;
+    let own_entry = node.store.last_log_id().map_or(0, |id| id.leader_id.term);
+    if own_entry >= caller.term + FENCE_GAP && !node.gate.is_shut() {
+        if is_foreign(&survey(node).await?, node.id.edge, own_entry) {
+            return Err(contradicted(node));
+        }
+        // This edge's term must not reach the caller, as the survey may have missed the rest of its fleet.
+        return Err(Unavailable::Recovering);
+    }
+    let their_entry = match call {
+        RaftCall::PreVote(request) | RaftCall::Vote(request) => {
+            request.last_log_id.map_or(0, |id| id.leader_id.term)
+        }
+        _ => caller.term,
+    };
+    let own_vote = node.store.contents().vote;
+    if own_vote.is_some_and(|own| their_entry >= own.leader_id.term + FENCE_GAP)
+        && node.gate.remembers()
+        && is_foreign(&survey(node).await?, caller.node_id.edge, their_entry)
+    {
+        return Err(Unavailable::Contradicted);
+    }
+    Ok(())
+}
 
 pub fn check_append(
     node: &Arc<Node>,
@@ -67,15 +97,19 @@ fn is_deposed(node: &Node, leader: &Vote) -> bool {
     node.store.contents().vote.is_some_and(|own| leader.leader_id < own.leader_id)
 }
 
+fn contradicted(node: &Arc<Node>) -> Unavailable {
+    if stand_down(node) {
+        tracing::error!(
+            "the fleet's log contradicts changes that this edge confirmed, so it stops serving"
+        );
+        tokio::spawn(pass_on_revocations(node.clone()));
+    }
+    Unavailable::Contradicted
+}
+
 fn conclude(node: &Arc<Node>, leader: &Vote, contradicts: bool) -> Result<(), Unavailable> {
     if contradicts {
-        if stand_down(node) {
-            tracing::error!(
-                "the fleet's log contradicts changes that this edge confirmed, so it stops serving"
-            );
-            tokio::spawn(pass_on_revocations(node.clone()));
-        }
-        return Err(Unavailable::Contradicted);
+        return Err(contradicted(node));
     }
     // A new leader may overwrite entries whose commit this edge never heard of.
     if node.store.last_log_id().is_some_and(|last| last.leader_id != leader.leader_id) {

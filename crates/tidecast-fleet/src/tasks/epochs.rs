@@ -4,7 +4,7 @@
 //! revocation by more than `EPOCH_LEAD + EPOCH_LENGTH`.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
@@ -31,8 +31,6 @@ const REVOCATIONS_AT_MOST: Duration = Duration::from_secs(1);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// How often the others are asked for the time. The quickest answer counts.
 const FETCH_ROUNDS: usize = 3;
-/// The start of 2026, from which [`unused_sequence`] counts. A later origin keeps packet numbers smaller.
-const SEQUENCE_ORIGIN: Duration = Duration::from_secs(1_767_225_600);
 
 pub async fn commit_epochs(node: Arc<Node>) {
     while node.leads().await {
@@ -88,22 +86,19 @@ async fn commit_next(node: &Node) -> Result<(), Unavailable> {
         }
     };
     let mut sequence = state.position().next_epoch;
-    if last_end(node).is_some() && (era, start) != (state.era, end) {
+    if (era, start) != (state.era, end) {
         sequence = sequence.max(unused_sequence(node));
     }
     let epoch = Epoch { sequence, start, end: start + EPOCH_LENGTH, secret: fresh_secret() };
     commit(node, Command::Epoch(era, epoch).encode()).await.map(drop)
 }
 
-/// A sequence number above any that the fleet can have used, even in a part of its log that it has lost.
+/// A sequence number above any that the fleet can have used, even in a log that it has lost, in part or whole.
 ///
 /// A channel's rows and its authentication keys follow from the number, so using one again would replay
 /// both. This counts seconds, and so outruns the epochs, also those that each restart skips.
 fn unused_sequence(node: &Node) -> u64 {
-    let now = node.mesh.clocks.wall.median(tidecast_net::now());
-    let elapsed = now.duration_since(UNIX_EPOCH + SEQUENCE_ORIGIN).unwrap_or_default();
-    // A clock that is centuries ahead must not use up the packet numbers.
-    elapsed.as_secs().min(u32::MAX.into())
+    node.mesh.clocks.wall.since_origin(tidecast_net::now()).as_secs()
 }
 
 /// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.

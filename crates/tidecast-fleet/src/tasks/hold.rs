@@ -27,7 +27,7 @@ pub async fn judge_disks(node: &Node) -> Result<u64, Unavailable> {
 
 /// An edge that has connected since needs no new survey while enough of those that vouched have stayed.
 /// Otherwise edges on bad links could keep the leader surveying.
-fn stands(Judgement { term, sessions, vouchers }: &Judgement, node: &Node) -> bool {
+fn stands(Judgement { term, began, sessions, vouchers }: &Judgement, node: &Node) -> bool {
     let mut stayed = node.mesh.sessions();
     stayed.retain(|session| sessions.contains(session));
     let still_vouches = |voter: &NodeId| {
@@ -35,11 +35,13 @@ fn stands(Judgement { term, sessions, vouchers }: &Judgement, node: &Node) -> bo
             && (*voter == node.id || stayed.iter().any(|(edge, _)| *edge == voter.edge))
     };
     *term == node.metrics(|metrics| metrics.current_term)
+        && !node.has_woken_since(*began)
         && (*sessions == node.mesh.latest_sessions()
             || !some_majority(&node.membership(), |voter| !still_vouches(voter)))
 }
 
 async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
+    let began = tidecast_net::now();
     let (term, sessions) = (node.metrics(|now| now.current_term), node.mesh.latest_sessions());
     let (reachable, reports) = (node.mesh.reachable(), survey(node).await?);
     if let Some(reason) = reason_to_hold(&reports) {
@@ -56,5 +58,5 @@ async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     }
     confirm_leadership(node).await?;
     currency::note_term(node, term);
-    Ok(Judgement { term, sessions, vouchers: vouchers(&reports) })
+    Ok(Judgement { term, began, sessions, vouchers: vouchers(&reports) })
 }

@@ -13,4 +13,5 @@ pub mod rejoin;
 pub mod reports;
 pub mod revocations;
 pub mod server;
+pub mod silence;
 pub mod witnesses;

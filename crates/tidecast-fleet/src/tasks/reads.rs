@@ -19,6 +19,8 @@ const READ_EVERY: Duration = Duration::from_millis(250);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A read with a longer round trip is made again, for a tighter anchor.
 const QUICK: Duration = Duration::from_millis(10);
+/// A leader that was rolled back along with this edge has noticed within this time, and judged the disks again.
+const NOTICE_WAKING: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 pub struct QuorumRead {
@@ -95,11 +97,12 @@ async fn accept(node: &Node, timed: &TimedReading) {
         witnesses::check_file(node).await;
     }
     currency::renew(node, timed.asked);
+    node.store.elections.note_success();
     if !node.gate.is_shut() && node.applied.mark_caught_up() {
         tracing::info!("caught up with the fleet");
     }
     // By now the log has the hold, if there is one. Any write records the time.
-    if node.freshness.vouch() {
+    if !node.has_woken_since(timed.asked - NOTICE_WAKING) && node.freshness.vouch() {
         // Reads must go on while the disk is slow.
         let store = node.store.clone();
         tokio::spawn(async move { store.write(Write::Append(Vec::new())).await });

@@ -1,19 +1,25 @@
 //! Surveying the other edges after a restart, until it is safe to take part in raft again.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::raft::VoteRequest;
 use tidecast_wire::ids::EdgeId;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::reads::lead_read;
 use super::reports::survey;
 use crate::error::{Error, edge_list};
 use crate::leader::{RETRY, ask_leader};
+use crate::log::state::State;
+use crate::log::types::{NOBODY, Vote};
 use crate::node::Node;
 use crate::protocol::{Request, poll};
 use crate::raft_config::VOTE_TIMEOUT;
-use crate::recovery::survey::{Floor, Verdict, absent, judge, lost_disk};
+use crate::recovery::contradiction::replay;
+use crate::recovery::survey::{Floor, Verdict, absent, draw_fence, judge, lost_disk};
 use crate::recovery::wait::Wait;
 
 /// The pause between surveys.
@@ -31,13 +37,15 @@ const CONTINUE_TIMEOUT: Duration = Duration::from_secs(8);
 pub async fn rejoin(node: Arc<Node>) {
     // By then, any election in which this edge voted before it restarted is over, and shows in the survey.
     sleep(VOTE_TIMEOUT).await;
-    let mut likely_since = None;
+    let (configured, ever_had) =
+        (Vec::from_iter(node.configured.keys().copied()), ever_had(&node).await);
+    let (mut likely_since, mut fence) = (None, None);
     // A survey that ends after this edge has caught up is out of date.
     while let Ok(reports) = survey(&node).await
         && !*node.applied.caught_up.borrow()
         && !node.gate.is_shut()
     {
-        let absent = absent(&reports, node.configured.keys().copied());
+        let absent = absent(&reports, &configured, &ever_had);
         let given_up = node.given_up.lock().unwrap().clone();
         let verdict = judge(&reports, &absent);
         if !matches!(verdict, Verdict::Likely { .. }) {
@@ -55,16 +63,41 @@ pub async fn rejoin(node: Arc<Node>) {
             }
         };
         if wait.is_none() {
-            let floor = Floor::of(&reports, verdict == Verdict::Certain);
+            let since_2026 = node.mesh.clocks.wall.since_origin(tidecast_net::now());
+            fence = fence.or_else(|| draw_fence(&reports, since_2026));
+            let floor = Floor::of(&reports, fence);
             match lost_disk(&reports, &given_up) {
                 Some(disk) => node.gate.stand_in(disk, floor),
                 None => node.gate.set_floor(floor),
             }
-            node.raft.runtime_config().elect(true);
+            let may_campaign = rise_to(&node, floor).await;
+            node.raft.runtime_config().elect(may_campaign && !node.gate.is_shut());
         }
         node.set_wait(wait);
         sleep(SURVEY_EVERY).await;
     }
+    node.raft.runtime_config().elect(!node.gate.is_shut());
+}
+
+/// The edges that this one's log has or has had.
+async fn ever_had(node: &Node) -> BTreeSet<EdgeId> {
+    let own = node.store.contents().clone();
+    let state = spawn_blocking(move || replay(&own, u64::MAX).ok()).await;
+    let State { removed, membership, .. } = state.ok().flatten().unwrap_or_default();
+    membership.nodes().map(|(member, _)| member.edge).chain(removed).collect()
+}
+
+/// Raises this edge's term to its fence, and returns whether it may campaign.
+///
+/// The gate checks a campaign's calls, but an edge that is the only voter in its log would make none.
+async fn rise_to(node: &Node, Floor { vote, last, .. }: Floor) -> bool {
+    let term = |vote: Option<Vote>| vote.map(|vote| vote.leader_id.term);
+    let is_below = || term(node.store.contents().vote) < term(vote);
+    let own_last = node.store.last_log_id();
+    if let Some(fence) = vote.filter(|vote| vote.leader_id.node_id == NOBODY && is_below()) {
+        node.raft.vote(VoteRequest::new(fence, own_last)).await.ok();
+    }
+    node.membership().voter_ids().any(|voter| voter != node.id) || (!is_below() && own_last >= last)
 }
 
 /// Tells every edge that waits for no others than `edges` to go on, and waits for a leader.

@@ -1,5 +1,6 @@
 //! Answering other edges' requests.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use openraft::raft::{SnapshotResponse, StreamAppendError, StreamAppendResult};
@@ -38,7 +39,8 @@ pub async fn serve(node: Arc<Node>, mut calls: mpsc::Receiver<Call>) {
     }
 }
 
-async fn answer(node: &Arc<Node>, Call { from, mut send, mut receive }: Call) -> Result<(), Error> {
+async fn answer(node: &Arc<Node>, call: Call) -> Result<(), Error> {
+    let Call { from, address, mut send, mut receive } = call;
     let request = rpc::receive_within(&mut receive, MAX_REQUEST).await?;
     receive.read_to_end(0).await.ok();
     let (send, now) = (&mut send, tidecast_net::now());
@@ -70,10 +72,12 @@ async fn answer(node: &Arc<Node>, Call { from, mut send, mut receive }: Call) ->
             reply(send, reached.map_err(|_| Unavailable::Recovering)).await
         }
         Request::Change(_, change) => reply(send, changes::lead_change(node, change).await).await,
-        Request::Raft { fleet, to, call } => match admit(node, from, fleet, to, &call).await {
-            Ok(()) => answer_raft(node, call, send).await,
-            Err(unavailable) => reply::<()>(send, Err(unavailable)).await,
-        },
+        Request::Raft { fleet, to, call } => {
+            match admit(node, (from, address), fleet, to, &call).await {
+                Ok(()) => answer_raft(node, call, send).await,
+                Err(unavailable) => reply::<()>(send, Err(unavailable)).await,
+            }
+        }
     }
 }
 
@@ -99,8 +103,8 @@ fn is_member(node: &Node, fleet: FleetId, edge: EdgeId) -> bool {
 
 /// Checks that a call is from who it says, and is meant for this disk in this fleet.
 async fn admit(
-    node: &Node,
-    from: EdgeId,
+    node: &Arc<Node>,
+    (from, address): (EdgeId, SocketAddr),
     fleet: FleetId,
     to: DiskId,
     call: &RaftCall,
@@ -116,7 +120,14 @@ async fn admit(
         node.store.write(Write::Fleet(fleet)).await.map_err(stopped)?;
     }
     let addressed = to == node.id.disk || node.gate.stands_in_for(to);
-    if addressed { Ok(()) } else { Err(Unavailable::OtherDisk(node.id.disk)) }
+    // Every edge that this one knew may have been replaced while it was down, and it must survey someone.
+    if !*node.applied.caught_up.borrow() && !node.mesh.includes(from) {
+        node.mesh.include([(from, address)]);
+    }
+    if !addressed {
+        return Err(Unavailable::OtherDisk(node.id.disk));
+    }
+    contradicted::check_fence(node, call).await
 }
 
 async fn answer_raft(node: &Arc<Node>, call: RaftCall, send: &mut SendStream) -> Result<(), Error> {

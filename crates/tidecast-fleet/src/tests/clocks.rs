@@ -99,7 +99,7 @@ async fn an_edge_that_wakes_cut_off_drops_its_lease_when_its_hardware_clock_has_
     let hardware = move || {
         next_pause.recv().ok().map(|gained: f64| gained + tidecast_net::now().0.as_secs_f64())
     };
-    crate::pause_watch::start(&edge.node.clock, vec![Box::new(hardware)]).unwrap();
+    crate::pause_watch::start(&edge.node, vec![Box::new(hardware)]).unwrap();
     cluster.cut(&[paused], &others);
     cluster.cut(&others, &[paused]);
     until("it hears no one", || edge.status().reachable.is_empty()).await;

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tidecast_net::Network;
+use tidecast_trust::units::Span;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{Catalogue, Plan, Provider, Title};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
@@ -19,6 +20,7 @@ use tidecast_wire::secret::Secret;
 use tokio::time::sleep;
 
 use super::relay::{Cuts, relay};
+use crate::log::boot_witness::BootWitness;
 use crate::log::disk::FILE_NAME;
 use crate::{Edit, Error, Fleet, Inbox, Position, Seen};
 
@@ -163,6 +165,17 @@ impl Cluster {
         }
     }
 
+    /// Empties the memory of stopped edges' machines.
+    pub fn reboot(&self, edges: &[u16]) {
+        let witness = |edge| BootWitness::of(&self.configs[edge]).path;
+        edges.iter().for_each(|edge| fs::remove_file(witness(edge)).unwrap());
+    }
+
+    /// Has edges go by time after a power cut, from their next start.
+    pub fn set_max_outage(&mut self, limit: Duration) {
+        self.configs.values_mut().for_each(|config| config.max_outage = Some(Span(limit)));
+    }
+
     pub fn wipe(&self, edges: &[u16]) {
         edges.iter().for_each(|edge| fs::remove_dir_all(&self.configs[edge].data_dir).unwrap());
     }
@@ -271,6 +284,12 @@ impl Cluster {
                 );
             }
         }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.configs.values().for_each(|config| _ = fs::remove_file(BootWitness::of(config).path));
     }
 }
 

@@ -1,10 +1,13 @@
 //! Edges that come back with an old, empty or damaged disk.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 
+use redb::{Database, ReadableTable, TableDefinition};
 use tidecast_wire::ids::EdgeId;
 
-use super::cluster::{Cluster, until};
+use super::cluster::{Cluster, name, until};
+use crate::log::contents::Write;
 use crate::raft_config::SNAPSHOT_EVERY;
 use crate::{Error, Fleet};
 
@@ -183,6 +186,71 @@ async fn a_damaged_file_is_set_aside_and_refilled() {
         cluster.settle().await;
         assert!(cluster.log_file(edge).with_extension("damaged").exists());
     }
+}
+
+#[tokio::test]
+async fn a_file_that_is_damaged_while_its_edge_runs_is_written_again() {
+    type Damage = fn(&mut [u8]);
+    let rot: Damage = |bytes| {
+        let places = (0..bytes.len()).filter(|at| bytes[*at..].starts_with(b"console-7-"));
+        Vec::from_iter(places).into_iter().for_each(|at| bytes[at] ^= 2);
+    };
+    for damage in [rot, |bytes| bytes[4096..].fill(0)] {
+        let mut cluster = Cluster::start(1).await;
+        // More than redb keeps in memory.
+        let consoles = Vec::from_iter((0..50_000).map(|n| format!("console-{n}-{n:030}")));
+        cluster.revoke(0, &Vec::from_iter(consoles.iter().map(String::as_str))).await.unwrap();
+        let (node, revoked) = (cluster.edge(0).node.clone(), cluster.catalogue(0).revoked.clone());
+        let idle = node.store.stall().await;
+        let mut bytes = fs::read(cluster.log_file(0)).unwrap();
+        damage(&mut bytes);
+        let file = fs::OpenOptions::new().write(true).open(cluster.log_file(0)).unwrap();
+        file.write_all_at(&bytes, 0).unwrap();
+        drop(idle);
+        // It removes nothing, but reads every entry.
+        node.store.write(Write::Truncate(u64::MAX)).await.unwrap();
+        drop(node);
+
+        cluster.stop([0]).await;
+        cluster.run([0]).await;
+        cluster.settle().await;
+        assert!(cluster.catalogue(0).revoked == revoked);
+        assert_eq!(cluster.edge(0).status().hold, None);
+    }
+}
+
+#[tokio::test]
+async fn a_value_that_has_changed_under_a_good_page_checksum_is_not_believed() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.revoke(0, &["thief"]).await.unwrap();
+    cluster.settle().await;
+    cluster.stop([2]).await;
+    let transaction = Database::open(cluster.log_file(2)).unwrap().begin_write().unwrap();
+    let mut entries =
+        transaction.open_table(TableDefinition::<u64, &[u8]>::new("entries")).unwrap();
+    let rows =
+        entries.iter().unwrap().flatten().map(|(key, row)| (key.value(), row.value().to_vec()));
+    for (index, mut row) in Vec::from_iter(rows) {
+        if let Some(at) = row.windows(5).position(|bytes| bytes == b"thief") {
+            row[at] = b'c';
+            entries.insert(index, &*row).unwrap();
+        }
+    }
+    drop(entries);
+    transaction.commit().unwrap();
+    cluster.run([2]).await;
+    cluster.settle().await;
+    assert!(cluster.catalogue(2).revoked.contains(&name("thief")));
+}
+
+#[tokio::test]
+async fn half_of_an_even_fleet_takes_in_an_empty_disk_with_the_rest_absent() {
+    let mut cluster = Cluster::start(4).await;
+    cluster.publish(0).await.unwrap();
+    cluster.kill([2, 3]).await;
+    cluster.wipe(&[2]);
+    cluster.run([2]).await;
+    cluster.settle().await;
 }
 
 #[tokio::test]

@@ -1,6 +1,7 @@
 //! A fleet that may have lost confirmed changes is held, and no other is.
 
 use std::fs;
+use std::time::Duration;
 
 use tidecast_trust::EdgeConfig;
 use tidecast_wire::ids::EdgeId;
@@ -142,9 +143,65 @@ async fn a_fresh_rollback_of_every_disk_is_held_before_any_edge_serves() {
 }
 
 #[tokio::test]
+async fn so_is_one_of_whole_machines() {
+    async fn roll_back(reboots: bool, max_outage: Option<Duration>) {
+        let (mut cluster, _) = rolled_back().await;
+        cluster.configs.values().for_each(|config| fs::remove_file(&config.witness_file).unwrap());
+        cluster.reboot(if reboots { &[0, 1, 2] } else { &[] });
+        max_outage.into_iter().for_each(|limit| cluster.set_max_outage(limit));
+        assert_eq!(hold_after_start(&mut cluster).await, Some(HoldReason::LongOutage));
+    }
+    let day = Some(Duration::from_secs(DAY as u64));
+    tokio::join!(roll_back(true, None), roll_back(false, None), roll_back(false, day));
+}
+
+#[tokio::test]
+async fn a_power_cut_of_a_minority_needs_no_operator() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(0..3).await;
+    cluster.reboot(&[1]);
+    assert_eq!(hold_after_start(&mut cluster).await, None);
+}
+
+#[tokio::test]
+async fn machines_whose_clocks_all_jump_may_have_been_rolled_back_with_their_memory() {
+    let cluster = Cluster::start(3).await;
+    let clocks = [0, 1, 2].map(|edge| {
+        let (clock, gains) = std::sync::mpsc::sync_channel::<f64>(0);
+        let read = move || Some(gains.recv().ok()? + tidecast_net::now().0.as_secs_f64());
+        crate::pause_watch::start(&cluster.edge(edge).node, vec![Box::new(read)]).unwrap();
+        clock
+    });
+    // The second reading is taken once the first has been acted on.
+    let gain = |clocks: &[std::sync::mpsc::SyncSender<f64>], seconds| {
+        (0..2).for_each(|_| clocks.iter().for_each(|clock| clock.send(seconds).unwrap()));
+    };
+    gain(&clocks, 0.0);
+    gain(&clocks[..1], 600.0);
+    until("one edge vouches again", || cluster.edge(0).node.freshness.vouches()).await;
+    assert_eq!(cluster.edge(0).hold().await.unwrap(), None);
+    gain(&clocks, 1200.0);
+    until("the hold", || cluster.edge(0).status().hold == Some(HoldReason::LongOutage)).await;
+}
+
+#[tokio::test]
+async fn a_fleet_that_starts_again_from_empty_disks_repeats_no_epoch_number() {
+    let mut cluster = Cluster::start(1).await;
+    let highest = cluster.catalogue(0).epochs.last().unwrap().sequence;
+    cluster.stop([0]).await;
+    cluster.wipe(&[0]);
+    cluster.set_clocks(&[0], 10);
+    cluster.run([0]).await;
+    cluster.settle().await;
+    assert!(cluster.edge(0).status().epoch.unwrap() > highest);
+}
+
+#[tokio::test]
 async fn only_a_true_receipt_for_a_lost_change_holds_a_fleet_and_only_once() {
     let (mut cluster, lost) = rolled_back().await;
     cluster.configs.values().for_each(|config| fs::remove_file(&config.witness_file).unwrap());
+    cluster.reboot(&[0, 1, 2]);
+    cluster.set_max_outage(Duration::from_secs(900));
     assert_eq!(hold_after_start(&mut cluster).await, None);
     let edge = cluster.edge(1);
     let hold_after = async |receipt| {

@@ -10,7 +10,7 @@ use super::cluster::{Cluster, edge_spec, until};
 use crate::{Error, Rejection, Service};
 
 /// Adds an edge that only its own config and the log know of.
-async fn add(cluster: &mut Cluster, edge: u16) {
+pub async fn add(cluster: &mut Cluster, edge: u16) {
     let (id, spec) = (EdgeId(edge), edge_spec());
     cluster.dir.put_edge(id, &spec).unwrap();
     cluster.edge(0).add_edge(spec.peer(id)).await.unwrap();

@@ -8,6 +8,8 @@ mod connections;
 mod contradictions;
 mod currency;
 mod disks;
+mod elections;
+mod histories;
 mod holds;
 mod log;
 mod members;

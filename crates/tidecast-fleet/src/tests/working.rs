@@ -70,7 +70,7 @@ async fn revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use(
     let [first, second] = &cluster.catalogue(1).epochs.clone()[..] else {
         panic!("there are two epochs")
     };
-    assert_eq!((first.sequence, second.sequence, second.start), (1, 2, first.end));
+    assert_eq!((second.sequence, second.start), (first.sequence + 1, first.end));
     assert_eq!(second.end - second.start, EPOCH_LENGTH);
     assert_ne!(first.secret, second.secret);
     assert!(second.start - now(1) < EPOCH_LEAD + Duration::from_millis(50));
@@ -84,7 +84,9 @@ async fn revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use(
     let bulk = (0..20_000).map(|console| name(&format!("bulk {console}")));
     let at_once = revoke(cluster.edge(2), bulk.collect());
     let (singly, at_once) = tokio::join!(singly, at_once);
-    assert!(singly.into_iter().chain([at_once]).all(|lockout| lockout.unwrap() == 3));
+    assert!(
+        singly.into_iter().chain([at_once]).all(|lockout| lockout.unwrap() == second.sequence + 1)
+    );
     for edge in 0..3 {
         assert_eq!(cluster.catalogue(edge).epoch_at(now(edge)), Some(second));
         assert_eq!(cluster.catalogue(edge).revoked.len(), 22_000);

@@ -1,5 +1,6 @@
 //! Accepting connections, and checking who may do what on them.
 
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -38,6 +39,8 @@ pub struct Inbox {
 /// A request on a control connection, from the edge that the certificate names.
 pub struct Call {
     pub from: EdgeId,
+    /// Where it called from, which is where it listens.
+    pub address: SocketAddr,
     pub send: SendStream,
     pub receive: RecvStream,
 }
@@ -85,7 +88,8 @@ impl Listener {
                 datagram = connection.read_datagram() => self.deliver(from, datagram.ok()?, &mut staleness),
                 stream = connection.accept_bi() => {
                     let (send, receive) = stream.ok()?;
-                    self.calls.send(Call { from, send, receive }).await.ok()?;
+                    let address = connection.remote_address();
+                    self.calls.send(Call { from, address, send, receive }).await.ok()?;
                 }
             }
         }

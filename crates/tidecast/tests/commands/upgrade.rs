@@ -2,6 +2,7 @@
 //!
 //! The archives fix the edges' addresses, so each test needs a network of its own.
 
+use std::collections::BTreeMap;
 use std::fs;
 
 use serde_json::{Value, json};
@@ -30,44 +31,43 @@ fn a_fleet_and_a_partial_download_of_version_1_open_whole() {
 fn a_fleet_a_gateways_store_and_a_partial_download_of_version_2_open_whole() {
     in_private_network(|| {
         let work = unpack(2);
-        work.run("check fleet ana");
-        let edges = restore_edges(&work);
-        check_catalogue(&work);
-        let saved = |name| fs::read_to_string(work.path(name)).unwrap();
-        let parsed = |text: String| serde_json::from_str::<Value>(&text).unwrap();
-        let revoked = parsed(work.run("revocations --fleet fleet --json"));
-        assert_eq!(revoked, parsed(saved("revocations.json")));
-        let keys = parsed(work.run("token-key list --fleet fleet --json"));
-        assert_eq!(keys, parsed(saved("token-keys.json")));
-        assert_eq!(work.run("network show --fleet fleet"), saved("map.toml"));
-        work.run("list --fleet ana");
-        work.refuse("list --fleet ben", "is revoked");
-        work.run("get --fleet fleet patch -o pardoned --console pardoned");
-        work.run("get --profile fleet/console.toml --token-file red.token patch -o red");
-
-        fs::copy(work.path("player.token"), work.path("token")).unwrap();
-        let gateway = Gateway::start(&work, "");
-        assert_eq!(gateway.hash("mise%20%C3%A0%20jour"), old_title(&work, "mise à jour")["object"]);
-        assert_eq!(gateway.logged("missing_bytes"), [0; 0], "the store had all of it");
-        assert_eq!(gateway.hash("patch"), old_title(&work, "patch")["object"]);
-        assert!(gateway.logged("missing_bytes")[0] < 6_000_000, "the store had a part of it");
-        drop(gateway);
+        let edges = open_fleet_and_gateway(&work);
         resume_and_go_on(&work, edges);
     });
 }
 
 #[test]
-fn an_old_backup_that_is_copied_without_its_times_is_held_and_an_upgrade_in_place_is_not() {
+fn so_do_those_of_version_3_and_a_relays_store() {
     in_private_network(|| {
-        let (in_place, copied) = (unpack(2), unpack(2));
-        copied.tool("mv", &["fleet", "backup"]);
-        copied.tool("cp", &["-r", "backup", "fleet"]);
-        drop(restore_edges(&copied));
-        // By now the other log is older than a copy would be.
+        let work = unpack(3);
+        let edges = open_fleet_and_gateway(&work);
+        let written = || {
+            let copies = fs::read_dir(work.path("relay/data/objects/v1")).unwrap();
+            let data = copies.map(|copy| copy.unwrap().path().join("data"));
+            BTreeMap::from_iter(
+                data.map(|file| (file.clone(), file.metadata().unwrap().modified().unwrap())),
+            )
+        };
+        let before = written();
+        let relay = work.start("relay --config relay/relay.toml");
+        wait_for("the relay to serve every title", || {
+            work.status()["relays"][0]["titles"].as_array().is_some_and(|titles| titles.len() == 4)
+        });
+        assert_eq!(written(), before, "the relay fetched a title again");
+        // The downloads that follow must use channels.
+        drop(relay);
+        resume_and_go_on(&work, edges);
+    });
+}
+
+#[test]
+fn an_old_log_is_held_however_new_its_file_looks() {
+    in_private_network(|| {
+        let work = unpack(2);
         for edge in 0..3 {
-            in_place.tool("touch", &[&format!("fleet/edge-{edge}/data/fleet-log.redb")]);
+            work.tool("touch", &[&format!("fleet/edge-{edge}/data/fleet-log.redb")]);
         }
-        let _edges = start_edges(&in_place);
+        drop(restore_edges(&work));
     });
 }
 
@@ -98,6 +98,32 @@ fn a_fleet_of_version_1_gets_new_certificates_and_its_consoles_keep_their_profil
     });
 }
 
+/// Starts the edges, and checks all that they and the gateway have stored since version 2.
+fn open_fleet_and_gateway(work: &Workdir) -> [Running; 3] {
+    work.run("check fleet ana");
+    let edges = restore_edges(work);
+    check_catalogue(work);
+    let saved = |name| fs::read_to_string(work.path(name)).unwrap();
+    let parsed = |text: String| serde_json::from_str::<Value>(&text).unwrap();
+    let revoked = parsed(work.run("revocations --fleet fleet --json"));
+    assert_eq!(revoked, parsed(saved("revocations.json")));
+    let keys = parsed(work.run("token-key list --fleet fleet --json"));
+    assert_eq!(keys, parsed(saved("token-keys.json")));
+    assert_eq!(work.run("network show --fleet fleet"), saved("map.toml"));
+    work.run("list --fleet ana");
+    work.refuse("list --fleet ben", "is revoked");
+    work.run("get --fleet fleet patch -o pardoned --console pardoned");
+    work.run("get --profile fleet/console.toml --token-file red.token patch -o red");
+
+    fs::copy(work.path("player.token"), work.path("token")).unwrap();
+    let gateway = Gateway::start(work, "");
+    assert_eq!(gateway.hash("mise%20%C3%A0%20jour"), old_title(work, "mise à jour")["object"]);
+    assert_eq!(gateway.logged("missing_bytes"), [0; 0], "the store had all of it");
+    assert_eq!(gateway.hash("patch"), old_title(work, "patch")["object"]);
+    assert!(gateway.logged("missing_bytes")[0] < 6_000_000, "the store had a part of it");
+    edges
+}
+
 /// Ends the partial download, gets an old title by multicast, and adds to the old files.
 fn resume_and_go_on(work: &Workdir, edges: [Running; 3]) {
     let mut resumed = work.start(RESUME);
@@ -126,12 +152,6 @@ fn unpack(version: u32) -> Workdir {
     let archive = format!("{}/tests/fixtures/version-{version}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     fs::copy(archive, work.path("archive")).unwrap();
     system(&format!("tar -C {0} -xf {0}/archive", work.path("").display()));
-    for edge in 0..3 {
-        work.tool(
-            "touch",
-            &["-c", "-d", "yesterday", &format!("fleet/edge-{edge}/data/fleet-log.redb")],
-        );
-    }
     work
 }
 
