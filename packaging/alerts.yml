@@ -40,6 +40,15 @@ groups:
         annotations:
           summary: No edge of {{ $labels.job }} has a good copy of some title.
           action: Run `tidecast status` to see which, and publish the same file under that name again.
+      - alert: TidecastTitleUnavailable
+        expr: max by (job) (tidecast_fault{fault="title_unavailable"}) == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: No edge of {{ $labels.job }} gives a good copy of some title, though one may have it.
+          action: >-
+            Run `tidecast status` to see which. Bring back the edges or disks that are down, or publish
+            the same file under that name again.
       - alert: TidecastTokensRefused
         expr: >-
           sum by (job) (rate(tidecast_refusals_total{reason=~"BadToken|TokenExpired|TokenNotYetValid"}[5m])) > 1
@@ -91,7 +100,7 @@ groups:
           summary: '{{ $labels.instance }} does not hear every edge that serves.'
           action: Check routes and firewalls between the edges, for their `peer_listen` port (UDP 4435).
       - alert: TidecastEdgeFault
-        expr: tidecast_fault{fault!="title_lost"} == 1
+        expr: tidecast_fault{fault!~"title_lost|title_unavailable"} == 1
         for: 1m
         labels: { severity: ticket }
         annotations:

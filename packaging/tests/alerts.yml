@@ -77,6 +77,7 @@ tests:
     input_series:
       - { series: 'tidecast_fault{job="tidecast",instance="a",fault="title_lost"}', values: 1x70 }
       - { series: 'tidecast_fault{job="tidecast",instance="b",fault="title_lost"}', values: 1x70 }
+      - { series: 'tidecast_fault{job="tidecast",instance="b",fault="title_unavailable"}', values: 1x70 }
       - { series: 'tidecast_fault{job="tidecast",instance="b",fault="disk_full"}', values: 1x70 }
       - { series: 'tidecast_titles_lacking{job="tidecast",instance="b"}', values: 1x70 }
       - { series: 'tidecast_healed_blocks_total{job="tidecast",instance="a"}', values: 0x10 1x60 }
@@ -85,6 +86,7 @@ tests:
         eval_time: 61m
         exp_samples:
           - { labels: '{alertname="TidecastTitleLost",job="tidecast"}', value: 1 }
+          - { labels: '{alertname="TidecastTitleUnavailable",job="tidecast"}', value: 1 }
           - { labels: '{alertname="TidecastEdgeFault",job="tidecast",instance="b",fault="disk_full"}', value: 1 }
           - { labels: '{alertname="TidecastCopyMissing",job="tidecast",instance="b"}', value: 1 }
           - { labels: '{alertname="TidecastDiskRotting",job="tidecast",instance="a"}', value: 1 }

@@ -129,6 +129,7 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
             }
             let (moment, host) = self.surroundings.turn();
             let began = moment.now;
+            self.stats.admissions.note(self.index, began, self.server.refusal(moment, host));
             self.server.handle_timeout(moment, &mut self.disk, host);
             while let Some(transmit) = self.server.poll_transmit(now(), &mut buffer) {
                 socket.send(transmit.to, &buffer, transmit.segment_size);

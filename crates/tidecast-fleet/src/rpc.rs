@@ -2,10 +2,13 @@
 //!
 //! A receiver skips the fields that it does not know. The ALPN carries the major version.
 
+use std::time::Duration;
+
 use quinn::{RecvStream, SendStream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncReadExt;
+use tokio::time::timeout;
 
 use crate::codec;
 use crate::error::Error;
@@ -36,14 +39,30 @@ pub async fn receive_within<T: DeserializeOwned>(
     stream: &mut RecvStream,
     limit: usize,
 ) -> Result<T, Error> {
+    let length = receive_length(stream, limit).await?;
+    receive_body(stream, length, Duration::MAX).await
+}
+
+/// Receives the start of a message of at most `limit` bytes, which is its length.
+pub async fn receive_length(stream: &mut RecvStream, limit: usize) -> Result<usize, Error> {
     let length = stream.read_u32().await.map_err(Error::Stream)? as usize;
-    if length > limit {
-        return Err(Error::TooLarge { length, limit });
-    }
+    if length > limit { Err(Error::TooLarge { length, limit }) } else { Ok(length) }
+}
+
+/// Receives the rest of that message however long it takes, unless no byte comes for `stall`.
+pub async fn receive_body<T: DeserializeOwned>(
+    stream: &mut RecvStream,
+    length: usize,
+    stall: Duration,
+) -> Result<T, Error> {
     // Memory follows the bytes that arrive, not the length that was claimed.
     let mut bytes = Vec::new();
-    if stream.take(length as u64).read_to_end(&mut bytes).await.map_err(Error::Stream)? < length {
-        return Err(Error::Stream(std::io::ErrorKind::UnexpectedEof.into()));
+    while bytes.len() < length {
+        let read = timeout(stall, stream.read_chunk(length - bytes.len(), true)).await;
+        let read = read.map_err(|elapsed| Error::Stream(elapsed.into()))?;
+        let chunk = read.map_err(|error| Error::Stream(error.into()))?;
+        let chunk = chunk.ok_or(Error::Stream(std::io::ErrorKind::UnexpectedEof.into()))?;
+        bytes.extend_from_slice(&chunk.bytes);
     }
     Ok(codec::decode(&bytes)?)
 }

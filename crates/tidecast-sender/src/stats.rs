@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::refusal::Refusal;
 
+pub use crate::base::admissions::Admissions;
 pub use crate::base::count::Count;
 use crate::base::faults::Faults;
 use crate::base::lock::lock;
@@ -37,6 +38,8 @@ macro_rules! stats {
             $(#[doc = $help] pub $name: Count,)*
             /// What keeps it from doing all of its work.
             pub faults: Faults,
+            /// What its shards would tell a new console.
+            pub admissions: Admissions,
             /// By title number.
             downloads: Mutex<BTreeMap<u32, Downloads>>,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,

@@ -1,21 +1,24 @@
 //! Watches the edge's disk, and says what is wrong with it.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::folder::{KEEP_FREE, free_bytes};
 use crate::read_times::Debounce;
-use crate::{Store, blocking, lock};
+use crate::{Store, StoredObject, blocking, lock};
 
 const SAMPLE: Duration = Duration::from_millis(500);
 /// The least time between two reads that only test the disk.
 const PROBE_GAP: Duration = Duration::from_secs(2);
 /// Copies that are looked for on disk in each of those gaps.
 const LOOKED_FOR: usize = 256;
+/// How long an operator waits for copies to be tested.
+const PROBE_ALL_FOR: Duration = Duration::from_secs(1);
 /// Objects always leave more than this, so something else has taken the log's room.
 const FULL_BELOW: u64 = KEEP_FREE / 2;
 
@@ -64,39 +67,53 @@ async fn judge_reads(store: &Store, idle: &Notify) {
 async fn probe(store: &Store, idle: &Notify) {
     loop {
         idle.notified().await;
-        let object = {
-            let entries = store.entries();
-            let objects = entries.values().map(|entry| &entry.object);
-            objects
-                .filter(|object| object.is_whole() && object.layout().blocks() > 0)
-                .choose(&mut rand::rng())
-                .cloned()
-        };
-        blocking(move || object.map(|object| object.probe())).await;
+        let object = whole_copies(store, 1).pop();
+        blocking(move || object.map(|object| object.probe_at_random())).await;
         sleep(PROBE_GAP).await;
     }
 }
 
-/// A copy that is deleted can still be read through its open files. It must not count as a copy,
-/// since it would be gone after a restart.
+/// A copy that is deleted can still be read through its open files, and one that is cut short may not
+/// be read for long. Neither must count as a copy.
 async fn find_deleted(store: &Store) {
     loop {
         sleep(PROBE_GAP).await;
-        let objects = {
-            let entries = store.entries();
-            let objects = entries.values().map(|entry| &entry.object);
-            let whole = objects.filter(|object| object.is_whole()).cloned();
-            whole.choose_multiple(&mut rand::rng(), LOOKED_FOR)
-        };
+        let objects = whole_copies(store, LOOKED_FOR);
         blocking(move || {
             let gone = objects.iter().filter(|one| {
                 let (folder, layout) = (&one.disk.folder, one.layout());
-                !folder.has_whole(&layout) || (one.is_precoded() && !folder.has_precoded(&layout))
+                !folder.has_whole(&layout).unwrap_or(false)
+                    || (one.is_precoded() && !folder.has_precoded(&layout))
             });
-            gone.for_each(|object| object.reopen());
+            for object in gone {
+                object.reopen();
+                object.probe_end();
+            }
         })
         .await;
     }
+}
+
+/// Tests every whole copy, or as many as there is time for. It does not return while a read hangs.
+pub(crate) async fn probe_all(store: &Store) {
+    let count = store.entries().len();
+    let (mut objects, started) = (whole_copies(store, count), Instant::now());
+    objects.shuffle(&mut rand::rng());
+    blocking(move || {
+        for object in objects.iter().take_while(|_| started.elapsed() < PROBE_ALL_FOR) {
+            object.reopen();
+            object.probe_end();
+            object.probe_at_random();
+        }
+    })
+    .await;
+}
+
+/// Up to `most` whole copies, chosen at random.
+fn whole_copies(store: &Store, most: usize) -> Vec<Arc<StoredObject>> {
+    let entries = store.entries();
+    let whole = entries.values().map(|entry| &entry.object).filter(|object| object.is_whole());
+    whole.cloned().choose_multiple(&mut rand::rng(), most)
 }
 
 async fn measure_room(store: &Store) {

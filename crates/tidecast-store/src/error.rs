@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rustix::io::Errno;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::LayoutError;
 
@@ -56,6 +57,22 @@ pub enum ReadError {
     Disk(BlockIndex, io::Error),
 }
 
+impl ReadError {
+    /// Whether the block should be fetched again.
+    pub(crate) fn needs_mending(&self) -> bool {
+        match self {
+            Self::NoSuchBlock(_) => false,
+            Self::Damaged(_) => true,
+            Self::Disk(_, cause) => !is_shortage(cause),
+        }
+    }
+}
+
+/// Whether the process or its host is out of descriptors or memory, which says nothing of a copy.
+pub(crate) fn is_shortage(cause: &io::Error) -> bool {
+    matches!(Errno::from_io_error(cause), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+}
+
 impl Error {
     /// Names the path in an I/O error.
     pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Self + '_ {
@@ -70,5 +87,17 @@ impl Error {
             }
             _ => Self::at(path)(cause),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lack_of_descriptors_or_memory_is_no_damage() {
+        let errors = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::IO];
+        let is_damage = errors.map(|errno| ReadError::Disk(0, errno.into()).needs_mending());
+        assert_eq!(is_damage, [false, false, false, true]);
     }
 }

@@ -107,16 +107,21 @@ impl Folder {
     pub fn open_copy(&self, layout: &Layout) -> Result<(Files, bool), Error> {
         let (whole, partial) = (self.whole(layout), self.partial(layout));
         let open = || {
-            if whole.is_dir() {
-                if has_full_length(&whole, layout) {
+            if whole.try_exists()? {
+                if has_full_length(&whole, layout)? {
                     return Ok((open_files(&whole, layout, true)?, true));
                 }
                 remove(&partial)?;
                 fs::rename(&whole, &partial)?;
             }
+            // One that was here before may have blocks that no other edge has.
+            let is_new = !partial.try_exists()?;
             fs::create_dir_all(&partial)?;
-            let files = allocate(&partial, layout, self.precodes)
-                .inspect_err(|_| drop(remove(&partial)))?;
+            let files = allocate(&partial, layout, self.precodes).inspect_err(|_| {
+                if is_new {
+                    drop(remove(&partial));
+                }
+            })?;
             // Tells the other edges that share the folder that this partial copy is in use.
             files.source.data.lock_shared()?;
             Ok((files, false))
@@ -125,7 +130,7 @@ impl Folder {
     }
 
     /// Whether both files of a whole copy are here.
-    pub fn has_whole(&self, layout: &Layout) -> bool {
+    pub fn has_whole(&self, layout: &Layout) -> io::Result<bool> {
         has_full_length(&self.whole(layout), layout)
     }
 
@@ -196,9 +201,12 @@ fn parse_name(path: &Path) -> Option<Layout> {
     Layout::new(object, parts.next()?.parse().ok()?, parts.next()?.parse().ok()?).ok()
 }
 
-fn has_full_length(folder: &Path, layout: &Layout) -> bool {
-    let length = |name| fs::metadata(folder.join(name)).map_or(0, |found| found.len());
-    length(DATA) >= layout.length() && length(PROOFS) >= proof_offset(layout, layout.blocks())
+fn has_full_length(folder: &Path, layout: &Layout) -> io::Result<bool> {
+    let reaches = |name, length| match fs::metadata(folder.join(name)) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(false),
+        found => found.map(|found| found.len() >= length),
+    };
+    Ok(reaches(DATA, layout.length())? && reaches(PROOFS, proof_offset(layout, layout.blocks()))?)
 }
 
 /// Opens a copy's files, creating them and reserving their room if they are short.
@@ -215,12 +223,14 @@ fn allocate(folder: &Path, layout: &Layout, precodes: bool) -> io::Result<Files>
 /// The precoded file is created even without `create`, since it can be made again from the others.
 fn open_files(folder: &Path, layout: &Layout, create: bool) -> io::Result<Files> {
     let open = |name, create| {
-        File::options()
-            .read(true)
-            .write(true)
-            .create(create)
-            .truncate(false)
-            .open(folder.join(name))
+        let path = folder.join(name);
+        match File::options().read(true).write(true).create(create).truncate(false).open(&path) {
+            // A disk that has turned read-only can still serve what it has.
+            Err(cause) if cause.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                File::open(path).map_err(|_| cause)
+            }
+            opened => opened,
+        }
     };
     let (data, proofs) = (open(DATA, create)?, open(PROOFS, create)?);
     let precoded = PrecodedFile::new(layout, open(PRECODED, true)?);

@@ -92,7 +92,7 @@ impl Drop for Hold {
     fn drop(&mut self) {
         if let Some(entry) = self.store.entries().get_mut(&self.object.layout()) {
             entry.holds -= 1;
-            entry.unlisted_since = Some(Instant::now());
+            entry.retention.released(Instant::now());
         }
         self.store.0.changed.notify_one();
     }

@@ -1,6 +1,6 @@
-//! Decides when an object is lost: this edge needs a block of it that no other edge can give.
+//! Decides what it means that this edge needs a block of an object, and gets it from no other.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -11,39 +11,57 @@ use tokio::time::Instant;
 use crate::lock;
 use crate::peers::Fetched;
 
-/// How long every edge must have lacked a block. It covers a block that is on its way to one.
-const ALL_LACK_FOR: Duration = Duration::from_secs(3);
-/// The same when a minority does not answer. It covers the restart of an edge that has the block.
-const MOST_LACK_FOR: Duration = Duration::from_secs(30);
+/// How long a block must have been missing. It covers a block that is on its way to an edge.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Why a block can't be had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missing {
+    /// No edge gives it, but one that is silent or can't read its disk may have it.
+    Unavailable,
+    /// Every edge has said that it lacks it.
+    Lost,
+}
 
 /// The searches for blocks that have brought nothing so far.
 #[derive(Debug, Default)]
 pub(crate) struct Searches {
-    began: Mutex<HashMap<Layout, Instant>>,
-    pub lost: watch::Sender<HashSet<Layout>>,
+    running: Mutex<HashMap<Layout, Search>>,
+    pub missing: watch::Sender<HashMap<Layout, Missing>>,
+}
+
+#[derive(Debug)]
+struct Search {
+    began: Instant,
+    all_lack_since: Option<Instant>,
 }
 
 impl Searches {
     /// Takes in how one request for an object's blocks went.
     pub fn note(&self, now: Instant, layout: Layout, fetched: Fetched) {
-        let patience = match fetched {
-            Fetched::AllLack => ALL_LACK_FOR,
-            Fetched::MostLack => MOST_LACK_FOR,
+        let all_lack = match fetched {
+            Fetched::AllLack => true,
+            Fetched::NoneGives => false,
             Fetched::Blocks | Fetched::Nothing => return self.end(&layout),
         };
-        let mut began = lock(&self.began);
-        if now - *began.entry(layout).or_insert(now) >= patience
-            && self.lost.send_if_modified(|lost| lost.insert(layout))
-        {
-            tracing::error!(object = %layout.object(), "no edge has a block of this object");
+        let mut running = lock(&self.running);
+        let search = running.entry(layout).or_insert(Search { began: now, all_lack_since: None });
+        search.all_lack_since = all_lack.then(|| search.all_lack_since.unwrap_or(now));
+        let why = match search.all_lack_since {
+            Some(since) if now - since >= PATIENCE => Missing::Lost,
+            _ if now - search.began >= PATIENCE => Missing::Unavailable,
+            _ => return,
+        };
+        if self.missing.send_if_modified(|missing| missing.insert(layout, why) != Some(why)) {
+            tracing::error!(object = %layout.object(), ?why, "no edge gives a block of this object");
         }
     }
 
     /// Forgets an object's search, as when one of its blocks has arrived.
     pub fn end(&self, layout: &Layout) {
-        let mut began = lock(&self.began);
-        if began.remove(layout).is_some() {
-            self.lost.send_if_modified(|lost| lost.remove(layout));
+        let mut running = lock(&self.running);
+        if running.remove(layout).is_some() {
+            self.missing.send_if_modified(|missing| missing.remove(layout).is_some());
         }
     }
 }
@@ -55,16 +73,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_edge_that_is_down_gets_longer_to_return_and_one_that_is_busy_has_the_block() {
+    fn an_object_is_lost_only_once_every_edge_has_kept_saying_that_it_lacks_a_block() {
         let (layout, start) = (Layout::new(ObjectId([1; 32]), 9, 14).unwrap(), Instant::now());
         let searches = Searches::default();
-        let is_lost_after = |second, fetched| {
+        for (second, fetched, expected) in [
+            (0, Fetched::NoneGives, None),
+            (3, Fetched::NoneGives, Some(Missing::Unavailable)),
+            (9000, Fetched::NoneGives, Some(Missing::Unavailable)),
+            (9001, Fetched::AllLack, Some(Missing::Unavailable)),
+            (9004, Fetched::AllLack, Some(Missing::Lost)),
+            (9005, Fetched::NoneGives, Some(Missing::Unavailable)),
+            (9006, Fetched::Nothing, None),
+            (9007, Fetched::AllLack, None),
+            (9010, Fetched::AllLack, Some(Missing::Lost)),
+        ] {
             searches.note(start + Duration::from_secs(second), layout, fetched);
-            searches.lost.borrow().contains(&layout)
-        };
-        assert!(!is_lost_after(0, Fetched::MostLack) && !is_lost_after(29, Fetched::MostLack));
-        assert!(is_lost_after(30, Fetched::MostLack));
-        assert!(!is_lost_after(31, Fetched::Nothing));
-        assert!(!is_lost_after(32, Fetched::AllLack) && is_lost_after(35, Fetched::AllLack));
+            assert_eq!(searches.missing.borrow().get(&layout).copied(), expected, "{second}");
+        }
     }
 }

@@ -11,6 +11,7 @@ use tidecast_wire::proof::ProvenBlock;
 use tokio::sync::watch;
 
 use crate::damage::Damage;
+use crate::error::is_shortage;
 use crate::files::{self, Files, Wait, stored_bytes, uncache};
 use crate::open_files::Handle;
 use crate::precode::Precoding;
@@ -82,8 +83,13 @@ impl StoredObject {
         }
         let read = |files: Arc<Files>| files.precoded.row(generation, id, wait);
         match wait {
-            Wait::ForDisk => (self.disk.read_times.time(|| read(self.files()?)))
-                .inspect_err(|_| self.rot.found_by_reader(generation)),
+            Wait::ForDisk => {
+                self.disk.read_times.time(|| read(self.files()?)).inspect_err(|cause| {
+                    if !is_shortage(cause) {
+                        self.rot.found_by_reader(generation);
+                    }
+                })
+            }
             Wait::Never => read(self.handle.files().ok_or(io::ErrorKind::WouldBlock)?),
         }
     }
@@ -163,14 +169,41 @@ impl StoredObject {
         self.read_untimed(block, Vec::new()).is_ok()
     }
 
-    /// Times the read of one block from the disk itself, past the page cache.
-    pub(crate) fn probe(&self) {
-        let block = rand::random_range(0..self.layout.blocks());
-        let _ = self.disk.read_times.time(|| {
-            let files = self.files()?;
-            uncache(&files.source.data, self.layout.block_range(block));
-            files.source.read_block(block, Vec::new())
-        });
+    /// Whether a block on disk should be fetched again.
+    pub(crate) fn needs_mending(&self, block: BlockIndex) -> bool {
+        self.read_untimed(block, Vec::new()).is_err_and(|error| error.needs_mending())
+    }
+
+    /// Whether this copy is known not to have a block. A read that fails shows that only if the disk
+    /// gives another block, as it does round a bad sector. Otherwise the whole disk may come back.
+    pub(crate) fn lacks(&self, block: BlockIndex) -> bool {
+        match self.read_untimed(block, Vec::new()) {
+            Ok(_) => false,
+            Err(ReadError::NoSuchBlock(_) | ReadError::Damaged(_)) => true,
+            Err(ReadError::Disk(_, cause)) => {
+                let far = (block + self.layout.blocks() / 2) % self.layout.blocks();
+                matches!(cause.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
+                    || (!is_shortage(&cause) && self.read_uncached(far).is_ok())
+            }
+        }
+    }
+
+    /// Tests a block on the disk itself, as a console's read would: it is timed, and damage is noted.
+    pub(crate) fn probe(&self, block: BlockIndex) {
+        let read = || self.disk.read_times.time(|| self.read_uncached(block));
+        if let Err(error) = files::prove(&self.layout, block, read) {
+            self.note_bad(block, &error);
+        }
+    }
+
+    /// Tests any one block.
+    pub(crate) fn probe_at_random(&self) {
+        self.probe(rand::random_range(0..self.layout.blocks().max(1)));
+    }
+
+    /// Tests the last block, which is the first to go when a file is cut short.
+    pub(crate) fn probe_end(&self) {
+        self.probe(self.layout.blocks().saturating_sub(1));
     }
 
     /// Opens the files afresh, which shows whether they have been deleted or replaced.
@@ -255,8 +288,14 @@ impl StoredObject {
         files::prove(&self.layout, block, || self.files()?.source.read_block(block, buffer))
     }
 
+    fn read_uncached(&self, block: BlockIndex) -> io::Result<Vec<u8>> {
+        let files = self.files()?;
+        uncache(&files.source.data, self.layout.block_range(block));
+        files.source.read_block(block, Vec::new())
+    }
+
     fn note_bad(&self, block: BlockIndex, error: &ReadError) {
-        if !matches!(error, ReadError::NoSuchBlock(_)) {
+        if error.needs_mending() {
             self.damage.found_by_reader(block);
         }
     }

@@ -4,11 +4,16 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::{Arc, Mutex, Weak};
 
+use rustix::process::{Resource, getrlimit};
+
+use crate::error::is_shortage;
 use crate::files::Files;
 use crate::lock;
 
-/// Copies kept open, at three files each. That is a quarter of the usual limit of 1,024.
-const OPEN_COPIES: usize = 85;
+/// The most copies that are kept open, at three files each.
+const OPEN_COPIES: u64 = 85;
+/// They take at most a quarter of the process's descriptors, since HTTPS may take half.
+const DESCRIPTORS_PER_COPY: u64 = 3 * 4;
 
 /// The copies that are open, oldest first. One that is still in use is simply opened again.
 #[derive(Debug, Default)]
@@ -30,18 +35,32 @@ impl OpenFiles {
     pub fn get(
         &self,
         handle: &Handle,
-        open: impl FnOnce() -> io::Result<Files>,
+        open: impl Fn() -> io::Result<Files>,
     ) -> io::Result<Arc<Files>> {
-        handle.files().map_or_else(|| Ok(self.keep(handle, open()?)), Ok)
+        if let Some(files) = handle.files() {
+            return Ok(files);
+        }
+        let files = match open() {
+            // Another copy's descriptors will do.
+            Err(cause) if is_shortage(&cause) => {
+                let oldest = lock(&self.0).pop_front();
+                drop(oldest);
+                open()
+            }
+            opened => opened,
+        };
+        Ok(self.keep(handle, files?))
     }
 
     /// Gives a handle its files, and closes the oldest if there are too many.
     pub fn keep(&self, handle: &Handle, files: Files) -> Arc<Files> {
         let files = Arc::new(files);
         *lock(&handle.0) = Arc::downgrade(&files);
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let most = (descriptors / DESCRIPTORS_PER_COPY).clamp(1, OPEN_COPIES) as usize;
         let mut open = lock(&self.0);
         open.push_back(files.clone());
-        let oldest = (open.len() > OPEN_COPIES).then(|| open.pop_front());
+        let oldest = (open.len() > most).then(|| open.pop_front());
         // Closing a file can wait for the disk, which must not hold up other readers.
         drop((open, oldest));
         files

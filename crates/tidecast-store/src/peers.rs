@@ -40,6 +40,8 @@ enum Answer {
     Sending,
     /// It lacks the first block, or that block is bad.
     Lacks,
+    /// It can't read its copy, and so does not know whether it has the block.
+    CantRead,
     /// It can't say just now, as it is feeding as many peers as it may.
     #[serde(other)]
     Busy,
@@ -52,8 +54,8 @@ pub(crate) enum Fetched {
     Blocks,
     /// No block, though an edge may well have it.
     Nothing,
-    /// A majority lacks the first block, and the rest don't answer.
-    MostLack,
+    /// Some edges are silent or can't read their copies, and the rest lack the first block.
+    NoneGives,
     /// Every edge lacks it.
     AllLack,
 }
@@ -69,17 +71,21 @@ impl Peers {
     /// Stores as many of `blocks` as one peer gives.
     pub async fn fetch(&self, object: &Arc<StoredObject>, blocks: Range<BlockIndex>) -> Fetched {
         let request = Request { layout: object.layout(), blocks: blocks.clone() };
+        // In this order, since an old catalogue may lack the very edge that has the block.
+        let knows_every_edge = self.fleet.status().current;
         let edges: Vec<_> = self.fleet.catalogue().borrow().edges.keys().copied().collect();
-        let mut answers = BTreeMap::from([(self.this_edge, Answer::Lacks)]);
+        let mut answers = BTreeMap::new();
         let asking = self.ask_any(&request, edges.clone(), &mut answers);
         let Ok(Some((edge, mut stream))) = timeout(PATIENCE, asking).await else {
-            let answered = edges.iter().filter(|edge| answers.contains_key(edge)).count();
-            let none_has_it = answers.values().all(|answer| *answer == Answer::Lacks);
-            return match none_has_it && 2 * answered > edges.len() {
-                true if answered == edges.len() => Fetched::AllLack,
-                true => Fetched::MostLack,
-                false => Fetched::Nothing,
-            };
+            if answers.values().any(|answer| *answer == Answer::Busy) {
+                return Fetched::Nothing;
+            }
+            let mut others = edges.iter().filter(|edge| **edge != self.this_edge);
+            let copy = object.clone();
+            let all_lack = knows_every_edge
+                && others.all(|edge| answers.get(edge) == Some(&Answer::Lacks))
+                && blocking(move || copy.lacks(blocks.start)).await;
+            return if all_lack { Fetched::AllLack } else { Fetched::NoneGives };
         };
         let first = blocks.start;
         match transfer::receive(object, blocks, &mut stream).await {
@@ -132,16 +138,26 @@ pub(crate) async fn serve(store: &Store, mut send: SendStream, mut receive: Recv
     else {
         return;
     };
-    let Some(object) = store.copy(&layout).filter(|object| blocks.start < object.held_blocks())
-    else {
-        return decline(Answer::Lacks, &mut send).await;
+    let Some(object) = store.copy(&layout) else {
+        // A copy that is on the disk may have failed to open.
+        let disk = store.0.disk.clone();
+        let is_absent = blocking(move || matches!(disk.folder.has_whole(&layout), Ok(false))).await;
+        return decline(if is_absent { Answer::Lacks } else { Answer::CantRead }, &mut send).await;
     };
+    if blocks.start >= object.held_blocks() {
+        return decline(Answer::Lacks, &mut send).await;
+    }
     let Ok(_slot) = (blocks.len() > 1).then(|| store.0.fill_slots.try_acquire()).transpose() else {
         return decline(Answer::Busy, &mut send).await;
     };
     let copy = object.clone();
-    let Ok(first) = blocking(move || copy.read_in_bulk(blocks.start, Vec::new())).await else {
-        return decline(Answer::Lacks, &mut send).await;
+    let read = move || {
+        copy.read_in_bulk(blocks.start, Vec::new())
+            .map_err(|_| if copy.lacks(blocks.start) { Answer::Lacks } else { Answer::CantRead })
+    };
+    let first = match blocking(read).await {
+        Ok(first) => first,
+        Err(answer) => return decline(answer, &mut send).await,
     };
     if rpc::send(&mut send, &Answer::Sending).await.is_ok()
         && transfer::send_block(first, &mut send).await.is_ok()

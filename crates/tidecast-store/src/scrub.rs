@@ -8,6 +8,7 @@ use tidecast_wire::ids::BlockIndex;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 
+use crate::error::is_shortage;
 use crate::{StoredObject, blocking, transfer};
 
 /// How often a copy is checked if the config does not say.
@@ -69,7 +70,7 @@ pub(crate) async fn check_all(object: &Arc<StoredObject>, progress: impl Fn(Bloc
     for batch in transfer::batches(&layout, 0..object.held_blocks()) {
         let (copy, end) = (object.clone(), batch.end);
         blocks += paced(&mut owed, move || {
-            let bad = batch.filter(|&block| !copy.proves(block));
+            let bad = batch.filter(|&block| copy.needs_mending(block));
             bad.inspect(|&block| copy.damage.found_by_scrub(block)).count()
         })
         .await;
@@ -77,7 +78,10 @@ pub(crate) async fn check_all(object: &Arc<StoredObject>, progress: impl Fn(Bloc
     }
     for generation in (0..Coding::new(&layout).generations()).take_while(|_| object.is_precoded()) {
         let copy = object.clone();
-        let is_sound = move || copy.files().is_ok_and(|files| files.precoded.is_sound(generation));
+        let is_sound = move || match copy.files() {
+            Ok(files) => files.precoded.is_sound(generation),
+            Err(cause) => is_shortage(&cause),
+        };
         if !paced(&mut owed, is_sound).await {
             object.rot.found_by_scrub(generation);
             generations += 1;

@@ -1,6 +1,6 @@
 //! The set of copies that an edge has.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -13,7 +13,6 @@ use tidecast_trust::EdgeConfig;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::layout::Layout;
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::Instant;
 
 use crate::files::stored_bytes;
 use crate::folder::Folder;
@@ -21,8 +20,10 @@ use crate::lost::Searches;
 use crate::object::Holding;
 use crate::open_files::OpenFiles;
 use crate::read_times::ReadTimes;
+use crate::retention::Retention;
 use crate::{
-    DiskHealth, Error, Hold, StoredObject, blocking, disk_health, lock, peers, scrub, upkeep,
+    DiskHealth, Error, Hold, Missing, StoredObject, blocking, disk_health, lock, peers, scrub,
+    upkeep,
 };
 
 /// An edge's copies of the published objects.
@@ -76,8 +77,7 @@ pub(crate) struct Entry {
     pub object: Arc<StoredObject>,
     /// How many publishes are keeping it.
     pub holds: usize,
-    /// When a publish last kept it, or the edge started. `None` once the catalogue has listed it.
-    pub unlisted_since: Option<Instant>,
+    pub retention: Retention,
 }
 
 /// What a store has, for `status` and metrics.
@@ -151,8 +151,14 @@ impl Store {
     }
 
     /// The objects of which this edge needs a block that no edge can give, as they change.
-    pub fn lost_objects(&self) -> watch::Receiver<HashSet<Layout>> {
-        self.0.disk.searches.lost.subscribe()
+    pub fn missing_objects(&self) -> watch::Receiver<HashMap<Layout, Missing>> {
+        self.0.disk.searches.missing.subscribe()
+    }
+
+    /// Reads a little of each copy from the disk itself, so that those which can't be read stop
+    /// counting as sound.
+    pub async fn probe_copies(&self) {
+        disk_health::probe_all(self).await;
     }
 
     /// Answers another edge's request for blocks.
@@ -199,7 +205,8 @@ impl Store {
             Some(object) if is_held || !matches!(object.holding(), Holding::Failed(_)) => object,
             _ => {
                 let object = Arc::new(StoredObject::open(self.0.disk.clone(), layout)?);
-                let entry = Entry { object: object.clone(), holds: 0, unlisted_since: None };
+                let retention = Retention::new(object.is_whole());
+                let entry = Entry { object: object.clone(), holds: 0, retention };
                 self.entries().insert(*layout, entry);
                 object
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_fleet::Fleet;
-use tidecast_wire::catalogue::{Catalogue, EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::layout::Layout;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -14,17 +14,13 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::object::Holding;
 use crate::peers::Peers;
 use crate::precode::Precoding;
+use crate::retention::Listing;
 use crate::store::Entry;
 use crate::{Store, StoredObject, blocking, fill, heal, lock, precode, scrub};
 
 const TICK: Duration = Duration::from_millis(500);
 /// How long a disk that would not take an object is left alone.
 const RETRY: Duration = Duration::from_secs(5);
-/// How long a partial copy outlives its publish, for the client to come back or the log to list it.
-const PARTIAL_GRACE: Duration = Duration::from_secs(5);
-/// A whole copy may have counted toward a majority. An edge with a lease has seen all that was
-/// committed a lead and an epoch ago, so after this long it would know of the title.
-const WHOLE_GRACE: Duration = EPOCH_LEAD.saturating_add(EPOCH_LENGTH.saturating_mul(2));
 
 /// Copies that are filled at once, and as many that are healed and scrubbed. Others take turns, so
 /// that an empty disk needs no more files, threads and streams for many objects than for few.
@@ -36,10 +32,10 @@ pub(crate) async fn run(store: Store, fleet: Fleet) {
     let turns = Arc::new([AT_ONCE, AT_ONCE, AT_ONCE, precode::at_once()].map(Semaphore::new));
     let mut upkeep = Upkeep { store, peers, turns, tasks: HashMap::new(), failed: HashMap::new() };
     loop {
-        // In this order, so that the catalogue is no older than the lease.
-        let leased = fleet.status().epoch.is_some();
+        // In this order, so that the catalogue is no older than the read that made the edge current.
+        let is_current = fleet.status().current;
         let catalogue = catalogues.borrow_and_update().clone();
-        upkeep.step(&catalogue, leased).await;
+        upkeep.step(&catalogue, is_current).await;
         tokio::select! {
             Ok(()) = catalogues.changed() => {}
             () = upkeep.store.0.changed.notified() => {}
@@ -59,7 +55,7 @@ struct Upkeep {
 }
 
 impl Upkeep {
-    async fn step(&mut self, catalogue: &Catalogue, leased: bool) {
+    async fn step(&mut self, catalogue: &Catalogue, is_current: bool) {
         let layouts = |withdrawn| -> HashSet<Layout> {
             let titles = catalogue.titles.values().filter(|title| title.withdrawn == withdrawn);
             titles.map(|title| title.layout.stored()).collect()
@@ -74,15 +70,20 @@ impl Upkeep {
             }
         }
 
-        let mut spent = Vec::new();
+        let (may_free, mut spent) = (is_current && !catalogue.held, Vec::new());
         for (layout, entry) in self.store.entries().iter_mut() {
-            let listed = listed.contains(layout);
-            if listed {
-                entry.unlisted_since = None;
+            let listing = match () {
+                () if listed.contains(layout) => Listing::Listed,
+                () if withdrawn.contains(layout) => Listing::Withdrawn,
+                () => Listing::Absent,
+            };
+            if entry.retention.review(listing, catalogue.held) && entry.object.is_whole() {
+                tracing::warn!(object = %layout.object(), "keeping an object that the held fleet does not list");
             }
-            if is_spent(entry, leased && !listed) {
-                spent.push(entry.object.clone());
-            } else if listed || entry.holds > 0 {
+            let verdict = may_free.then_some(listing);
+            if is_spent(entry, verdict) {
+                spent.push((entry.object.clone(), verdict));
+            } else if listing == Listing::Listed || entry.holds > 0 {
                 let tended = self.tasks.get(layout).map(|(object, _)| object);
                 if !tended.is_some_and(|object| Arc::ptr_eq(object, &entry.object)) {
                     let (store, object) = (self.store.clone(), entry.object.clone());
@@ -92,8 +93,8 @@ impl Upkeep {
                 }
             }
         }
-        for object in spent {
-            self.free(object, &withdrawn).await;
+        for (object, verdict) in spent {
+            self.free(object, verdict).await;
         }
 
         let is_growing = |layout| self.store.copy(&layout).is_some_and(|c| c.held_blocks() > 0);
@@ -108,19 +109,21 @@ impl Upkeep {
             cause.map(|cause| format!("it can't store a title: {cause}"));
     }
 
-    async fn free(&mut self, object: Arc<StoredObject>, withdrawn: &HashSet<Layout>) {
+    async fn free(&mut self, object: Arc<StoredObject>, verdict: Option<Listing>) {
         let (store, layout) = (self.store.clone(), object.layout());
+        // An unpublished object in a shared folder may be an import that awaits its publish.
+        let mut whole_too = !store.0.folder_is_shared || verdict == Some(Listing::Withdrawn);
         if let Holding::Failed(reason) = object.holding() {
             self.give_up_for_now(&layout, &reason);
+            // What is left of a whole copy is the start of the next.
+            whole_too &= verdict == Some(Listing::Withdrawn);
         }
-        // An unpublished object in a shared folder may be an import that awaits its publish.
-        let whole_too = !store.0.folder_is_shared || withdrawn.contains(&layout);
         self.tasks.remove(&layout);
         let removed = blocking(move || {
             let _reshaping = lock(&store.0.reshaping);
             let mut entries = store.entries();
             let is_same = |entry: &&Entry| Arc::ptr_eq(&entry.object, &object);
-            if entries.get(&layout).filter(is_same).is_none_or(|entry| !is_spent(entry, true)) {
+            if entries.get(&layout).filter(is_same).is_none_or(|entry| !is_spent(entry, verdict)) {
                 return Ok(());
             }
             entries.remove(&layout);
@@ -139,15 +142,14 @@ impl Upkeep {
     }
 }
 
-/// Whether a copy should go. `unlisted` means that a current catalogue has no use for it.
-fn is_spent(entry: &Entry, unlisted: bool) -> bool {
-    let grace = match entry.object.holding() {
+/// Whether a copy should go. `verdict` is what the catalogue says of it, if that can be trusted.
+fn is_spent(entry: &Entry, verdict: Option<Listing>) -> bool {
+    let is_whole = match entry.object.holding() {
         _ if entry.holds > 0 => return false,
         Holding::Failed(_) => return true,
-        Holding::Partial(_) => PARTIAL_GRACE,
-        Holding::Whole => WHOLE_GRACE,
+        holding => holding == Holding::Whole,
     };
-    unlisted && entry.unlisted_since.is_none_or(|since| since.elapsed() >= grace)
+    verdict.is_some_and(|listing| entry.retention.is_spent(Instant::now(), listing, is_whole))
 }
 
 async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers, turns: Arc<[Semaphore; 4]>) {

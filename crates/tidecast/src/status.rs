@@ -50,12 +50,16 @@ impl Status {
             status = ask();
         }
         let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
-        if reports.any(|report| report.fleet.caught_up && report.fleet.leader.is_some()) {
+        if status.can_serve
+            || reports.any(|report| report.fleet.caught_up && report.fleet.leader.is_some())
+        {
             match self.fleet.record().hold_if_lost(&client) {
                 Ok(lost) if lost.is_empty() => {}
                 Ok(lost) => status = held_for(lost.len(), ask()),
                 Err(error) => {
-                    status.warnings.push(format!("can't look for lost changes: {error:#}"))
+                    status.warnings.push(format!("can't look for lost changes: {error:#}"));
+                    status.waiting_for.push("a check that it has every recorded change".into());
+                    status.ready = false;
                 }
             }
         }

@@ -9,15 +9,15 @@ use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{FLEET_WAIT, RETRY, ask_edge};
-use super::protocol::{Report, Request};
+use super::protocol::{Detail, Report, Request};
 use super::{Error, majority};
 
 /// How long an edge has to answer, and how long the rest have once a majority has the revocations.
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
 /// A request for a report, which also hands the edge the folder's revocations.
-pub(super) fn report_request(fleet: &FleetDir, links: bool) -> Request {
-    Request::Report { links, revoked: fleet.revocations().unwrap_or_default().to_pem() }
+pub(super) fn report_request(fleet: &FleetDir, links: bool, detail: Detail) -> Request {
+    Request::Report { links, revoked: fleet.revocations().unwrap_or_default().to_pem(), detail }
 }
 
 pub(super) async fn spread(fleet: &FleetDir, shut_out: &[EdgeId]) -> Result<Vec<EdgeId>, Error> {
@@ -28,7 +28,7 @@ pub(super) async fn spread(fleet: &FleetDir, shut_out: &[EdgeId]) -> Result<Vec<
     let edges = fleet.edges().iter().map(|edge| edge.id).filter(|id| !shut_out.contains(id));
     let mut lacking = Vec::from_iter(edges);
     let spare = lacking.len().saturating_sub(majority(lacking.len()));
-    let (request, started) = (&report_request(fleet, false), Instant::now());
+    let (request, started) = (&report_request(fleet, false, Detail::Brief), Instant::now());
     let lacks = async |edge| {
         let report = timeout(ANSWER_WAIT, ask_edge::<Report>(fleet, edge, request)).await;
         let stored = report.ok().and_then(|report| fleet.parse_revocations(&report.ok()?.revoked));

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
 use super::protocol::{
-    Done, Failure, Held, Lockout, LogEnd, Network, Report, Request, Revocations, Standings,
+    Detail, Done, Failure, Held, Lockout, LogEnd, Network, Report, Request, Revocations, Standings,
     TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
 };
 use super::{
@@ -146,12 +146,12 @@ impl Client {
 
     /// Asks every edge at once. Dead or frozen edges hold it up by 0.4 s, or 3 s if all are.
     pub fn status(&self) -> Status {
-        self.runtime.block_on(status::gather(&self.fleet, false))
+        self.runtime.block_on(status::gather(&self.fleet, false, Detail::Full))
     }
 
     /// The same, with [`Status::links`].
     pub fn status_with_links(&self) -> Status {
-        self.runtime.block_on(status::gather(&self.fleet, true))
+        self.runtime.block_on(status::gather(&self.fleet, true, Detail::Full))
     }
 
     /// The map of the provider's network that is in effect.
@@ -349,7 +349,7 @@ impl Client {
             while ask_edge(
                 &self.fleet,
                 edge,
-                &Request::Report { links: false, revoked: String::new() },
+                &Request::Report { links: false, revoked: String::new(), detail: Detail::Brief },
             )
             .await
             .is_ok_and(serves)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidecast_fleet::Fleet;
 use tidecast_sender::faults::Fault;
-use tidecast_store::{DiskHealth, Store};
+use tidecast_store::{DiskHealth, Missing, Store};
 use tokio::time::timeout;
 
 use crate::Stats;
@@ -14,7 +14,7 @@ const REVIEW: Duration = Duration::from_millis(250);
 
 /// Raises and clears the faults of the edge's disk. It never returns.
 pub async fn watch_disk(fleet: Fleet, store: Store, stats: Arc<Stats>) {
-    let (faults, mut changes) = (&stats.faults, store.lost_objects());
+    let (faults, mut changes) = (&stats.faults, store.missing_objects());
     loop {
         let DiskHealth { full, not_storing, slow, failing } = store.disk_health();
         faults.set(Fault::DiskFull, full);
@@ -25,10 +25,14 @@ pub async fn watch_disk(fleet: Fleet, store: Store, stats: Arc<Stats>) {
 
         let (objects, catalogue) =
             (changes.borrow_and_update().clone(), fleet.catalogue().borrow().clone());
-        let titles = catalogue.titles.iter();
-        let lost = titles
-            .filter(|(_, title)| !title.withdrawn && objects.contains(&title.layout.stored()));
-        faults.set_lost_titles(lost.map(|(name, _)| name.clone()).collect());
+        let titles = |why| {
+            let live = catalogue.titles.iter().filter(|(_, title)| !title.withdrawn);
+            let missing =
+                live.filter(|(_, title)| objects.get(&title.layout.stored()) == Some(&why));
+            missing.map(|(name, _)| name.clone()).collect()
+        };
+        faults.set_lost_titles(titles(Missing::Lost));
+        faults.set_unavailable_titles(titles(Missing::Unavailable));
         let _ = timeout(REVIEW, changes.changed()).await;
     }
 }

@@ -24,6 +24,8 @@ pub(super) const FLEET_WAIT: Duration = Duration::from_secs(30);
 const OUTAGE_WAIT: Duration = Duration::from_secs(90);
 /// The pause before an edge is asked again.
 pub(super) const RETRY: Duration = Duration::from_millis(200);
+/// How long an answer that has begun may bring no byte.
+const STALL: Duration = Duration::from_secs(10);
 /// The largest answer, which is a report on the most titles that a fleet can have.
 const MAX_ANSWER: usize = 32 << 20;
 
@@ -43,9 +45,18 @@ impl Link {
         Ok((send, receive))
     }
 
+    /// The answer must begin within `wait`. A long one then has as much time as the line needs.
     pub async fn ask<T: DeserializeOwned>(&self, request: &Request, wait: Duration) -> Answer<T> {
-        let answer = within(wait, async { answer(&mut self.start(request).await?.1).await }).await;
-        answer.map_err(|failure| {
+        let begin = async {
+            let (_, mut stream) = self.start(request).await?;
+            let length = rpc::receive_length(&mut stream, MAX_ANSWER).await.map_err(failure)?;
+            Ok((length, stream))
+        };
+        let answer = async {
+            let (length, mut stream) = within(wait, begin).await?;
+            rpc::receive_body::<Answer<T>>(&mut stream, length, STALL).await.map_err(failure)?
+        };
+        answer.await.map_err(|failure| {
             self.0.why_shut_out().map_or(failure, |why| Failure::Refused(why.to_string()))
         })
     }

@@ -15,7 +15,7 @@ use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer, within};
-use super::protocol::{Answer, Failure, Locked, Request};
+use super::protocol::{Answer, Detail, Failure, Locked, Request};
 use super::{Error, Status, majority, status};
 
 /// How long a step waits for the fleet to be fit for it, as when a copy is nearly whole.
@@ -37,7 +37,9 @@ impl Locks {
     /// Takes the locks, unless the fleet can't do without the edge.
     pub async fn for_step(fleet: &FleetDir, edge: EdgeId, step: Step) -> Result<Self, Error> {
         let (locks, deadline) = (Self::take(fleet, edge).await?, Instant::now() + SETTLE);
-        while let Some(cause) = objection(&status::gather(fleet, false).await, edge, step) {
+        while let Some(cause) =
+            objection(&status::gather(fleet, false, Detail::Probed).await, edge, step)
+        {
             if Instant::now() >= deadline {
                 locks.release().await;
                 return Err(Error::EdgeNeeded { edge, cause });
@@ -111,6 +113,15 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
         let left = staying.len();
         return Some(format!("a majority takes {needed} edges, and {left} would be left{absent}"));
     }
+    // One of them must be able to lead the rest.
+    let following = |&&leader: &&EdgeId| {
+        staying.iter().filter(|&&&voter| status.are_in_touch(leader, voter)).count()
+    };
+    if staying.iter().all(|leader| following(leader) < needed) {
+        return Some(format!(
+            "a majority takes {needed} edges, and so many of the others can't reach each other"
+        ));
+    }
     status.titles.iter().filter(|title| !title.withdrawn).find_map(|title| {
         let needed = match () {
             // As many as a publish insists on.
@@ -126,4 +137,21 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
             format!("{left} other edges have a good copy of {name:?}, and {needed} must")
         })
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_edges_that_stay_must_reach_each_other_both_ways() {
+        let status = status::tests::three_edges(|id, report| {
+            report.fleet.reachable.retain(|other| (id, other.0) != (1, 2));
+        });
+        assert_eq!(status.warnings, ["edges 1 and 2 both serve, but can't reach each other"]);
+        for step in [Step::Stop, Step::Remove] {
+            let is_needed = [0, 1, 2].map(|edge| objection(&status, EdgeId(edge), step).is_some());
+            assert_eq!(is_needed, [true, false, false]);
+        }
+    }
 }

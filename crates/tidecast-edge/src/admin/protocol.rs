@@ -35,6 +35,9 @@ pub(super) enum Request {
         /// The revoked certificates that the operator's folder knows of, in PEM, for the edge to learn.
         #[serde(default)]
         revoked: String,
+        /// How much to say of titles.
+        #[serde(default)]
+        detail: Detail,
     },
     /// [`LogEnd`]. With `at_once`, the edge answers even if it has no majority.
     Seen { at_once: bool },
@@ -191,6 +194,18 @@ pub(super) struct Report {
     /// The revoked certificates that the edge has on disk, in PEM.
     #[serde(default)]
     pub revoked: String,
+}
+
+/// How much a [`Report`] says of titles and relays, of which there may be many thousands.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Detail {
+    /// Nothing.
+    Brief,
+    /// What the edge knows.
+    #[default]
+    Full,
+    /// What it knows once it has tested its copies.
+    Probed,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,16 +3,21 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{Fleet, FleetStatus};
-use tidecast_store::{Store, StoreStatus};
+use tidecast_store::{Missing, Store, StoreStatus};
 use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{EdgeId, Name};
+use tidecast_wire::refusal::Refusal;
 
 use super::VERSION;
 use crate::{Stats, StatsSnapshot};
+
+/// A shard takes ten turns a second or more. Consoles give up on one that takes none for this long.
+const STALL: Duration = Duration::from_secs(3);
 
 /// One edge's state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,8 +61,12 @@ pub enum Health {
     CatchingUp,
     /// The fleet went on without changes that it had confirmed. It serves no more until the operator acts.
     Contradicted,
-    /// It has been out of touch with a majority for longer than its keys last.
+    /// It is out of touch with a majority, so it admits no console.
     NoQuorum,
+    /// Its certificate has expired, so no console will connect to it.
+    Expired,
+    /// A thread that serves consoles is not running.
+    Stalled,
     /// The fleet is held, as it may have been restored from a backup. It serves no console until the operator says.
     Restored,
     /// It is sending its consoles to other edges.
@@ -84,7 +93,7 @@ pub struct TitleStatus {
     pub withdrawn: bool,
     /// The edges known to have a whole, synced copy.
     pub held_by: Vec<EdgeId>,
-    /// Those of them whose copy has a bad block.
+    /// Those of them whose copy has a bad block, or is on a disk that fails reads.
     pub damaged_on: Vec<EdgeId>,
     /// Whether a block of it is on no edge, so that it must be published again.
     pub lost: bool,
@@ -106,13 +115,18 @@ impl EdgeReport {
             .filter(|copy| !copy.as_ref().is_some_and(|copy| copy.is_precoded()))
             .count();
         let faults = stats.faults.causes();
+        let certificate = fleet.credentials().certificate();
+        let is_cut_off = !status.current || stats.admissions.any_refuses(Refusal::NoQuorum);
         let health = match () {
             () if draining => Health::Draining,
             () if status.contradicted => Health::Contradicted,
+            () if certificate.time_left(*fleet.wall_clock().end()).is_none() => Health::Expired,
             () if !status.caught_up => Health::CatchingUp,
             () if status.epoch.is_none() => Health::NoQuorum,
             () if !status.votes => Health::CatchingUp,
             () if catalogue.held => Health::Restored,
+            () if stats.admissions.longest_stall(tidecast_net::now()) >= STALL => Health::Stalled,
+            () if is_cut_off => Health::NoQuorum,
             () if titles_lacking > 0 => Health::Filling,
             () if !faults.is_empty() => Health::Degraded,
             () => Health::Serving,
@@ -122,7 +136,7 @@ impl EdgeReport {
             faults,
             titles_lacking: titles_lacking as u64,
             version: VERSION.into(),
-            certificate: Some(fleet.credentials().certificate()),
+            certificate: Some(certificate),
             admins: fleet.admins_seen(),
             ipv6_address: catalogue.ipv6_edges.get(&status.edge).copied(),
             fleet: status,
@@ -143,8 +157,11 @@ impl EdgeReport {
             .fleet
             .hold
             .map(|why| format!("the fleet is held, as {why}: run `tidecast restore`"));
-        let reasons: Vec<_> = hold
+        let expiry = (self.health == Health::Expired)
+            .then(|| "its certificate has run out: run `tidecast certificate renew`".into());
+        let reasons: Vec<_> = expiry
             .into_iter()
+            .chain(hold)
             .chain(self.faults.values().cloned())
             .chain(lacking)
             .chain(waiting)
@@ -177,7 +194,8 @@ impl TitleStatus {
         if contradicted {
             return Vec::new();
         }
-        let lost = store.lost_objects().borrow().clone();
+        let missing = store.missing_objects().borrow().clone();
+        let is_readable = store.disk_health().failing.is_none();
         let titles = catalogue.titles.iter().map(|(name, title)| {
             let (copy, downloads) =
                 (store.object(&title.layout.stored()), stats.downloads(title.number));
@@ -185,8 +203,13 @@ impl TitleStatus {
                 consoles: downloads.consoles,
                 completed: downloads.completed,
                 held_by: copy.iter().map(|_| edge).collect(),
-                damaged_on: copy.iter().filter(|copy| !copy.is_sound()).map(|_| edge).collect(),
-                lost: !title.withdrawn && lost.contains(&title.layout.stored()),
+                damaged_on: copy
+                    .iter()
+                    .filter(|copy| !is_readable || !copy.is_sound())
+                    .map(|_| edge)
+                    .collect(),
+                lost: !title.withdrawn
+                    && missing.get(&title.layout.stored()) == Some(&Missing::Lost),
                 ..Self::new(name.clone(), title)
             }
         });
@@ -224,6 +247,8 @@ impl fmt::Display for Health {
             Self::CatchingUp => "catching up",
             Self::Contradicted => "contradicted",
             Self::NoQuorum => "no quorum",
+            Self::Expired => "expired",
+            Self::Stalled => "stalled",
             Self::Restored => "restored",
             Self::Draining => "draining",
             Self::Unknown => "unknown",

@@ -5,21 +5,23 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
+use tidecast_fleet::FleetStatus;
 use tidecast_sender::faults::Fault;
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::{EdgeId, Name};
 use tokio::time::{Instant, timeout_at};
 
-use super::link::{EDGE_WAIT, ask_edge};
-use super::protocol::{Answer, Report};
+use super::link::{EDGE_WAIT, Link};
+use super::protocol::{Answer, Detail, Report};
 use super::{
     EdgeReport, Health, HoldReason, LinkStatus, RelayStatus, TitleStatus, certificates, majority,
 };
 use crate::StatsSnapshot;
 
-/// How much longer than the first edge to answer the others may take.
+/// How much longer than a majority the other edges may take to shake hands.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(400);
 
 /// The fleet's state. Sums are over the edges that answered.
@@ -88,6 +90,12 @@ impl Status {
         })
     }
 
+    /// Whether each of two edges says that the other answers it. An edge is in touch with itself.
+    pub(super) fn are_in_touch(&self, one: EdgeId, other: EdgeId) -> bool {
+        let hears = |from, to| self.report(from).is_some_and(|it| it.fleet.reachable.contains(&to));
+        one == other || (hears(one, other) && hears(other, one))
+    }
+
     pub(super) fn describe(&self, edge: EdgeId) -> String {
         match self.report(edge) {
             Some(report) => format!("edge {edge} is in the state {:?}", report.condition()),
@@ -105,6 +113,9 @@ impl Status {
         let edges = self.edges.iter().filter_map(|edge| match edge.report.as_ref()?.health {
             Health::CatchingUp => Some(format!("edge {} to catch up", edge.id)),
             Health::Contradicted => Some(format!("the operator to mend edge {}", edge.id)),
+            Health::Expired => {
+                Some(format!("the operator to renew edge {}'s certificate", edge.id))
+            }
             Health::Filling => Some(format!("edge {} to fetch its titles", edge.id)),
             _ => None,
         });
@@ -159,22 +170,33 @@ impl Status {
                 report.fleet.edge
             )
         });
-        unlisted.chain(without).collect()
+        let strays = self.edges.iter().filter(|edge| {
+            let has_caught_up = edge.report.as_ref().is_some_and(|report| report.fleet.caught_up);
+            self.can_serve && !self.voters.contains(&edge.id) && !has_caught_up
+        });
+        let strays = strays.map(|EdgeStatus { id, .. }| {
+            format!(
+                "this fleet.toml lists edge {id}, which has no vote. If it has been removed, run \
+                 `tidecast remove-edge {id}` with this folder, and otherwise start it"
+            )
+        });
+        let up = || self.voters.iter().copied().filter(|&id| self.is_dependable(id));
+        let mut pairs = up().flat_map(|one| up().map(move |other| (one, other)));
+        let apart =
+            pairs.find(|&(one, other)| !self.are_in_touch(one, other)).map(|(one, other)| {
+                format!("edges {one} and {other} both serve, but can't reach each other")
+            });
+        unlisted.chain(strays).chain(apart).chain(without).collect()
     }
 }
 
-pub(super) async fn gather(fleet: &FleetDir, links: bool) -> Status {
-    let request = &certificates::report_request(fleet, links);
-    let ask = |edge| async move { (edge, ask_edge(fleet, edge, request).await) };
-    let mut asked: FuturesUnordered<_> = fleet.edges().iter().map(|edge| ask(edge.id)).collect();
-    let mut replies = BTreeMap::<EdgeId, Answer<Report>>::new();
-    let mut deadline = Instant::now() + EDGE_WAIT;
-    while let Ok(Some((edge, reply))) = timeout_at(deadline, asked.next()).await {
-        if reply.is_ok() {
-            deadline = deadline.min(Instant::now() + STRAGGLER_WAIT);
-        }
-        replies.insert(edge, reply);
-    }
+pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Status {
+    let request = &certificates::report_request(fleet, links, detail);
+    let ask = async |(edge, link): (EdgeId, Answer<Link>)| {
+        (edge, async { link?.ask::<Report>(request, EDGE_WAIT).await }.await)
+    };
+    let mut replies =
+        BTreeMap::from_iter(join_all(connect(fleet).await.into_iter().map(ask)).await);
 
     let warnings = certificates::review(fleet, &Vec::from_iter(replies.values().flatten()));
     let titles = merge_titles(replies.values().flatten().collect());
@@ -198,10 +220,31 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool) -> Status {
     status
 }
 
+/// Finds out which edges are up before any is asked, since their reports may fill the operator's line.
+async fn connect(fleet: &FleetDir) -> Vec<(EdgeId, Answer<Link>)> {
+    let dial = |edge| async move { (edge, Link::connect(fleet, edge).await) };
+    let mut dialled: FuturesUnordered<_> = fleet.edges().iter().map(|edge| dial(edge.id)).collect();
+    let (mut links, mut deadline) = (Vec::new(), Instant::now() + EDGE_WAIT);
+    while let Ok(Some(link)) = timeout_at(deadline, dialled.next()).await {
+        links.push(link);
+        if links.iter().filter(|(_, link)| link.is_ok()).count() >= majority(fleet.edges().len()) {
+            deadline = deadline.min(Instant::now() + STRAGGLER_WAIT);
+        }
+    }
+    links
+}
+
+/// Ranks edges by how far their logs speak for the fleet. Length alone does not show that, since an
+/// edge that is cut off may have a longer log of another history.
+fn authority(view: &FleetStatus) -> impl Ord + use<> {
+    (view.current, !view.contradicted, view.caught_up, view.applied)
+}
+
 /// The relays as the edge that hears of most has them. One that has just started knows of few.
 fn best_known_relays<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<RelayStatus> {
     let up = |report: &&Report| {
         (
+            report.edge.fleet.current,
             report.relays.iter().filter(|relay| relay.state.is_some()).count(),
             report.edge.fleet.applied,
         )
@@ -209,21 +252,18 @@ fn best_known_relays<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<Relay
     reports.max_by_key(up).map(|report| report.relays.clone()).unwrap_or_default()
 }
 
-/// The titles as the edge with the most of the log has them, with every edge's copies.
+/// The titles as the edge with most authority has them, with every edge's copies.
 fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
-    reports.sort_by_key(|report| std::cmp::Reverse(report.edge.fleet.applied));
-    let mut titles = BTreeMap::<Name, TitleStatus>::new();
+    reports.sort_by_key(|report| authority(&report.edge.fleet));
+    let listed = reports.pop().into_iter().flat_map(|report| &report.titles);
+    let mut titles: BTreeMap<Name, _> = listed.map(|it| (it.name.clone(), it.clone())).collect();
     for title in reports.into_iter().flat_map(|report| &report.titles) {
-        match titles.get_mut(&title.name) {
-            Some(known) if known.object == title.object => {
-                known.held_by.extend(&title.held_by);
-                known.damaged_on.extend(&title.damaged_on);
-                known.lost |= title.lost;
-                known.consoles += title.consoles;
-                known.completed += title.completed;
-            }
-            Some(_) => {}
-            None => drop(titles.insert(title.name.clone(), title.clone())),
+        if let Some(known) = titles.get_mut(&title.name).filter(|it| it.object == title.object) {
+            known.held_by.extend(&title.held_by);
+            known.damaged_on.extend(&title.damaged_on);
+            known.lost |= title.lost;
+            known.consoles += title.consoles;
+            known.completed += title.completed;
         }
     }
     for title in titles.values_mut() {
@@ -238,14 +278,18 @@ fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
 fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     let reports = || edges.iter().filter_map(|edge| edge.report.as_ref());
     let sum = |figure: fn(&StatsSnapshot) -> u64| reports().map(|r| figure(&r.stats)).sum::<u64>();
-    let views = || reports().map(|report| &report.fleet).filter(|view| !view.contradicted);
+    let best = reports().map(|report| &report.fleet).max_by_key(|view| authority(view));
+    let best = best.filter(|view| !view.contradicted);
+    let is_as_good = |view: &FleetStatus| {
+        best.is_some_and(|best| (&best.fleet_id, best.current) == (&view.fleet_id, view.current))
+    };
+    let views = || reports().map(|r| &r.fleet).filter(|it| !it.contradicted && is_as_good(it));
     // A leader that has been cut off goes on saying that it leads, but in an older term.
     let newest = views().max_by_key(|view| (view.term, view.leader == Some(view.edge)));
-    let voters = views().max_by_key(|view| view.applied).map(|view| view.voters.clone());
-    let voters = voters.unwrap_or_default();
-    let serving = reports().filter(|r| r.health.takes_consoles() && voters.contains(&r.fleet.edge));
-    let hold = views().filter(|view| view.caught_up).max_by_key(|view| view.applied);
-    let hold = hold.and_then(|view| view.hold);
+    let voters = best.map(|view| view.voters.clone()).unwrap_or_default();
+    let serving = reports().filter(|r| r.health.takes_consoles() && is_as_good(&r.fleet));
+    let serving = serving.filter(|report| voters.contains(&report.fleet.edge));
+    let hold = best.and_then(|view| view.hold);
     let can_serve = hold.is_none() && serving.count() >= majority(voters.len());
     let sent_bytes = sum(StatsSnapshot::total_sent_bytes);
     let delivered_bytes = sum(StatsSnapshot::total_delivered_bytes);
@@ -272,4 +316,42 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     };
     let (waiting_for, warnings) = (status.shortcomings(), status.risks());
     Status { ready: can_serve && waiting_for.is_empty(), waiting_for, warnings, ..status }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// A fleet of three that serve, with `adjust` applied to each one's report.
+    pub fn three_edges(adjust: impl Fn(u16, &mut EdgeReport)) -> Status {
+        let edges = (0..3).map(|id| {
+            let fleet = json!({
+                "edge": id, "term": 1, "voters": [0, 1, 2], "votes": true, "joining": [],
+                "reachable": [(id + 1) % 3, (id + 2) % 3], "caught_up": true, "current": true,
+                "applied": 10,
+            });
+            let report = json!({
+                "health": "serving", "faults": {}, "titles_lacking": 0, "version": "",
+                "fleet": fleet, "store": {}, "stats": {},
+            });
+            let mut report = serde_json::from_value(report).unwrap();
+            adjust(id, &mut report);
+            let address = ([192, 0, 2, 1], id).into();
+            EdgeStatus { id: EdgeId(id), address, report: Some(report), error: None }
+        });
+        summarise(edges.collect(), Vec::new())
+    }
+
+    #[test]
+    fn an_edge_with_a_longer_log_that_no_majority_confirms_does_not_speak_for_the_fleet() {
+        let status = three_edges(|id, EdgeReport { health, fleet, .. }| {
+            if id == 2 {
+                (*health, fleet.current, fleet.applied) = (Health::NoQuorum, false, 99);
+                (fleet.voters, fleet.hold) = (vec![EdgeId(2)], Some(HoldReason::LostChanges));
+            }
+        });
+        assert_eq!((status.can_serve, status.hold, status.voters.len()), (true, None, 3));
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::sleep;
@@ -162,6 +162,16 @@ impl TestFleet {
         let blocker = copy.with_extension("partial");
         fs::write(&blocker, "").unwrap();
         blocker
+    }
+
+    /// Makes every read of an edge's only copy fail once it is opened again, and returns where its data went.
+    pub fn make_unreadable(&self, edge: usize) -> PathBuf {
+        let data = self.copies(edge)[0].join("data");
+        let (aside, circle) = (data.with_extension("aside"), data.with_extension("circle"));
+        fs::hard_link(&data, &aside).unwrap();
+        symlink("data", &circle).unwrap();
+        fs::rename(circle, data).unwrap();
+        aside
     }
 
     pub fn flip_bit(&self, edge: usize, file: &str, offset: u64) {

@@ -100,3 +100,60 @@ fn a_disk_whose_reads_fail_is_a_fault_of_its_edge() {
         fleet.report(0).is_some_and(|r| r.condition().starts_with("degraded: its disk fails reads"))
     });
 }
+
+/// Waits until an edge finds that nobody gives it the title, which must not make the title lost.
+#[track_caller]
+fn assert_only_unavailable(fleet: &TestFleet, edge: usize) {
+    eventually("it says so", || {
+        let faults = fleet.edge(edge).stats.faults.causes();
+        assert!(!faults.contains_key("title_lost"));
+        faults.contains_key("title_unavailable")
+    });
+    assert!(!fleet.full_status().titles[0].lost);
+}
+
+#[test]
+fn a_title_is_not_lost_while_an_edge_that_may_have_it_is_away() {
+    let mut fleet = TestFleet::start(3);
+    let layout = fleet.publish_to_all("patch", &random(1_000_000, 44));
+    fleet.stop(0);
+    (1..3).for_each(|edge| fleet.flip_bit(edge, "data", 0));
+    let object = fleet.edge(1).store.object(&layout).unwrap();
+    assert!(object.read(0, Vec::new()).is_err());
+    assert_only_unavailable(&fleet, 1);
+    fleet.restart(0);
+    eventually("it is mended", || object.is_sound());
+}
+
+#[test]
+fn a_title_is_not_lost_while_the_disks_that_have_it_fail_every_read() {
+    let fleet = TestFleet::start(2);
+    let layout = fleet.publish_to_all("patch", &random(1_000_000, 45));
+    let asides = [0, 1].map(|edge| fleet.make_unreadable(edge));
+    for edge in [0, 1].map(|edge| fleet.edge(edge)) {
+        edge.runtime.block_on(edge.store.probe_copies());
+    }
+    assert_only_unavailable(&fleet, 0);
+    asides.iter().for_each(|aside| fs::rename(aside, aside.with_extension("")).unwrap());
+    eventually("it is sound", || fleet.edge(0).store.object(&layout).unwrap().is_sound());
+}
+
+#[test]
+fn a_copy_that_is_cut_short_is_mended_though_nobody_reads_it() {
+    let fleet = TestFleet::start(2);
+    let bytes = random(1_000_000, 46);
+    fleet.publish_to_all("patch", &bytes);
+    let data = fs::File::options().write(true).open(fleet.copies(0)[0].join("data")).unwrap();
+    data.set_len(999_999).unwrap();
+    eventually("it is whole again", || fleet.stored_bytes(0) == bytes);
+}
+
+#[test]
+fn the_last_copys_bytes_outlive_its_proofs() {
+    let fleet = TestFleet::start(1);
+    let bytes = random(1_000_000, 47);
+    fleet.publish_to_all("patch", &bytes);
+    fs::remove_file(fleet.copies(0)[0].join("proofs")).unwrap();
+    eventually("it is being filled afresh", || fleet.full_status().titles[0].lost);
+    assert!(fleet.stored_bytes(0) == bytes);
+}

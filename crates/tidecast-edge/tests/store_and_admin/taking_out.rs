@@ -94,3 +94,12 @@ fn of_three_operators_who_drain_at_once_one_succeeds() {
     let mut refusals = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
     assert!(refusals.all(|refusal| refusal.to_string().contains("draining")), "{outcomes:?}");
 }
+
+#[test]
+fn copies_that_cant_be_read_do_not_count_though_no_console_has_tried_them() {
+    let fleet = TestFleet::start(3);
+    fleet.publish_to_all("patch", &random(1_000_000, 32));
+    fleet.client.if_spare(id(0), Step::Stop, || ()).unwrap();
+    fleet.make_unreadable(1);
+    assert_needed(&fleet, 0, Step::Stop, "copy of \"patch\"");
+}

@@ -1,15 +1,18 @@
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::ops::Range;
-use std::thread;
+use std::time::Duration;
+use std::{fs, thread};
 
 use quinn::{RecvStream, SendStream};
 use tidecast_edge::admin::{Client, Error, Health};
 use tidecast_fleet::{Service, admin_connect, rpc};
 use tidecast_sender::faults::Fault;
+use tidecast_trust::FleetDir;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::refusal::Refusal;
 
-use crate::harness::{TestFleet, id, name, random};
+use crate::harness::{TestFleet, eventually, id, name, random};
 
 fn http_get(address: SocketAddr, path: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
@@ -99,6 +102,75 @@ fn a_fault_shows_in_health_status_and_metrics_until_it_is_cleared() {
     edge.stats.faults.set(Fault::SendsFailing, None);
     assert!(http_get(edge.metrics, "/health").starts_with("HTTP/1.0 200"));
     assert!(http_get(edge.metrics, "/metrics").contains("fault{fault=\"sends_failing\"} 0"));
+}
+
+#[test]
+fn health_is_what_the_shards_would_tell_a_console() {
+    let fleet = TestFleet::start(1);
+    let edge = fleet.edge(0);
+    let says = |refusal, is_turning: bool, state: &str| {
+        eventually(state, || {
+            if is_turning {
+                edge.stats.admissions.note(1, tidecast_net::now(), refusal);
+            }
+            let page = http_get(edge.metrics, "/health");
+            page.ends_with(&format!("\n{state}\n"))
+                && page.starts_with("HTTP/1.0 200") == (state == "serving")
+                && fleet.client.status().can_serve == (state == "serving")
+        });
+    };
+    says(Some(Refusal::NoQuorum), true, "no quorum");
+    says(None, true, "serving");
+    says(None, false, "stalled");
+}
+
+#[test]
+fn an_edge_is_not_healthy_once_it_stops_admitting_consoles() {
+    let mut fleet = TestFleet::start(3);
+    (1..3).for_each(|edge| fleet.stop(edge));
+    let edge = fleet.edge(0);
+    eventually("it admits nobody", || !edge.fleet.is_current(tidecast_net::now()));
+    assert!(http_get(edge.metrics, "/health").starts_with("HTTP/1.0 503"));
+}
+
+/// Passes one caller's datagrams to `edge`, and its answers back at twenty a second.
+fn thin_line(edge: SocketAddr) -> SocketAddr {
+    let [near, far] = [(); 2].map(|()| UdpSocket::bind((edge.ip(), 0)).unwrap());
+    for socket in [&near, &far] {
+        socket.set_read_timeout(Some(Duration::from_secs(10))).unwrap();
+    }
+    let address = near.local_addr().unwrap();
+    thread::spawn(move || {
+        let Ok((_, caller)) = near.peek_from(&mut [0]) else { return };
+        let pass = |from: &UdpSocket, (by, to): (&UdpSocket, SocketAddr), pause| {
+            let mut datagram = [0; 1500];
+            while let Ok(length) = from.recv(&mut datagram) {
+                by.send_to(&datagram[..length], to).ok();
+                thread::sleep(Duration::from_millis(pause));
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| pass(&near, (&far, edge), 0));
+            pass(&far, (&near, caller), 50);
+        });
+    });
+    address
+}
+
+#[test]
+fn status_waits_for_long_reports_on_a_thin_line() {
+    let fleet = TestFleet::start(2);
+    for title in 0..60 {
+        fleet.publish(&format!("{title:0128}"), b"bytes").unwrap();
+    }
+    let (path, far) = (fleet.folder.path().join("fleet.toml"), fleet.configs[1].peer_listen);
+    let listed = fs::read_to_string(&path).unwrap();
+    assert!(listed.contains(&far.to_string()));
+    eventually("it hears both edges out", || {
+        fs::write(&path, listed.replace(&far.to_string(), &thin_line(far).to_string())).unwrap();
+        let status = Client::new(&FleetDir::open(fleet.folder.path()).unwrap()).unwrap().status();
+        status.can_serve && status.titles.iter().all(|title| title.held_by.len() == 2)
+    });
 }
 
 #[test]

@@ -53,6 +53,8 @@ faults! {
     DiskFailing = "disk_failing",
     /// It needs a block of a title that no edge has.
     TitleLost = "title_lost",
+    /// It needs a block of a title that no edge gives, though one may have it.
+    TitleUnavailable = "title_unavailable",
 }
 
 /// The faults that an edge has now, each with its cause in words for the operator.
@@ -60,6 +62,7 @@ faults! {
 pub struct Faults {
     causes: Mutex<BTreeMap<Fault, String>>,
     lost_titles: Mutex<BTreeSet<Name>>,
+    unavailable_titles: Mutex<BTreeSet<Name>>,
 }
 
 impl Faults {
@@ -79,10 +82,8 @@ impl Faults {
 
     /// Names the titles of which no edge has some block, and raises [`Fault::TitleLost`] if any.
     pub fn set_lost_titles(&self, titles: BTreeSet<Name>) {
-        let cause = titles.first().map(|first| {
-            let more = if titles.len() > 1 { " and of other titles" } else { "" };
-            format!("no edge has a good copy of {:?}{more}: publish it again", first.as_str())
-        });
+        let cause = in_words(&titles)
+            .map(|titles| format!("no edge has a good copy of {titles}: publish it again"));
         self.set(Fault::TitleLost, cause);
         *lock(&self.lost_titles) = titles;
     }
@@ -92,6 +93,23 @@ impl Faults {
         lock(&self.lost_titles).contains(title)
     }
 
+    /// Names the titles of which no edge gives some block, and raises [`Fault::TitleUnavailable`] if any.
+    pub fn set_unavailable_titles(&self, titles: BTreeSet<Name>) {
+        let cause = in_words(&titles).map(|titles| {
+            format!(
+                "no edge gives a good copy of {titles}: bring back the edges or disks that are \
+                 down, or publish it again"
+            )
+        });
+        self.set(Fault::TitleUnavailable, cause);
+        *lock(&self.unavailable_titles) = titles;
+    }
+
+    /// Whether a title can't be completed here for now.
+    pub fn is_unavailable(&self, title: &Name) -> bool {
+        lock(&self.unavailable_titles).contains(title)
+    }
+
     /// The causes of the faults that are raised, by their names.
     pub fn causes(&self) -> BTreeMap<String, String> {
         lock(&self.causes)
@@ -99,4 +117,9 @@ impl Faults {
             .map(|(fault, cause)| (fault.name().into(), cause.clone()))
             .collect()
     }
+}
+
+fn in_words(titles: &BTreeSet<Name>) -> Option<String> {
+    let more = if titles.len() > 1 { " and of other titles" } else { "" };
+    titles.first().map(|first| format!("{:?}{more}", first.as_str()))
 }

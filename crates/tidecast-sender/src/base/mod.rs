@@ -1,5 +1,6 @@
 //! What every other part builds on.
 
+pub mod admissions;
 pub mod blocks;
 pub mod count;
 pub mod faults;

@@ -21,7 +21,7 @@ use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::tuning::BURST;
 use crate::channels::shared::SharedState;
-use crate::sessions::{Service, SessionId, SessionTable, Strain};
+use crate::sessions::{Service, SessionId, SessionTable, Strain, in_service};
 
 /// Past this many handshakes under way, a console must first prove its address.
 const RETRY_PAST: usize = 1024;
@@ -94,6 +94,12 @@ impl<S: Service> Server<S> {
             last_arrival: Time::default(),
             has_backlog: false,
         }
+    }
+
+    /// Why an edge would refuse every new console now, if it would.
+    pub fn refusal(&mut self, moment: Moment<'_>, host: &mut dyn Host) -> Option<Refusal> {
+        let (table, control_bytes) = (&mut self.connections, &mut self.control_bytes);
+        in_service(moment, &self.shared.fleet_view(), &Hosted { table, host, control_bytes }).err()
     }
 
     /// Says how short of CPU its thread is.

@@ -12,7 +12,7 @@ use crate::base::moment::Moment;
 use crate::channels::shared::FleetView;
 
 /// Whether the edge takes new consoles.
-pub(super) fn in_service(
+pub(crate) fn in_service(
     moment: Moment<'_>,
     fleet_view: &FleetView,
     connections: &dyn Connections,

@@ -25,6 +25,7 @@ mod ticket_table;
 mod turns;
 mod waiter;
 
+pub(crate) use admission::in_service;
 pub use connections::{Connections, SessionId};
 pub use holders::{Holders, Permit};
 pub use service::Service;

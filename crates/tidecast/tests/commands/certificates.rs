@@ -248,6 +248,7 @@ fn expiry_is_warned_of_and_enforced_and_a_renewal_still_mends_it() {
     work.refuse("list --fleet ana", "the certificate of admin-ana has expired");
     work.refuse("get --fleet fleet patch -o copy", "expired");
     assert!(work.status()["warnings"].to_string().contains("edge-1 expired on"));
+    assert_eq!(work.health(2), "expired");
 
     work.run("certificate renew --fleet fleet");
     wait_until_ready(&work);

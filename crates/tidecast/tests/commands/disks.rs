@@ -99,3 +99,12 @@ fn an_edge_whose_disk_is_full_says_so_until_it_has_room() {
         system(&format!("umount {}", data.display()));
     });
 }
+
+#[test]
+fn a_fleet_is_not_ready_if_the_record_of_its_changes_cant_be_read() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("status --fleet fleet --wait 60s");
+    fs::remove_dir_all(work.path("fleet/changes")).ok();
+    fs::write(work.path("fleet/changes"), "").unwrap();
+    work.refuse("status --fleet fleet --wait 5s", "can't look for lost changes");
+}

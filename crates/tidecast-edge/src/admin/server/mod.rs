@@ -19,8 +19,8 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::protocol::{
-    Answer, Done, Failure, Held, Locked, Lockout, LogEnd, Network, Report, Request, Revocations,
-    Standings, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
+    Answer, Detail, Done, Failure, Held, Locked, Lockout, LogEnd, Network, Report, Request,
+    Revocations, Standings, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
 };
 use super::{EdgeReport, MAX_ADVICE, TitleStatus, VERSION};
 use crate::Stats;
@@ -140,16 +140,24 @@ impl Server {
         }
         match request {
             Request::Ready {} => reply(send, self.ready()).await,
-            Request::Report { links, revoked } => {
+            Request::Report { links, revoked, detail } => {
                 fleet.learn_revocations(&revoked);
                 self.has_heard_owner.fetch_or(is_owner(caller), Relaxed);
                 let revoked = fleet.credentials().stored_revocations();
+                if detail == Detail::Probed {
+                    self.store.probe_copies().await;
+                }
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
-                let titles = TitleStatus::gather(fleet, &self.store, &self.stats);
                 let links = if links { self.stats.links.statuses() } else { Vec::new() };
                 let catalogue = self.fleet.catalogue().borrow().clone();
-                let relays = self.stats.relays.statuses(&catalogue);
+                let (titles, relays) = match detail {
+                    Detail::Brief => Default::default(),
+                    Detail::Full | Detail::Probed => (
+                        TitleStatus::gather(fleet, &self.store, &self.stats),
+                        self.stats.relays.statuses(&catalogue),
+                    ),
+                };
                 reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
             }
             Request::Seen { at_once } => reply(send, self.log_end(at_once).await).await,
