@@ -32,6 +32,8 @@ pub(crate) struct Demand {
     pub rows_taken: u64,
     /// The length that the scratch file can reach, holes included.
     pub scratch_len: u64,
+    /// The bytes of the largest generation.
+    pub generation: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -62,10 +64,12 @@ impl Room {
         }
     }
 
-    /// The least room in which blocks can come by way of rows.
+    /// The least room in which blocks can come by way of rows. A generation must fit twice, so that a
+    /// crash finds it as its rows or as its blocks.
     pub(crate) fn with_channels(&self, demand: Demand) -> u64 {
         if self.can_punch {
-            demand.blocks.max(demand.missing) + demand.missing / ROW_OVERHEAD
+            let twice = demand.generation.min(demand.missing);
+            demand.blocks.max(demand.missing) + demand.missing / ROW_OVERHEAD + twice
         } else {
             demand.blocks + demand.scratch_len
         }
@@ -125,11 +129,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn rows_need_a_little_more_than_their_blocks_or_room_of_their_own_without_holes() {
-        let demand = Demand { blocks: 6400, missing: 6400, rows_taken: 400, scratch_len: 9600 };
+    fn rows_need_a_generation_more_than_their_blocks_or_room_of_their_own_without_holes() {
+        let demand = Demand {
+            blocks: 6400,
+            missing: 6400,
+            rows_taken: 400,
+            scratch_len: 9600,
+            generation: 500,
+        };
         let plan = |free, can_punch| Room { free, can_punch }.plan(demand);
         assert_eq!(
-            [5999, 6000, 6099, 6100].map(|free| plan(free, true)),
+            [5999, 6000, 6599, 6600].map(|free| plan(free, true)),
             [Plan::Refuse, Plan::Unicast, Plan::Unicast, Plan::Channels]
         );
         assert_eq!([15_599, 15_600].map(|free| plan(free, false)), [Plan::Unicast, Plan::Channels]);

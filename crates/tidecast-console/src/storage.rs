@@ -109,13 +109,8 @@ impl Storage {
         }
         let has_rows = row_bytes.iter().any(|bytes| *bytes > 0);
         let had_old_rows = scratch.as_ref().is_some_and(|scratch| scratch.has_old_rows());
-        let has_room = scratch.as_ref().is_some_and(|scratch| scratch.has_room_for(missing_bytes));
-        let takes_rows = settings.uses_channels && has_room;
-        if settings.uses_channels && !has_room && missing_bytes > 0 {
-            tracing::warn!("there is no room for scratch space, so the title comes by unicast");
-        }
-        scratch.take_if(|_| !takes_rows && !has_rows && !had_old_rows);
-        Ok(Self {
+        let takes_rows = settings.uses_channels && scratch.is_some() && missing_bytes > 0;
+        let mut storage = Self {
             worker: None,
             tasks: VecDeque::new(),
             wake,
@@ -137,7 +132,11 @@ impl Storage {
             writer: sink.span_writer(),
             old_versions,
             searching: None,
-        })
+        };
+        if !storage.has_old_versions() {
+            storage.check_room_for_rows();
+        }
+        Ok(storage)
     }
 
     pub fn holdings(&self) -> Holdings {
@@ -165,10 +164,12 @@ impl Storage {
     }
 
     pub fn learn_hashes(&mut self, hashes: Arc<HashList>) -> Result<(), SinkError> {
-        self.in_scratch(|scratch| scratch.learn_hashes(&hashes))?;
+        self.has_rows |= self.had_old_rows;
+        if self.takes_rows || self.has_rows {
+            self.in_scratch(|scratch| scratch.learn_hashes(&hashes))?;
+        }
         self.hashes = Some(hashes);
         if self.has_old_versions() {
-            self.has_rows |= self.had_old_rows;
             // Rows and the blocks that are found would otherwise take the title's room twice.
             self.searching = self.has_rows.then_some(0);
             self.search()?;
@@ -189,7 +190,7 @@ impl Storage {
     pub fn take(&mut self, sink: &mut dyn Sink, block: ProvenBlock) -> Result<(), SinkError> {
         // Wanted ranges come before any row, but a home without multicast would copy all in vain.
         self.early_copies = self.early_copies.saturating_sub(block.data().len() as u64);
-        if self.blocks.is_none() && (self.has_rows || self.early_copies > 0) {
+        if self.blocks.is_none() && (self.has_rows || (self.takes_rows && self.early_copies > 0)) {
             self.copy_to_scratch(&block)?;
         }
         self.write(sink, &self.as_stored(block))
@@ -280,7 +281,17 @@ impl Storage {
             self.old_versions.clear();
         }
         sink.old_versions_searched();
+        self.check_room_for_rows();
         Ok(Finding::Searched)
+    }
+
+    /// It waits for any search, which leaves less to receive and frees the room of what it can't use.
+    fn check_room_for_rows(&mut self) {
+        let missing_bytes = self.missing_bytes.load(Relaxed);
+        let has_room = self.scratch.as_ref().is_some_and(|it| it.has_room_for(missing_bytes));
+        if missing_bytes > 0 && !has_room && std::mem::take(&mut self.takes_rows) {
+            tracing::warn!("there is no room for scratch space, so the title comes by unicast");
+        }
     }
 
     /// Whether a generation lacks blocks, and has enough rows for them.

@@ -48,3 +48,15 @@ impl Status {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::status::guard;
+
+    #[test]
+    fn a_scratch_file_that_another_download_has_is_in_use() {
+        let busy = Error::Sink(io::Error::from(ErrorKind::ResourceBusy).into());
+        assert_eq!(guard(|| Err(busy.into())), Status::InUse);
+    }
+}

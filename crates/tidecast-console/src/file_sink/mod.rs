@@ -28,7 +28,7 @@ use destination::{Destination, Stamp};
 pub use reader::ProvenReader;
 use record::Record;
 use survey::{Leftovers, Survey};
-use tidecast_wire::code::{Coding, ROW_BYTES};
+use tidecast_wire::code::Coding;
 use writer::Writer;
 
 use crate::room::{self, Demand, Plan, Room};
@@ -334,16 +334,9 @@ impl Room {
 
     /// About the most that its files take on this disk, if the object comes by channels.
     pub fn most(&self, layout: &Layout) -> u64 {
-        let (coding, scratch_len) = (Coding::new(layout), ScratchFile::length_for(layout));
-        let demand = Demand {
-            blocks: Self::least(layout),
-            missing: layout.length(),
-            rows_taken: 0,
-            scratch_len,
-        };
-        let doubles = 1 + u64::from(coding.generations()) / GENERATIONS_PER_DOUBLE as u64;
-        let generation = u64::from(coding.rows(0)) * ROW_BYTES as u64;
-        self.with_channels(demand) + if self.can_punch { doubles * generation } else { 0 }
+        let demand = ScratchFile::demand(layout, layout.length(), Self::least(layout));
+        let doubles = u64::from(Coding::new(layout).generations()) / GENERATIONS_PER_DOUBLE as u64;
+        self.with_channels(demand) + if self.can_punch { doubles * demand.generation } else { 0 }
     }
 }
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use tidecast_wire::code::HashList;
+use tidecast_wire::code::{Coding, HashList, ROW_BYTES};
 
 use super::format::Format;
 use super::rows::Rows;
@@ -16,7 +16,7 @@ use crate::work_file::WorkFile;
 use crate::{Generation, Layout, ReceivedRow, lock};
 
 /// A disk with less than this left is as good as full, since a write takes some room besides its bytes.
-const MARGIN: u64 = 1 << 20;
+const MARGIN: u64 = 128 << 10;
 
 /// The library's own [`Scratch`]. It takes about as much room as the rows that it holds, and a
 /// power cut costs only the last few seconds of them.
@@ -24,8 +24,7 @@ pub struct ScratchFile {
     rows: Arc<Rows>,
     /// From the first row on.
     syncer: Mutex<Option<Syncer>>,
-    /// The length that the file can reach.
-    length: u64,
+    layout: Layout,
     can_punch: bool,
     /// Whether it has run out of room, after which it takes no row.
     is_full: AtomicBool,
@@ -43,22 +42,25 @@ impl ScratchFile {
     }
 
     pub(crate) fn in_file(file: WorkFile, layout: &Layout) -> io::Result<Self> {
-        let (length, can_punch) = (Self::length_for(layout), Room::of(file.file())?.can_punch);
+        let (length, can_punch) =
+            (Format::new(layout).file_len(), Room::of(file.file())?.can_punch);
         let is_full = room::check_length(file.file(), length).is_err().into();
         let rows = Arc::new(Rows::open(file, layout)?);
         Ok(Self {
             rows,
             syncer: Mutex::default(),
-            length,
+            layout: *layout,
             can_punch,
             is_full,
             has_disk_to_itself: false.into(),
         })
     }
 
-    /// The length that the file can reach, holes included.
-    pub(crate) fn length_for(layout: &Layout) -> u64 {
-        Format::new(layout).file_len()
+    /// What a new file asks of its disk for `missing` bytes, where blocks will take `blocks` bytes more.
+    pub(crate) fn demand(layout: &Layout, missing: u64, blocks: u64) -> Demand {
+        let generation = u64::from(Coding::new(layout).rows(0)) * ROW_BYTES as u64;
+        let scratch_len = Format::new(layout).file_len();
+        Demand { blocks, missing, rows_taken: 0, scratch_len, generation }
     }
 
     /// Makes every row so far survive a power cut.
@@ -84,7 +86,8 @@ impl ScratchFile {
     /// Whether rows for `missing` bytes fit on its disk, where blocks will take `blocks` bytes more.
     pub(crate) fn has_room_beside(&self, missing: u64, blocks: u64) -> bool {
         let file = &self.rows.file;
-        let demand = Demand { blocks, missing, rows_taken: file.taken(), scratch_len: self.length };
+        let demand =
+            Demand { rows_taken: file.taken(), ..Self::demand(&self.layout, missing, blocks) };
         let room = Room::of(file.file());
         !self.is_full.load(Relaxed) && room.is_ok_and(|room| room.plan(demand) == Plan::Channels)
     }

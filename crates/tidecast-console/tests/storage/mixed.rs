@@ -81,7 +81,7 @@ impl Home {
         if self.rng.random_bool(0.25) {
             self.damage();
         }
-        let spare = [None, None, None, Some(-300_000), Some(60_000), Some(1 << 20), Some(3 << 20)];
+        let spare = [None, None, None, Some(-300_000), Some(60_000), Some(1 << 20), Some(7 << 20)];
         let spare = spare.choose(&mut self.rng).unwrap().filter(|spare| *spare > 0 || !is_last);
         // Working files can't be made smaller from outside.
         let room =

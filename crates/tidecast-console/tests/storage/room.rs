@@ -41,10 +41,22 @@ fn blocks_that_are_kept_for_root_are_no_room() {
         let refusal = FileSink::new(disk.folder().join("game")).unwrap().open(&title.layout);
         assert!(matches!(refusal, Err(SinkError::DiskFull { .. })), "{refusal:?}");
 
+        for (generations, takes_rows) in [(1.1, true), (0.9, false)] {
+            disk.leave_room(Some(least + (generations * title.bytes.len() as f64) as u64));
+            assert_eq!(Run::in_folder(&title, &disk.folder()).storage.takes_rows(), takes_rows);
+        }
         disk.leave_room(Some(least + 20_000));
         let run = Run::in_folder(&title, &disk.folder());
-        assert!(!run.storage.takes_rows(), "rows need more room than their blocks");
         finish(run, &disk.folder());
+    });
+}
+
+#[test]
+fn the_room_of_what_another_title_left_counts_for_channels() {
+    let title = Title::new(16 * SPAN);
+    on_tmpfs(10, |folder| {
+        fs::write(folder.join("game.partial"), vec![7; 16 * SPAN]).unwrap();
+        assert!(Run::in_folder(&title, folder).storage.takes_rows());
     });
 }
 
@@ -98,11 +110,11 @@ fn rows_that_fill_the_disk_make_way_unless_the_title_would_not_fit_without_them(
 #[test]
 fn scratch_space_that_fills_up_leaves_the_rest_to_unicast_and_its_rows_still_count() {
     let title = Title::new(40 * SPAN);
-    on_tmpfs(12, |folder| {
+    on_tmpfs(24, |folder| {
         let sink = Memory::reading_back(&title, folder.join("rows"));
         let run = Run::new(&title, sink);
         assert!(run.storage.takes_rows());
-        fs::write(folder.join("filler"), vec![1; 6 << 20]).unwrap();
+        fs::write(folder.join("filler"), vec![1; 18 << 20]).unwrap();
         let (fetched, sink) = run.finish();
         assert!(sink.bytes == title.bytes && fetched < title.rows() + 100, "{fetched} rows");
     });

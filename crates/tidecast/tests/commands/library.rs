@@ -1,5 +1,6 @@
 //! The console library against a running fleet, as an application would use it.
 
+use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle, sleep};
@@ -8,8 +9,8 @@ use std::{fs, io};
 
 use tidecast_console::{
     BlockSet, ConsoleProfile, Control, Download, Error, Event, FileSink, Generation, Layout, Line,
-    Options, ProvenBlock, ProvenReader, ProvenSpan, ReceivedRow, Scratch, Sink, SinkError,
-    SpanWriter, Summary, SymbolCounts, Wait,
+    Options, ProvenBlock, ProvenReader, ProvenSpan, ReceivedRow, Scratch, ScratchFile, Sink,
+    SinkError, SpanWriter, Summary, SymbolCounts, Wait, open_old_version,
 };
 use tidecast_fabric::FabricSockets;
 
@@ -20,14 +21,16 @@ const SLOW_BPS: u64 = 8_000_000;
 
 /// A download on a line of its own, as tests run side by side in one process.
 pub fn download_of(work: &Workdir, name: &str) -> Download {
-    Download::new(Options {
+    Download::new(options_of(work, name)).with_sockets(&FabricSockets).on_line(&Line::new())
+}
+
+fn options_of(work: &Workdir, name: &str) -> Options {
+    Options {
         profile: ConsoleProfile::load(work.path("fleet/console.toml")).unwrap(),
         token: work.run("token --fleet fleet den").trim().to_owned(),
         name: name.parse().unwrap(),
         multicast: true,
-    })
-    .with_sockets(&FabricSockets)
-    .on_line(&Line::new())
+    }
 }
 
 /// Starts a slow download to `copy`, and returns once it has begun.
@@ -262,4 +265,56 @@ fn a_sink_with_no_scratch_space_gets_multicast_and_resumes() {
     let progress = second.run(&mut sink, &mut drop).unwrap().progress;
     assert!(progress.multicast_bytes + progress.unicast_bytes < 22_000_000, "{progress:?}");
     assert_eq!(blake3::hash(&sink.0).to_string(), object);
+}
+
+/// A sink with a scratch file, which lists no block and counts how often it is opened.
+struct Unsynced(Memory, PathBuf, u32);
+
+impl Sink for Unsynced {
+    fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+        self.2 += 1;
+        self.0.open(layout).map(|_| BlockSet::empty(layout.blocks()))
+    }
+
+    fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+        self.0.write(offset, block)
+    }
+
+    fn finish(&mut self) -> Result<(), SinkError> {
+        Ok(())
+    }
+
+    fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
+        Ok(Some(Arc::new(ScratchFile::open(&self.1, layout)?)))
+    }
+}
+
+#[test]
+fn a_hotfix_over_rows_opens_a_sink_once_and_fetches_what_changed_first() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("first", LENGTH);
+    let mut bytes = fs::read(work.path("first")).unwrap();
+    fs::write(work.path("installed"), &bytes[..2_000_000]).unwrap();
+    bytes[LENGTH - 9] ^= 1;
+    fs::write(work.path("hotfix"), &bytes).unwrap();
+    work.run("publish --fleet fleet hotfix --name hotfix");
+
+    let sink = || Unsynced(Memory(Vec::new(), None), work.path("rows"), 0);
+    let first = download_of(&work, "first");
+    let control = first.control();
+    control.set_cap(Some(5 * SLOW_BPS));
+    let cancel = &mut |_| {
+        let progress = control.progress();
+        if progress.received_bytes - progress.proven_bytes > 15_000_000 {
+            control.cancel();
+        }
+    };
+    assert!(matches!(first.run(&mut sink(), cancel), Err(Error::Cancelled)));
+
+    let (mut sink, installed) = (sink(), open_old_version(&work.path("installed")).unwrap());
+    let options = Options { multicast: false, ..options_of(&work, "hotfix") };
+    let hotfix = Download::new(options).with_sockets(&FabricSockets).on_line(&Line::new());
+    let progress = hotfix.reusing(installed).run(&mut sink, &mut drop).unwrap().progress;
+    assert!(sink.0.0 == bytes && sink.2 == 1, "it was opened {} times", sink.2);
+    assert!(progress.unicast_bytes < 17_000_000, "{progress:?}");
 }
