@@ -138,6 +138,11 @@ impl Download {
         self
     }
 
+    /// Takes over the handle of an earlier download of the title, with its tokens and its wishes.
+    pub fn controlled_by(self, control: &Control) -> Self {
+        Self { control: control.clone(), ..self }
+    }
+
     /// Asks for [`Event::Key`], which has the secrets that a channel's members share. It is for audits.
     pub fn reveal_channel_keys(self) -> Self {
         Self { reveal_channel_keys: true, ..self }

@@ -33,11 +33,10 @@ impl Fleet {
         }
     }
 
-    pub(crate) fn download(&self, name: &Name) -> Download {
+    pub(crate) fn download(&self, name: &Name, multicast: bool) -> Download {
         let mut profile = self.profile.clone();
         profile.edges.extend(lock(&self.reached).iter().cloned());
-        let options =
-            Options { profile, token: String::new(), name: name.clone(), multicast: true };
+        let options = Options { profile, token: String::new(), name: name.clone(), multicast };
         Download::new(options).sharing_tokens(&self.tokens).with_sockets(self.sockets)
     }
 }

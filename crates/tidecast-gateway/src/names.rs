@@ -101,9 +101,9 @@ impl Names {
     }
 
     /// A download of `layout`, which passes on what edges tell it of `name`.
-    pub fn download(self: &Arc<Self>, name: &Name, layout: Layout) -> Download {
+    pub fn download(self: &Arc<Self>, name: &Name, layout: Layout, multicast: bool) -> Download {
         let (names, name, mut unicast_bytes) = (self.clone(), name.clone(), 0);
-        self.fleet.download(&name).reveal_channel_keys().observe(move |event| {
+        self.fleet.download(&name, multicast).reveal_channel_keys().observe(move |event| {
             names.hear(event);
             let renew = |service| lock(&names.answers).renew(now(), (&name, layout), service);
             match event {
@@ -181,7 +181,7 @@ impl Names {
     async fn look_up(self: &Arc<Self>, name: &Name) -> Option<Result<Layout, Problem>> {
         let is_needed = |question: &mut Question| now() - question.needed < UNNEEDED;
         self.question(name, is_needed)?.then_some(())?;
-        let download = self.fleet.download(name).on_one_thread();
+        let download = self.fleet.download(name, true).on_one_thread();
         let (control, (done, mut outcome)) = (download.control(), oneshot::channel());
         control.set_priority(i32::MAX);
         self.question(name, |it| (it.asked, it.hindrance) = (now(), None));

@@ -19,6 +19,8 @@ use crate::lock;
 use crate::problem::Problem;
 use crate::status::Metrics;
 
+/// The name of an object's file in its folder.
+pub(crate) const FILE: &str = "object";
 /// How long to wait for another thread to let go of files, or of the room that they took.
 const LET_GO: Duration = Duration::from_millis(200);
 
@@ -63,14 +65,15 @@ impl Object {
     pub fn start(
         (name, layout): (&Name, Layout),
         folder: PathBuf,
-        (download, metrics): (Download, Arc<Metrics>),
+        (download, metrics): (impl Fn() -> Download + Send + 'static, Arc<Metrics>),
         make_room: impl Fn(u64) -> bool + Send + 'static,
     ) -> io::Result<Arc<Self>> {
-        download.control().set_only_wanted(true);
+        let first = download();
+        first.control().set_only_wanted(true);
         let object = Arc::new(Self {
             name: name.clone(),
             layout,
-            control: download.control(),
+            control: first.control(),
             state: watch::Sender::default(),
             demand: Demand::new(layout.length()).into(),
             is_running: true.into(),
@@ -78,8 +81,12 @@ impl Object {
         });
         let this = object.clone();
         thread::Builder::new().name("download".into()).spawn(move || {
-            let filled =
-                this.open(&folder, make_room).and_then(|sink| this.fill(sink, download, &metrics));
+            let mut filled = this.open_and_fill(&folder, first, &make_room, &metrics);
+            // Other downloads or programs may take the room that this one began with.
+            while matches!(filled, Err(Error::Sink(SinkError::DiskFull { needed })) if make_room(needed)) {
+                let again = download().controlled_by(&this.control);
+                filled = this.open_and_fill(&folder, again, &make_room, &metrics);
+            }
             if let Err(problem) = filled.map_err(Problem::from) {
                 tracing::info!(title = this.name.as_str(), %problem, "a download ended early");
                 this.fail(problem);
@@ -118,6 +125,11 @@ impl Object {
         self.is_running.load(Ordering::Acquire)
     }
 
+    /// Whether it is whole, with no working files left.
+    pub fn is_finished(&self) -> bool {
+        !self.is_running() && !self.has_failed()
+    }
+
     /// Whether a block that is wanted now costs little, and comes before any channel is joined.
     pub fn is_large_and_starting(&self) -> bool {
         let is_starting = self.state.borrow().opened.is_none_or(|at| at.elapsed() < STARTING);
@@ -140,17 +152,24 @@ impl Object {
     }
 
     fn open(&self, folder: &Path, make_room: impl Fn(u64) -> bool) -> Result<FileSink, Error> {
-        let path = folder.join("object");
+        let path = folder.join(FILE);
         let mut has_waited = false;
         while !self.is_stopped.load(Ordering::Relaxed) {
-            // A whole copy is taken for a partial one, so that damage costs only the damaged blocks.
-            let _usually_absent = fs::rename(&path, path.with_extension("partial"));
             let opened = FileSink::new(&path)
                 .map_err(SinkError::from)
                 .and_then(|mut sink| sink.open(&self.layout).map(|_| sink));
             match opened {
                 // An earlier download of this object is still ending.
                 Err(SinkError::Io(error)) if error.kind() == ErrorKind::ResourceBusy => {}
+                Ok(sink) if sink.reader().proven_bytes() == self.layout.length() => {
+                    return Ok(sink);
+                }
+                // A damaged copy is taken for a partial one, so that only the damaged blocks cost anything.
+                opened if path.exists() => {
+                    drop(opened);
+                    fs::rename(&path, path.with_extension("partial")).map_err(SinkError::from)?;
+                    continue;
+                }
                 Err(SinkError::DiskFull { needed }) if !has_waited || make_room(needed) => {
                     has_waited = true
                 }
@@ -161,7 +180,14 @@ impl Object {
         Err(Error::Cancelled)
     }
 
-    fn fill(&self, mut sink: FileSink, download: Download, metrics: &Metrics) -> Result<(), Error> {
+    fn open_and_fill(
+        &self,
+        folder: &Path,
+        download: Download,
+        make_room: impl Fn(u64) -> bool,
+        metrics: &Metrics,
+    ) -> Result<(), Error> {
+        let mut sink = self.open(folder, make_room)?;
         let (reader, title) = (sink.reader(), self.name.as_str());
         let is_complete = reader.proven_bytes() == self.layout.length();
         self.state.send_modify(|state| {

@@ -1,23 +1,23 @@
 //! The objects on disk, within a limit.
 //!
 //! Each has a folder that is named after its hash, so no name from a request reaches the file
-//! system. An object is charged its whole size from the start, so a download that begins has room.
+//! system. An object is charged the most that its download can take from the start, so a download
+//! that begins has room.
 
 use std::collections::HashMap;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::statvfs;
-use tidecast_console::{Layout, Name};
+use tidecast_console::{Layout, Name, Room};
 
 use crate::lock;
 use crate::names::Names;
-use crate::object::{Lease, Object};
+use crate::object::{FILE, Lease, Object};
 use crate::problem::Problem;
 use crate::status::Metrics;
 
@@ -25,6 +25,9 @@ use crate::status::Metrics;
 const LOCK_FILE: &str = "tidecast-gateway.lock";
 /// What an object's folder and the ends of its files may take.
 const OVERHEAD_BYTES: u64 = 16 << 10;
+/// Channels need more room than the object ends up with. Others are removed for that only if it is at
+/// most one part in this many of the store. Otherwise the object comes by unicast.
+const SCRATCH_SHARE: u64 = 10;
 /// Objects that are open. Each takes a file descriptor, and three threads while it downloads. It is
 /// proven again if it is opened again.
 const MAX_OPEN: usize = 256;
@@ -42,7 +45,7 @@ pub struct Store {
     limit: u64,
     entries: Mutex<Entries>,
     was_crowded: AtomicBool,
-    _lock: File,
+    lock_file: Mutex<File>,
 }
 
 /// By the name of the object's folder.
@@ -57,19 +60,9 @@ struct Entry {
 impl Store {
     /// Opens or makes a store, and removes objects until it takes at most `limit` bytes.
     pub fn open(folder: &Path, limit: u64) -> io::Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let lock_path = folder.join(LOCK_FILE);
-        if !lock_path.exists() && fs::read_dir(folder)?.next().is_some() {
-            let why = "it is not empty, and is no gateway's store";
-            return Err(io::Error::new(ErrorKind::DirectoryNotEmpty, why));
-        }
-        let lock_file = File::create(lock_path)?;
-        lock_file.try_lock().map_err(|error| match error {
-            TryLockError::Error(error) => error,
-            TryLockError::WouldBlock => io::Error::other("another gateway is using it"),
-        })?;
+        let lock_file = claim(folder)?.into();
         let (entries, folder) = (read_entries(folder)?.into(), folder.to_owned());
-        let store = Self { folder, limit, entries, was_crowded: false.into(), _lock: lock_file };
+        let store = Self { folder, limit, entries, was_crowded: false.into(), lock_file };
         store.make_room(&mut lock(&store.entries), 0).map_err(io::Error::other)?;
         Ok(store)
     }
@@ -86,31 +79,53 @@ impl Store {
         if let Some(object) = open.filter(|object| !object.has_failed()) {
             return Ok(object.lease());
         }
-        let (bytes, limit) = (bytes_on_disk(&layout), self.limit);
-        if bytes > limit {
-            return Err(Problem::TooLarge { needed: bytes, limit });
+        let unusable = |error| Problem::Local(format!("the store can't be used: {error}"));
+        let room = self.room(&mut entries).map_err(unusable)?;
+        let (folder, store) = (self.folder.join(&hash), Arc::downgrade(self));
+        let is_whole = folder.join(FILE).metadata().is_ok_and(|it| it.len() == layout.length());
+        let least = OVERHEAD_BYTES + if is_whole { layout.length() } else { Room::least(&layout) };
+        if least > self.limit {
+            return Err(Problem::TooLarge { needed: least, limit: self.limit });
         }
-        let earlier = entries.remove(&hash);
-        let room = close_one(&mut entries).and_then(|()| self.make_room(&mut entries, bytes));
-        if let Err(problem) = room {
+        let (most, earlier) = (room.most(&layout) + OVERHEAD_BYTES, entries.remove(&hash));
+        if let Err(problem) =
+            close_one(&mut entries).and_then(|()| self.make_room(&mut entries, least))
+        {
             entries.extend(earlier.map(|entry| (hash, entry)));
             return Err(problem);
         }
-        let (folder, store) = (self.folder.join(&hash), Arc::downgrade(self));
-        let entry = Entry { bytes, used: SystemTime::now(), open: None };
+        if !is_whole && most - least <= self.limit / SCRATCH_SHARE {
+            let _or_by_unicast = self.make_room(&mut entries, most);
+        }
+        let multicast = charged(&entries) + most <= self.limit;
+        let entry = Entry {
+            bytes: if multicast { most } else { least },
+            used: SystemTime::now(),
+            open: None,
+        };
         let entry = entries.entry(hash).or_insert(entry);
+        let (names, its_name) = (names.clone(), name.clone());
+        let download = move || names.download(&its_name, layout, multicast);
         let make_room = move |needed| store.upgrade().is_some_and(|store| store.free_disk(needed));
         let object = fs::create_dir_all(&folder)
             .and_then(|()| {
-                Object::start(
-                    (name, layout),
-                    folder,
-                    (names.download(name, layout), metrics.clone()),
-                    make_room,
-                )
+                Object::start((name, layout), folder, (download, metrics.clone()), make_room)
             })
-            .map_err(|error| Problem::Local(format!("the store can't be used: {error}")))?;
+            .map_err(unusable)?;
         Ok(entry.open.insert(object).lease())
+    }
+
+    /// Measures the disk. A cleaner of caches may have deleted the store, which is then made again.
+    fn room(&self, entries: &mut Entries) -> io::Result<Room> {
+        let mut lock_file = lock(&self.lock_file);
+        if !self.folder.join(LOCK_FILE).exists() {
+            *lock_file = claim(&self.folder)?;
+            entries.retain(|hash, entry| {
+                let is_kept = entry.last_used().is_none() || self.folder.join(hash).exists();
+                (!is_kept).then(|| entry.close()).is_none()
+            });
+        }
+        Room::of(&lock_file)
     }
 
     /// Notes what is in use, and winds down the downloads that nobody reads.
@@ -136,7 +151,7 @@ impl Store {
 
     /// The bytes that its objects are charged, and its limit.
     pub(crate) fn usage(&self) -> (u64, u64) {
-        (lock(&self.entries).values().map(|entry| entry.bytes).sum(), self.limit)
+        (charged(&lock(&self.entries)), self.limit)
     }
 
     pub(crate) fn open_objects(&self) -> Vec<Arc<Object>> {
@@ -146,10 +161,10 @@ impl Store {
     /// Removes nothing unless that makes enough room.
     fn make_room(&self, entries: &mut Entries, bytes: u64) -> Result<(), Problem> {
         let in_use = entries.values().filter(|entry| entry.last_used().is_none());
-        if in_use.map(|entry| entry.bytes).sum::<u64>() + bytes > self.limit {
+        if in_use.map(Entry::charge).sum::<u64>() + bytes > self.limit {
             return Err(Problem::StoreInUse);
         }
-        while entries.values().map(|entry| entry.bytes).sum::<u64>() + bytes > self.limit {
+        while charged(entries) + bytes > self.limit {
             self.evict(entries)?;
         }
         Ok(())
@@ -158,10 +173,11 @@ impl Store {
     /// Removes an object from a full disk, unless removing all that are unread would be too little.
     fn free_disk(&self, needed: u64) -> bool {
         let mut entries = lock(&self.entries);
-        let unread = entries.values().filter(|entry| entry.last_used().is_some());
-        let unread_bytes: u64 = unread.map(|entry| entry.bytes).sum();
-        let free_bytes = statvfs(&self.folder).map_or(0, |disk| disk.f_bfree * disk.f_frsize);
-        free_bytes + unread_bytes >= needed && self.evict(&mut entries).is_ok()
+        let free_bytes = self.room(&mut entries).map_or(0, |room| room.free);
+        let unread = entries.iter().filter(|(_, entry)| entry.last_used().is_some());
+        // A partial object frees less than it is charged.
+        let unread_bytes: u64 = unread.map(|(hash, _)| taken(&self.folder.join(hash))).sum();
+        free_bytes.saturating_add(unread_bytes) >= needed && self.evict(&mut entries).is_ok()
     }
 
     /// Removes the object that has gone unread for longest.
@@ -175,7 +191,7 @@ impl Store {
                 Err(Problem::Local(format!("can't remove {}: {error}", folder.display())))
             }
             _ => {
-                tracing::info!(hash, bytes = entry.bytes, "evicted");
+                tracing::info!(hash, bytes = entry.charge(), "evicted");
                 entries.remove(&hash);
                 Ok(())
             }
@@ -184,6 +200,11 @@ impl Store {
 }
 
 impl Entry {
+    fn charge(&self) -> u64 {
+        let whole = self.open.as_ref().filter(|object| object.is_finished());
+        whole.map_or(self.bytes, |object| object.layout.length() + OVERHEAD_BYTES)
+    }
+
     /// `None` while it is being read.
     fn last_used(&self) -> Option<SystemTime> {
         let Some(object) = &self.open else { return Some(self.used) };
@@ -191,7 +212,7 @@ impl Entry {
     }
 
     fn close(&mut self) {
-        self.used = self.last_used().unwrap_or(self.used);
+        (self.used, self.bytes) = (self.last_used().unwrap_or(self.used), self.charge());
         self.open.take().inspect(|object| object.fail(Problem::Stopped));
     }
 }
@@ -213,24 +234,58 @@ fn close_one(entries: &mut Entries) -> Result<(), Problem> {
     Ok(())
 }
 
-/// The object, and the proofs that are kept until it is whole.
-fn bytes_on_disk(layout: &Layout) -> u64 {
-    layout.length() + u64::from(layout.blocks()) * layout.proof_len() as u64 + OVERHEAD_BYTES
+fn charged(entries: &Entries) -> u64 {
+    entries.values().map(Entry::charge).sum()
+}
+
+/// Makes `folder` a store, unless it has anything but objects, and locks it.
+fn claim(folder: &Path) -> io::Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let lock_path = folder.join(LOCK_FILE);
+    // A cleaner may have taken the lock file alone.
+    let is_its_own =
+        |file: &fs::DirEntry| Path::new(&file.file_name()).file_stem().is_some_and(|it| it == FILE);
+    let is_foreign =
+        |found: fs::DirEntry| !is_object(&found) || !files(&found.path()).all(|it| is_its_own(&it));
+    if !lock_path.exists() && files(folder).any(is_foreign) {
+        let why = "it is not empty, and is no gateway's store";
+        return Err(io::Error::new(ErrorKind::DirectoryNotEmpty, why));
+    }
+    let lock_file = File::create(lock_path)?;
+    lock_file.try_lock().map_err(|error| match error {
+        TryLockError::Error(error) => error,
+        TryLockError::WouldBlock => io::Error::other("another gateway is using it"),
+    })?;
+    Ok(lock_file)
+}
+
+fn files(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten()
+}
+
+fn is_object(found: &fs::DirEntry) -> bool {
+    let name = found.file_name();
+    let is_hash = name.len() == 64 && name.as_encoded_bytes().iter().all(u8::is_ascii_hexdigit);
+    is_hash && found.file_type().is_ok_and(|kind| kind.is_dir())
+}
+
+/// What an object's files take on the disk.
+fn taken(folder: &Path) -> u64 {
+    files(folder).flat_map(|file| file.metadata()).map(|file| 512 * file.blocks()).sum()
 }
 
 fn read_entries(folder: &Path) -> io::Result<Entries> {
     let mut entries = Entries::new();
     for found in fs::read_dir(folder)? {
         let found = found?;
-        let (hash, metadata) =
-            (found.file_name().to_string_lossy().into_owned(), found.metadata()?);
-        if metadata.is_dir() && hash.len() == 64 && hash.bytes().all(|it| it.is_ascii_hexdigit()) {
+        if is_object(&found) {
             // Rows take the room that is charged for the blocks that they will become.
-            let files = fs::read_dir(found.path())?.flatten();
-            let files = files.filter(|file| file.file_name() != "object.partial-rows");
-            let lengths = files.map(|file| Ok(file.metadata()?.len()));
-            let bytes = lengths.sum::<io::Result<u64>>()? + OVERHEAD_BYTES;
-            entries.insert(hash, Entry { bytes, used: metadata.modified()?, open: None });
+            let files =
+                files(&found.path()).filter(|file| file.file_name() != "object.partial-rows");
+            let lengths: u64 = files.flat_map(|file| file.metadata()).map(|file| file.len()).sum();
+            let bytes = taken(&found.path()).max(lengths + OVERHEAD_BYTES);
+            let hash = found.file_name().to_string_lossy().into_owned();
+            entries.insert(hash, Entry { bytes, used: found.metadata()?.modified()?, open: None });
         }
     }
     Ok(entries)

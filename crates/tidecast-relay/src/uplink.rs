@@ -50,14 +50,18 @@ struct Stay {
 impl Uplink {
     /// Stays with each edge for as long as that answers.
     pub fn run(self, sockets: &dyn Sockets, stop: &AtomicBool) -> io::Result<()> {
-        let (mut learned, mut last_complaint) = (Vec::new(), String::new());
+        let (mut learned, mut left, mut last_complaint) = (Vec::new(), None, String::new());
         while !stop.load(Relaxed) {
-            let mut edges: Vec<_> =
-                self.profile.edges.iter().flat_map(addresses).chain(learned.clone()).collect();
+            // A slow name server must not cost it its lease, so names wait until the learned edges have failed.
+            let named = self.profile.edges.iter().filter(|_| left.is_none()).flat_map(addresses);
+            let mut edges: Vec<_> = named.chain(learned.clone()).collect();
             edges.sort();
             edges.dedup();
             edges.shuffle(&mut rand::rng());
+            // An edge names the others in the family that reached it, and the other may lead nowhere.
+            edges.sort_by_key(|edge| (!learned.contains(edge), left == Some(*edge)));
             let (mut was_served, mut causes) = (false, Vec::new());
+            let has_tried_all = left.take().is_none();
             for edge in edges {
                 let cause = self.dial(sockets, edge).and_then(|mut stay| {
                     let ended = self.stay(&mut stay, stop);
@@ -70,6 +74,13 @@ impl Uplink {
                 tracing::debug!(%edge, %cause, "leaving an edge");
                 causes.push(cause.to_string());
                 sleep(PAUSE.0.mul_f32(rand::random()));
+                if was_served {
+                    left = Some(edge);
+                    break;
+                }
+            }
+            if !was_served && !has_tried_all {
+                continue;
             }
             causes.sort();
             causes.dedup();

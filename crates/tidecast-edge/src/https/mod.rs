@@ -95,9 +95,15 @@ impl HttpsServer {
         let descriptors = most_descriptors() / 2;
         let refusals = refusals.min(descriptors / REFUSALS_SHARE);
         let most = [connections.min(descriptors - refusals), refusals];
+        let addresses = Vec::from_iter(addresses);
+        let has_ipv4 = addresses.iter().any(SocketAddr::is_ipv4);
         for address in addresses {
-            let (listener, tls, counts, answer) =
-                (listen(address, threads)?, tls.clone(), Arc::clone(&counts), answer.clone());
+            let (listener, tls, counts, answer) = (
+                listen(address, threads, has_ipv4)?,
+                tls.clone(),
+                Arc::clone(&counts),
+                answer.clone(),
+            );
             if let Err(error) = set_tcp_congestion(&listener, "bbr") {
                 tracing::warn!(%error, "TCP can't use BBR: run `modprobe tcp_bbr` and restart");
                 server.has_bbr = false;
@@ -183,9 +189,13 @@ where
     http.serve_connection(stream, service).with_upgrades().await.map_err(io::Error::other)
 }
 
-fn listen(address: SocketAddr, threads: usize) -> io::Result<TcpListener> {
+fn listen(address: SocketAddr, threads: usize, has_ipv4: bool) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    if address.is_ipv6() && has_ipv4 {
+        // `[::]` would otherwise claim the port in IPv4 too.
+        rustix::net::sockopt::set_ipv6_v6only(&socket, true)?;
+    }
     let named = |error: io::Error| io::Error::new(error.kind(), format!("TCP {address}: {error}"));
     socket.bind(address).and_then(|()| socket.listen(BACKLOG * threads as u32)).map_err(named)
 }

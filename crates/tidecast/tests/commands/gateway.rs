@@ -1,7 +1,7 @@
 //! `tidecast gateway` in front of a running fleet, with curl and aria2 as its clients.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::process::Command;
@@ -570,6 +570,60 @@ fn a_full_disk_is_cleared_only_for_a_title_that_then_fits() {
         assert!(stored(&work, &new) && !stored(&work, &old));
         system(&format!("umount --lazy {store}"));
     });
+}
+
+#[test]
+fn a_disk_that_fills_costs_no_whole_title_and_makes_room_for_a_running_download() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        let [old, _] = ["old", "kept"].map(|name| work.publish(name, 8_000_000));
+        let new = work.publish("new", 6_000_000);
+        let store = work.path("store").display().to_string();
+        fs::create_dir(&store).unwrap();
+        system(&format!("mount -t tmpfs -o size=40m tmpfs {store}"));
+        let fill = || {
+            io::copy(&mut io::repeat(0), &mut File::create(work.path("store/other")).unwrap())
+                .unwrap_err()
+        };
+        let mut gateway = Gateway::start(&work, "");
+        ["old", "kept"].into_iter().for_each(|name| gateway.fetch(name));
+        wait_for("both to be whole", || gateway.metric("downloads") == 0);
+        assert!(gateway.process.stop(Signal::TERM).success());
+        fill();
+        let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+        gateway.fetch("kept");
+        assert!(stored(&work, &old));
+
+        fs::remove_file(work.path("store/other")).unwrap();
+        let mut curl = gateway.begin("new", &[]);
+        fill();
+        curl.succeed();
+        assert!(work.hash("new.copy") == new && !stored(&work, &old));
+        system(&format!("umount --lazy {store}"));
+    });
+}
+
+#[test]
+fn a_download_is_charged_for_its_rows_or_comes_without_any() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 20_000_000);
+    let mut gateway = Gateway::start(&work, "--store-size 25MB");
+    gateway.fetch("patch");
+    gateway.process.wait_to_print("downloaded");
+    assert_eq!(gateway.logged("multicast_bytes"), [0], "its rows and its blocks can't both fit");
+}
+
+#[test]
+fn a_store_that_a_cleaner_has_been_through_is_used_again() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    let gateway = Gateway::start(&work, "");
+    fs::remove_dir_all(work.path("store")).unwrap();
+    gateway.fetch("patch");
+    work.refuse(Gateway::COMMAND, "another gateway is using it");
+    drop(gateway);
+    fs::remove_file(work.path("store/tidecast-gateway.lock")).unwrap();
+    Gateway::start(&work, "").fetch("patch");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tidecast_testing::{system, with_private_mounts};
+use tidecast_testing::{in_private_network, system, with_private_mounts};
 
 use crate::bridge::{Bridge, RECEIVED, SENT};
 use crate::harness::{Running, Workdir, wait_for};
@@ -162,6 +162,21 @@ fn a_relay_fills_several_titles_at_once_and_survives_power_cuts() {
             drop(relay);
             system(&format!("umount {}", data.display()));
         })
+    });
+}
+
+#[test]
+fn a_relay_listens_on_every_address_of_both_families() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        work.run("init --dir fleet --backbone 1Gbit 192.0.2.1");
+        init_relay(&work, 5, "1GB");
+        let path = work.path("relay-5/relay.toml");
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config.insert("listen".into(), "0.0.0.0:4433".into());
+        config.insert("listen_ipv6".into(), "[::]:4433".into());
+        fs::write(path, config.to_string()).unwrap();
+        start_relay(&work, 5).wait_to_print("the relay has started");
     });
 }
 
