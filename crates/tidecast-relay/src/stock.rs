@@ -331,6 +331,7 @@ fn fitting(mut titles: Vec<ListedTitle>, size: u64) -> Vec<ListedTitle> {
 #[cfg(test)]
 mod tests {
     use tidecast_console::ObjectId;
+    use tidecast_wire::proof::{lone_block_hash, prove_all};
 
     use super::*;
 
@@ -347,6 +348,25 @@ mod tests {
         let titles = (0..).zip([90, 20, 40, 20, 9, 8, 1]).map(title).collect();
         let kept = fitting(titles, 55 << 30).into_iter().map(|title| title.number);
         assert_eq!(Vec::from_iter(kept), [1, 3, 4, 6]);
+    }
+
+    #[tokio::test]
+    async fn a_disk_that_works_again_is_not_called_failing_and_keeps_no_stray_copy() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Store::of_relay(&folder.path().join("objects"), None).unwrap();
+        let layout = Layout::new(lone_block_hash(b"patch"), 5, 14).unwrap();
+        let stock = Stock::new(open(), (1 << 30, folder.path().join("rows")), 1);
+        stock.list(vec![ListedTitle { layout, ..title((0, 1)) }]);
+        let stray = Layout::new(ObjectId([1; 32]), 5, 14).unwrap();
+        drop(open().replica(&stray).unwrap());
+        let job = stock.next_job().unwrap();
+        assert_eq!(open().layouts(), [layout]);
+
+        stock.end(&job, Some(true));
+        assert!(stock.state().disk_failing);
+        job.replica.write(&prove_all(&layout, b"patch").unwrap()[0]).unwrap();
+        job.replica.complete().unwrap();
+        assert!(!stock.state().disk_failing);
     }
 
     #[test]

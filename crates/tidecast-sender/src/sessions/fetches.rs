@@ -300,3 +300,15 @@ impl Fetches {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeats_are_booked_with_the_next_turn() {
+        let (mut paid, turn) = (PaidBits::default(), wire_bits(10_000));
+        let booked = [0, turn + 500, 2 * turn + 500].map(|sent_bits| paid.book(10_000, sent_bits));
+        assert_eq!(booked, [turn, turn + 500, turn]);
+    }
+}

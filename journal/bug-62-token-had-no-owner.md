@@ -1,0 +1,21 @@
+# Bug 62: A good token was thrown away, expiry came unwarned, and renewals spun
+
+Found by the tester of the gateway and tokens and the tester of the console's library.
+
+**How it showed.** Two error texts in a gateway's token file gave 403, though the token before them had an hour left. A title that waited for its turn got no
+warning and ended as expired, and lost a good renewal if a bad one followed. An application that renewed on each warning did so over 300 times a minute if its
+login service was 2 s ahead, or issued tokens for 60 s.
+
+**Cause.** No edge ever said that a token was good. So four places guessed: the receiver kept the last four, `Control` the last one, the gateway two, and each of the edge's
+sessions warned afresh. A download that had hung up heard no edge, so nothing could warn it.
+
+**Fix.** An edge answers each good hello and renewal with `TokenAccepted`, which has the token's mark and its time left. One `Tokens` keeps the last accepted token and up to seven given since,
+for all rounds of a download and all downloads of a gateway. The console warns by its own count, once for each token, asleep or not. A sleeping download connects once to show a renewal. An early token is shown again when the accepted one has used
+half of what it had left.
+
+**Not done.** The design had refusals shared too. But `NotEntitled` holds for one title, and `BadToken` ends when a key is added, so each download keeps its own, and a shared refusal only puts a token last in the order.
+The design also warned at half of any life under two minutes. That breaks the promised minute for a first token of 70 s, so the gap is counted from the last warning instead.
+
+**Cost.** One message of about 20 bytes for each hello and renewal, and one connection for each renewal of a sleeping download.
+
+**Tests.** The unit tests of `token.rs`. The test of expiry in `commands/tokens.rs` failed once on the way, by its own mistake: a layer that is joined late is given keys that the console already holds, and it took those for new ones. It now compares their ends.

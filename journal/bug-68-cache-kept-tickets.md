@@ -1,0 +1,17 @@
+# Bug 68: The nginx cache served a revoked console late
+
+Found by the tester of relays and caches, and the tester of field conditions.
+
+**How it showed.** A cache served a revoked ticket 28 s after the revocation if it was paused while the origin's answer was on its way, and for as long as its clock was set back.
+
+**Cause.** The origin gave the ticket's remaining life as `max-age`. nginx counts that by its wall clock, from when it reads the answer.
+
+**Fix.** The origin says `no-store`, which mends deployed configs too. The shipped config keeps no answer, and waits 1 s for one.
+
+**Not done.** The design keyed answers on `$pid`, `$connection` and whole seconds of `$connection_time`. nginx's source shows that the last is monotonic, but that clock stands still while a virtual machine is suspended, the other two repeat after a restart, and it would write a file for each console in each second.
+
+**What remains.** nginx handles ready sockets before timers, so a process that is paused just after the origin has said yes still sends that one answer when it wakes, as it would bytes already in its socket.
+
+**Cost.** A round trip to the origin for each request of a console.
+
+**Test.** `a_stock_nginx_carries_blocks_and_serves_no_revoked_console` stops the origin, and expects a ticket that has just passed to fail.

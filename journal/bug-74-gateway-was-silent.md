@@ -1,0 +1,17 @@
+# Bug 74: A busy gateway was silent where a 503 is promised
+
+Found by the tester of the gateway and tokens. The silence after a restart, while a large title is checked, was already in the journal.
+
+**How it showed.** Of 40 titles on 20 Mbit/s, 30 responses had no byte for up to 34 s. The 1,025th client got no answer.
+
+**Cause.** The head went out before there was a byte to follow it, and the accept loop stopped at the limit.
+
+**Fix.** The head waits for the first byte. After 9 s the request gets 503, and the byte stays wanted, so a block that takes longer than any one request still comes. Drips shrink when their next block is late, and so last over a minute. Up to 1,024 further connections are told that the gateway is full.
+
+**A first try.** With only that, the case passed, but most of the 40 requests got 503, since the title that has the line lends the others little. So while requests for six titles wait for a first byte, those bytes get the whole line.
+
+**Memory.** A response now reads a chunk only once there is room for it.
+
+**Cost.** A client that does not retry fails where it used to wait in silence.
+
+**Tests.** `a_first_block_that_is_too_slow_for_one_request_is_there_for_a_later_one`, `a_full_gateway_says_so` and `sixty_titles_at_once_are_all_served`.

@@ -1,0 +1,13 @@
+# Bug 79: `status` was wrong about relays
+
+Found by the tester of relays and caches.
+
+**How it showed, and why.** A disk was called failing for good, because only a download cleared a failure and a whole copy needs none. A cache listed all its origin's titles, whatever its prefix. A relay that died with its edge stayed up for 12 s, since only that edge could say otherwise.
+
+**Fix.** A failure counts only while its copy lacks something. A cache's list is filtered. A relay is down once its edge has been silent for 3.5 s. Telling other edges more often would have done too, at three times the traffic, which a test rightly forbids. An edge that restarts within those 3.5 s still leaves a dead relay up for 12 s.
+
+**Faults seen once, and leads.** A relay with two wildcard addresses now starts. It fills from the edges that it has learned, turns to those first when its edge fails, and deletes copies that it once could not open or delete. The cache's config keeps 100 MB of its disk free. A cache whose disk is filled by something else still shows as serving, and its origin tests only its first address.
+
+**Cost.** None measured.
+
+**Tests.** `a_relay_that_dies_with_its_edge_is_down_at_the_others_within_5_s`, `a_cache_lists_no_title_outside_its_prefix`, `a_disk_that_works_again_is_not_called_failing_and_keeps_no_stray_copy` and `a_relay_listens_on_every_address_of_both_families`.
