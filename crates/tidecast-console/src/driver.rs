@@ -302,6 +302,8 @@ impl<'a> Driver<'a> {
                     self.outcome = Some(Err(Error::UnexpectedHash { expected, offered }));
                 }
                 Output::Opened(layout) => {
+                    // A look-up ends here, with no progress.
+                    WAS_TUNNELLED.store(self.client.is_tunnelled(), Relaxed);
                     self.stage = Stage::Opening { has_hashes: false };
                     self.diagnosis.packet_len = layout.packet_len();
                     self.submit(Job::Open(layout));

@@ -2,6 +2,7 @@
 //!
 //! A name has at most one question, which runs in the background for as long as someone needs its
 //! answer. So no request cancels it, and the fleet is not asked about a name that nobody reads.
+//! A few are put at a time, and those that a running response depends on go first.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -12,7 +13,7 @@ use tidecast_console::{Download, Error, Event, Layout, Name, Refusal, Wait};
 use tidecast_net::now;
 use tidecast_receiver::WORTH_TELLING;
 use tidecast_wire::time::Time;
-use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use crate::answers::PATIENCE;
@@ -28,6 +29,8 @@ const RENEWAL: Duration = Duration::from_secs(30);
 const NEWS_DELAY: Duration = Duration::from_millis(300);
 /// A question ends once nobody has needed it for this long. A client's next try then finds it running.
 const UNNEEDED: Duration = Duration::from_secs(20);
+/// How long a new request waits for a fresh answer while the last is still good.
+const SHORT_PATIENCE: Duration = Duration::from_secs(3);
 const TICK: Duration = Duration::from_millis(250);
 /// Questions go first in the line's queue to connect, and leave one of its four places to downloads.
 const AT_ONCE: usize = 3;
@@ -37,13 +40,17 @@ pub(crate) struct Names {
     fleet: Fleet,
     answers: Mutex<Answers>,
     questions: Mutex<HashMap<Name, Question>>,
-    turns: Semaphore,
     /// Wakes those who wait for an answer.
     news: watch::Sender<()>,
 }
 
 struct Question {
+    /// When it was first needed, and last.
+    queued: Time,
     needed: Time,
+    /// Whether a response that has begun needs it.
+    is_urgent: bool,
+    is_running: bool,
     /// When its hello went out, or else when it began.
     asked: Time,
     /// What holds it up, and since when.
@@ -53,7 +60,7 @@ struct Question {
 impl Names {
     pub fn new(fleet: Fleet) -> Self {
         let (answers, questions, news) = Default::default();
-        Self { fleet, answers, questions, turns: Semaphore::new(AT_ONCE), news }
+        Self { fleet, answers, questions, news }
     }
 
     /// The object for a new request, and when the request's own wait for it began.
@@ -62,7 +69,7 @@ impl Names {
         let mut began = came;
         loop {
             let is_late = began.elapsed() >= PATIENCE;
-            match self.standing(name) {
+            match self.standing(name, false) {
                 Standing::Fresh(Err(Problem::Refused(Refusal::TokenNotYetValid)))
                     if came.elapsed() < EARLY_TOKEN =>
                 {
@@ -70,6 +77,9 @@ impl Names {
                 }
                 Standing::Fresh(outcome) => return Ok((outcome?, began)),
                 Standing::StandsIn(layout) => return Ok((layout, began)),
+                Standing::Ageing(layout) if began.elapsed() >= SHORT_PATIENCE => {
+                    return Ok((layout, began));
+                }
                 _ if is_late => return Err(self.hindrance(name)),
                 _ => {}
             }
@@ -82,7 +92,7 @@ impl Names {
         let (came, mut news) = (Instant::now(), self.news.subscribe());
         let mut began = came;
         loop {
-            match self.standing(name) {
+            match self.standing(name, true) {
                 Standing::Fresh(Ok(it)) | Standing::Ageing(it) | Standing::StandsIn(it) => {
                     let is_same = it.object() == layout.object();
                     return is_same.then_some(()).ok_or(Problem::Refused(Refusal::Replaced));
@@ -132,7 +142,7 @@ impl Names {
     }
 
     /// Asks the fleet too, if that is due.
-    fn standing(self: &Arc<Self>, name: &Name) -> Standing {
+    fn standing(self: &Arc<Self>, name: &Name, is_urgent: bool) -> Standing {
         // A question leaves only after its answer is in, so one that has just ended is not put again.
         let (mut questions, now) = (lock(&self.questions), now());
         let standing = lock(&self.answers).standing(now, name);
@@ -140,13 +150,29 @@ impl Names {
             return standing;
         }
         if let Some(question) = questions.get_mut(name) {
-            question.needed = now;
-        } else if questions.len() < MAX_QUESTIONS {
-            let question = Question { needed: now, asked: now, hindrance: None };
+            (question.needed, question.is_urgent) = (now, question.is_urgent || is_urgent);
+        } else if is_urgent || questions.len() < MAX_QUESTIONS {
+            let (queued, needed, asked) = (now, now, now);
+            let question =
+                Question { queued, needed, is_urgent, is_running: false, asked, hindrance: None };
             questions.insert(name.clone(), question);
-            tokio::spawn(self.clone().ask(name.clone()));
+            self.start_next(&mut questions);
         }
         standing
+    }
+
+    /// Puts the next question, if there is room. One whose request has given up goes last.
+    fn start_next(self: &Arc<Self>, questions: &mut HashMap<Name, Question>) {
+        let now = now();
+        questions.retain(|_, it| it.is_running || now - it.needed < UNNEEDED);
+        let rank = |it: &Question| (!it.is_urgent, now - it.needed > 4 * TICK, it.queued);
+        if questions.values().filter(|it| it.is_running).count() < AT_ONCE
+            && let Some((name, next)) =
+                questions.iter_mut().filter(|(_, it)| !it.is_running).min_by_key(|(_, it)| rank(it))
+        {
+            next.is_running = true;
+            tokio::spawn(self.clone().ask(name.clone(), next.queued));
+        }
     }
 
     /// What holds up the name's question, or else those that are ahead of it.
@@ -157,15 +183,13 @@ impl Names {
         found.map_or(Problem::TooManyTitles, |(problem, _)| problem)
     }
 
-    async fn ask(self: Arc<Self>, name: Name) {
-        let turn = self.turns.acquire().await;
-        let mut outcome = self.look_up(&name).await;
-        if outcome == Some(Err(Problem::Refused(Refusal::UnknownTitle))) {
-            sleep(NEWS_DELAY).await;
+    async fn ask(self: Arc<Self>, name: Name, queued: Time) {
+        let (is_early, mut outcome) = (now() - queued < NEWS_DELAY, self.look_up(&name).await);
+        if is_early && outcome == Some(Err(Problem::Refused(Refusal::UnknownTitle))) {
+            sleep(queued + NEWS_DELAY - now()).await;
             outcome = self.look_up(&name).await;
         }
         let asked = self.question(&name, |question| question.asked).unwrap_or_default();
-        drop(turn);
         let is_unknown = lock(&self.answers).standing(now(), &name) == Standing::Unknown;
         match outcome {
             // A failure of the gateway's own, such as a lack of sockets, takes back no edge's word.
@@ -173,14 +197,15 @@ impl Names {
             Some(outcome) => lock(&self.answers).answer((asked, now()), &name, outcome),
             None => {}
         }
-        lock(&self.questions).remove(&name);
+        let mut questions = lock(&self.questions);
+        questions.remove(&name);
+        self.start_next(&mut questions);
         self.news.send_replace(());
     }
 
     /// `None` if it was given up.
     async fn look_up(self: &Arc<Self>, name: &Name) -> Option<Result<Layout, Problem>> {
         let is_needed = |question: &mut Question| now() - question.needed < UNNEEDED;
-        self.question(name, is_needed)?.then_some(())?;
         let download = self.fleet.download(name, true).on_one_thread();
         let (control, (done, mut outcome)) = (download.control(), oneshot::channel());
         control.set_priority(i32::MAX);

@@ -344,6 +344,27 @@ fn an_old_answer_does_not_stand_in_while_an_edge_says_that_it_cannot_serve() {
 }
 
 #[test]
+fn a_burst_of_unknown_names_cuts_no_running_response() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 45_000_000);
+    let mut gateway = Gateway::start(&work, "");
+    gateway.fetch("patch");
+    // A new gateway has no keys, which would spare it questions.
+    assert!(gateway.process.stop(Signal::TERM).success());
+    let gateway = Gateway::start(&work, "");
+    let mut reading = gateway.begin("patch", &["--limit-rate", "1M"]);
+    sleep(Duration::from_secs(8));
+    let ask = |number| {
+        let mut client = gateway.connect();
+        write!(client, "GET /absent-{number} HTTP/1.0\r\n\r\n").unwrap();
+        client
+    };
+    let _clients = Vec::from_iter((0..500).map(ask));
+    reading.succeed();
+    assert_eq!(work.hash("patch.copy"), hash);
+}
+
+#[test]
 fn a_full_gateway_says_so() {
     let (work, _up) = Workdir::with_fleet();
     let most = getrlimit(Resource::Nofile).maximum;
