@@ -108,6 +108,12 @@ pub enum Rejection {
         .0.as_str()
     )]
     EarlierWhileHeld(Name),
+    /// Another title, which this names, has some of the title's multicast groups.
+    #[error(
+        "{:?} has taken its multicast groups. A new title gets others if you run this again. A withdrawn one keeps its groups, so withdraw that title or use a new name",
+        .0.as_str()
+    )]
+    GroupsTaken(Name),
     /// The title has too many channels.
     #[error("a title can have {MAX_CHANNELS} channels, and this one has {0}")]
     TooManyChannels(usize),

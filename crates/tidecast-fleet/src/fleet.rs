@@ -8,7 +8,7 @@ use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
 use tidecast_trust::{Certificate, Credentials, EdgeConfig, KeyAndCertificate, Peer, console_id};
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::ids::{ConsoleId, EdgeId};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::{FleetTime, Time};
@@ -173,6 +173,11 @@ impl Fleet {
         Ok(spawn_blocking(move || state.advice().take(most).collect())
             .await
             .expect("it does not panic"))
+    }
+
+    /// The size of the blocks that a title had before the log lost it, as a power of two.
+    pub fn lost_block_log2(&self, name: &Name) -> Option<u8> {
+        self.node.applied.state.borrow().lost_block_log2(name)
     }
 
     /// Puts numbers in the log, by which an operator can later tell whether it has lost its end.

@@ -17,7 +17,7 @@ impl Wording {
     pub fn of(&self, advice: &Advice) -> Option<String> {
         Some(match advice {
             // A held fleet lets no publish undo a ban.
-            Advice::Redo { lift: Lift::Publish(name, object), release_at } => {
+            Advice::Redo { lift: Lift::Publish(name, object, _), release_at } => {
                 format!("To do: publish {name}, which was {object}, {}", self.when(*release_at))
             }
             // The release time that it would bring forward has passed.
@@ -50,7 +50,7 @@ impl Wording {
     fn step(&self, lift: &Lift) -> String {
         match lift {
             Lift::Unrevoke(console) => format!("unrevoke {console}"),
-            Lift::Publish(name, _) => format!("publish {name}"),
+            Lift::Publish(name, ..) => format!("publish {name}"),
             Lift::Reschedule(name, time) => {
                 format!("reschedule {name}, which was {}", self.when(Some(*time)))
             }

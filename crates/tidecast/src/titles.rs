@@ -124,13 +124,15 @@ impl Publish {
                     Stage::Hashing => "hashing",
                     Stage::Storing => "storing on the edges",
                     Stage::Precoding => "precoding on the edges",
-                    Stage::Listing(object) => {
+                    Stage::Listing(layout) => {
+                        let listing = Lift::Publish(
+                            self.name.clone(),
+                            layout.object(),
+                            Some(layout.block_log2()),
+                        );
                         let mut facts =
                             Fact::release(&self.name, options.release_at, intent.mark, &embargoes);
-                        facts.push(Fact::lift(
-                            Lift::Publish(self.name.clone(), object),
-                            &withdrawals,
-                        ));
+                        facts.push(Fact::lift(listing, &withdrawals));
                         return recording.write(&mut intent, facts);
                     }
                 };

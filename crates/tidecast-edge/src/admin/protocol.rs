@@ -140,10 +140,10 @@ impl Request {
         )
     }
 
-    /// Whether it changes the log, other than by holding the fleet.
+    /// Whether it changes the fleet, other than by holding it.
     pub fn is_a_change(&self) -> bool {
         match self {
-            Self::Revoke { .. } => true,
+            Self::Revoke { .. } | Self::Drain {} | Self::ContinueWithout { .. } => true,
             Self::Revocations { .. }
             | Self::Standings { .. }
             | Self::ToDo {}

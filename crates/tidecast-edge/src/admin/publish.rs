@@ -45,7 +45,7 @@ pub enum Stage {
     /// Waiting for a majority of edges to precode it for its channels.
     Precoding,
     /// About to ask the log to list this object.
-    Listing(ObjectId),
+    Listing(Layout),
 }
 
 /// A confirmed publish.
@@ -155,7 +155,7 @@ impl<'a> Publish<'a> {
         let spread = Spread::start(self.fleet, &self.name, layout, &self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
-        let (stage, total_bytes) = (Stage::Listing(layout.object()), layout.length());
+        let (stage, total_bytes) = (Stage::Listing(layout), layout.length());
         progress(Progress { stage, done_bytes: total_bytes, total_bytes });
         let request =
             Request::Publish { stamp, name: self.name.clone(), layout, options: self.options };

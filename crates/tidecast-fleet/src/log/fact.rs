@@ -70,8 +70,9 @@ pub struct Lifted {
 pub enum Lift {
     /// A console is let back in.
     Unrevoke(ConsoleId),
-    /// A title is listed. A restore binds the name to the object.
-    Publish(Name, ObjectId),
+    /// A title is listed. A restore binds the name to the object, and to blocks of this power of two,
+    /// in which consoles have their progress. Records from before 0.4 lack that.
+    Publish(Name, ObjectId, Option<u8>),
     /// A title's earlier release times give way to this one, which is a ban of its own.
     Reschedule(Name, u64),
     /// A token key is trusted. Records from before 0.4 have only its fingerprint.
@@ -180,7 +181,7 @@ impl Lift {
     pub fn subject(&self) -> Subject {
         match self {
             Self::Unrevoke(console) => Subject::Console(console.clone()),
-            Self::Publish(name, _) => Subject::Title(name.clone()),
+            Self::Publish(name, ..) => Subject::Title(name.clone()),
             Self::Reschedule(name, _) => Subject::Release(name.clone()),
             Self::AddTokenKey(key, _) => Subject::TokenKey(*key),
             Self::SetNetwork => Subject::Network(None),

@@ -35,6 +35,14 @@ impl State {
         members.map(Advice::RemoveEdge).chain(lifts)
     }
 
+    /// The size of the blocks that a title had before the log lost it, as a power of two.
+    pub fn lost_block_log2(&self, name: &Name) -> Option<u8> {
+        match self.ledger.get(&Subject::Title(name.clone()))?.lost.as_ref()?.lift {
+            Lift::Publish(_, _, block_log2) => block_log2,
+            _ => None,
+        }
+    }
+
     fn reimpose(
         &mut self,
         subject: &Subject,
@@ -84,7 +92,7 @@ impl State {
         index: u64,
     ) -> Result<(), Rejection> {
         match &lifted.lift {
-            Lift::Publish(name, object) => self.bind(name, *object, lifted.is_sure, account)?,
+            Lift::Publish(name, object, _) => self.bind(name, *object, lifted.is_sure, account)?,
             // The removals that it names took place, whether or not their records are left.
             Lift::AddTokenKey(..) => {
                 for &mark in lifted.undoes.iter().filter(|mark| **mark != UNMARKED) {
@@ -120,7 +128,7 @@ impl State {
     }
 
     fn rebinding(&self, lift: &Lift, account: &Account) -> Option<Advice> {
-        let Lift::Publish(name, _) = lift else { return None };
+        let Lift::Publish(name, ..) = lift else { return None };
         let (was, (is, _)) = (**account.rival.as_ref()?, self.binding(name)?);
         Some(Advice::Rebound { name: name.clone(), was, is })
     }
@@ -131,9 +139,9 @@ impl State {
             Lift::Unrevoke(id) if self.catalogue.revoked.contains(id) => {
                 (lifted.lift.clone(), None)
             }
-            Lift::Publish(name, _) if listed(name).is_none() => {
+            Lift::Publish(name, _, block_log2) if listed(name).is_none() => {
                 let time = self.account(&Subject::Release(name.clone())).until();
-                (Lift::Publish(name.clone(), self.binding(name)?.0), time)
+                (Lift::Publish(name.clone(), self.binding(name)?.0, *block_log2), time)
             }
             Lift::Reschedule(name, time) => {
                 let (held, newest) = (listed(name)?.release_at?, account.until()?);

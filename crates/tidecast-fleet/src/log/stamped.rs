@@ -156,6 +156,15 @@ impl State {
             {
                 Err(Rejection::EarlierWhileHeld(name.clone()))
             }
+            Edit::Publish(name, _) if is_withdrawn(name) != Some(false) => {
+                let name = name.clone();
+                self.make(edit)?;
+                let titles = &self.catalogue.titles;
+                let mut others =
+                    titles.iter().filter(|(other, it)| **other != name && !it.withdrawn);
+                let sharer = others.find(|(_, other)| other.shares_groups_with(&titles[&name]));
+                sharer.map_or(Ok(()), |(other, _)| Err(Rejection::GroupsTaken(other.clone())))
+            }
             Edit::Withdraw(name) if self.reserved.contains_key(name) => Ok(()),
             Edit::Unrevoke(revocations) => {
                 self.let_in(revocations.clone());

@@ -83,7 +83,7 @@ impl Log {
             ),
             Wish::Publish(name, release_at) => {
                 let title = Title { release_at, ..title_of(1) };
-                let listing = lift(Lift::Publish(name.clone(), title.layout.object()));
+                let listing = lift(Lift::Publish(name.clone(), title.layout.object(), None));
                 ([release(&name, release_at), vec![listing]].concat(), Edit::Publish(name, title))
             }
             Wish::Reschedule(name, time) => {

@@ -190,7 +190,7 @@ impl World {
     fn follow_advice(&mut self) -> bool {
         let wish = self.now.log.0.advice().find_map(|advice| match advice {
             Advice::Redo { lift: Lift::Unrevoke(id), .. } => Some(Wish::Unrevoke(id)),
-            Advice::Redo { lift: Lift::Publish(name, _), .. } => Some(Wish::Publish(name, None)),
+            Advice::Redo { lift: Lift::Publish(name, ..), .. } => Some(Wish::Publish(name, None)),
             Advice::Redo { lift: Lift::Reschedule(name, at), .. } => {
                 Some(Wish::Reschedule(name, at))
             }

@@ -1,8 +1,9 @@
 //! An edit is made once and with its mark, or not at all.
 
+use tidecast_wire::catalogue::{Plan, Title};
 use tidecast_wire::ids::ObjectId;
 
-use super::cluster::name;
+use super::cluster::{name, title_of};
 use super::log::{Log, Wish, key};
 use crate::log::command::Command;
 use crate::{Advice, Edit, Fact, Lift, MAX_REVOKED, Rejection, Revocation, Seen};
@@ -68,7 +69,8 @@ fn a_command_from_a_lost_history_lifts_no_ban_that_it_has_not_seen() {
 
 #[test]
 fn a_confirmed_publish_takes_its_name_from_an_interrupted_one() {
-    let publish = |object| Fact::lift(Lift::Publish(name("patch"), ObjectId([object; 32])), &[]);
+    let publish =
+        |object| Fact::lift(Lift::Publish(name("patch"), ObjectId([object; 32]), None), &[]);
     let mut log = Log::new().restored();
     log.take_back(vec![publish(2).unsure()], 1);
     log.take_back(vec![publish(1), publish(3)], 2);
@@ -86,4 +88,21 @@ fn consoles_can_be_let_back_in_however_many_have_been() {
     assert_eq!(log.apply(old), Err(Rejection::TooManyUndone));
     log.run(Wish::Unrevoke(name("typo"))).unwrap();
     assert_eq!(log.0.revocations().count(), 0);
+}
+
+#[test]
+fn no_title_is_listed_on_the_groups_of_another() {
+    let publish = |title: &str| {
+        let layout = title_of(1).layout;
+        let plan = Plan::for_lines(&layout, 1 << 20..=1 << 24, None);
+        let first_group = Some([232, 7, 0, 0].into());
+        Edit::Publish(name(title), Title { plan, first_group, ..title_of(1) })
+    };
+    let mut log = Log::new();
+    log.edit(publish("first")).unwrap();
+    assert_eq!(log.edit(publish("second")), Err(Rejection::GroupsTaken(name("first"))));
+    log.edit(Edit::Withdraw(name("first"))).unwrap();
+    log.edit(publish("second")).unwrap();
+    assert_eq!(log.edit(publish("first")), Err(Rejection::GroupsTaken(name("second"))));
+    assert!(log.0.catalogue.titles[&name("first")].withdrawn);
 }

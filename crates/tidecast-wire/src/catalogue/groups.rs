@@ -51,17 +51,30 @@ impl GroupRange {
     }
 
     /// The first group for a title of so many `channels`: the first free place from a `random` one
-    /// (RFC 4607, section 4.3) that no title in `others` is using.
+    /// (RFC 4607, section 4.3) that no title in `others` is using. A withdrawn title's groups are taken
+    /// last, as it can't come back while another has them.
     pub fn place<'a>(
         &self,
         channels: usize,
         others: impl IntoIterator<Item = &'a Title>,
         random: u64,
     ) -> Result<IpAddr, GroupError> {
+        let mut others = Vec::from_iter(others);
+        self.place_beside(channels, &others, random).or_else(|_| {
+            others.retain(|title| !title.withdrawn);
+            self.place_beside(channels, &others, random)
+        })
+    }
+
+    fn place_beside(
+        &self,
+        channels: usize,
+        others: &[&Title],
+        random: u64,
+    ) -> Result<IpAddr, GroupError> {
         let (family, count) = (self.0.addr(), channels as u128 * GROUPS_PER_CHANNEL);
         let range = bits(self.0.network())..bits(self.0.broadcast()) + 1;
-        let live = others.into_iter().filter(|title| !title.withdrawn);
-        let mut taken: Vec<_> = live.map(|title| groups_of(title, family)).collect();
+        let mut taken: Vec<_> = others.iter().map(|title| groups_of(title, family)).collect();
         if family.is_ipv4() {
             let period = range.start / ETHERNET_PERIOD * ETHERNET_PERIOD;
             taken.extend([period, period + ETHERNET_PERIOD].map(|start| start..start + FLOODED));
@@ -87,6 +100,14 @@ impl GroupRange {
 }
 
 impl Title {
+    /// Whether the two have a group in common, in a family in which either was given its groups.
+    pub fn shares_groups_with(&self, other: &Self) -> bool {
+        self.first_group.into_iter().chain(other.first_group).any(|family| {
+            let (ours, theirs) = (groups_of(self, family), groups_of(other, family));
+            ours.start.max(theirs.start) < ours.end.min(theirs.end)
+        })
+    }
+
     /// The group of a channel's first layer, for senders of `source`'s family.
     pub fn group(&self, channel: ChannelIndex, source: IpAddr) -> IpAddr {
         address(groups_of(self, source).start + u128::from(channel) * GROUPS_PER_CHANNEL, source)

@@ -47,7 +47,7 @@ impl Change {
             Self::Listed { name, object, release_at } => {
                 let release =
                     release_at.map(|time| Fact::release(&name, Some(time), UNMARKED, &any));
-                let listing = lift(Lift::Publish(name, object.parse().map_err(Error::msg)?));
+                let listing = lift(Lift::Publish(name, object.parse().map_err(Error::msg)?, None));
                 [listing]
                     .into_iter()
                     .chain(release.into_iter().flatten().map(Fact::unsure))

@@ -153,3 +153,33 @@ impl Entry {
         fs::remove_file(&self.path).ok();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_intent_of_a_command_that_has_ended_counts_as_interrupted() {
+        let folder = tempfile::tempdir().unwrap();
+        let record = Record::of(folder.path());
+        let intend = |mark| {
+            record
+                .create(record.path(mark, Some(Seen(9)), INTENT), &Change::Facts(Vec::new()))
+                .unwrap()
+        };
+        std::thread::scope(|scope| {
+            let commands = scope.spawn(|| {
+                for (path, _lock) in (0..100).map(intend) {
+                    fs::rename(&path, path.with_extension(CONFIRMED)).unwrap();
+                }
+            });
+            while !commands.is_finished() {
+                assert!(record.interrupted().unwrap().is_empty());
+            }
+        });
+        drop(intend(100));
+        let found =
+            Vec::from_iter(record.interrupted().unwrap().iter().map(|it| (it.mark, it.seen)));
+        assert_eq!(found, [(100, Some(Seen(9)))]);
+    }
+}

@@ -11,7 +11,7 @@ use crate::harness::{Running, Workdir, has_ended, wait_for};
 use crate::library::download_of;
 
 /// Runs `script` for each edge's `$data` and `$backup`, while the fleet is stopped.
-fn while_stopped(work: &Workdir, mut up: Running, edges: &[u16], script: &str) -> Running {
+pub fn while_stopped(work: &Workdir, mut up: Running, edges: &[u16], script: &str) -> Running {
     assert!(up.stop(Signal::INT).success());
     for edge in edges {
         let path = |name: String| work.path(&name).display().to_string();

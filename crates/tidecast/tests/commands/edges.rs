@@ -88,6 +88,7 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     edges.push(start_edge(&work, 2));
     voters_are(json!([0, 1, 2]));
 
+    work.refuse(&format!("replace-edge --fleet fleet 2 127.0.0.3 {ports}"), "edge 1 is at");
     edges[0].stop(Signal::KILL);
     std::fs::remove_dir_all(work.path("fleet/edge-0")).unwrap();
     work.run(&format!("replace-edge --fleet fleet 0 127.0.0.2 {ports}"));

@@ -16,6 +16,7 @@ mod old_stores;
 mod planning;
 mod real_homes;
 mod real_multicast;
+mod records;
 mod regions;
 mod relays;
 mod releases;

@@ -30,10 +30,10 @@ impl Server {
         let title = self.title(&name);
         let block_log2 = match &title {
             Some(title) if title.layout.length() == length => title.layout.block_log2(),
-            _ => plan::block_log2(length, &self.provider_for(length, channels)?),
+            _ => self.block_log2(&name, length, &self.provider_for(length, channels)?),
         };
         let existing = title.map(|title| TitleStatus::new(name, &title));
-        let revoked = self.fleet.credentials().stored_revocations();
+        let revoked = self.fleet.credentials().revocations();
         Ok(Prepared { block_log2, edges: self.edges(), existing, revoked })
     }
 
@@ -85,7 +85,7 @@ impl Server {
             Some(title) if title.layout.stored() == layout => {
                 Title { release_at: options.release_at, ..Title::clone(&title) }
             }
-            _ => self.new_title(layout, options).await?,
+            _ => self.new_title(&name, layout, options).await?,
         };
         agreed(self.edit(stamp, Edit::Publish(name.clone(), title))).await?;
         tracing::info!(name = name.as_str(), object = %layout.object(), "published");
@@ -114,9 +114,14 @@ impl Server {
         Ok(TitleStatus::new(name, &title))
     }
 
-    async fn new_title(&self, layout: Layout, options: PublishOptions) -> Answer<Title> {
+    async fn new_title(
+        &self,
+        name: &Name,
+        layout: Layout,
+        options: PublishOptions,
+    ) -> Answer<Title> {
         let provider = self.provider_for(layout.length(), options.channels)?;
-        let block_log2 = plan::block_log2(layout.length(), &provider);
+        let block_log2 = self.block_log2(name, layout.length(), &provider);
         if block_log2 != layout.block_log2() {
             return Err(refused(format_args!(
                 "the object is stored in blocks of 2^{} bytes, and this edge plans for 2^{block_log2}; \
@@ -135,6 +140,13 @@ impl Server {
         });
         let title = title.await.map_err(|error| Failure::NotNow(error.to_string()))?;
         Ok(Title { first_group: Some(first_group), release_at: options.release_at, ..title })
+    }
+
+    /// A title that a restore has lost keeps its blocks whatever the map, so that its downloads go on.
+    fn block_log2(&self, name: &Name, length: u64, provider: &Provider) -> u8 {
+        let fits = |log2: &u8| Layout::new(ObjectId::of_nothing(), length, *log2).is_ok();
+        let earlier = self.fleet.lost_block_log2(name).filter(fits);
+        earlier.unwrap_or_else(|| plan::block_log2(length, provider))
     }
 
     /// What to plan for, if a title can have this length and this limit.

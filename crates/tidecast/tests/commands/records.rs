@@ -1,0 +1,221 @@
+//! What the admins' records bring back, and commands whose folder or clock is not the fleet's.
+
+use std::fs;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+
+use crate::backups::while_stopped;
+use crate::harness::Workdir;
+use crate::relays::LINKS;
+
+fn changes(work: &Workdir) -> Vec<PathBuf> {
+    let files = fs::read_dir(work.path("fleet/changes")).unwrap();
+    let mut files = Vec::from_iter(files.map(|file| file.unwrap().path()));
+    files.sort();
+    files
+}
+
+/// Runs a command, and leaves the record as if it had been killed before it heard the fleet's answer.
+fn interrupt(work: &Workdir, command: &str) {
+    work.run(command);
+    let file = changes(work).pop().unwrap();
+    fs::rename(&file, file.with_extension("intent")).unwrap();
+}
+
+fn warns_of_interruption(work: &Workdir) -> bool {
+    work.status()["warnings"].to_string().contains("a command ended")
+}
+
+fn own_key(work: &Workdir) -> String {
+    let keys = work.run("token-key list --fleet fleet");
+    keys.lines().find(|line| line.contains("(token.key)")).unwrap()[..16].into()
+}
+
+#[test]
+fn the_newest_bans_of_every_admin_stand_and_advice_is_repeated_until_it_is_followed() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("revoke --fleet fleet thief typo");
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    work.publish("recalled", 1000);
+    work.run("withdraw --fleet ana recalled");
+    work.run("unrevoke --fleet ana thief typo");
+    work.run("revoke --fleet fleet thief");
+    work.run("token-key rotate --fleet fleet");
+    let stolen = own_key(&work);
+    work.run(&format!("token-key remove --fleet ana {stolen}"));
+
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
+    work.refuse("status --fleet fleet", "it has lost changes");
+    let told = work.run("restore --fleet ana");
+    assert!(told.contains("Withdrew recalled again") && !told.contains("To do"), "{told}");
+    let told = work.run("restore --fleet fleet");
+    assert!(!told.contains("thief") && !told.contains("publish"), "{told}");
+    work.refuse("publish --fleet fleet recalled --name recalled", "was withdrawn");
+    for _ in 0..2 {
+        let told = work.run("restore --fleet fleet --resume");
+        assert_eq!(told, "To do: unrevoke typo\nThe fleet serves consoles\n");
+    }
+    work.run("unrevoke --fleet fleet typo");
+    assert!(work.run("restore --fleet ana").starts_with("Every change"));
+
+    work.run("certificate revoke --fleet fleet admin-ana");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet");
+    work.refuse("restore --fleet ana", "restore --record");
+    let told = work.run("restore --fleet fleet --record ana --resume");
+    assert!(told.contains("Withdrew recalled again"), "{told}");
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+    assert!(!work.run("token-key list --fleet fleet").contains(&stolen));
+}
+
+#[test]
+fn a_key_in_rotation_can_be_added_again_from_the_advice_alone() {
+    let (work, up) = Workdir::with_fleet();
+    fs::write(work.path("old.token"), work.run("token --fleet fleet den")).unwrap();
+    let old = own_key(&work);
+    work.run("token-key rotate --fleet fleet");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    let told = work.run("restore --fleet fleet --resume");
+    let advice = told.split_once(&format!("To do: add the token key {old} with ")).unwrap().1;
+    let (options, jwk) = advice.lines().next().unwrap().split_once(". It is ").unwrap();
+    fs::write(work.path("old.jwk"), jwk).unwrap();
+    work.run(&format!("token-key add --fleet fleet old.jwk {options}"));
+    work.run("token-key verify --fleet fleet old.token");
+    work.run("revoke --fleet fleet den");
+    work.refuse("token-key verify --fleet fleet old.token", "den is revoked");
+}
+
+#[test]
+fn a_dropped_relay_stays_out_and_a_lost_title_keeps_its_blocks_under_another_map() {
+    let (work, up) = Workdir::with_fleet();
+    let set = |lines: &str, relays: &str| {
+        fs::write(work.path("map"), format!("{lines}\n{LINKS}{relays}")).unwrap();
+        work.run("network set --fleet fleet map");
+    };
+    let (address, key) = ("192.0.2.5:4436", "07".repeat(32));
+    let relay = format!(
+        "[[relay]]\nname = 'stolen'\nlink = 'backbone'\naddress = '{address}'\nrate = '1Gbit'\nkey = '{key}'\n"
+    );
+    set("slowest_line = '100Mbit'\nfastest_line = '100Mbit'", &relay);
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    set("slowest_line = '1Mbit'\nfastest_line = '30Mbit'", "");
+    work.publish("patch", 20_000_000);
+    let listing = || {
+        let record = fs::read_to_string(changes(&work).pop().unwrap()).unwrap();
+        serde_json::from_str::<serde_json::Value>(&record).unwrap()["facts"][0]["lift"]["lift"]
+            .take()
+    };
+    let before = listing();
+    assert!(before["publish"][2].is_u64(), "{before}");
+
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data; cp -a $backup $data");
+    assert!(work.run("restore --fleet fleet --resume").contains("To do: set the network map"));
+    assert!(!work.run("network show --fleet fleet").contains("stolen"));
+    work.run("publish --fleet fleet patch --name patch");
+    assert_eq!(listing(), before);
+}
+
+#[test]
+fn the_bans_in_a_record_of_0_3_come_back_whatever_the_order_of_its_files() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.write("patch", 1000);
+    let listed = |name: &str, time: &str| {
+        format!(r#"{{"listed":{{"name":"{name}","object":"{object}","release_at":{time}}}}}"#)
+    };
+    let record = [
+        r#"{"revoked":["thief"]}"#.into(),
+        r#"{"unrevoked":["thief"]}"#.into(),
+        listed("early", "32472144000"),
+        listed("early", "null"),
+        r#"{"withdrawn":"recalled"}"#.into(),
+        listed("recalled", "null"),
+        r#""network_set""#.into(),
+    ];
+    fs::create_dir_all(work.path("fleet/changes")).unwrap();
+    for (number, change) in (1..).zip(record) {
+        let name = format!("fleet/changes/20260101T00000{number}.000000Z-{number:016x}.json");
+        fs::write(work.path(&name), change).unwrap();
+    }
+    let told = work.run("restore --fleet fleet --resume");
+    let advice = Vec::from_iter(told.lines().filter(|line| line.starts_with("To ")));
+    let expected = [
+        ("To do", "set the network map"),
+        ("To check", "publish recalled"),
+        ("To do", "publish early"),
+        ("To check", "unrevoke thief"),
+    ];
+    assert_eq!(advice.len(), expected.len(), "{told}");
+    for (line, (start, step)) in advice.iter().zip(expected) {
+        assert!(line.starts_with(start) && line.contains(step), "{told}");
+    }
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+    work.run("publish --fleet fleet patch --name early");
+    work.refuse("get --fleet fleet early -o no", "not released");
+}
+
+#[test]
+fn an_interrupted_command_can_be_run_again_and_undoes_no_newer_one() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    let old = own_key(&work);
+    work.run("token-key rotate --fleet fleet");
+    work.run("revoke --fleet fleet typo");
+    for command in ["unrevoke --fleet fleet typo", &format!("token-key remove --fleet fleet {old}")]
+    {
+        interrupt(&work, command);
+        assert!(warns_of_interruption(&work) && warns_of_interruption(&work));
+        work.run(command);
+        assert!(!warns_of_interruption(&work));
+    }
+
+    work.publish("patch", 1000);
+    interrupt(&work, "withdraw --fleet fleet patch");
+    // And one that never reached the log.
+    let intent = changes(&work).pop().unwrap();
+    let (start, _) = intent.to_str().unwrap().rsplit_once('-').unwrap();
+    let ban = r#"{"facts":[{"ban":[{"title":"patch"},{"mark":7}]}]}"#;
+    fs::write(format!("{start}-{:016x}.intent", 7), ban).unwrap();
+    work.run("publish --fleet ana patch --name patch");
+    assert!(work.run("restore --fleet fleet").contains("given up for the title patch"));
+    assert!(!warns_of_interruption(&work));
+    work.run("get --fleet fleet patch -o copy");
+}
+
+#[test]
+fn a_release_time_goes_by_the_edges_clocks() {
+    let (work, mut up) = Workdir::with_fleet();
+    assert!(up.stop(Signal::INT).success());
+    fs::write(work.path("offset"), "3600").unwrap();
+    let setting = format!("1i wall_clock_offset_file = {:?}", work.path("offset"));
+    for edge in 0..3 {
+        work.tool("sed", &["-i", &setting, &format!("fleet/edge-{edge}/edge.toml")]);
+    }
+    let _up = work.start_fleet();
+    work.write("patch", 1000);
+    work.run("publish --fleet fleet patch --name patch --release-in 30m");
+    work.refuse("get --fleet fleet patch -o copy", "not released");
+    assert_eq!(work.run("reschedule --fleet fleet patch --release-in 0s"), "patch is released\n");
+}
+
+#[test]
+fn a_named_admin_sends_nothing_to_an_edge_that_the_owner_has_revoked() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("certificate revoke --fleet fleet edge-0");
+    work.write("secret", 1000);
+    work.run("publish --fleet ana secret --name secret --release-in 48h");
+    assert_eq!(work.tool("find", &["fleet/edge-0/data/objects", "-name", "data"]), "");
+}
+
+#[test]
+fn an_admins_folder_of_another_fleet_is_refused() {
+    let work = Workdir::new();
+    for fleet in ["old", "new"] {
+        work.run(&format!("init --dir {fleet} --backbone 1Gbit --interface lo 127.0.0.2"));
+    }
+    work.run("certificate issue-admin --fleet old ana --dir ana");
+    work.refuse("certificate issue-admin --fleet new ana --dir ana", "in this fleet");
+    work.refuse("restore --fleet new --record ana", "another fleet's folder");
+}
