@@ -2,6 +2,8 @@
 
 The second tester of the operator's commands revoked the certificate of an admin who had left, and kept her folder. `restore` took the record and the credentials from one folder, so hers could not be shown, and her bans were lost.
 
-`restore --record DIR` now takes another folder's record under one's own certificate, and the refusal of a revoked folder says so. Having `certificate revoke` take the record over was rejected, since her folder is usually on another machine.
+The first fix was `restore --record DIR`, which takes another folder's record under one's own certificate. That helps only someone who still has her folder and reads the error, and a stolen laptop is the usual reason to revoke an admin. So `certificate revoke` also copies every ban that the fleet has into the owner's record, under the bans' own marks, once the admin is shut out. It costs a file as large as the list of revocations. Her lifts are not copied, and nor are the keys that she removed before 0.4, so `--record` stays.
+
+The same tester's lead on `certificate revoke --superseded` was right by the code: a revoked or expired certificate counted as a newer one, so an admin's only good one could go. It no longer does.
 
 Test: `records::the_newest_bans_of_every_admin_stand_and_advice_is_repeated_until_it_is_followed`.

@@ -161,6 +161,12 @@ impl Fleet {
         Ok(consoles.map(|console| state.revocation(console.clone())).collect())
     }
 
+    /// Every subject that a ban is on, but for consoles and for bans that have no mark.
+    pub async fn subjects(&self) -> Result<Vec<Subject>, Error> {
+        let state = self.current().await?;
+        Ok(spawn_blocking(move || state.subjects()).await.expect("it does not panic"))
+    }
+
     /// The bans that each of these is under.
     pub async fn standings(&self, subjects: &[Subject]) -> Result<Vec<Standing>, Error> {
         let state = self.current().await?;

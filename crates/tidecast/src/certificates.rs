@@ -73,7 +73,7 @@ pub struct Revoke {
     /// A serial number, or a holder such as edge-2 or admin-ana for all of its certificates
     #[arg(value_name = "CERTIFICATE")]
     targets: Vec<Target>,
-    /// Every certificate whose holder has a newer one. An edge must be seen to use a newer one
+    /// Every certificate whose holder has a newer one that is good. An edge must be seen to use a newer one
     #[arg(long)]
     superseded: bool,
     /// Go on even if the fleet can't spare an edge that this shuts out
@@ -149,6 +149,9 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
     let admins = reports.into_iter().flat_map(|report| report.admins);
     let all = fleet.certificates(&Vec::from_iter(admins.chain(shown.clone())))?;
     let (revoked, own) = (fleet.revocations()?, fleet.admin_certificate()?);
+    let is_good = |it: &Certificate| {
+        !revoked.contains(&it.serial) && it.time_left(SystemTime::now()).is_some()
+    };
     let state = |place: usize, certificate: &Certificate| {
         let is_sibling = |other: &&Certificate| other.holder == certificate.holder;
         let newer = || all[place + 1..].iter().filter(is_sibling);
@@ -158,7 +161,7 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
             (_, Some(shown)) if shown == certificate => State::Current,
             (_, Some(_)) if newer().next().is_none() => State::NotInstalled,
             (Some(Role::Edge(id)), None) if is_listed(fleet, id) => State::Current,
-            (Some(Role::Admin), _) if *certificate == own || newer().next().is_none() => {
+            (Some(Role::Admin), _) if *certificate == own || !newer().any(is_good) => {
                 State::Current
             }
             _ => State::Superseded,
@@ -292,6 +295,15 @@ impl Revoke {
             let holder =
                 holder.map_or("a holder that this folder doesn't know", |l| &l.certificate.holder);
             say!("Revoked the certificate {serial} of {holder}")?;
+        }
+        let is_admins_last =
+            |it: &Listed| edge_of(&it.certificate).is_none() && it.state != State::Superseded;
+        if chosen().any(is_admins_last)
+            || serials.iter().any(|it| chosen().all(|known| known.certificate.serial != *it))
+        {
+            self.fleet.record().take_over(&client).context(
+                "the certificate is revoked, but this folder has no copy of its holder's bans yet: run this again",
+            )?;
         }
         if serials.is_empty() {
             say!("No certificate is superseded")?;

@@ -6,7 +6,6 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use tidecast_edge::admin::{Fact, Lift, LinkStatus, Subject};
 use tidecast_trust::{parse_map, read_text, spell_map};
-use tidecast_wire::network_map::{NetworkMap, Relay};
 
 use crate::record::Recording;
 use crate::{FleetOption, print_table, say};
@@ -51,9 +50,9 @@ impl Network {
                 let links = &map.description().links;
                 let prefixes: usize = links.iter().map(|link| link.prefixes.len()).sum();
                 let (links, relays) = (links.len(), map.relays().len());
-                let narrowed = present.relays().iter().filter(|relay| !keeps(&map, relay));
-                let narrowed =
-                    Vec::from_iter(narrowed.map(|relay| Subject::Network(Some(relay.key))));
+                let narrowed = Vec::from_iter(
+                    present.relays_narrowed_by(&map).map(|key| Subject::Network(Some(key))),
+                );
                 let facts = |mark| {
                     let bans = narrowed.into_iter().map(|relay| Fact::ban(relay, mark));
                     bans.chain([Fact::lift(Lift::SetNetwork, &[])]).collect()
@@ -66,17 +65,6 @@ impl Network {
         }
         Ok(())
     }
-}
-
-/// Whether a map lets a relay hold every title that it may hold now.
-fn keeps(map: &NetworkMap, relay: &Relay) -> bool {
-    map.relay_or_cache(relay.key).is_some_and(|new| {
-        new.origin == relay.origin
-            && relay
-                .title_prefix
-                .as_ref()
-                .map_or(new.title_prefix.is_none(), |old| new.may_hold(old))
-    })
 }
 
 pub fn print_links(links: &[LinkStatus]) -> Result<()> {

@@ -20,7 +20,7 @@ use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
 use super::protocol::{
     Detail, Done, Failure, Held, Lockout, LogEnd, Network, Report, Request, Revocations, Standings,
-    TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
+    Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
 };
 use super::{
     Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, certificates,
@@ -116,6 +116,11 @@ impl Client {
         let asked =
             edges.map(|edge| Box::pin(ask_edge(&self.fleet, edge.id, &Request::TimeOfDay {})));
         self.runtime.block_on(select_ok(asked)).ok().map(|(time, _)| time)
+    }
+
+    /// Every subject that a ban is on, but for consoles and for bans that have no mark.
+    pub fn subjects(&self) -> Result<Vec<Subject>, Error> {
+        self.ask(Request::Subjects {}).map(|Subjects { subjects }| subjects)
     }
 
     /// The bans that each of these is under.

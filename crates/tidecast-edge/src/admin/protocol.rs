@@ -66,6 +66,8 @@ pub(super) enum Request {
     Unrevoke { stamp: Stamp, revocations: Vec<Revocation> },
     /// [`Done`].
     Mark { marks: Vec<u64> },
+    /// [`Subjects`].
+    Subjects {},
     /// [`Standings`].
     Standings { subjects: Vec<Subject> },
     /// [`Done`].
@@ -146,6 +148,7 @@ impl Request {
             Self::Revoke { .. } | Self::Drain {} | Self::ContinueWithout { .. } => true,
             Self::Revocations { .. }
             | Self::Standings { .. }
+            | Self::Subjects {}
             | Self::ToDo {}
             | Self::Held {}
             | Self::Members {}
@@ -247,6 +250,11 @@ pub(super) struct LogEnd {
     pub seen: Seen,
     /// Whether a majority has vouched for that.
     pub is_current: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Subjects {
+    pub subjects: Vec<Subject>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use immutable_chunkmap::map::MapS;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::{EdgeId, ObjectId};
+use tidecast_wire::relay::RelayKey;
 
 use super::fact::{Ban, Lift, Lifted, Subject};
 
@@ -21,6 +22,9 @@ pub struct Ledger {
     accounts: MapS<String, Account>,
     /// The edges that records say were removed.
     pub removed_edges: BTreeSet<EdgeId>,
+    /// The relays that a map has ever dropped or narrowed.
+    #[serde(default)]
+    pub narrowed_relays: BTreeSet<RelayKey>,
 }
 
 /// What is known of one subject.
@@ -51,6 +55,14 @@ impl Ledger {
         }
     }
 
+    /// Every subject that it has a ban on, but for consoles.
+    pub fn subjects(&self) -> impl Iterator<Item = Subject> {
+        let banned = self.accounts.into_iter().filter(|(_, account)| !account.bans.is_empty());
+        (banned.filter_map(|(key, _)| subject(key)))
+            .chain(self.narrowed_relays.iter().map(|key| Subject::Network(Some(*key))))
+            .chain(self.removed_edges.iter().copied().map(Subject::Edge))
+    }
+
     /// Those of consoles, which can be very many, come after those of titles, keys and the map.
     pub fn lost_lifts(&self) -> impl Iterator<Item = (&Lifted, &Account)> {
         let accounts = self.accounts.into_iter().rev().map(|(_, account)| account);
@@ -63,6 +75,12 @@ fn key(subject: &Subject) -> String {
         Subject::Release(name) => format!("the release of {name}"),
         other => other.to_string(),
     }
+}
+
+fn subject(key: &str) -> Option<Subject> {
+    let name = |start| key.strip_prefix(start)?.parse().ok();
+    (name("the title ").map(Subject::Title).or(name("the release of ").map(Subject::Release)))
+        .or_else(|| key.strip_prefix("the token key ")?.parse().ok().map(Subject::TokenKey))
 }
 
 impl Account {
@@ -117,6 +135,7 @@ impl Account {
         }
         let rank = |lifted: &Lifted| match lifted.lift {
             Lift::Reschedule(_, time) => (lifted.is_sure, u64::MAX - time),
+            Lift::Publish(_, _, block_log2) => (lifted.is_sure, block_log2.is_some().into()),
             _ => (lifted.is_sure, lifted.undoes.len() as u64),
         };
         if self.lost.as_deref().is_none_or(|known| rank(known) < rank(&lifted)) {

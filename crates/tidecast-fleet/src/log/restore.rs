@@ -78,6 +78,7 @@ impl State {
     }
 
     fn drop_relay(&mut self, key: RelayKey) {
+        self.ledger.narrowed_relays.insert(key);
         let Some(map) = self.catalogue.network.as_deref() else { return };
         let rest = map.relays().iter().filter(|it| it.key != key && it.origin != Some(key));
         let map = map.clone().with_relays(rest.cloned().collect());

@@ -46,6 +46,11 @@ impl State {
         }
     }
 
+    /// Every subject that a ban is on, but for consoles and for bans that have no mark.
+    pub fn subjects(&self) -> Vec<Subject> {
+        self.ledger.subjects().collect()
+    }
+
     pub fn standing(&self, subject: &Subject) -> Standing {
         let mut account = self.account(subject);
         if let Subject::TokenKey(_) = subject {
@@ -164,6 +169,12 @@ impl State {
                     titles.iter().filter(|(other, it)| **other != name && !it.withdrawn);
                 let sharer = others.find(|(_, other)| other.shares_groups_with(&titles[&name]));
                 sharer.map_or(Ok(()), |(other, _)| Err(Rejection::GroupsTaken(other.clone())))
+            }
+            Edit::SetNetwork(next) => {
+                let narrowed =
+                    self.catalogue.network.iter().flat_map(|map| map.relays_narrowed_by(next));
+                self.ledger.narrowed_relays.extend(narrowed);
+                self.make(edit)
             }
             Edit::Withdraw(name) if self.reserved.contains_key(name) => Ok(()),
             Edit::Unrevoke(revocations) => {

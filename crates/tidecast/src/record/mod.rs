@@ -9,6 +9,7 @@
 
 mod change;
 mod recording;
+mod takeover;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};

@@ -60,14 +60,16 @@ fn the_newest_bans_of_every_admin_stand_and_advice_is_repeated_until_it_is_follo
     work.run("unrevoke --fleet fleet typo");
     assert!(work.run("restore --fleet ana").starts_with("Every change"));
 
+    work.run("revoke --fleet ana cheat");
     work.run("certificate revoke --fleet fleet admin-ana");
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
-    work.run("restore --fleet fleet");
+    let told = work.run("restore --fleet fleet");
+    assert!(told.contains("Withdrew recalled again"), "{told}");
+    assert_eq!(work.run("revocations --fleet fleet"), "cheat\nthief\n");
+    assert!(!work.run("token-key list --fleet fleet").contains(&stolen));
     work.refuse("restore --fleet ana", "restore --record");
     let told = work.run("restore --fleet fleet --record ana --resume");
-    assert!(told.contains("Withdrew recalled again"), "{told}");
-    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
-    assert!(!work.run("token-key list --fleet fleet").contains(&stolen));
+    assert!(!told.contains("To do") && told.contains("Revoked 1 console"), "{told}");
 }
 
 #[test]
@@ -218,4 +220,15 @@ fn an_admins_folder_of_another_fleet_is_refused() {
     work.run("certificate issue-admin --fleet old ana --dir ana");
     work.refuse("certificate issue-admin --fleet new ana --dir ana", "in this fleet");
     work.refuse("restore --fleet new --record ana", "another fleet's folder");
+}
+
+#[test]
+fn a_revoked_certificate_supersedes_no_other() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    let issued = work.run("certificate issue-admin --fleet fleet ana --dir mislaid");
+    let serial = issued.split([' ', ',']).nth(4).unwrap();
+    work.run(&format!("certificate revoke --fleet fleet {serial}"));
+    work.run("certificate revoke --fleet fleet --superseded");
+    work.run("list --fleet ana");
 }

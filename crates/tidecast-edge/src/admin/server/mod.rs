@@ -20,7 +20,7 @@ use tokio::time::timeout;
 
 use super::protocol::{
     Answer, Detail, Done, Failure, Held, Locked, Lockout, LogEnd, Network, Report, Request,
-    Revocations, Standings, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
+    Revocations, Standings, Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
 };
 use super::{EdgeReport, MAX_ADVICE, TitleStatus, VERSION};
 use crate::Stats;
@@ -211,6 +211,10 @@ impl Server {
             }
             Request::Unrevoke { stamp, revocations } => {
                 confirm(send, self.edit(stamp, Edit::Unrevoke(revocations))).await
+            }
+            Request::Subjects {} => {
+                let subjects = agreed(fleet.subjects().boxed()).await;
+                reply(send, subjects.map(|subjects| Subjects { subjects })).await
             }
             Request::Standings { subjects } => {
                 let standings = agreed(fleet.standings(&subjects).boxed()).await;
