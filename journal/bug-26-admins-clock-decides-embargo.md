@@ -4,4 +4,4 @@ The tester of the operator's commands ran `publish --release-in 30m` on a machin
 
 Commands took "now" from their own machine, and edges release by the median of theirs. Commands now ask the fleet. `--release-in` counts from the latest that the time can be, so that no embargo is short, and `0s` from the earliest, so that it releases at once. `list`, `status` and `token-key verify` go by the fleet's time too. `restore` sends every release time, and uses the clock only for its wording.
 
-It costs one more call. Test: `records::a_release_time_goes_by_the_edges_clocks`.
+It costs one more call. Test: `titles::tests::a_release_time_goes_by_the_edges_clocks`.

@@ -75,7 +75,7 @@ fn options(key: &TokenKey) -> String {
     let options = [
         Some(key.platform.as_ref().map_or("--no-platform".into(), |it| format!("--platform {it}"))),
         key.audience.as_deref().map(|it| format!("--audience {}", quoted(it))),
-        (key.audience.is_none() && key.issuer.is_some()).then(|| "--no-audience".into()),
+        key.audience.is_none().then(|| "--no-audience".into()),
         key.issuer.as_deref().map(|it| format!("--issuer {}", quoted(it))),
         key.title_prefix.as_ref().map(|it| format!("--title-prefix {}", quoted(it.as_str()))),
     ];

@@ -7,7 +7,7 @@ use clap::{ArgGroup, Args};
 use indicatif::DecimalBytes;
 use jiff::{SignedDuration, Timestamp};
 use tidecast_edge::admin::{
-    self, Client, Fact, Lift, PublishOptions, Published, Stage, Subject, TitleStatus,
+    self, Client, Fact, Lift, PublishOptions, Published, Stage, Subject, TimeOfDay, TitleStatus,
 };
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
@@ -167,14 +167,7 @@ impl Release {
             return Ok(None);
         }
         let clocks = client.time_of_day()?;
-        let now = Timestamp::try_from(clocks.earliest)?;
-        let time = match self.release_in.filter(|span| !span.0.is_zero()) {
-            Some(span) => Timestamp::try_from(clocks.latest)?.checked_add(span.0)?,
-            None => self.release_at.unwrap_or(now),
-        };
-        // Rounded up, so that nothing goes out early.
-        let rounding = time > now && time.subsec_nanosecond() > 0;
-        let seconds = time.as_second().max(0) as u64 + u64::from(rounding);
+        let (now, (time, seconds)) = (Timestamp::try_from(clocks.earliest)?, self.by(clocks)?);
         // Running a command again after the release is no slip.
         let has_it = |title: &TitleStatus| title.name == *name && title.release_at == Some(seconds);
         ensure!(
@@ -182,6 +175,18 @@ impl Release {
             "the release time {time} has passed. To release the title now, use --release-in 0s"
         );
         Ok(Some(seconds))
+    }
+
+    /// No embargo is shorter than was asked, and `0s` is none at all.
+    fn by(&self, clocks: TimeOfDay) -> Result<(Timestamp, u64)> {
+        let now = Timestamp::try_from(clocks.earliest)?;
+        let time = match self.release_in.filter(|span| !span.0.is_zero()) {
+            Some(span) => Timestamp::try_from(clocks.latest)?.checked_add(span.0)?,
+            None => self.release_at.unwrap_or(now),
+        };
+        // Rounded up, so that nothing goes out early.
+        let rounding = time > now && time.subsec_nanosecond() > 0;
+        Ok((time, time.as_second().max(0) as u64 + u64::from(rounding)))
     }
 }
 
@@ -247,4 +252,22 @@ pub fn held_until(release_at: Option<u64>, now: u64) -> Option<String> {
 fn parse_date(text: &str) -> Result<Timestamp, String> {
     text.parse()
         .map_err(|cause| format!("{cause}. Give the time zone too, as in 2030-06-01T09:00Z"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_release_time_goes_by_the_edges_clocks() {
+        let at = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
+        let clocks = TimeOfDay { earliest: at(1_000_500), latest: at(1_020_500) };
+        for (span, expected) in [(0, 1000), (60, 1081)] {
+            let release =
+                Release { release_at: None, release_in: Some(Span(Duration::from_secs(span))) };
+            assert_eq!(release.by(clocks).unwrap().1, expected);
+        }
+    }
 }

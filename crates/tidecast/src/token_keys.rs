@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::{Args, Subcommand};
+use clap::{ArgGroup, Args, Subcommand};
 use jiff::Timestamp;
 use tidecast_edge::admin::{Fact, Lift, Subject};
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
@@ -47,6 +47,7 @@ pub enum TokenKeys {
 }
 
 #[derive(Args)]
+#[command(group(ArgGroup::new("whose").multiple(true).args(["issuer", "no_platform"])))]
 pub struct Add {
     #[command(flatten)]
     fleet: FleetOption,
@@ -61,8 +62,8 @@ pub struct Add {
     /// The `aud` that their tokens must have
     #[arg(long, default_value = DEFAULT_AUDIENCE)]
     audience: String,
-    /// Take tokens that have no `aud`, from a service that can't add one
-    #[arg(long, conflicts_with = "audience", requires = "issuer")]
+    /// Take tokens that have no `aud`, from a service that can't add one, or from an earlier token.key
+    #[arg(long, conflicts_with = "audience", requires = "whose")]
     no_audience: bool,
     /// The `iss` that their tokens must have. Give it if others use the same keys
     #[arg(long)]

@@ -278,7 +278,7 @@ impl Client {
 
     /// Whether one console is revoked.
     pub fn is_revoked(&self, console: &ConsoleId) -> Result<bool, Error> {
-        Ok(self.standings(&[Subject::Console(console.clone())])?.iter().any(|it| it.is_revoked))
+        Ok(self.standings(&[Subject::Console(console.clone())])?.iter().any(|it| it.is_shut_out))
     }
 
     /// Undoes revocations that [`Self::revocations`] listed, and no later ones of the same consoles.

@@ -86,8 +86,8 @@ pub enum Lift {
 pub struct Standing {
     /// The bans that are in force. For a token key, every removal that there has been.
     pub bans: Vec<Ban>,
-    /// Whether it is a console that is kept out. It may be so with no ban left that a record stands by.
-    pub is_revoked: bool,
+    /// Whether it is a revoked console or a withdrawn title.
+    pub is_shut_out: bool,
     /// The index of its last edit.
     pub edited: u64,
 }

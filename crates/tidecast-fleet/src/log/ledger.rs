@@ -97,6 +97,11 @@ impl Account {
         self.bans.iter().any(|ban| ban.mark == mark)
     }
 
+    /// Some of the bans that lost lifts undid. Whoever makes such a lift again comes after them too.
+    pub fn undone(&self) -> impl Iterator<Item = Ban> {
+        self.undone.iter().take(MAX_BANS).map(|&mark| Ban { mark, until: None })
+    }
+
     pub fn is_within(&self, marks: &BTreeSet<u64>) -> bool {
         self.bans.iter().all(|ban| marks.contains(&ban.mark))
     }

@@ -52,17 +52,13 @@ impl State {
     }
 
     pub fn standing(&self, subject: &Subject) -> Standing {
-        let mut account = self.account(subject);
+        let (mut account, is_shut_out) = (self.account(subject), self.is_shut_out(subject));
         if let Subject::TokenKey(_) = subject {
             account.add(Ban { mark: UNMARKED, until: None });
         }
-        let is_revoked =
-            matches!(subject, Subject::Console(id) if self.catalogue.revoked.contains(id));
-        Standing {
-            bans: account.bans,
-            is_revoked,
-            edited: self.guard.last_edit(&subject.to_string()),
-        }
+        let undone = Vec::from_iter(account.undone().filter(|_| is_shut_out));
+        let edited = self.guard.last_edit(&subject.to_string());
+        Standing { bans: [account.bans, undone].concat(), is_shut_out, edited }
     }
 
     /// A subject that has no account may be under a ban that was made with no mark.
@@ -72,15 +68,17 @@ impl State {
                 Subject::Release(name) => self.binding(name).and_then(|(_, time)| time),
                 _ => None,
             };
-            let is_banned = match subject {
-                Subject::Console(id) => self.catalogue.revoked.contains(id),
-                Subject::Title(name) => {
-                    self.catalogue.titles.get(name).is_some_and(|t| t.withdrawn)
-                }
-                _ => until.is_some(),
-            };
+            let is_banned = until.is_some() || self.is_shut_out(subject);
             Account::under(is_banned.then_some(Ban { mark: UNMARKED, until }))
         })
+    }
+
+    fn is_shut_out(&self, subject: &Subject) -> bool {
+        match subject {
+            Subject::Console(id) => self.catalogue.revoked.contains(id),
+            Subject::Title(name) => self.catalogue.titles.get(name).is_some_and(|it| it.withdrawn),
+            _ => false,
+        }
     }
 
     fn make_once(&mut self, stamp: Stamp, edit: Edit, index: u64) -> Result<(), Rejection> {

@@ -8,6 +8,7 @@ pub mod epochs;
 pub mod founding;
 pub mod hold;
 pub mod membership;
+pub mod outgrown;
 pub mod reads;
 pub mod rejoin;
 pub mod reports;

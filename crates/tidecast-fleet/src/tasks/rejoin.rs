@@ -9,6 +9,7 @@ use tidecast_wire::ids::EdgeId;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::outgrown;
 use super::reads::lead_read;
 use super::reports::survey;
 use crate::error::{Error, edge_list};
@@ -54,6 +55,12 @@ pub async fn rejoin(node: Arc<Node>) {
         let wait = match verdict {
             Verdict::Certain => None,
             _ if reports.iter().all(|report| report.last.is_none()) => Some(Wait::Founding(absent)),
+            Verdict::NoMajority if outgrown::only_lacks_replaced(&node, &absent) => {
+                if absent.iter().all(|edge| given_up.contains(edge)) {
+                    outgrown::take_over(&node, &reports, &ever_had).await;
+                }
+                Some(Wait::Operator(absent))
+            }
             Verdict::NoMajority => Some(Wait::Majority(absent)),
             _ if absent.iter().all(|edge| given_up.contains(edge)) => None,
             Verdict::Doubtful => Some(Wait::Operator(absent)),

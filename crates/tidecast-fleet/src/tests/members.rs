@@ -6,7 +6,8 @@ use tidecast_trust::EdgeConfig;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
-use super::cluster::{Cluster, edge_spec, until};
+use super::cluster::{Cluster, edge_spec, name, until};
+use super::contradictions::until_waiting_for;
 use crate::{Error, Rejection, Service};
 
 /// Adds an edge that only its own config and the log know of.
@@ -133,4 +134,38 @@ async fn a_new_console_address_in_an_edges_config_reaches_the_catalogue() {
     cluster.configs.get_mut(&1).unwrap().console_address = moved;
     cluster.run([1]).await;
     until("edge 0 knows the new address", || cluster.catalogue(0).edges[&EdgeId(1)] == moved).await;
+}
+
+#[tokio::test]
+async fn a_backup_from_before_most_edges_were_replaced_goes_on_at_the_operators_word() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.revoke(0, &["thief"]).await.unwrap();
+    cluster.settle().await;
+    let backup = cluster.back_up();
+    cluster.stop([0, 1, 2]).await;
+    for (old, new) in [(1, 3), (2, 4)] {
+        cluster.dir.put_edge(EdgeId(new), &edge_spec()).unwrap();
+        cluster.dir.remove_edge(EdgeId(old)).unwrap();
+    }
+    for edge in [0, 3, 4] {
+        let config = EdgeConfig::load(cluster.dir.edge_config_path(EdgeId(edge))).unwrap();
+        cluster.configs.insert(edge, config);
+    }
+    cluster.restore(&[0], &backup);
+    cluster.run([0, 3, 4]).await;
+    until_waiting_for(&cluster, 0, "continue-without 1 2").await;
+    cluster.edge(0).continue_without(vec![EdgeId(1), EdgeId(2)]).await.unwrap();
+    cluster.settle().await;
+    assert_eq!(cluster.edge(4).status().voters, [0, 3, 4].map(EdgeId));
+    assert!(cluster.catalogue(4).held && cluster.catalogue(4).revoked.contains(&name("thief")));
+}
+
+#[tokio::test]
+async fn an_edge_whose_config_is_old_does_not_go_on_without_the_majority_that_was_added() {
+    let mut cluster = grown_without_its_founder().await;
+    cluster.stop([1, 2]).await;
+    cluster.run([0]).await;
+    until_waiting_for(&cluster, 0, "to make a majority").await;
+    let order = cluster.edge(0).continue_without(vec![EdgeId(1), EdgeId(2)]).await;
+    assert!(matches!(order, Err(Error::NotWaitingFor(_))));
 }

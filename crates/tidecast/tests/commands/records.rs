@@ -3,8 +3,6 @@
 use std::fs;
 use std::path::PathBuf;
 
-use rustix::process::Signal;
-
 use crate::backups::while_stopped;
 use crate::harness::Workdir;
 use crate::relays::LINKS;
@@ -186,22 +184,6 @@ fn an_interrupted_command_can_be_run_again_and_undoes_no_newer_one() {
 }
 
 #[test]
-fn a_release_time_goes_by_the_edges_clocks() {
-    let (work, mut up) = Workdir::with_fleet();
-    assert!(up.stop(Signal::INT).success());
-    fs::write(work.path("offset"), "3600").unwrap();
-    let setting = format!("1i wall_clock_offset_file = {:?}", work.path("offset"));
-    for edge in 0..3 {
-        work.tool("sed", &["-i", &setting, &format!("fleet/edge-{edge}/edge.toml")]);
-    }
-    let _up = work.start_fleet();
-    work.write("patch", 1000);
-    work.run("publish --fleet fleet patch --name patch --release-in 30m");
-    work.refuse("get --fleet fleet patch -o copy", "not released");
-    assert_eq!(work.run("reschedule --fleet fleet patch --release-in 0s"), "patch is released\n");
-}
-
-#[test]
 fn a_named_admin_sends_nothing_to_an_edge_that_the_owner_has_revoked() {
     let (work, _up) = Workdir::with_fleet();
     work.run("certificate issue-admin --fleet fleet ana --dir ana");
@@ -231,4 +213,18 @@ fn a_revoked_certificate_supersedes_no_other() {
     work.run(&format!("certificate revoke --fleet fleet {serial}"));
     work.run("certificate revoke --fleet fleet --superseded");
     work.run("list --fleet ana");
+}
+
+#[test]
+fn an_edge_that_was_removed_after_the_backup_is_removed_again() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    work.run("remove-edge --fleet ana 2");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data; cp -a $backup $data");
+    let told = work.run("restore --fleet fleet --record ana --resume");
+    assert!(told.contains("Removed edge 2 again"), "{told}");
+    work.run("remove-edge --fleet fleet 2");
+    assert_eq!(work.status()["voters"], serde_json::json!([0, 1]));
+    assert_eq!(work.status()["edges"].as_array().unwrap().len(), 2);
 }

@@ -1,0 +1,54 @@
+//! Going on from a log that is so old that most of its voters have since been replaced.
+//!
+//! Raft changes its members only with a quorum, and this log will never have one again. So on the operator's
+//! word, the edge with the longest log writes the change itself, as if a leader had sent it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use openraft::EntryPayload;
+use openraft::raft::AppendEntriesRequest;
+use tidecast_wire::ids::EdgeId;
+
+use crate::log::command::{Command, HoldReason};
+use crate::log::types::{DiskId, Entry, LogId, Membership, NOBODY, NodeId, Vote};
+use crate::node::Node;
+use crate::recovery::survey::{Report, draw_fence, newest};
+
+/// Whether the config shows that every absent edge has left the fleet, so that they can't be one of their own.
+///
+/// IDs only rise. A config that lacks an edge and lists no higher one may just be from before that was added.
+pub fn only_lacks_replaced(node: &Node, absent: &[EdgeId]) -> bool {
+    let highest = node.configured.keys().next_back();
+    absent.iter().all(|edge| !node.configured.contains_key(edge) && Some(edge) < highest)
+}
+
+/// If this edge is the one to do it, holds the fleet and becomes its only voter, with the other edges joining.
+pub async fn take_over(node: &Node, reports: &[Report], ever_had: &BTreeSet<EdgeId>) -> Option<()> {
+    let Report { last, membership, .. } = newest(reports);
+    let longest = reports.iter().filter(|report| report.last == *last);
+    longest.map(|report| report.id).min().filter(|first| *first == node.id)?;
+
+    let mut members = BTreeMap::new();
+    for (&edge, addresses) in &node.configured {
+        let answered = reports.iter().map(|report| report.id).find(|id| id.edge == edge);
+        let was_removed =
+            ever_had.contains(&edge) && membership.nodes().all(|(member, _)| member.edge != edge);
+        if !was_removed {
+            members
+                .insert(answered.unwrap_or(NodeId { edge, disk: DiskId::default() }), *addresses);
+        }
+    }
+    let members = Membership::new(vec![[node.id].into()], members).ok()?;
+    let since_2026 = node.mesh.clocks.wall.since_origin(tidecast_net::now());
+    let vote = Vote::new_committed(draw_fence(reports, since_2026)?, NOBODY);
+    let hold = EntryPayload::Normal(Command::HoldFor(HoldReason::LostDisks).encode());
+    let entries = (last.as_ref()?.index + 1..).zip([hold, EntryPayload::Membership(members)]);
+    let entries = entries
+        .map(|(index, payload)| Entry { log_id: LogId::new(vote.leader_id, index), payload })
+        .collect();
+    tracing::warn!(
+        "most of this log's voters have been replaced; carrying on with the configured edges"
+    );
+    let request = AppendEntriesRequest { vote, prev_log_id: *last, entries, leader_commit: None };
+    node.raft.append_entries(request).await.ok().map(drop)
+}

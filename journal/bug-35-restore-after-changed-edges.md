@@ -1,0 +1,13 @@
+# Bug 35: after a change of edges, a restore could not be finished
+
+The tester of the operator's commands found three forms.
+
+**One edge was replaced after the backup.** The restored log had the old edge as a voter, and `remove-edge` looked for it in `fleet.toml` and refused. It now asks the log. A removal is also recorded, so `restore` makes it again by itself, unless that edge answers and may have a title's last copy. It advises `add-edge` for each edge of the folder that the log has never had. Revoking a removed edge's certificate was considered, but its backup could then never be restored.
+
+**Two of three were replaced.** The log's voters could never make a majority, and Raft changes its members only with one. The design had the edge edit its store and restart Raft. It is simpler to hand its own Raft two entries as if a leader with a fresh fence had sent them: a hold, and a membership in which it alone votes. `continue-without` now does that.
+
+The first rule for when that is allowed was wrong, and would have split a fleet. It took any absent voter that the config does not list for a replaced one, but most configs are older than the fleet: a founder that is cut off from two edges that were added later would have been advised to go on alone. IDs only rise, so the config must also list a higher one. A backup from before a fleet only lost its highest edges, and most of its voters with them, is therefore still stuck.
+
+**Another admin removed an edge.** The owner's folder still listed it, so a start from empty disks waited for it. `status` now warns of that, and `remove-edge` brings the folder up to date.
+
+Tests: `members::a_backup_from_before_most_edges_were_replaced_goes_on_at_the_operators_word`, `members::an_edge_whose_config_is_old_does_not_go_on_without_the_majority_that_was_added` and `records::an_edge_that_was_removed_after_the_backup_is_removed_again`.
