@@ -67,7 +67,7 @@ fn the_newest_bans_of_every_admin_stand_and_advice_is_repeated_until_it_is_follo
     assert!(!work.run("token-key list --fleet fleet").contains(&stolen));
     work.refuse("restore --fleet ana", "restore --record");
     let told = work.run("restore --fleet fleet --record ana --resume");
-    assert!(!told.contains("To do") && told.contains("Revoked 1 console"), "{told}");
+    assert!(!told.contains("unrevoke") && told.contains("Revoked 1 console"), "{told}");
 }
 
 #[test]
