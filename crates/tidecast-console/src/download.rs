@@ -18,11 +18,14 @@ use crate::storage::Settings;
 use crate::streams::Streams;
 use crate::{
     BlockReader, BlockSet, ConsoleProfile, Control, Event, Layout, Line, Name, ObjectId, Progress,
-    ProvenBlock, Refusal, Sink, SinkError, TimeSpent, Tokens,
+    ProvenBlock, Refusal, Sink, SinkError, TimeSpent, Tokens, Wait,
 };
 
 /// With this many threads, a decode waits for even a fast disk.
 const MOST_THREADS: usize = 4;
+
+/// A slow disk needs several seconds to read a title of this length.
+const SLOW_TO_CHECK: u64 = 256 << 20;
 
 /// What to download, and as whom.
 pub struct Options {
@@ -210,7 +213,14 @@ impl Download {
         events: &mut dyn FnMut(Event),
     ) -> Result<Summary, Error> {
         let mut summary = self.fetch(sink, events)?;
-        while !sink.confirm()? {
+        let confirm = |sink: &mut dyn Sink, events: &mut dyn FnMut(Event), layout: Layout| {
+            // A sink may read all of it back, and no event can be told from this thread meanwhile.
+            if layout.length() > SLOW_TO_CHECK {
+                events(Event::Waiting(Wait::Storage));
+            }
+            sink.confirm()
+        };
+        while !confirm(sink, events, summary.layout)? {
             let more = self.fetch(sink, events)?;
             summary.layout = more.layout;
             summary.progress = Progress {

@@ -146,9 +146,7 @@ impl Storage {
     }
 
     pub fn inventory(&self) -> Inventory {
-        let spans = self.scratch.iter().flat_map(|scratch| {
-            (0..self.coding.generations()).flat_map(|generation| scratch.changed_spans(generation))
-        });
+        let spans = self.scratch.iter().flat_map(|scratch| scratch.all_changed_spans());
         let changed = spans.flat_map(|span| self.coding.blocks_in(span)).collect();
         Inventory { holdings: self.holdings(), changed, takes_rows: self.takes_rows() }
     }

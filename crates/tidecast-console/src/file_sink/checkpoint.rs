@@ -337,6 +337,10 @@ impl Scratch for CheckpointedScratch {
         self.file.changed_spans(generation)
     }
 
+    fn all_changed_spans(&self) -> Vec<u32> {
+        self.file.all_changed_spans()
+    }
+
     fn make_room(&self, _: Generation) -> io::Result<()> {
         let is_tight = self.shared.data.free_bytes()? < TIGHT_BYTES;
         self.shared.await_frees(if is_tight { 0 } else { self.most_doubles });

@@ -209,9 +209,7 @@ impl FileSink {
         self.held.want(Some(layout.object()));
         self.state = State::Open(*layout);
         self.checkpoints.bypass_cache(page_cache::is_too_large(layout.length()));
-        if Room::of(self.partial.file())?.plan(self.demand(layout, self.partial.taken()))
-            == Plan::Refuse
-        {
+        if !self.fits(layout)? {
             return Err(ErrorKind::StorageFull.into());
         }
         self.size_files(layout).or_else(|error| {
@@ -225,6 +223,16 @@ impl FileSink {
         })?;
         self.start_writer(*layout);
         self.destination.sync_folder()
+    }
+
+    fn fits(&self, layout: &Layout) -> io::Result<bool> {
+        let demand = self.demand(layout, self.partial.taken());
+        let fits = || Room::of(self.partial.file()).map(|room| room.plan(demand) != Plan::Refuse);
+        if fits()? {
+            return Ok(true);
+        }
+        room::settle(self.partial.file());
+        fits()
     }
 
     fn size_files(&self, layout: &Layout) -> io::Result<()> {

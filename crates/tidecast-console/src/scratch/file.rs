@@ -110,8 +110,7 @@ impl ScratchFile {
         if let Some(decoded) = need.decoded.filter(|it| self.can_punch && self.bytes_of(*it) > 0) {
             return self.discard(decoded).map(|()| true);
         }
-        // Some file systems count freed room only once they have committed that.
-        let _only_sharpens_the_count = rustix::fs::syncfs(self.rows.file.file());
+        room::settle(self.rows.file.file());
         if !self.is_in_the_way(need)? {
             return Ok(false);
         }
@@ -203,7 +202,13 @@ impl Scratch for ScratchFile {
     }
 
     fn changed_spans(&self, generation: Generation) -> Vec<u32> {
-        self.rows.changed_spans(generation)
+        self.rows.prepare_to_decode();
+        self.rows.changed_spans(generation).collect()
+    }
+
+    fn all_changed_spans(&self) -> Vec<u32> {
+        let generations = 0..Coding::new(&self.layout).generations();
+        generations.flat_map(|generation| self.rows.changed_spans(generation)).collect()
     }
 
     fn make_way(&self, need: &Need) -> io::Result<bool> {

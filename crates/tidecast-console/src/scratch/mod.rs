@@ -112,9 +112,14 @@ pub trait Scratch: Send + Sync {
     }
 
     /// The spans of a generation that have changed since the version of its old rows, whose ids
-    /// have [`OLD_ROW`](tidecast_wire::code::OLD_ROW) set.
+    /// have [`OLD_ROW`](tidecast_wire::code::OLD_ROW) set. A decode asks this first, on its own thread.
     fn changed_spans(&self, generation: Generation) -> Vec<u32> {
         let _ = generation;
+        Vec::new()
+    }
+
+    /// Those spans of every generation, which unicast then brings before any others.
+    fn all_changed_spans(&self) -> Vec<u32> {
         Vec::new()
     }
 

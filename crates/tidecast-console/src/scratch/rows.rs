@@ -399,13 +399,16 @@ impl Rows {
         self.file.sync()
     }
 
-    pub fn changed_spans(&self, generation: Generation) -> Vec<u32> {
-        // A decode asks this first, before it takes its memory.
-        if self.later_write_len.get().is_none() && lock(&self.last_flush).is_some() {
+    /// Frees memory before the first decode takes its own.
+    pub fn prepare_to_decode(&self) {
+        if self.later_write_len.get().is_none() {
             let _the_next_write_reports_a_failure = self.shrink_tails();
         }
+    }
+
+    pub fn changed_spans(&self, generation: Generation) -> impl Iterator<Item = u32> {
         let changed = lock(&self.regions[generation as usize]).tally.changed;
-        hotfix::spans_in(&self.coding, generation, changed).collect()
+        hotfix::spans_in(&self.coding, generation, changed)
     }
 
     pub fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
@@ -448,7 +451,6 @@ impl Rows {
         threads: &Threads<'_>,
         each: &EachBatch<'_>,
     ) -> io::Result<()> {
-        self.later_write_len.get_or_init(|| share_of(GATHERED, self.regions.len()));
         let pieces = Mutex::new(self.pieces(generation)?.into_iter());
         threads(&|buffer| {
             while let Some(piece) = { lock(&pieces).next() } {
