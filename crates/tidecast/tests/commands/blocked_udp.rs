@@ -60,6 +60,24 @@ fn a_home_that_blocks_udp_in_any_way_completes_from_its_edge_and_is_checked_like
 }
 
 #[test]
+fn a_gateway_in_a_home_that_blocks_udp_keeps_up_with_many_names() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let names = Vec::from_iter((0..24).map(|number| format!("file-{number}")));
+        names.iter().for_each(|name| drop(work.publish(name, 100)));
+        bridge.on_new_host(11, || {
+            block_udp();
+            let gateway = &Gateway::start(&work, "");
+            std::thread::scope(|scope| {
+                for name in &names {
+                    scope.spawn(move || assert_eq!(gateway.status(name), 200));
+                }
+            });
+        });
+    });
+}
+
+#[test]
 fn a_download_goes_on_when_udp_is_blocked_and_returns_to_its_channels_afterwards() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "1GB");

@@ -73,7 +73,7 @@ impl<'a> Gateway<'a> {
         blake3::hash(&self.request(path, &[]).body).to_string()
     }
 
-    fn status(&self, path: &str) -> u16 {
+    pub fn status(&self, path: &str) -> u16 {
         self.request(path, &["--head"]).status
     }
 
