@@ -174,7 +174,8 @@ impl Get {
                     meter.say(&format!("Resuming with {} already on disk", DecimalBytes(held)));
                 }
                 Ok(News::Event(Event::Refused { reason: Some(why), retry_after }))
-                    if retry_after == Some(Duration::ZERO) && why.needs_another_token() =>
+                    if retry_after == Some(Duration::ZERO)
+                        && (why.needs_another_token() || why == Refusal::TokenNotYetValid) =>
                 {
                     meter.say(&format!("Trying again with the newest token not yet refused: {why}"))
                 }
