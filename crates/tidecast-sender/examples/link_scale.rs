@@ -24,7 +24,7 @@ use tidecast_wire::message::{Measurements, Message, Notice, Request, ToConsole};
 use tidecast_wire::network_map::{Description, Link, NetworkMap, Prefix};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::secret::Secret;
-use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::time::{FleetTime, Time, TimeOfDay};
 use tidecast_wire::token::Claims;
 
 const EDGES: usize = 24;
@@ -248,8 +248,8 @@ impl Connections for Consoles {
         token.parse().ok().map(Claims::unlimited)
     }
 
-    fn wall_clock(&self) -> u64 {
-        0
+    fn time_of_day(&self) -> TimeOfDay {
+        TimeOfDay { earliest: 0, latest: 0 }
     }
 }
 

@@ -54,3 +54,12 @@ point_in_time! {
     /// A reading of the clock that the fleet shares. Key epochs start and end by it.
     FleetTime
 }
+
+/// The bounds of the present time, in seconds since 1970.
+#[derive(Clone, Copy, Debug)]
+pub struct TimeOfDay {
+    /// Titles are released by this, and tokens become valid.
+    pub earliest: u64,
+    /// Tokens expire by this.
+    pub latest: u64,
+}

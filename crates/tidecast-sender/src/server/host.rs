@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::message::{ToConsole, ToEdge};
 use tidecast_wire::receipt::Receipt;
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{Time, TimeOfDay};
 use tidecast_wire::token::Claims;
 
 use super::connection_table::ConnectionTable;
@@ -20,6 +20,11 @@ pub trait Host {
     fn check_receipt(&self, _receipt: Receipt) {}
     /// Seconds since 1970, for tokens and release times. It is asked often, so it must be cheap.
     fn wall_clock(&self) -> u64;
+
+    /// How many seconds later than [`Self::wall_clock`] the time may be, when the fleet's clocks disagree.
+    fn clock_doubt(&self) -> u64 {
+        0
+    }
     /// Whether the catalogue is known to be recent. If not, the edge admits nobody and sends no unicast.
     fn is_current(&self) -> bool {
         true
@@ -119,8 +124,9 @@ impl Connections for Hosted<'_> {
         self.host.check_receipt(receipt);
     }
 
-    fn wall_clock(&self) -> u64 {
-        self.host.wall_clock()
+    fn time_of_day(&self) -> TimeOfDay {
+        let earliest = self.host.wall_clock();
+        TimeOfDay { earliest, latest: earliest + self.host.clock_doubt() }
     }
 
     fn is_current(&self) -> bool {

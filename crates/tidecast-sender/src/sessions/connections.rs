@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::message::ToConsole;
 use tidecast_wire::receipt::Receipt;
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{Time, TimeOfDay};
 use tidecast_wire::token::Claims;
 
 /// A connection's place at a session table. Keep them small: they index a vector.
@@ -49,7 +49,7 @@ pub trait Connections {
     /// See [`Host::check_receipt`](crate::Host::check_receipt).
     fn check_receipt(&self, _receipt: Receipt) {}
     /// See [`Host::wall_clock`](crate::Host::wall_clock).
-    fn wall_clock(&self) -> u64;
+    fn time_of_day(&self) -> TimeOfDay;
     /// See [`Host::is_current`](crate::Host::is_current).
     fn is_current(&self) -> bool {
         true

@@ -11,6 +11,7 @@ use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayKey;
+use tidecast_wire::time::TimeOfDay;
 use tidecast_wire::token::{
     Claims, EXPIRY_WARNING, Fingerprint, LONGEST_LIFE, TokenKeys, token_mark,
 };
@@ -64,7 +65,8 @@ impl Identity {
             });
         }
         let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
-        claims.check_time(connections.wall_clock())?;
+        let TimeOfDay { earliest, latest } = connections.time_of_day();
+        claims.check_time(latest).and(claims.check_time(earliest))?;
         claims.check_title(&name)?;
         let Claims { console, key, expires, .. } = claims;
         Ok(Self {
@@ -105,14 +107,15 @@ impl Identity {
 
     /// Tells the console that `token`, which it has just shown, is good, and for how long.
     pub fn confirm(&self, token: &str, session_id: SessionId, connections: &mut dyn Connections) {
-        let left = Duration::from_secs(self.expires.saturating_sub(connections.wall_clock()));
+        let left =
+            Duration::from_secs(self.expires.saturating_sub(connections.time_of_day().latest));
         let accepted =
             Notice::TokenAccepted { mark: token_mark(token), left: left.min(LONGEST_LIFE) };
         connections.tell(session_id, &ToConsole::Own(accepted));
     }
 
-    /// Whether its token is still good, at this many seconds since 1970.
-    pub fn check(&self, catalogue: &Catalogue, wall_clock: u64) -> Result<(), Refusal> {
+    /// Whether its token is still good.
+    pub fn check(&self, catalogue: &Catalogue, time: TimeOfDay) -> Result<(), Refusal> {
         let (key, then) = match &self.voucher {
             Voucher::TokenKey(key, then) => (key, then),
             Voucher::Map(key) => return relay_for(**key, &self.name, catalogue).map(drop),
@@ -124,7 +127,7 @@ impl Identity {
         };
         if catalogue.token_keys.as_ref().is_some_and(has_changed) {
             Err(Refusal::BadToken)
-        } else if wall_clock >= self.expires {
+        } else if time.latest >= self.expires {
             Err(Refusal::TokenExpired)
         } else {
             Ok(())
@@ -137,8 +140,8 @@ impl Identity {
     }
 
     /// Warns of its token's expiry when that is due, and gives it each new receipt.
-    pub fn tell_news(&mut self, catalogue: &Catalogue, wall_clock: u64, tell: Tell<'_>) {
-        let left = self.expires.saturating_sub(wall_clock);
+    pub fn tell_news(&mut self, catalogue: &Catalogue, time: TimeOfDay, tell: Tell<'_>) {
+        let left = self.expires.saturating_sub(time.latest);
         if left <= WARNING_SECONDS && !std::mem::replace(&mut self.is_warned, true) {
             tell(ToConsole::Own(Notice::TokenExpiring(Duration::from_secs(left))));
         }

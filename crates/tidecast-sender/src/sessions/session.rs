@@ -15,7 +15,7 @@ use tidecast_wire::pacer::Pacer;
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{Time, TimeOfDay};
 
 use super::admission::{edges, released, standing};
 use super::connections::{Connections, SessionId, Tell};
@@ -172,11 +172,11 @@ impl Session {
 
     /// Whether the console may still be served on this connection. Check this before anything that
     /// can send a key.
-    pub fn standing(&mut self, context: Context<'_>, wall_clock: u64) -> Result<(), Refusal> {
+    pub fn standing(&mut self, context: Context<'_>, time: TimeOfDay) -> Result<(), Refusal> {
         let title = standing(context.moment, context.fleet_view, &self.identity)?;
-        self.identity.check(context.moment.catalogue, wall_clock)?;
+        self.identity.check(context.moment.catalogue, time)?;
         if title.release_at != self.release_at {
-            released(title, &self.identity, wall_clock)?;
+            released(title, &self.identity, time.earliest)?;
             self.release_at = title.release_at;
         }
         if self.place.is_lost() { Err(Refusal::Superseded) } else { Ok(()) }

@@ -235,7 +235,7 @@ impl SessionTable {
                 return;
             }
             (Some(Entry::Admitted(session)), message) => {
-                session.standing(context, connections.wall_clock()).and_then(|()| {
+                session.standing(context, connections.time_of_day()).and_then(|()| {
                     session
                         .hear(message, context, &mut |reply| connections.tell(session_id, &reply))
                 })
@@ -273,7 +273,7 @@ impl SessionTable {
             Some(Some(Entry::Waiting(waiter, _)))
                 if matches!(reason, Refusal::UnknownTitle | Refusal::NotReleased) =>
             {
-                let wait = waiter.left(connections.wall_clock()).min(2 * WAITING_REPORTS);
+                let wait = waiter.left(connections.time_of_day()).min(2 * WAITING_REPORTS);
                 millis.end += wait.as_millis() as u64;
                 millis.start += wait.as_millis() as u64 / 2;
             }
@@ -379,7 +379,7 @@ impl SessionTable {
         connections: &dyn Connections,
     ) -> Result<&'a Arc<Title>, Refusal> {
         let title = standing(moment, &self.fleet_view, identity)?;
-        released(title, identity, connections.wall_clock())?;
+        released(title, identity, connections.time_of_day().earliest)?;
         if self.fleet_view.sources.contains_key(&title.number) && blocks.holds(&title.layout) {
             Ok(title)
         } else if self.shared.stats.faults.is_lost(&identity.name) {
@@ -429,9 +429,9 @@ impl SessionTable {
     ) {
         let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
-        let wall_clock = connections.wall_clock();
+        let time = connections.time_of_day();
         if self.shared.stats.waiting.get() > 0 {
-            self.outlook = Outlook::new((moment, wall_clock), (&self.shared, &self.fleet_view));
+            self.outlook = Outlook::new((moment, time), (&self.shared, &self.fleet_view));
         }
         self.offers = if self.has_backlog { 0 } else { TURNS_AT_ONCE };
         for _ in 0..(self.entries.len() as f64 * share).ceil() as usize {
@@ -441,7 +441,7 @@ impl SessionTable {
                 self.silence.end_sweep(moment.now);
             }
             if let Some(Entry::Waiting(_, rest)) = &self.entries[session_id]
-                && rest.lasts(self.outlook, wall_clock)
+                && rest.lasts(self.outlook, time)
             {
                 continue;
             }
@@ -469,7 +469,7 @@ impl SessionTable {
         match &mut self.entries[session_id] {
             Some(Entry::Waiting(waiter, rest)) => {
                 let (at, address) =
-                    ((moment, connections.wall_clock()), address_of(session_id, connections));
+                    ((moment, connections.time_of_day()), address_of(session_id, connections));
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
                 if !waiter.review(at, (&self.shared, &self.fleet_view), tell)? {
                     *rest = waiter.rest(self.outlook);
@@ -488,14 +488,14 @@ impl SessionTable {
             Some(Entry::Admitted(session)) => {
                 let context =
                     Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
-                let (address, wall_clock) =
-                    (address_of(session_id, connections), connections.wall_clock());
-                session.standing(context, wall_clock)?;
+                let (address, time) =
+                    (address_of(session_id, connections), connections.time_of_day());
+                session.standing(context, time)?;
                 if may_be_stale(&self.fleet_view, connections) && !session.grants.is_member() {
                     return Err(Refusal::NoQuorum);
                 }
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
-                session.identity.tell_news(moment.catalogue, wall_clock, tell);
+                session.identity.tell_news(moment.catalogue, time, tell);
                 // Multiples of the golden ratio spread evenly, however many there are.
                 let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
                 session.review(turn, context, tell);

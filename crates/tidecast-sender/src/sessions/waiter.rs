@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidecast_wire::message::{Notice, Release, ToConsole};
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{Time, TimeOfDay};
 
 use super::admission::{keeps_members, released, standing};
 use super::connections::Tell;
@@ -42,12 +42,12 @@ pub(super) struct Outlook(u64);
 
 impl Outlook {
     pub fn new(
-        (moment, wall_clock): (Moment<'_>, u64),
+        (moment, time): (Moment<'_>, TimeOfDay),
         (shared, fleet_view): (&SharedState, &FleetView),
     ) -> Self {
         let (catalogue, mut digest) = (moment.catalogue, DefaultHasher::new());
         for title in catalogue.titles.values() {
-            (title.withdrawn, title.release_at.filter(|at| wall_clock < *at)).hash(&mut digest);
+            (title.withdrawn, title.release_at.filter(|at| time.earliest < *at)).hash(&mut digest);
         }
         (catalogue.revoked.len(), catalogue.receipt.map(|it| it.mark)).hash(&mut digest);
         (keeps_members(moment, fleet_view).is_ok(), has_room(shared)).hash(&mut digest);
@@ -58,8 +58,8 @@ impl Outlook {
 }
 
 impl Rest {
-    pub fn lasts(self, outlook: Outlook, wall_clock: u64) -> bool {
-        self.outlook == outlook && wall_clock < self.until
+    pub fn lasts(self, outlook: Outlook, time: TimeOfDay) -> bool {
+        self.outlook == outlook && time.latest < self.until
     }
 }
 
@@ -85,16 +85,16 @@ impl Waiter {
     /// can wait here no longer.
     pub fn review(
         &mut self,
-        (moment, wall_clock): (Moment<'_>, u64),
+        (moment, time): (Moment<'_>, TimeOfDay),
         (shared, fleet_view): (&SharedState, &FleetView),
         tell: Tell<'_>,
     ) -> Result<bool, Refusal> {
-        self.identity.check(moment.catalogue, wall_clock)?;
+        self.identity.check(moment.catalogue, time)?;
         if self.place.is_lost() {
             return Err(Refusal::Superseded);
         }
         let (reason, at) = match standing(moment, fleet_view, &self.identity) {
-            Ok(title) if released(title, &self.identity, wall_clock).is_ok() => {
+            Ok(title) if released(title, &self.identity, time.earliest).is_ok() => {
                 // It asks for nothing, so an edge that has no time for it must say so unasked.
                 let waited = moment.now - *self.due_since.get_or_insert(moment.now);
                 return if waited < HELLO_PATIENCE { Ok(true) } else { Err(Refusal::Overloaded) };
@@ -106,10 +106,10 @@ impl Waiter {
         self.due_since = None;
         if self.told.replace(at) != Some(at) {
             shared.stats.count_refusal(reason);
-            let release = |at| Release { at, left: Duration::from_secs(at - wall_clock) };
+            let release = |at| Release { at, left: Duration::from_secs(at - time.earliest) };
             tell(ToConsole::Own(Notice::Wait(at.map(release))));
         }
-        self.identity.tell_news(moment.catalogue, wall_clock, tell);
+        self.identity.tell_news(moment.catalogue, time, tell);
         if has_room(shared) { Ok(false) } else { Err(reason) }
     }
 
@@ -127,8 +127,8 @@ impl Waiter {
     }
 
     /// How long its title is still held back, as far as it has been told.
-    pub fn left(&self, wall_clock: u64) -> Duration {
-        let seconds = |at: u64| Duration::from_secs(at.saturating_sub(wall_clock));
+    pub fn left(&self, time: TimeOfDay) -> Duration {
+        let seconds = |at: u64| Duration::from_secs(at.saturating_sub(time.earliest));
         self.told.flatten().map_or(Duration::MAX, seconds)
     }
 }

@@ -14,7 +14,7 @@ use tidecast_wire::message::{
 };
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayNotice;
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{Time, TimeOfDay};
 use tidecast_wire::token::Claims;
 
 use crate::{Edge, moment, title_name};
@@ -46,6 +46,7 @@ pub struct Transcript {
     /// What tokens say. Any other text is a token for that identity, with no limits.
     pub tokens: BTreeMap<&'static str, Claims>,
     pub wall_clock: u64,
+    pub clock_doubt: u64,
     pub is_stale: bool,
     /// The channel that was last announced.
     pub channel: Option<ChannelId>,
@@ -126,8 +127,8 @@ impl Connections for Transcript {
         self.tokens.get(token).cloned().or(token.parse().ok().map(Claims::unlimited))
     }
 
-    fn wall_clock(&self) -> u64 {
-        self.wall_clock
+    fn time_of_day(&self) -> TimeOfDay {
+        TimeOfDay { earliest: self.wall_clock, latest: self.wall_clock + self.clock_doubt }
     }
 
     fn is_current(&self) -> bool {

@@ -135,3 +135,11 @@ fn an_edge_that_is_not_current_passes_no_judgement_on_a_new_token() {
     let unknown = Request::RenewToken(String::new());
     assert_eq!(shard.say(0, unknown), [Told::Refused(Refusal::NoQuorum)]);
 }
+
+#[test]
+fn a_members_token_expires_by_the_later_clock_of_a_dispute_that_began_after_its_admission() {
+    let mut shard = member();
+    shard.transcript.clock_doubt = 100;
+    assert_eq!(shard.say(0, Request::Join(0)), [Told::Refused(Refusal::TokenExpired)]);
+    assert_gets_nothing_more(&mut shard);
+}

@@ -1,0 +1,11 @@
+# Bug 113: a URL with an IPv6 address can't be published through a proxy
+
+**Found by** the tester of the clients and connectors. **It is open.**
+
+**How it showed.** `publish https://[2001:db8::99]:8443/dlc.bin` with `HTTPS_PROXY` set failed with "Invalid Server Name" until its timeout. Nothing was published. curl got through, and so did `publish` with no proxy.
+
+**Cause.** reqwest 0.13.6, the newest release, gives TLS the URL's host with its brackets when it has tunnelled through a proxy (`connect_via_proxy` in its `connect.rs`). It has no setting for that name.
+
+**Why it is open.** The fix belongs in reqwest. Carrying a patched copy, or a second HTTP client, is out of proportion to a clear failure that a host name avoids.
+
+**Test.** `tests/known-issues/clients/ipv6-url-fails-through-proxy.py`.
