@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use openraft::rt::WatchReceiver;
@@ -62,6 +63,8 @@ pub async fn follow_membership(node: Arc<Node>) {
             node.mesh.retain(|edge| edges.contains_key(&edge));
         }
         node.mesh.include(edges);
+        let is_alone = effective.membership().voter_ids().eq([node.id]);
+        node.mesh.gatekeeper.is_alone.store(is_alone, Relaxed);
         tokio::select! {
             changed = metrics.changed() => if changed.is_err() { return },
             _ = caught_up.changed() => {}

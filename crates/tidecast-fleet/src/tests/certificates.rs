@@ -126,3 +126,15 @@ async fn an_open_connection_ends_when_its_certificate_expires() {
         "the certificate of admin has expired"
     );
 }
+
+#[tokio::test]
+async fn certificates_still_expire_in_a_fleet_that_shrank_to_one_edge() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.edge(0).remove_edge(EdgeId(1)).await.unwrap();
+    cluster.stop([0, 1]).await;
+    cluster.run([0]).await;
+    cluster.dir.renew(Role::Admin, Duration::from_secs(1)).unwrap();
+    let (certificate, gatekeeper) =
+        (cluster.dir.admin_certificate().unwrap(), &cluster.edge(0).node.mesh.gatekeeper);
+    until("it has expired", || gatekeeper.check(&certificate).is_err()).await;
+}

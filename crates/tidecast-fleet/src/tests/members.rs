@@ -169,3 +169,11 @@ async fn an_edge_whose_config_is_old_does_not_go_on_without_the_majority_that_wa
     let order = cluster.edge(0).continue_without(vec![EdgeId(1), EdgeId(2)]).await;
     assert!(matches!(order, Err(Error::NotWaitingFor(_))));
 }
+
+#[tokio::test]
+async fn a_founder_whose_clock_is_past_every_expiry_rejoins_the_fleet_that_grew() {
+    let mut cluster = grown_without_its_founder().await;
+    cluster.set_clocks(&[0], 2 * tidecast_trust::CERTIFICATE_LIFE.as_secs() as i64);
+    cluster.run([0]).await;
+    cluster.settle().await;
+}

@@ -2,6 +2,8 @@
 //! a connection lasts.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -23,16 +25,16 @@ const SHORTEST_WAIT: Duration = Duration::from_millis(200);
 pub struct Gatekeeper {
     pub credentials: Arc<Credentials>,
     clocks: Arc<Clocks>,
-    /// Whether the edge was configured as a fleet of one, whose own clock is the fleet's.
-    is_alone: bool,
+    /// Whether the edge is its fleet's only voter, so that its own clock is the fleet's.
+    pub is_alone: AtomicBool,
     /// Counts the times that revocations were learnt.
     pub learnt: watch::Sender<u64>,
     admins: Mutex<BTreeMap<Serial, Certificate>>,
 }
 
 impl Gatekeeper {
-    pub fn new(credentials: Credentials, clocks: Arc<Clocks>, is_alone: bool) -> Self {
-        let (learnt, admins) = Default::default();
+    pub fn new(credentials: Credentials, clocks: Arc<Clocks>) -> Self {
+        let (is_alone, learnt, admins) = Default::default();
         Self { credentials: credentials.into(), clocks, is_alone, learnt, admins }
     }
 
@@ -49,7 +51,7 @@ impl Gatekeeper {
         let shut_out =
             |why| Err(Error::ShutOut(format!("the certificate of {} {why}", certificate.holder)));
         // One clock that is ahead must not cut its edge off from those that would correct it.
-        let knows_time = self.is_alone || self.clocks.wall.has_heard_another();
+        let knows_time = self.is_alone.load(Relaxed) || self.clocks.wall.has_heard_another();
         if self.credentials.is_revoked(&certificate.serial) {
             shut_out("is revoked")
         } else if knows_time && certificate.time_left(self.time_of_day()).is_none() {

@@ -69,8 +69,7 @@ impl Mesh {
             bulk_client: Kind::Bulk.client(client),
             configured: config.peers.iter().map(|peer| (peer.id, peer.peer_address)).collect(),
             peers: RwLock::default(),
-            gatekeeper: Gatekeeper::new(credentials, clocks.clone(), config.peers.len() == 1)
-                .into(),
+            gatekeeper: Gatekeeper::new(credentials, clocks.clone()).into(),
             clocks,
         };
         mesh.include(mesh.configured.clone());
