@@ -10,6 +10,7 @@ folder, that folder signed good tokens, even once its certificate was revoked.
 
 **Fix.** `secrets.rs` takes anything that may be a URL out of every usage error, so one given in the wrong place is covered too. A source that is no file and has a URL's marks is a usage error.
 A password such as `123/x` parses as a port and a path, which the first version of the fix missed, so a URL with an `@` after its host is not printed at all.
+A tester of the fix then found one more: after a redirect to `http://`, the cause inside reqwest's error still had the whole URL. That cause is now left out.
 `FleetDir::next_token_key` refuses a named admin's folder. It goes by the certificate's holder and not by which keys are there, as an owner may keep `authority.key` and `token.key` elsewhere.
 
 **Cost.** A usage error shows `<URL>` for any value with `:/`, `@` or `?` in it. A named admin can no longer rotate the token key.

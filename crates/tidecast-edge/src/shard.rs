@@ -191,10 +191,7 @@ impl Host for Tokens {
     fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims> {
         let verdict =
             verify_token(token, catalogue.token_keys.as_deref().unwrap_or(&self.configured));
-        let claims =
-            verdict.inspect_err(|error| tracing::debug!(%error, "refusing a token")).ok()?;
-        // A title is released by the earliest that the time can be, and a token expires by the latest.
-        Some(Claims { expires: claims.expires.saturating_sub(self.doubt), ..claims })
+        verdict.inspect_err(|error| tracing::debug!(%error, "refusing a token")).ok()
     }
 
     fn check_receipt(&self, receipt: Receipt) {
@@ -203,6 +200,10 @@ impl Host for Tokens {
 
     fn wall_clock(&self) -> u64 {
         self.wall_clock
+    }
+
+    fn clock_doubt(&self) -> u64 {
+        self.doubt
     }
 
     fn is_current(&self) -> bool {

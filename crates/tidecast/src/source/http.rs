@@ -352,15 +352,15 @@ fn refused(status: StatusCode, retry_after: Option<Duration>) -> Failure {
 }
 
 fn unanswered(error: reqwest::Error) -> Failure {
-    let is_misdirected = error.is_redirect() || error.is_builder();
+    // Its causes are left out, as they repeat the whole URL that it was sent to.
+    if error.is_redirect() || error.is_builder() {
+        return anyhow!("it redirects over 10 times, or to a URL that is not https://").into();
+    }
     let error = Error::from(error.without_url());
     // The TLS library's error is wrapped where it can't be told by its type.
     match error.root_cause().to_string().contains("certificate") {
         true => {
             error.context("the server is not trusted (--ca-file names a private authority)").into()
-        }
-        false if is_misdirected => {
-            error.context("it redirects over 10 times, or to a URL that is not https://").into()
         }
         false => Failure::Passing(error, Duration::ZERO),
     }

@@ -319,7 +319,10 @@ fn a_proxy_that_cannot_be_read_is_not_gone_round() {
 #[test]
 fn no_password_or_query_is_printed_however_badly_a_url_is_typed() {
     let (work, _up) = Workdir::with_fleet();
+    let server = Server::start(&work);
+    server.answer("302 Found\r\nLocation: http://127.0.0.1:1/a?sig=SECRET", b"");
     let slips: [&[&str]; _] = [
+        &[&server.url, "--ca-file", "ca.pem"],
         &["https://ci:SECRET/KEY@127.0.0.1:1/a"],
         &["https://127.0.0.1:1/SECRET@127.0.0.1:1/a"],
         &[" https://127.0.0.1:1/a?sig=SECRET"],
