@@ -138,3 +138,93 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Judging loss](judging-loss.md) by a table of rules | [Trains](trains.md) |
 | [Trains](trains.md) of unicast packets, to measure a line | [Rate control](rate-control.md) |
 | The first [dialer](dialing.md) | [Retry budget](retry-budget.md) |
+
+## Bugs
+
+Each entry says how a bug showed, what caused it, what was tried and what the fix cost. Version 0.3.0 is commit 492cd5f, which has most of them.
+
+| Bug | What went wrong |
+|---|---|
+| [1](bug-1-two-histories-share-entry-ids.md) | Two histories of the log shared entry IDs |
+| [2](bug-2-old-disk-forgets-added-edges.md) | An old disk went on alone in a fleet that had grown |
+| [3](bug-3-stale-leader-skips-hold.md) | A leader that had been cut off took in empty disks with no hold |
+| [5](bug-5-rollback-of-whole-machines.md) | A fleet whose machines were rolled back served with its bans lost |
+| [6](bug-6-rot-in-a-running-log.md) | Rot in a running edge's log got a fresh checksum, or aborted the edge |
+| [7](bug-7-stale-edge-admits-consoles.md) | An edge that had missed a withdrawal admitted new consoles |
+| [8](bug-8-stale-edge-refuses-for-good.md) | An edge that had missed `publish` or `unrevoke` refused consoles for good |
+| [10](bug-10-removed-key-keeps-old-rights.md) | A token key that was removed and added again kept its old rights |
+| [12](bug-12-admins-read-an-old-catalogue.md) | `list`, `network show` and `token-key list` gave answers from before a confirmed change |
+| [14](bug-14-half-cut-leader-blocks-election.md) | A leader that kept one path stopped a connected majority from electing another |
+| [15](bug-15-slow-disk-blocks-election.md) | With one slow disk, no leader was elected |
+| [19](bug-19-refounded-fleet-repeats-epoch-numbers.md) | A fleet that was restored with no backup repeated its epoch numbers |
+| [20](bug-20-unrevoke-runs-out.md) | `unrevoke` failed for good after 1,048,576 consoles |
+| [21](bug-21-refused-reschedule.md) | A `reschedule` that was refused ended an embargo |
+| [22](bug-22-restore-with-two-admins.md) | With two admins, `restore` dropped bans and advised undoing newer ones |
+| [23](bug-23-restore-loosens-key.md) | `restore` brought back a token key without its limits |
+| [24](bug-24-record-ordered-by-clock.md) | The admin's clock ordered the record, so `restore` dropped a revocation |
+| [25](bug-25-restore-believes-cut-off-edge.md) | `restore` believed a cut-off edge of the old history |
+| [26](bug-26-admins-clock-decides-embargo.md) | The admin's clock decided embargoes |
+| [27](bug-27-second-restore-drops-embargo.md) | A second restore dropped an embargo |
+| [28](bug-28-restore-and-rotated-keys.md) | `restore` lost a key in rotation, and stopped at the last key |
+| [29](bug-29-older-command-undoes-newer.md) | An older command undid a newer one, by a retry or through `restore` |
+| [30](bug-30-url-publishes-wrong-bytes.md) | `publish` bound a name to an old download of a URL, or to half a file |
+| [31](bug-31-upload-to-revoked-edge.md) | A named admin uploaded embargoed titles to a revoked edge |
+| [32](bug-32-rounded-numbers.md) | `revoke` confirmed numbers that a spreadsheet had rounded |
+| [33](bug-33-reinstall-keeps-old-folder.md) | Installing an edge's folder again kept the old one |
+| [34](bug-34-secrets-in-the-wrong-place.md) | A URL's password was printed, and a named admin's folder came to sign tokens |
+| [35](bug-35-restore-after-changed-edges.md) | After a change of edges, a restore could not be finished |
+| [36](bug-36-replace-edge-shrinks-fleet.md) | `replace-edge` with another member's address shrank the fleet |
+| [37](bug-37-folder-of-another-fleet.md) | An admin's folder from another fleet held a sound one |
+| [38](bug-38-interrupted-commands.md) | Interrupted commands left no warning, or a wrong one |
+| [39](bug-39-verify-passes-revoked.md) | `token-key verify` passed a revoked console |
+| [40](bug-40-read-gives-old-version.md) | A read during a download gave the previous version's bytes |
+| [41](bug-41-cut-and-regrown-file-verified.md) | `get` said "verified" of a file that had been cut and regrown |
+| [42](bug-42-finished-sink-skips-check.md) | A download to a finished handle returned OK without looking |
+| [43](bug-43-verified-copy-not-synced.md) | `get` called a copy verified without syncing it |
+| [44](bug-44-replaced-file-loses-readers.md) | A replaced file lost its owner, group and ACL |
+| [45](bug-45-progress-thrown-away.md) | A cancel or a power cut threw progress away |
+| [46](bug-46-reserved-blocks-count-as-room.md) | Blocks kept for root counted as room |
+| [47](bug-47-dead-rows-fill-disk.md) | Rows that were never freed filled the disk |
+| [48](bug-48-no-scratch-space-ends-download.md) | A lack of scratch space ended a download that unicast could finish |
+| [49](bug-49-storage-gets-blocks-twice.md) | An application's storage was opened twice, and got blocks twice |
+| [50](bug-50-hotfix-takes-whole-title.md) | A hotfix fetched the whole title or more |
+| [51](bug-51-unusable-path-refused-late.md) | A path that can't be replaced was refused only at the end |
+| [62](bug-62-token-had-no-owner.md) | A good token was thrown away, expiry came unwarned, and renewals spun |
+| [68](bug-68-cache-kept-tickets.md) | The nginx cache served a revoked console late |
+| [69](bug-69-gateway-asked-only-on-requests.md) | A gateway's response outlived a ban |
+| [70](bug-70-gateway-took-delay-for-outage.md) | A gateway took a healthy fleet for an outage |
+| [71](bug-71-gateway-served-other-sites.md) | The gateway served other sites' pages |
+| [72](bug-72-gateway-kept-504.md) | The gateway answered 504 after an outage had ended |
+| [73](bug-73-gateway-on-a-full-disk.md) | On a nearly full disk the gateway never evicted, or evicted for nothing |
+| [74](bug-74-gateway-was-silent.md) | A busy gateway was silent where a 503 is promised |
+| [75](bug-75-cleared-store.md) | The gateway did not start after its store was cleared |
+| [76](bug-76-gateway-limits.md) | A stalled client was never cut off, and the store passed its size |
+| [77](bug-77-relay-times.md) | A console was slow to reach its edge, and slow to return to a relay |
+| [78](bug-78-relay-rates.md) | A relay overran the link below it, and its own rate |
+| [79](bug-79-relay-status.md) | `status` was wrong about relays |
+| [81](bug-81-lab-calls-unseen-lockout-tested.md) | The lab called a lockout tested and held that it never saw |
+| [83](bug-83-confirming-what-was-not-meant.md) | `revoke` and `publish` confirmed what was not meant |
+| [85](bug-85-lab-blames-the-product.md) | The lab blamed the product for a starved host |
+| [91](bug-91-get-aborts.md) | `get` aborted under a limit on memory, and when standard error was full |
+| [93](bug-93-test-of-a-clients-limit.md) | The test of a client's limit failed now and then |
+| [101](bug-101-paused-machine-never-heard.md) | An edge whose clock stood still, or was slewed, was never heard again |
+| [102](bug-102-removed-edge-serves-withdrawn-title.md) | An edge that had just been removed served a withdrawn title |
+| [103](bug-103-even-fleet-stuck-after-new-disk.md) | An even fleet with a majority up stopped after one disk was replaced |
+| [104](bug-104-returning-edge-ignores-new-members.md) | A voter that was down while its peers were replaced never rejoined |
+| [105](bug-105-fast-clock-shuts-founder-out.md) | One clock that was ahead shut out the first edge of a fleet that grew |
+| [106](bug-106-unit-gives-up-on-late-disk.md) | The edge's unit gave up for good if its disk came late at boot |
+| [107](bug-107-restored-title-called-replaced.md) | A title that was published again after a restore ended its downloads |
+| [108](bug-108-revoked-admins-record.md) | A restore lost the bans of an admin who had since been revoked |
+| [109](bug-109-returning-title-shares-groups.md) | A title that was brought back shared its multicast groups |
+| [110](bug-110-restore-readmits-relay.md) | A restore readmitted a relay that had been dropped from the map |
+| [112](bug-112-publish-goes-round-the-proxy.md) | `publish` went round a proxy that it could not read |
+| [113](bug-113-ipv6-url-through-a-proxy.md) | A URL with an IPv6 address can't be published through a proxy |
+| [114](bug-114-message-limit-has-gaps.md) | The limit on messages had three gaps |
+| [115](bug-115-relay-key-has-no-limit.md) | One relay's key could hold any number of connections |
+| [116](bug-116-stopped-edges-clock-votes.md) | The wrong clock of a stopped edge still voted |
+| [117](bug-117-download-outlives-its-token.md) | With two clocks in dispute, a download outlived its token |
+| [118](bug-118-two-clocks-refuse-good-tokens.md) | With two clocks, one that is ahead refuses good tokens |
+| [140](bug-140-check-deletes-next-version.md) | A check of the installed version deleted the partial download of the next |
+| [170](bug-170-gateway-at-a-full-fleet.md) | At a full fleet, a gateway served a withdrawn title |
+| [172](bug-172-questions-in-one-queue.md) | A burst of unknown names cut a running response |
+| [173](bug-173-look-ups-forgot-their-tunnel.md) | Stored titles failed in a home that blocks UDP |
