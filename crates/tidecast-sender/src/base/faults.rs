@@ -35,7 +35,7 @@ macro_rules! faults {
 faults! {
     /// The system refuses its channel packets.
     SendsFailing = "sends_failing",
-    /// Its channel packets leave it, and reach no console.
+    /// Its channel packets leave it, and reach no console, or none below some link.
     NotReaching = "not_reaching",
     /// The thread that sends channels keeps missing its deadlines.
     Stuttering = "stuttering",

@@ -23,6 +23,7 @@ use crate::base::faults::Fault;
 use crate::base::moment::Moment;
 use crate::links::{EdgeLoads, LinkReview};
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::ids::Name;
 use tidecast_wire::time::Time;
 
 const BEAT: Duration = Duration::from_millis(100);
@@ -147,6 +148,7 @@ impl ChannelSender {
             Item::Reach { source, reach } => {
                 self.hear_reach(now, source, reach);
             }
+            Item::Unreached { source, link } => self.hear_unreached(now, source, &link),
             Item::Members { title, .. }
             | Item::Abandoned { title, .. }
             | Item::Sending { title, .. } => {
@@ -162,6 +164,11 @@ impl ChannelSender {
         reach.heard &= self.shared.stats.channels_sending.get() > 0;
         let own = self.sources.iter_mut().filter(|(own, _)| *own == source);
         own.for_each(|(_, own)| own.hear(now, reach));
+    }
+
+    fn hear_unreached(&mut self, now: Time, source: IpAddr, link: &Name) {
+        let own = self.sources.iter_mut().filter(|(own, _)| *own == source);
+        own.for_each(|(_, own)| own.hear_unreached(now, link.clone()));
     }
 
     /// Returns the items to tell the other edges. The fleet's own come before the consoles'.
@@ -257,6 +264,10 @@ impl ChannelSender {
             let reach = std::mem::take(&mut demand.reach);
             reach.iter().for_each(|(source, shown)| self.hear_reach(now, *source, *shown));
             items.extend(reach.into_iter().map(|(source, reach)| Item::Reach { source, reach }));
+            for (source, link) in demand.regions.review(now) {
+                self.hear_unreached(now, source, &link);
+                items.push(Item::Unreached { source, link });
+            }
         }
         demand.titles.retain(|title, demand| {
             if let Some(title_state) = self.title_states.get_mut(title) {

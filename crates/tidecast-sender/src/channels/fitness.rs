@@ -138,14 +138,20 @@ impl Fitness {
     /// Takes in what consoles have shown of each of the edge's sources.
     pub fn review_reach(&mut self, now: Time, sources: &[(IpAddr, OwnReach)], faults: &Faults) {
         self.unheard = sources.iter().any(|(_, reach)| reach.is_unheard(now));
-        // A fault that the edge can see for itself is the likelier cause.
         let missed_by = sources.iter().find_map(|(_, reach)| reach.missed_by(now));
-        let cause = missed_by.filter(|_| self.impairment.is_none()).map(|consoles| {
+        let cause = missed_by.map(|consoles| {
             format!(
                 "its channels reach no console, and {consoles} that tried get those of other edges"
             )
         });
-        faults.set(Fault::NotReaching, cause);
+        let cause = cause.or_else(|| {
+            let link = sources.iter().find_map(|(_, reach)| reach.unreached(now))?.as_str();
+            Some(format!(
+                "its channels do not reach the link {link:?}, and those of other edges do"
+            ))
+        });
+        // A fault that the edge can see for itself is the likelier cause.
+        faults.set(Fault::NotReaching, cause.filter(|_| self.impairment.is_none()));
     }
 
     fn fault_of(&self, meter: Meter) -> (Fault, String) {

@@ -9,7 +9,7 @@ use minicbor::{Decode, Encode};
 
 use super::reach::Reach;
 use crate::links::{LinkItem, RelayItem};
-use tidecast_wire::ids::{ChannelIndex, EdgeId};
+use tidecast_wire::ids::{ChannelIndex, EdgeId, Name};
 use tidecast_wire::tagged;
 use tidecast_wire::varint::{Reader, WireError};
 
@@ -111,6 +111,16 @@ pub enum Item {
     /// A relay that reports to it.
     #[n(10)]
     Relay(#[n(0)] RelayItem),
+    /// Its consoles below a link hear the channels of other edges, and not those of one.
+    #[n(11)]
+    Unreached {
+        /// The address that those channels come from.
+        #[n(0)]
+        source: IpAddr,
+        /// The link.
+        #[n(1)]
+        link: Name,
+    },
 }
 
 impl Item {
@@ -120,7 +130,11 @@ impl Item {
             Self::Members { title, channel, .. }
             | Self::Sending { title, channel, .. }
             | Self::Abandoned { title, channel } => Some((title, channel)),
-            Self::Edge { .. } | Self::Link(_) | Self::Relay(_) | Self::Reach { .. } => None,
+            Self::Edge { .. }
+            | Self::Link(_)
+            | Self::Relay(_)
+            | Self::Reach { .. }
+            | Self::Unreached { .. } => None,
         }
     }
 }

@@ -18,6 +18,7 @@ mod output;
 mod peers;
 pub(crate) mod reach;
 mod read_ahead;
+pub(crate) mod regions;
 pub(crate) mod shared;
 mod slewed_clock;
 mod sources;

@@ -10,8 +10,11 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
+use tidecast_wire::ids::Name;
 use tidecast_wire::message::{CALM_REPORTS, PROMPT_REPORTS};
 use tidecast_wire::time::Time;
+
+use super::regions::BLAMED;
 
 /// The longest that a report takes to reach the sender through the console's edge.
 const RELAY: Duration = Duration::from_millis(600);
@@ -51,6 +54,8 @@ pub(crate) struct OwnReach {
     /// Until when the last acknowledgement shows that it is heard.
     heard_until: Time,
     doubt: Option<Doubt>,
+    /// A link that it misses, and until when that is believed.
+    unreached: Option<(Name, Time)>,
 }
 
 /// A run of reports of silence, with no acknowledgement among them.
@@ -93,6 +98,15 @@ impl OwnReach {
             (doubt.until, doubt.missed_by) =
                 (now + MISSED, doubt.missed_by.saturating_add(missed_by));
         }
+    }
+
+    pub fn hear_unreached(&mut self, now: Time, link: Name) {
+        self.unreached = Some((link, now + BLAMED));
+    }
+
+    /// A link that it misses, though other edges reach it.
+    pub fn unreached(&self, now: Time) -> Option<&Name> {
+        self.unreached.as_ref().filter(|(_, until)| now < *until).map(|(link, _)| link)
     }
 
     /// Whether other edges should send its channels.

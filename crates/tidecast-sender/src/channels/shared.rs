@@ -9,6 +9,7 @@ use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::network_map::NetworkMap;
 
 use super::reach::Reach;
+use super::regions::Regions;
 use super::sources::SourceTable;
 use crate::base::count::Count;
 use crate::base::lock::lock;
@@ -46,6 +47,8 @@ pub(crate) struct Demand {
     pub news: bool,
     /// What they have shown of each sender, since the other edges were last told.
     pub reach: BTreeMap<IpAddr, Reach>,
+    /// The same, link by link.
+    pub regions: Regions,
 }
 
 #[derive(Default)]

@@ -98,7 +98,11 @@ impl TitleState {
                 let claim = Claim { edge: from, term, layers, standby, released, heard: now };
                 self.has_new_claim |= election.note_claim(claim);
             }
-            Item::Edge { .. } | Item::Link(_) | Item::Relay(_) | Item::Reach { .. } => {}
+            Item::Edge { .. }
+            | Item::Link(_)
+            | Item::Relay(_)
+            | Item::Reach { .. }
+            | Item::Unreached { .. } => {}
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch, LayerIndex, MAX_CHANNELS, Stack, Title};
 use tidecast_wire::frame::{self, ChannelState, Frame};
-use tidecast_wire::ids::{ChannelId, ChannelIndex};
+use tidecast_wire::ids::{ChannelId, ChannelIndex, Name};
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::time::Time;
@@ -19,6 +19,7 @@ use super::connections::Tell;
 use super::keyring::Keyring;
 use crate::base::moment::Moment;
 use crate::channels::reach::SilentSenders;
+use crate::channels::regions::Ballot;
 use crate::channels::shared::SharedState;
 use crate::channels::{SourceTable, Urgency};
 use crate::links::Opening;
@@ -33,6 +34,7 @@ pub(super) struct Grants {
     keyed: u64,
     confirmed: u64,
     silent_senders: SilentSenders,
+    ballot: Ballot,
 }
 
 struct Grant {
@@ -47,8 +49,8 @@ struct Grant {
 
 impl Grants {
     pub fn new(keyring: Arc<Keyring>) -> Self {
-        let (channels, limit, keyed, confirmed, silent_senders) = Default::default();
-        Self { keyring, channels, limit, keyed, confirmed, silent_senders }
+        let (channels, limit, keyed, confirmed, silent_senders, ballot) = Default::default();
+        Self { keyring, channels, limit, keyed, confirmed, silent_senders, ballot }
     }
 
     pub fn title(&self) -> &Title {
@@ -194,13 +196,15 @@ impl Grants {
         &mut self,
         now: Time,
         id: ChannelId,
-        (table, stack): (&SourceTable, Stack),
+        (table, stack, link): (&SourceTable, Stack, &Name),
         shared: &SharedState,
     ) {
         if let Some(grant) = self.channels.iter().find(|grant| grant.id == id)
             && let Some(&sender) = table.of(grant.channel, stack).first()
         {
-            self.silent_senders.note_block(now, sender, &mut shared.demand().reach);
+            let mut demand = shared.demand();
+            self.silent_senders.note_block(now, sender, &mut demand.reach);
+            demand.regions.count(&mut self.ballot, link, sender, true);
         }
     }
 
@@ -208,12 +212,14 @@ impl Grants {
     pub fn note_silence(
         &mut self,
         now: Time,
-        (table, stack): (&SourceTable, Stack),
+        (table, stack, link): (&SourceTable, Stack, &Name),
         shared: &SharedState,
     ) {
         let joined = self.channels.iter().filter(|grant| grant.layers.is_some());
         for &sender in joined.filter_map(|grant| table.of(grant.channel, stack).first()) {
-            self.silent_senders.note_silence(now, sender, &mut shared.demand().reach);
+            let mut demand = shared.demand();
+            self.silent_senders.note_silence(now, sender, &mut demand.reach);
+            demand.regions.count(&mut self.ballot, link, sender, false);
         }
     }
 

@@ -198,7 +198,8 @@ impl Session {
             Message::Draft(Frame::Limits(limits)) => self.grants.note_limits(&limits),
             Message::Draft(Frame::Ack(ack)) => {
                 if let Some(sources) = fleet_view.sources.get(&self.grants.title().number) {
-                    self.grants.note_heard(now, ack.channel, (sources, self.stack), shared);
+                    let place = (&**sources, self.stack, self.attachment.link_name());
+                    self.grants.note_heard(now, ack.channel, place, shared);
                 }
             }
             Message::Own(Request::Join(channel)) => self.join(channel, context, tell)?,
@@ -232,6 +233,11 @@ impl Session {
                 if shared.stats.faults.is_lost(&self.identity.name) =>
             {
                 return Err(Refusal::Lost);
+            }
+            Message::Own(Request::Stalled(_))
+                if shared.stats.faults.is_unavailable(&self.identity.name) =>
+            {
+                return Err(Refusal::Filling);
             }
             // It would not ask if word to hold off had reached it.
             Message::Own(Request::Stalled(_)) if now < self.contact.jammed_until => {
@@ -398,7 +404,8 @@ impl Session {
         if measured.silent
             && let Some(sources) = fleet_view.sources.get(&self.grants.title().number)
         {
-            self.grants.note_silence(moment.now, (sources, self.stack), shared);
+            let place = (&**sources, self.stack, self.attachment.link_name());
+            self.grants.note_silence(moment.now, place, shared);
         }
         if !self.progress.is_complete() {
             self.rotate(EPOCH_LEAD, context, tell);

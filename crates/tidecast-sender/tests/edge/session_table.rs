@@ -386,6 +386,15 @@ fn a_lost_title_is_served_until_a_console_stalls_and_is_never_said_to_be_filling
 }
 
 #[test]
+fn a_console_that_stalls_on_an_unavailable_title_is_told_to_try_again() {
+    let mut shard = TestShard::new(room_for(1));
+    shard.edge.stats.faults.set_unavailable_titles(["patch".parse().unwrap()].into());
+    shard.enrol(0);
+    let answer = shard.say(0, Request::Stalled(Duration::from_secs(6)));
+    assert_eq!(answer, [Told::Refused(Refusal::Filling)]);
+}
+
+#[test]
 fn blocks_that_an_edge_could_not_read_do_not_count_as_had() {
     let mut shard = TestShard::new(room_for(1));
     shard.hello(0, "unlucky");
