@@ -11,6 +11,7 @@ use tidecast_wire::time::Time;
 
 use super::division::{Opening, TitleCost};
 use super::home::EdgeLoads;
+use super::jam::Branch;
 use super::link_state::Part;
 use super::port::Port;
 use super::queue::{Class, Ticket};
@@ -28,6 +29,8 @@ pub(crate) struct Attachment {
     opening: Opening,
     has_spare_unicast: bool,
     is_jammed: bool,
+    /// Whether it is deaf, or has been during the present jam.
+    was_deaf: bool,
     is_recovering: bool,
     fair_rate_bps: u64,
     /// The turn that it has booked at the edge's port, and in what class.
@@ -55,6 +58,8 @@ pub(crate) struct Needs {
     pub relies_on_unicast: bool,
     /// Whether it acknowledges little of what it is sent, or has just tripped its circuit breaker.
     pub is_deaf: bool,
+    /// Its identity, so that one home's many downloads count as one sign of a jam.
+    pub home: Branch,
     pub reception: Reception,
     /// Set while it gets most of its bytes from a relay.
     pub relayed: Option<Relayed>,
@@ -96,6 +101,7 @@ impl Attachment {
             opening: Opening::default(),
             has_spare_unicast: false,
             is_jammed: false,
+            was_deaf: false,
             is_recovering: false,
             fair_rate_bps: u64::MAX,
             booking: (Ticket::default(), Class::Bulk),
@@ -209,6 +215,7 @@ impl Attachment {
     fn count_on_hops(&mut self, now: Time, needs: Needs) -> Opening {
         let mut part = self.part(needs);
         let mut opening = [LayerIndex::MAX; MAX_CHANNELS];
+        self.was_deaf = needs.is_deaf || self.was_deaf && self.is_jammed;
         (self.has_spare_unicast, self.is_jammed, self.fair_rate_bps) = (true, false, u64::MAX);
         self.is_recovering = false;
         let from_edge = part.link;
@@ -229,11 +236,14 @@ impl Attachment {
             let here = state.opening(now, &self.title);
             opening = std::array::from_fn(|channel| opening[channel].min(here[channel]));
             self.has_spare_unicast &= state.has_spare_unicast();
-            self.is_jammed |= state.is_jammed();
+            self.is_jammed |= state.jam.holds_for(self.was_deaf);
             self.is_recovering |= state.is_recovering();
             self.fair_rate_bps = self.fair_rate_bps.min(state.fair_rate_bps());
             // Links above see only what this one lets through, and are not to blame for its jam.
-            part.link.deaf &= u32::from(!state.is_jammed());
+            part.link.deaf &= u32::from(!state.jam.holds_for(true));
+            if needs.is_deaf {
+                part.branch = Branch::named(self.table.map.link(hop.link).name.as_str());
+            }
             part.title.wanted = part.title.wanted.min(opening[0]);
             part.title.crowd &= u32::from(opening[0] > 0);
             part.link.demand_bps = (part.link.demand_bps as f64 * state.met()).ceil() as u64;
@@ -257,7 +267,9 @@ impl Attachment {
                 unicast_bps: 0,
                 deaf: needs.is_deaf.into(),
                 relay_bps: needs.relayed.map_or(0, |relayed| relayed.rate_bps),
+                deaf_branches: 0,
             },
+            branch: needs.home,
             title: TitleUsage {
                 crowd: (layers > 0).into(),
                 // One layer stays open even to a console that wants none, so that it can try again.

@@ -11,14 +11,13 @@ use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::time::Time;
 
 use super::division::{Opening, TitleCost, divide};
+use super::jam::{Branch, Jam};
 use super::queue::{Class, UnicastQueue};
 use super::slow_start::SlowStart;
 use super::status::LinkStatus;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tally::Tally;
-use crate::base::tuning::{
-    BURST, BUSY_REVIEW, EVEN_SHARE, FEW, HOLD, IDLE_REVIEW, JAM_ONE_IN, MINORITY_SHARE,
-};
+use crate::base::tuning::{BURST, BUSY_REVIEW, EVEN_SHARE, HOLD, IDLE_REVIEW, MINORITY_SHARE};
 
 /// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
 const HANDSHAKE_BITS: u64 = 8 * 4000;
@@ -41,8 +40,7 @@ pub(super) struct LinkState {
     /// This edge's demand as it told the others at its last two reviews.
     told_bps: [u64; 2],
     handshakes: Pacer,
-    /// When its jam ends, unless that shows again.
-    jam_ends: Option<Time>,
+    pub jam: Jam,
     /// Set from a jam until the link carries this edge's unicast again.
     slow_start: Option<SlowStart>,
     /// When it was last reviewed, and how many consoles this edge had then.
@@ -72,6 +70,7 @@ struct LinkTitle {
 pub(super) struct Part {
     pub link: LinkUsage,
     pub title: TitleUsage,
+    pub branch: Branch,
 }
 
 impl LinkState {
@@ -93,16 +92,18 @@ impl LinkState {
         self.title(cost).others.insert(from, (now, usage));
     }
 
-    pub fn count(&mut self, cost: &Arc<TitleCost>, Part { link, title: part }: &Part) {
+    pub fn count(&mut self, cost: &Arc<TitleCost>, Part { link, title: part, branch }: &Part) {
         self.own.add(link);
+        (0..link.deaf).for_each(|_| self.jam.count(*branch));
         let title = self.title(cost);
         title.retally(part, Tally::add);
         title.crowd += part.crowd;
         title.lines_bps += part.lines_bps;
     }
 
-    pub fn uncount(&mut self, cost: &Arc<TitleCost>, Part { link, title: part }: &Part) {
+    pub fn uncount(&mut self, cost: &Arc<TitleCost>, Part { link, title: part, branch }: &Part) {
         self.own.remove(link);
+        (0..link.deaf).for_each(|_| self.jam.uncount(*branch));
         let title = self.title(cost);
         title.retally(part, Tally::remove);
         title.crowd -= part.crowd;
@@ -124,7 +125,7 @@ impl LinkState {
 
     /// Whether so many of its consoles have lately been deaf that the fault is not in their own lines.
     pub fn is_jammed(&self) -> bool {
-        self.jam_ends.is_some()
+        self.jam.holds_for(false)
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -236,15 +237,13 @@ impl LinkState {
         })
     }
 
-    /// A jam lasts as long as a hold after its last sign, so that slow leaves take effect and the
-    /// queue drains before any console starts again.
     fn look_for_jam(&mut self, now: Time) {
-        if self.total.deaf >= (FEW as u32).max(self.total.consoles / JAM_ONE_IN) {
-            if self.jam_ends.replace(now + HOLD).is_none() {
-                self.charge_handshake(now);
-            }
-        } else if self.jam_ends.take_if(|end| now >= *end).is_some() {
-            self.handshakes = Pacer::default();
+        let was_jammed = self.is_jammed();
+        self.jam.review(now, &self.total);
+        match (was_jammed, self.is_jammed()) {
+            (false, true) => self.charge_handshake(now),
+            (true, false) => self.handshakes = Pacer::default(),
+            _ => {}
         }
     }
 
@@ -257,14 +256,15 @@ impl LinkState {
     }
 
     fn divide(&mut self, now: Time) {
-        let signs = (self.has_spare_unicast(), self.is_jammed());
+        let signs = self.signs();
+        self.own.deaf_branches = self.jam.deaf_branches();
         self.total = self.own;
         self.others.values().for_each(|(_, usage)| self.total.add(usage));
         self.look_for_jam(now);
         let titles = Vec::from_iter(self.titles.values().map(|t| (t.cost.clone(), t.total())));
         let division = divide((self.rate_bps, self.has_multicast), &self.total, &titles);
         (self.multicast_bps, self.unicast_bps) = (division.multicast_bps, division.unicast_bps);
-        self.has_news |= signs != (self.has_spare_unicast(), self.is_jammed());
+        self.has_news |= signs != self.signs();
         for (title, opening) in self.titles.values_mut().zip(division.openings) {
             let opening = (title.wanted.consoles() > 0).then_some(opening);
             self.has_news |= mem::replace(&mut title.opening, opening) != opening;
@@ -278,6 +278,11 @@ impl LinkState {
         let share = (own + even / self.edges()) / (all + even);
         let limit_bps = self.slow_start.as_ref().map_or(u64::MAX, SlowStart::limit_bps);
         self.queue.set_rate(now, limit_bps.min((share * self.unicast_bps as f64) as u64));
+    }
+
+    /// What its consoles act on, besides their titles' openings.
+    fn signs(&self) -> [bool; 3] {
+        [self.has_spare_unicast(), self.jam.holds_for(false), self.jam.holds_for(true)]
     }
 
     /// The edges that have consoles below it, and this one.

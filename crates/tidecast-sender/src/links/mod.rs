@@ -8,6 +8,7 @@
 mod attachment;
 mod division;
 mod home;
+mod jam;
 mod link_state;
 mod port;
 mod queue;
@@ -21,6 +22,7 @@ mod usage;
 pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
 pub use division::{Division, Opening, TitleCost, divide};
 pub(crate) use home::EdgeLoads;
+pub(crate) use jam::Branch;
 pub(crate) use port::Port;
 pub(crate) use queue::{Class, Ticket};
 pub(crate) use relays::{Asking, Choice};

@@ -37,6 +37,9 @@ pub struct LinkUsage {
     /// The rate at which relays have been sending to them.
     #[cbor(n(9), default)]
     pub relay_bps: u64,
+    /// A bit for each home or link directly below that has deaf consoles, picked by a hash of its name.
+    #[cbor(n(10), default)]
+    pub deaf_branches: u64,
 }
 
 /// One edge's consoles of one title below one link.
@@ -78,6 +81,7 @@ impl LinkUsage {
             demand_bps: rates(self.demand_bps, other.demand_bps),
             unicast_bps: rates(self.unicast_bps, other.unicast_bps),
             relay_bps: rates(self.relay_bps, other.relay_bps),
+            deaf_branches: self.deaf_branches | other.deaf_branches,
         };
     }
 }

@@ -32,7 +32,7 @@ use crate::base::places::Place;
 use crate::base::tuning::{BURST, HOLD, JOIN_COST, PATIENCE, RECHECK, SWEEP, UNASKED_KEY_LEAD};
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
-use crate::links::{Asking, Attachment, Class, Needs, Opening, Reception, Relayed};
+use crate::links::{Asking, Attachment, Branch, Class, Needs, Opening, Reception, Relayed};
 
 pub(super) struct Session {
     pub identity: Identity,
@@ -40,6 +40,7 @@ pub(super) struct Session {
     release_at: Option<u64>,
     place: Arc<Place>,
     address: IpAddr,
+    home: Branch,
     /// The addresses and groups by which it is served.
     stack: Stack,
     pub grants: Grants,
@@ -119,6 +120,7 @@ impl Session {
         let needs = Needs { layers: progress.layers(), ..Needs::default() };
         let lines = fleet_view.links.map.description();
         let mut session = Self {
+            home: Branch::named(identity.console.as_str()),
             identity,
             release_at: None,
             place,
@@ -464,6 +466,7 @@ impl Session {
             // A console on unicast may allow any rate, and leave the rest to congestion control.
             demand_bps: if is_fetching { self.fetches.rate_bps().min(2 * line_bps) } else { 0 },
             is_deaf: self.contact.shows_jam(now),
+            home: self.home,
             relies_on_unicast: is_fetching && self.fetches.class() == Class::Bulk && is_unreached,
             relayed: relay.map(|link| Relayed { link, rate_bps: self.progress.unicast_bps }),
             reception: self.progress.reception,
