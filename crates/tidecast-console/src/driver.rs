@@ -219,7 +219,8 @@ impl<'a> Driver<'a> {
 
     /// Passes on what the application and the line allow.
     fn share_line(&mut self, control: &Control, wishes: &Wishes, waiting_for_sink: bool) -> Grant {
-        let Progress { received_bytes, total_bytes, channels, .. } = self.client.progress();
+        let Progress { received_bytes, total_bytes, unicast_bytes, channels, .. } =
+            self.client.progress();
         let has_all = total_bytes > 0 && received_bytes == total_bytes;
         // The next title can have the line while this one is only decoding.
         let stands_aside = wishes.only_wanted || (has_all && channels == 0 && self.decodes > 0);
@@ -230,6 +231,7 @@ impl<'a> Driver<'a> {
             is_dormant: self.is_asleep && self.idle_since.is_some(),
             priority: wishes.priority,
             bytes_left: total_bytes.saturating_sub(received_bytes),
+            unicast_bytes,
             line_use: if self.is_asleep { LineUse::default() } else { self.client.line_use() },
         };
         let grant = self.place.exchange(now(), claim);
@@ -383,6 +385,9 @@ impl<'a> Driver<'a> {
             }
             Done::Searched(inventory) => {
                 self.stage = Stage::Ready;
+                if !inventory.takes_rows {
+                    self.client.stop_channels();
+                }
                 self.client.have_rows(&inventory.holdings.symbols, inventory.changed);
                 self.client.have(now(), &inventory.holdings.blocks);
             }

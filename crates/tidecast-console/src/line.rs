@@ -16,7 +16,7 @@ use tidecast_net::Waker;
 use tidecast_receiver::{LineUse, Turn};
 use tidecast_wire::time::Time;
 
-/// A download that has had the line this long with no block lets the others go first, for as long again.
+/// A download that has had the line this long with nothing coming lets the others go first, for as long again.
 const FRUITLESS: Duration = Duration::from_secs(20);
 /// An interruption costs a download some seconds, so only a title with this many times less left
 /// to fetch takes the line from one of its own priority.
@@ -30,6 +30,9 @@ const CONNECTION_SLOTS: usize = 4;
 const SLOT_TIME: Duration = Duration::from_secs(3);
 /// On a line that no download holds, unicast's own congestion control finds the rate.
 const ANY_LINE_BPS: u64 = 10_000_000_000;
+/// Under a cap, each waiting download that lacks a wanted range gets this share of it besides any
+/// loan, and no less than the slowest rate at which an edge sends.
+const FLOOR: (f64, u64) = (0.005, 16_000);
 /// How long the line is taken to have the rate that a download last found.
 const RATE_MEMORY: Duration = Duration::from_secs(30);
 
@@ -79,6 +82,8 @@ pub(crate) struct Claim {
     pub is_dormant: bool,
     pub priority: i32,
     pub bytes_left: u64,
+    /// Pieces of blocks count too, as one block can take a minute.
+    pub unicast_bytes: u64,
     pub line_use: LineUse,
 }
 
@@ -147,7 +152,8 @@ impl Place {
         let member = shared.members.get_mut(&self.id).expect("a place is on its line");
         let old = std::mem::replace(&mut member.claim, claim);
         let is_trying = is_holder && claim.is_ready && !claim.is_waiting_for_sink;
-        if claim.bytes_left != old.bytes_left || !is_trying {
+        let bytes = |claim: Claim| (claim.bytes_left, claim.unicast_bytes);
+        if bytes(claim) != bytes(old) || !is_trying {
             member.advanced = now;
         } else if now - member.advanced > FRUITLESS {
             (member.advanced, member.passed_over_until) = (now, now + FRUITLESS);
@@ -240,28 +246,36 @@ impl Shared {
         let others_want_bps = others.map(|other| line_use(*other).wanted_bps).sum();
         let is_holder = self.holder == Some(id);
         let begins = (is_holder && now < self.clear_at).then_some(self.clear_at);
-        let turn = if is_holder && begins.is_none() {
+        let fetching = self.members.keys().filter(|other| line_use(**other).lacks_wanted);
+        let (turn, cap_bps) = if is_holder && begins.is_none() {
             let (bps, at) = self.carried;
-            Turn::Own { others_want_bps, carried_bps: if now - at < RATE_MEMORY { bps } else { 0 } }
+            let carried_bps = if now - at < RATE_MEMORY { bps } else { 0 };
+            let floors = fetching.filter(|other| **other != id).count() as u64;
+            let left = |cap: u64| cap - (floors * floor_bps(cap)).min(cap / 2);
+            (Turn::Own { others_want_bps, carried_bps }, self.cap_bps.map(left))
         } else if self.holder.is_none_or(|holder| !self.members[&holder].claim.is_ready) {
-            let fetching =
-                self.members.keys().filter(|other| line_use(**other).lacks_wanted).count();
-            Turn::Waiting {
-                borrowed_bps: self.cap_bps.unwrap_or(ANY_LINE_BPS) / fetching.max(1) as u64,
-            }
+            let share = |bps: u64| bps / fetching.clone().count().max(1) as u64;
+            let borrowed_bps = share(self.cap_bps.unwrap_or(ANY_LINE_BPS));
+            (Turn::Waiting { borrowed_bps }, self.cap_bps.map(share))
         } else {
             let lent_bps = self.holder.map_or(0, |holder| line_use(holder).lent_bps);
             let share = line_use(id).wanted_bps as f64 / others_want_bps.max(1) as f64;
-            Turn::Waiting { borrowed_bps: (lent_bps as f64 * share.min(1.0)) as u64 }
+            let borrowed_bps = (lent_bps as f64 * share.min(1.0)) as u64;
+            let cap_bps = self.cap_bps.map(|cap| cap.min(borrowed_bps + floor_bps(cap)));
+            (Turn::Waiting { borrowed_bps: cap_bps.unwrap_or(borrowed_bps) }, cap_bps)
         };
         let may_connect = matches!(self.members[&id].slot, Slot::Taken(_));
         let is_crowded = self.members.values().any(|it| matches!(it.slot, Slot::Queued(_)));
-        Grant { turn, cap_bps: self.cap_bps, begins, may_connect, is_crowded }
+        Grant { turn, cap_bps, begins, may_connect, is_crowded }
     }
 
     fn wake_all(&self) {
         self.members.values().for_each(|member| member.waker.wake());
     }
+}
+
+fn floor_bps(cap_bps: u64) -> u64 {
+    FLOOR.1.max((FLOOR.0 * cap_bps as f64) as u64)
 }
 
 #[cfg(test)]
@@ -288,6 +302,38 @@ mod tests {
         assert_eq!(connected(later, &claims), [0, 2, 3, 4, 5]);
         assert_eq!(connected(start + SLOT_TIME, &claims), [0, 2, 3, 4, 5, 6, 7, 8, 9]);
         assert_eq!(connected(start + 2 * SLOT_TIME, &claims).len(), 10);
+    }
+
+    #[test]
+    fn what_the_downloads_may_take_adds_up_to_the_cap() {
+        let (line, now) = (Line::new(), Time::default());
+        line.set_cap(Some(1_000_000));
+        let places: Vec<_> = (0..16).map(|_| line.join(now, Waker::new().unwrap())).collect();
+        let lent_bps = 300_000;
+        let line_use =
+            LineUse { lacks_wanted: true, wanted_bps: 1, lent_bps, ..LineUse::default() };
+        let claim = Claim { is_ready: true, line_use, ..Claim::default() };
+        let caps = || places.iter().map(|it| it.exchange(now, claim).cap_bps.unwrap()).sum::<u64>();
+        caps();
+        assert_eq!(caps() - lent_bps, 1_000_000);
+    }
+
+    #[test]
+    fn a_download_keeps_the_line_while_pieces_of_a_block_come() {
+        for (piece_bytes, keeps) in [(1000, true), (0, false)] {
+            let line = Line::new();
+            let places = [(); 2].map(|()| line.join(Time::default(), Waker::new().unwrap()));
+            let holds = |second: u64| {
+                let (now, unicast_bytes) =
+                    (Time(Duration::from_secs(second)), second * piece_bytes);
+                let claim = Claim { is_ready: true, unicast_bytes, ..Claim::default() };
+                matches!(
+                    places.each_ref().map(|it| it.exchange(now, claim).turn)[0],
+                    Turn::Own { .. }
+                )
+            };
+            assert_eq!((0..60).all(holds), keeps);
+        }
     }
 
     #[test]

@@ -529,6 +529,10 @@ impl DownloadState {
     }
 
     fn refused(&mut self, now: Time, reason: Refusal, retry_after: Duration) {
+        // The answer to a complaint can come after the answer to the hello that the complaint overtook.
+        if reason == Refusal::Busy && self.is_told_to_wait(now) {
+            return;
+        }
         let renewal = self.token.refused(now, reason, self.transfer.is_some());
         let named = renewal.or((!reason.is_final()).then_some(retry_after));
         // An edge sends some refusals unasked, and they are no news to a console that is getting blocks.

@@ -345,8 +345,10 @@ impl Transfer {
             self.gateway.leaves_fast = Some(true);
             self.rate.start_from(now, carried_bps as f64);
         }
-        let (room_bps, others_share) = wanted.room(self.rate.available_bps().min(cap(allowed)));
-        let room_bps = if self.rate.line_bps().is_some() { room_bps } else { 0.0 };
+        // Layers make room for wanted blocks, unless unicast already has most of the line.
+        let makes_room = self.rate.line_bps().is_some() && !self.rate.leaves_line_to_unicast();
+        let (room_bps, _) = wanted.room(self.rate.available_bps().min(cap(allowed)));
+        let room_bps = if makes_room { room_bps } else { 0.0 };
         let most_bps = if room_bps > 0.0 { self.rate.available_bps() } else { f64::MAX };
         let menu = self.menu(now, most_bps.min(cap(allowed)) - room_bps);
 
@@ -368,15 +370,30 @@ impl Transfer {
         if let Some(menu) = self.pass_breaker(now, menu, outbox) {
             self.hold_layers(now, awake_since, menu, outbox);
         }
-        self.is_by_unicast = is_active && (lacks_channel || self.rate.unicast_bps().is_some());
+        self.is_by_unicast = is_active && (lacks_channel || self.rate.takes_unicast());
         if was_by_unicast && !self.is_by_unicast {
             self.fetches.cancel(outbox);
         }
-        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
-        self.lent_bps =
-            (self.rate.available_bps() - joined_bps).clamp(0.0, room_bps) * others_share;
+        let (total_bps, free_bps) = self.budget(allowed);
+        let (room_bps, others_share) = wanted.room(total_bps);
+        self.lent_bps = free_bps.min(room_bps) * others_share;
         let reach_bps = self.rate.reach_bps().min(cap(allowed));
         self.layers_in_reach = if has_use { menu.layers_for(reach_bps) as u8 } else { 0 };
+    }
+
+    /// What all the titles on its line may take together, and what its layers leave of that.
+    fn budget(&self, allowed: Allowed) -> (f64, f64) {
+        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
+        // Where unicast fills the line, its own congestion control finds what that takes.
+        let is_measured = joined_bps > 0.0 && !self.rate.leaves_line_to_unicast();
+        let line_bps = if is_measured { self.rate.available_bps() } else { self.lines.1 };
+        let total_bps = line_bps.min(cap(allowed));
+        // Layers that bring nothing may still load the line, but must not starve what does come.
+        let layers_bps =
+            if self.rate.is_silent() { joined_bps.min(total_bps / 2.0) } else { joined_bps };
+        // Only a rate that was measured has the layers in it.
+        let free_bps = if is_measured { total_bps } else { cap(allowed) } - layers_bps;
+        (total_bps, free_bps.clamp(0.0, total_bps))
     }
 
     /// The channel that brings most of what is needed. It leaves a last trifle to unicast.
@@ -464,19 +481,19 @@ impl Transfer {
         if allowed.paused || self.breaker.is_open() || self.breaker.blames_link() {
             return self.fetches.cancel(outbox);
         }
-        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
-        let available_bps = self.rate.available_bps();
+        let (total_bps, free_bps) = self.budget(allowed);
         let allowance_bps = match wanted.turn {
             Turn::Waiting { borrowed_bps } => (borrowed_bps as f64).max(MARGIN * self.lines.0),
-            // The connection's own congestion control finds what the line takes.
-            _ if joined_bps == 0.0 => self.lines.1,
-            // Layers that bring nothing use none of the application's limit.
-            _ if self.rate.is_silent() && self.is_by_unicast => self.lines.1,
-            _ if let Some(bps) = self.rate.unicast_bps() => {
-                bps.min(self.lines.1).min(cap(allowed) - joined_bps)
+            Turn::Own { .. } => {
+                // A test for a cap on multicast, or a stall, calls for more than the layers leave.
+                let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
+                let called_bps = match self.rate.test_bps() {
+                    Some(bps) => bps.min(cap(allowed) - joined_bps),
+                    None if waited >= STALL => total_bps / 2.0,
+                    None => 0.0,
+                };
+                (free_bps.max(called_bps) - self.lent_bps).max(MARGIN * total_bps)
             }
-            _ if waited >= STALL => available_bps / 2.0,
-            _ => (available_bps - joined_bps - self.lent_bps).max(MARGIN * available_bps),
         };
         let allowance_bps = allowance_bps.min(cap(allowed));
         let goal =

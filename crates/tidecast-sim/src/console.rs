@@ -79,9 +79,10 @@ pub(crate) struct Restraints {
 }
 
 impl Restraints {
-    fn passes(&self, datagram: &[u8]) -> bool {
+    fn passes(&self, datagram: &[u8], is_multicast: bool) -> bool {
         self.firewall.is_none_or(|firewall| match firewall {
             Firewall::All => false,
+            Firewall::Channels => !is_multicast,
             Firewall::Quic => datagram.len() == PROBE.len(),
             Firewall::Large => datagram.len() <= 1000,
         })
@@ -155,7 +156,7 @@ impl Console {
         while let Some((arrived, arrival)) = around.network.at_consoles[index].take(now) {
             woken = true;
             match arrival {
-                Arrival::Channel(_, packet) if !self.restraints.passes(&packet) => {}
+                Arrival::Channel(_, packet) if !self.restraints.passes(&packet, true) => {}
                 Arrival::Channel(mut arrived, packet) => {
                     second_of(&mut self.intake, arrived).channel_bytes +=
                         (packet.len() + IP_UDP_OVERHEAD) as u64;
@@ -167,7 +168,7 @@ impl Console {
                     client.handle_multicast(arrived, &mut self.buffer)
                 }
                 Arrival::Unicast(from, to, datagram)
-                    if to == address && self.restraints.passes(&datagram) =>
+                    if to == address && self.restraints.passes(&datagram, false) =>
                 {
                     let (index, bytes) = (self.index, datagram.len());
                     let what = format_args!("console {index} gets {bytes} from {from}");
@@ -364,7 +365,7 @@ impl Console {
                     .trace(around.now, format_args!("console {console} sends {bytes} to {to}"));
                 match &mut self.meddler {
                     Some(meddler) => meddler.hear_console(around.now, to, datagram),
-                    None if !self.restraints.passes(datagram) => {}
+                    None if !self.restraints.passes(datagram, false) => {}
                     None => around.network.send_up(around.now, from, to, datagram),
                 }
             }

@@ -105,6 +105,8 @@ pub enum Firewall {
     Quic,
     /// Those of over 1,000 bytes.
     Large,
+    /// Those of channels.
+    Channels,
 }
 
 /// What an edge finds when it restarts.

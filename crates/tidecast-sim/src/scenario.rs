@@ -5,13 +5,13 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidecast_fabric::LineKind;
+use tidecast_fabric::{Change, LineKind};
 use tidecast_sender::Limits;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::network_map::{Link, NetworkMap};
 
 use crate::network::console_address;
-use crate::{Fault, Firewall, Meddling, Sabotage, Trouble, Vice};
+use crate::{Disk, Fault, Firewall, Meddling, Sabotage, Trouble, Vice};
 
 /// Lines are slow so that a download lasts several key epochs and still costs few packets.
 const PROVIDERS: [Provider; 3] = [provider(1, 4, 100), provider(2, 2, 100), provider(1, 8, 24)];
@@ -169,6 +169,19 @@ impl Scenario {
         };
         let (provider, customers) = (PROVIDERS[0], (0..consoles).map(customer).collect());
         Self { edges, provider, length: LONG[2], channels: None, customers, ..Self::calm(0) }
+    }
+
+    /// Two edges of three or five die, just as twenty lines begin to lose a third of their packets.
+    pub fn deaths(seed: u64) -> Self {
+        let rng = &mut Self::calm(seed).generator("deaths");
+        let (at, lasts) =
+            (Duration::from_secs_f64(rng.random_range(6.0..11.0)), Duration::from_secs(15));
+        let loss = Change::Loss { loss: 0.33, burst: Some(pick(rng, &[1.0, 3.0, 10.0])) };
+        let troubles = (0..20).map(|console| Trouble::Line(console, loss));
+        let troubles = troubles.chain([Trouble::KillEdges(vec![0, 1], Disk::Kept)]);
+        let faults = troubles.map(|trouble| Fault { at, lasts, trouble }).collect();
+        let mode = Mode::Measured { until: at + lasts };
+        Self { seed, faults, mode, ..Self::steady(pick(rng, &[3, 5]), 20) }
     }
 
     /// Adds up to eight faults, and sometimes a slow disk, limits and hostile members.

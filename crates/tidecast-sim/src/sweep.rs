@@ -36,6 +36,8 @@ pub enum Trial {
     Thin,
     /// Troubles in the middle of a long download, after which every console must have its share again.
     Recovery,
+    /// Edges that die just as lines begin to lose a third of their packets. A few seeds in a hundred fail.
+    Deaths,
     /// A crowd whose shared link all but fails. A seed takes seconds.
     Collapse,
     /// Hostile members, whose cost is judged against the same seed without them.
@@ -56,6 +58,7 @@ impl Trial {
             Self::Waits => run(&Scenario::calm(seed).with_waits(), trace),
             Self::Thin => crate::thin::trial(seed, trace),
             Self::Recovery => crate::recovery::trial(seed, trace),
+            Self::Deaths => crate::recovery::run_unfinished(&Scenario::deaths(seed), trace),
             Self::Collapse => crate::collapse::trial(seed, trace),
             Self::OddEdge | Self::OddConsole => {
                 let victim = if self == Self::OddEdge { Victim::Client } else { Victim::Server };

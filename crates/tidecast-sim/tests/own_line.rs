@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_fabric::{Change, LineKind};
-use tidecast_sim::{Fault, Mode, Outcome, Scenario, Trouble, run};
+use tidecast_sim::{Fault, Firewall, Mode, Outcome, Scenario, Trouble, run};
 
 const LINE_BPS: f64 = 20e6;
 const PACKET_BITS: f64 = 8.0 * 1333.0;
@@ -101,4 +101,20 @@ fn loss_that_is_not_congestion_does_not_starve_a_console() {
         let received = 8.0 * 1.06 * bytes as f64 / (20.0 * LINE_BPS);
         assert!(received > 0.9 * (1.0 - loss), "{received} at a loss of {loss}");
     }
+}
+
+#[test]
+fn layers_that_bring_nothing_are_given_up_and_leave_a_slow_line_to_unicast() {
+    // Channel packets cross the line and die in the home, as they do at a firewall.
+    let trouble = Trouble::BlockUdp(0, Firewall::Channels);
+    let faults = vec![Fault { at: Duration::ZERO, lasts: Duration::from_secs(30), trouble }];
+    let mode = Mode::Measured { until: Duration::from_secs(30) };
+    let mut scenario = Scenario { length: 1 << 29, faults, mode, ..Scenario::steady(1, 1) };
+    (scenario.provider.slowest_line_bps, scenario.provider.fastest_line_bps) =
+        (25_000_000, 50_000_000);
+    scenario.customers[0].rate_bps = 10_000_000;
+    let intake = &run(&scenario, false).unwrap().intake[0];
+    let kept_bits: u64 =
+        intake.iter().skip(15).take(10).map(|second| 8 * second.needed_bytes).sum();
+    assert!(kept_bits > 80_000_000, "{kept_bits}");
 }

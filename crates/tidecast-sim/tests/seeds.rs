@@ -1,6 +1,6 @@
 //! Runs the first few hundred seeds. Each failure is printed with the command that replays it.
 
-use tidecast_sim::{Trial, in_parallel, sweep};
+use tidecast_sim::{Breach, Trial, in_parallel, sweep};
 
 #[test]
 fn the_promises_hold_under_random_faults() {
@@ -86,9 +86,16 @@ fn a_seed_replays_exactly() {
 fn seeds_that_once_broke_a_promise_keep_them_all() {
     let faults = [
         5433, 17939, 33496, 35353, 46371, 52865, 60778, 61700, 66492, 70245, 70420, 70988, 80881,
-        81011,
+        81011, 7100593, 7102534,
     ];
-    let others = [(Trial::Mixed, 60698), (Trial::Collapse, 47)];
+    let others = [
+        (Trial::Mixed, 60698),
+        (Trial::Collapse, 47),
+        (Trial::Hostile, 41),
+        (Trial::Hostile, 7100035),
+        (Trial::Waits, 430),
+        (Trial::Waits, 589),
+    ];
     let seeds = faults.map(|seed| (Trial::Faults, seed)).into_iter().chain(others);
     let failures = seeds.flat_map(|(trial, seed)| sweep(trial, seed..seed + 1, 1, false).1);
     assert_eq!(Vec::from_iter(failures), [""; 0]);
@@ -103,4 +110,11 @@ fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
     let failures =
         in_parallel(&seeds, 2, |&seed| sweep(Trial::Recovery, seed..seed + 1, 1, false).1);
     assert_eq!(failures.concat(), [""; 0]);
+}
+
+/// A known issue: every probe to the one live edge is lost. This fails once that is mended.
+#[test]
+fn heavy_loss_just_as_edges_die_still_breaks_promise_3() {
+    let breach = Trial::Recovery.run(2126, false).unwrap_err();
+    assert!(matches!(breach, Breach::Silence { .. }), "{breach}");
 }

@@ -32,3 +32,19 @@ impl Lookups {
         is_due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_are_looked_up_again_ever_less_often_while_no_edge_answers() {
+        let in_a_minute = |finds_no_edge| {
+            let (mut lookups, times) = (Lookups::new(1), (0..600).map(|tenth| 100 * tenth));
+            times
+                .filter(|it| lookups.is_due(Time(Duration::from_millis(*it)), finds_no_edge))
+                .count()
+        };
+        assert!(matches!([false, true].map(in_a_minute), [1, 7..=9]));
+    }
+}

@@ -249,10 +249,6 @@ impl Connections {
         let patience_ends = unanswered_since.map(|since| since.max(last_piece) + patience);
         let silent = patience_ends.is_some_and(|end| now >= end)
             || self.current.as_ref().is_some_and(|current| current.has_lost_tunnel);
-        self.is_narrow = download.waited(now) >= self.narrow_after
-            && self.current.as_ref().is_some_and(|Current { heard, run, .. }| {
-                now - *heard < LONGEST_SILENCE && now - run.1 >= self.narrow_after
-            });
         self.patience_ends = patience_ends.filter(|_| !silent);
         let need = match &self.current {
             None => (!download.token.is_awaited()).then_some(Need::Connection),
@@ -261,6 +257,13 @@ impl Connections {
             }
         };
         self.dialer.set_need(now, need);
+        // Refusals share packets with blocks, so on such a path an edge may acknowledge and never answer.
+        let is_mute = need == Some(Need::Replacement) && !silent;
+        let narrow_after = if is_mute { STALL } else { self.narrow_after };
+        self.is_narrow = download.waited(now) >= narrow_after
+            && self.current.as_ref().is_some_and(|Current { heard, run, .. }| {
+                now - *heard < LONGEST_SILENCE && now - run.1 >= narrow_after
+            });
         let wait = match need {
             Some(Need::Replacement) if !silent => Some(Wait::NoBlocks),
             _ => self.dialer.finding(now),

@@ -171,3 +171,13 @@ fn a_cap_keeps_no_console_at_an_edge_that_is_only_ever_busy() {
     console.run(0..21_000, busy);
     assert!(console.download.wants_another_edge(at(21_000)));
 }
+
+#[test]
+fn a_download_by_unicast_lends_part_of_its_cap_to_waiting_titles() {
+    let mut console = Console::offered(Settings { multicast: false, ..settings() });
+    console.download.restrain(Some(800_000), false);
+    console.download.set_turn(Turn::Own { others_want_bps: 300_000, carried_bps: 0 });
+    console.run(0..1000, mute);
+    assert_eq!(console.download.line_use().lent_bps, 300_000);
+    assert!(console.first(|it| matches!(it, Request::Allow(500_000))).is_some());
+}

@@ -17,6 +17,10 @@ pub(super) struct Doubt {
 }
 
 impl Doubt {
+    pub fn is_untested(&self) -> bool {
+        self.tests == 0
+    }
+
     pub fn put_off(&mut self, now: Time, first: Duration) {
         self.at = now + first * (1 << self.tests.min(3));
         self.tests += 1;

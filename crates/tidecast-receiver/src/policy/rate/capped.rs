@@ -36,9 +36,9 @@ pub(super) enum Stage {
 }
 
 impl Capped {
-    /// How much unicast is to come beside the layers.
-    pub fn unicast_bps(&self) -> f64 {
-        if self.stage == Stage::Test { CAP_TEST * self.within_bps } else { f64::MAX }
+    /// How much unicast is to come beside the layers, while that is a test.
+    pub fn test_bps(&self) -> Option<f64> {
+        (self.stage == Stage::Test).then_some(CAP_TEST * self.within_bps)
     }
 }
 
@@ -57,7 +57,9 @@ impl RateController {
         // Near the top of the layers, a limit with no queue is more likely the sender's.
         let is_low =
             is_starved(within_bps) || (self.rate() < most_bps / 2.0 && !beliefs.has_slowed());
-        let is_suspected = beliefs.is_policed && is_low;
+        // With no layer left to give up, only unicast can show whose limit a trickle is.
+        let is_suspected =
+            beliefs.is_policed && is_low || self.has_no_less() && is_starved(within_bps);
         let was_never_better = self.line_bps().is_some_and(is_starved);
         if self.now < beliefs.cap_test.at || !(was_never_better || is_suspected && spare_unicast) {
             return false;
@@ -65,6 +67,13 @@ impl RateController {
         let (stage, pause) =
             if is_starved(within_bps) { (Stage::Fill, DOUBT) } else { (Stage::Test, 8 * DOUBT) };
         self.beliefs.cap_test.put_off(self.now, pause);
+        // A moment's loss or queue can fail a test, so it takes two to believe in a line slower than any on sale.
+        if stage == Stage::Test
+            && within_bps < FULL * self.slowest_line_bps
+            && beliefs.cap_test.is_untested()
+        {
+            self.beliefs.cap_test.at = self.now + RETRY;
+        }
         let capped = Capped { stage, within, within_bps, total_bps: 0.0, unicast_bytes: 0 };
         self.enter_stage(capped, stage, within);
         true
@@ -74,6 +83,8 @@ impl RateController {
         let (View { gauge, window, age, .. }, rate) = (view, self.rate());
         let unicast_bits = 8.0 * (self.unicast_bytes - capped.unicast_bytes) as f64;
         let Capped { within, within_bps, .. } = capped;
+        // Under a low cap, half a second has so few packets that two more would pass for a gain.
+        let retry_span = (gauge.packet_time() * 6 * SAMPLE.1).max(STEADY_SPAN / 2);
         match capped.stage {
             Stage::Test => {
                 // Enough to empty the bucket, and then to cause loss that shows.
@@ -104,8 +115,8 @@ impl RateController {
                     _ => self.settle(within),
                 }
             }
-            Stage::Retry if window.covers(STEADY_SPAN) => {
-                let latest = window.last(STEADY_SPAN / 2).unwrap_or(*window);
+            Stage::Retry if window.covers(2 * retry_span) => {
+                let latest = window.last(retry_span).unwrap_or(*window);
                 let gained = gauge.read(&latest).carried_bps - within_bps;
                 if gained < CAP_TEST * (rate - view.menu.rate(within)) {
                     return self.enter_stage(capped, Stage::Fill, within);
@@ -113,7 +124,7 @@ impl RateController {
                 let Beliefs { line_bps, line_seen, .. } = self.beliefs;
                 self.beliefs =
                     Beliefs { available_bps: rate, line_bps, line_seen, ..Beliefs::default() };
-                self.restart();
+                self.restart(self.layers);
             }
             Stage::Retry => {}
         }

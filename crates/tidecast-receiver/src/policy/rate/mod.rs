@@ -114,13 +114,19 @@ impl RateController {
         !self.state.is_at_rest()
     }
 
-    /// How much unicast is to come beside the layers, if any.
-    pub fn unicast_bps(&self) -> Option<f64> {
-        match self.state {
-            State::Capped(capped) => Some(capped.unicast_bps()),
-            State::Silent => Some(f64::MAX),
-            _ => None,
-        }
+    /// Whether unicast is to come beside the layers.
+    pub fn takes_unicast(&self) -> bool {
+        matches!(self.state, State::Capped(_) | State::Silent)
+    }
+
+    /// How much that is to be, while it is only a test of the line.
+    pub fn test_bps(&self) -> Option<f64> {
+        if let State::Capped(capped) = self.state { capped.test_bps() } else { None }
+    }
+
+    /// Whether it is to be as much as the line carries.
+    pub fn leaves_line_to_unicast(&self) -> bool {
+        self.takes_unicast() && self.test_bps().is_none()
     }
 
     /// The most that it may take before it next has reason to say so.
@@ -196,10 +202,14 @@ impl RateController {
             }
             State::Overflow(overflow) => self.review_overflow(overflow, &view),
             State::Capped(capped) => self.review_cap(capped, &view),
-            State::Silent if conditions.silence >= SILENCE => {}
+            State::Silent if conditions.silence >= SILENCE => {
+                if view.age >= UNHEARD && self.layers != self.lowest_layer() {
+                    self.enter(State::Silent, self.lowest_layer());
+                }
+            }
             State::Silent => {
                 match view.window.last(SAMPLE.0).map(|latest| view.gauge.read(&latest)) {
-                    Some(it) if it.loss < 2.0 * HEAVY_LOSS => self.restart(),
+                    Some(it) if it.loss < 2.0 * HEAVY_LOSS => self.restart(self.least_layers()),
                     // A trickle is no reason to stop unicast.
                     Some(it) if it.queue == 0.0 => {
                         (self.beliefs.available_bps, self.beliefs.is_policed) =
@@ -212,10 +222,10 @@ impl RateController {
         }
     }
 
-    /// Climbs from the layers that it holds, as at the start.
-    fn restart(&mut self) {
+    /// Climbs from these layers, as at the start.
+    fn restart(&mut self, layers: LayerSet) {
         (self.beliefs.own_loss, self.beliefs.ceiling) = (0.0, None);
-        self.enter(State::Climb(Climb::start()), self.layers);
+        self.enter(State::Climb(Climb::start()), layers);
     }
 
     /// Takes in how fast a leave has just proved to be.
@@ -262,6 +272,7 @@ impl RateController {
         let fit = |set| if menu.allows(set) { set } else { menu.settle(menu.rate(set), set) };
         self.state.refit(fit);
         let layers = match self.state {
+            State::Silent if self.layers == self.lowest_layer() => self.layers,
             State::Silent => self.least_layers(),
             state if state.is_at_rest() => self.fit(),
             _ if self.layers.is_empty() => self.least_layers(),
@@ -299,6 +310,11 @@ impl RateController {
     /// Layers that any line carries, and no more than it has lately had.
     fn least_layers(&self) -> LayerSet {
         self.menu.start(self.slowest_line_bps.min(self.beliefs.available_bps))
+    }
+
+    /// Just enough to notice when multicast comes back.
+    fn lowest_layer(&self) -> LayerSet {
+        self.menu.raise(LayerSet::NONE, 0.0, 0.0).unwrap_or_default()
     }
 
     fn has_no_less(&self) -> bool {
