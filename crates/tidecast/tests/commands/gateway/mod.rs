@@ -1,17 +1,18 @@
 //! `tidecast gateway` in front of a running fleet, with curl and aria2 as its clients.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
+mod bans;
+mod store;
+
+use std::fs;
+use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::json;
 use tidecast_gateway::MAX_CONNECTIONS;
-use tidecast_testing::{in_private_network, system, with_private_mounts};
 
 use crate::harness::{Running, Workdir, wait_for};
 use crate::tokens::{issue, now};
@@ -289,82 +290,6 @@ fn ranges_and_conditions_follow_the_standard() {
 }
 
 #[test]
-fn each_refusal_has_its_status_and_a_name_is_never_a_path() {
-    let (work, mut up) = Workdir::with_fleet();
-    let hash = work.publish("patch", 1_000_000);
-    work.publish("recalled", 50_000_000);
-    work.run("publish --fleet fleet patch --name held --release-in 1h");
-    work.run("publish --fleet fleet patch --name ../é?/100%");
-    let gateway = Gateway::start(&work, "--max-rate 8Mbit");
-    let odd = gateway.request("../%C3%A9%3F/100%25", &[]);
-    assert!(odd.status == 200 && odd.body == fs::read(work.path("patch")).unwrap());
-    let names = fs::read_dir(work.path("store")).unwrap().map(|entry| entry.unwrap().file_name());
-    assert!(names.into_iter().all(|name| name == *hash || name == "tidecast-gateway.lock"));
-    assert_eq!(["../token", "a%00b"].map(|path| gateway.status(path)), [404, 400]);
-    let held = gateway.request("held", &[]);
-    assert_eq!((held.status, held.header("retry-after")), (503, "5"));
-    assert_eq!(held.text(), "the title is not released yet\n");
-
-    let mut cut = gateway.begin("recalled", &[]);
-    work.run("withdraw --fleet fleet recalled");
-    assert_eq!(cut.end().code(), Some(PARTIAL_FILE));
-    assert_eq!(gateway.status("recalled"), 410);
-
-    work.run("revoke --fleet fleet den");
-    wait_for("even a stored title to be refused", || gateway.status("patch") == 403);
-    issue_token(&work, "attic");
-    wait_for("the new token", || gateway.status("patch") == 200);
-
-    assert!(up.stop(Signal::INT).success());
-    assert_eq!(gateway.status("unasked"), 504);
-    gateway.fetch("patch");
-}
-
-#[test]
-fn a_ban_ends_a_response_of_a_stored_title() {
-    let (work, _up) = Workdir::with_fleet();
-    work.publish("patch", 60_000_000);
-    let gateway = Gateway::start(&work, "");
-    gateway.fetch("patch");
-    // At this rate the whole would take a minute.
-    let mut reading = gateway.begin("patch", &["--limit-rate", "1M"]);
-    work.run("withdraw --fleet fleet patch");
-    assert_eq!(reading.end().code(), Some(PARTIAL_FILE));
-    assert_eq!(gateway.metric("cut_responses_total"), 1);
-}
-
-#[test]
-fn an_old_answer_does_not_stand_in_while_an_edge_says_that_it_cannot_serve() {
-    let (work, up) = Workdir::with_fleet();
-    work.publish("patch", 1000);
-    let gateway = Gateway::start(&work, "");
-    gateway.fetch("patch");
-    up.children()[2..].iter().for_each(|edge| kill_process(*edge, Signal::KILL).unwrap());
-    wait_for("the stored title to be refused", || gateway.status("patch") == 502);
-}
-
-#[test]
-fn a_burst_of_unknown_names_cuts_no_running_response() {
-    let (work, _up) = Workdir::with_fleet();
-    let hash = work.publish("patch", 45_000_000);
-    let mut gateway = Gateway::start(&work, "");
-    gateway.fetch("patch");
-    // A new gateway has no keys, which would spare it questions.
-    assert!(gateway.process.stop(Signal::TERM).success());
-    let gateway = Gateway::start(&work, "");
-    let mut reading = gateway.begin("patch", &["--limit-rate", "1M"]);
-    sleep(Duration::from_secs(8));
-    let ask = |number| {
-        let mut client = gateway.connect();
-        write!(client, "GET /absent-{number} HTTP/1.0\r\n\r\n").unwrap();
-        client
-    };
-    let _clients = Vec::from_iter((0..500).map(ask));
-    reading.succeed();
-    assert_eq!(work.hash("patch.copy"), hash);
-}
-
-#[test]
 fn a_full_gateway_says_so() {
     let (work, _up) = Workdir::with_fleet();
     let most = getrlimit(Resource::Nofile).maximum;
@@ -388,24 +313,6 @@ fn a_first_block_that_is_too_slow_for_one_request_is_there_for_a_later_one() {
     assert_eq!((refused.status, refused.header("retry-after")), (503, "5"));
     wait_for("the block", || gateway.metric("unicast_bytes_total") > 0);
     assert!(first().body == fs::read(work.path("patch")).unwrap()[..100]);
-}
-
-#[test]
-fn a_request_after_an_outage_is_not_refused_for_it() {
-    let (work, up) = Workdir::with_fleet();
-    work.publish("patch", 100_000_000);
-    let gateway = Gateway::start(&work, "--max-rate 8Mbit");
-    let reading = gateway.begin("patch", &[]);
-    let signal =
-        |signal| up.children()[1..].iter().for_each(|it| kill_process(*it, signal).unwrap());
-    signal(Signal::STOP);
-    wait_for("the outage", || gateway.request("", &[]).text().contains("no edge answers"));
-    drop(reading);
-    gateway.wait_for_quiet();
-    wait_for("the download to rest", || gateway.metric("connections") == 1);
-    sleep(Duration::from_secs(6));
-    signal(Signal::CONT);
-    wait_for("the last bytes", || gateway.request("patch", &["-r", "-1000"]).status == 206);
 }
 
 #[test]
@@ -453,22 +360,6 @@ fn it_answers_to_its_own_names_and_to_no_web_page() {
         answer.ends_with(&fs::read(work.path("patch")).unwrap()),
         "a half-close is no farewell"
     );
-}
-
-#[test]
-fn a_name_is_served_though_another_with_its_bytes_is_stopped() {
-    let (work, _up) = Workdir::with_fleet();
-    let gateway = Gateway::start(&work, "--max-rate 16Mbit");
-    for (name, stop) in [("late", "reschedule --release-in 1d"), ("gone", "withdraw")] {
-        let (hash, twin) = (work.publish(name, 16_000_000), format!("{name}-twin"));
-        work.run(&format!("publish --fleet fleet {name} --name {twin}"));
-        let (mut stopped, mut served) = (gateway.begin(name, &[]), gateway.begin(&twin, &[]));
-        work.run(&format!("{stop} --fleet fleet {name}"));
-        served.succeed();
-        assert_eq!(work.hash(&format!("{twin}.copy")), hash);
-        assert_eq!(stopped.end().code(), Some(PARTIAL_FILE));
-        assert_ne!(gateway.status(name), 200);
-    }
 }
 
 #[test]
@@ -546,158 +437,4 @@ fn a_download_outlives_its_first_token() {
     issue_token(&work, "den");
     curl.succeed();
     assert_eq!(work.hash("patch.copy"), hash);
-}
-
-#[test]
-fn the_store_keeps_to_its_size() {
-    let (work, _up) = Workdir::with_fleet();
-    let [old, used, new] = ["old", "used", "new"].map(|name| work.publish(name, 4_000_000));
-    work.publish("huge", 11_000_000);
-    let mut gateway = Gateway::start(&work, "--store-size 10MB");
-    work.refuse(Gateway::COMMAND, "another gateway is using it");
-    work.refuse(
-        &Gateway::COMMAND.replace("--store store", "--store fleet"),
-        "is no gateway's store",
-    );
-    ["used", "old", "used", "new"].into_iter().for_each(|name| gateway.fetch(name));
-    assert_eq!([&old, &used, &new].map(|hash| stored(&work, hash)), [false, true, true]);
-    let huge = gateway.request("huge", &[]);
-    assert!(huge.status == 507 && huge.text().contains("--store-size"), "{}", huge.text());
-    assert!(stored(&work, &used) && stored(&work, &new));
-
-    assert!(gateway.process.stop(Signal::TERM).success());
-    let gateway = Gateway::start(&work, "--store-size 5MB --max-rate 1Mbit");
-    assert_eq!([&used, &new].map(|hash| stored(&work, hash)).iter().filter(|it| **it).count(), 1);
-    let _reading = gateway.begin("old", &[]);
-    let full = gateway.request("new", &[]);
-    assert!(full.status == 503 && full.text().contains("no room"), "{}", full.text());
-}
-
-#[test]
-fn a_full_disk_is_cleared_only_for_a_title_that_then_fits() {
-    with_private_mounts(|| {
-        let (work, _up) = Workdir::with_fleet();
-        let [old, new] = ["old", "new"].map(|name| work.publish(name, 4_000_000));
-        work.publish("huge", 8_000_000);
-        let store = work.path("store").display().to_string();
-        fs::create_dir(&store).unwrap();
-        system(&format!("mount -t tmpfs -o size=6m tmpfs {store}"));
-        let gateway = Gateway::start(&work, "");
-        gateway.fetch("old");
-        let huge = gateway.request("huge", &[]);
-        assert!(huge.status == 507 && huge.text().contains("disk is full"), "{}", huge.text());
-        assert!(stored(&work, &old));
-        gateway.fetch("new");
-        assert!(stored(&work, &new) && !stored(&work, &old));
-        system(&format!("umount --lazy {store}"));
-    });
-}
-
-#[test]
-fn a_disk_that_fills_costs_no_whole_title_and_makes_room_for_a_running_download() {
-    with_private_mounts(|| {
-        let (work, _up) = Workdir::with_fleet();
-        let [old, _] = ["old", "kept"].map(|name| work.publish(name, 8_000_000));
-        let new = work.publish("new", 6_000_000);
-        let store = work.path("store").display().to_string();
-        fs::create_dir(&store).unwrap();
-        system(&format!("mount -t tmpfs -o size=40m tmpfs {store}"));
-        let fill = || {
-            io::copy(&mut io::repeat(0), &mut File::create(work.path("store/other")).unwrap())
-                .unwrap_err()
-        };
-        let mut gateway = Gateway::start(&work, "");
-        ["old", "kept"].into_iter().for_each(|name| gateway.fetch(name));
-        wait_for("both to be whole", || gateway.metric("downloads") == 0);
-        assert!(gateway.process.stop(Signal::TERM).success());
-        fill();
-        let gateway = Gateway::start(&work, "--max-rate 8Mbit");
-        gateway.fetch("kept");
-        assert!(stored(&work, &old));
-
-        fs::remove_file(work.path("store/other")).unwrap();
-        let mut curl = gateway.begin("new", &[]);
-        fill();
-        curl.succeed();
-        assert!(work.hash("new.copy") == new && !stored(&work, &old));
-        system(&format!("umount --lazy {store}"));
-    });
-}
-
-#[test]
-fn a_download_is_charged_for_its_rows_or_comes_without_any() {
-    let (work, _up) = Workdir::with_fleet();
-    work.publish("patch", 20_000_000);
-    let mut gateway = Gateway::start(&work, "--store-size 25MB");
-    gateway.fetch("patch");
-    gateway.process.wait_to_print("downloaded");
-    assert_eq!(gateway.logged("multicast_bytes"), [0], "its rows and its blocks can't both fit");
-}
-
-#[test]
-fn a_store_that_a_cleaner_has_been_through_is_used_again() {
-    let (work, _up) = Workdir::with_fleet();
-    work.publish("patch", 1000);
-    let gateway = Gateway::start(&work, "");
-    fs::remove_dir_all(work.path("store")).unwrap();
-    gateway.fetch("patch");
-    work.refuse(Gateway::COMMAND, "another gateway is using it");
-    drop(gateway);
-    fs::remove_file(work.path("store/tidecast-gateway.lock")).unwrap();
-    Gateway::start(&work, "").fetch("patch");
-}
-
-#[test]
-fn a_restart_resumes_and_damage_on_disk_is_never_sent() {
-    let (work, _up) = Workdir::with_fleet();
-    let hash = work.publish("patch", 30_000_000);
-    let mut gateway = Gateway::start(&work, "--max-rate 16Mbit");
-    let mut curl = gateway.begin("patch", &[]);
-    work.wait_for_partial(&format!("store/{hash}/object"), 10_000_000);
-    gateway.process.stop(Signal::KILL);
-    assert!(!curl.end().success());
-
-    let gateway = Gateway::start(&work, "");
-    work.spawn(&mut gateway.curl("patch", &["--fail", "-C", "-", "-o", "patch.copy"])).succeed();
-    assert_eq!(work.hash("patch.copy"), hash);
-    assert!(gateway.logged("missing_bytes")[0] < 25_000_000, "{}", gateway.process.printed());
-
-    let object = work.path(&format!("store/{hash}/object"));
-    wait_for("the whole object", || object.exists());
-    File::options().write(true).open(object).unwrap().write_all_at(b"rot", 20_000_000).unwrap();
-    let cut = gateway.request("patch", &[]);
-    assert!(!cut.is_whole && cut.body.len() <= 20_000_000);
-    assert!(fs::read(work.path("patch")).unwrap().starts_with(&cut.body));
-    gateway.fetch("patch");
-}
-
-#[test]
-fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
-    in_private_network(|| {
-        let work = Workdir::new();
-        work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2");
-        let start_edge = || {
-            let edge = work.start("edge --config fleet/edge-0/edge.toml");
-            work.wait_until_serving(0);
-            edge
-        };
-        let mut edge = start_edge();
-        let old = work.publish("patch", 100_000_000);
-        let gateway = Gateway::start(&work, "--max-rate 8Mbit");
-        let mut cut = gateway.begin("patch", &[]);
-        edge.stop(Signal::KILL);
-        // The record and the witness file would keep the name's bytes, so those are lost too.
-        work.tool("rm", &["-r", "fleet/edge-0/data", "fleet/edge-0/witness", "fleet/changes"]);
-        let _edge = start_edge();
-        let new = work.write("other", 3_000_000);
-        work.run("publish --fleet fleet other --name patch");
-        assert_eq!(cut.end().code(), Some(PARTIAL_FILE));
-        let sent = fs::read(work.path("patch.copy")).unwrap();
-        assert!(fs::read(work.path("patch")).unwrap().starts_with(&sent));
-
-        let condition = format!("If-Range: \"{old}\"");
-        let resumed = gateway.request("patch", &["-r", "1000-", "-H", &condition]);
-        assert_eq!((resumed.status, resumed.header("etag")), (200, &*format!("\"{new}\"")));
-        assert!(resumed.body == fs::read(work.path("other")).unwrap());
-    });
 }

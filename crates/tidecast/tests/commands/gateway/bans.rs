@@ -1,0 +1,153 @@
+//! What the gateway serves when the fleet refuses a name, or can't answer.
+
+use std::fs;
+use std::io::Write;
+use std::thread::sleep;
+use std::time::Duration;
+
+use rustix::process::{Signal, kill_process};
+use tidecast_testing::in_private_network;
+
+use super::{Gateway, PARTIAL_FILE, issue_token};
+use crate::harness::{Workdir, wait_for};
+
+#[test]
+fn each_refusal_has_its_status_and_a_name_is_never_a_path() {
+    let (work, mut up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 1_000_000);
+    work.publish("recalled", 50_000_000);
+    work.run("publish --fleet fleet patch --name held --release-in 1h");
+    work.run("publish --fleet fleet patch --name ../é?/100%");
+    let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+    let odd = gateway.request("../%C3%A9%3F/100%25", &[]);
+    assert!(odd.status == 200 && odd.body == fs::read(work.path("patch")).unwrap());
+    let names = fs::read_dir(work.path("store")).unwrap().map(|entry| entry.unwrap().file_name());
+    assert!(names.into_iter().all(|name| name == *hash || name == "tidecast-gateway.lock"));
+    assert_eq!(["../token", "a%00b"].map(|path| gateway.status(path)), [404, 400]);
+    let held = gateway.request("held", &[]);
+    assert_eq!((held.status, held.header("retry-after")), (503, "5"));
+    assert_eq!(held.text(), "the title is not released yet\n");
+
+    let mut cut = gateway.begin("recalled", &[]);
+    work.run("withdraw --fleet fleet recalled");
+    assert_eq!(cut.end().code(), Some(PARTIAL_FILE));
+    assert_eq!(gateway.status("recalled"), 410);
+
+    work.run("revoke --fleet fleet den");
+    wait_for("even a stored title to be refused", || gateway.status("patch") == 403);
+    issue_token(&work, "attic");
+    wait_for("the new token", || gateway.status("patch") == 200);
+
+    assert!(up.stop(Signal::INT).success());
+    assert_eq!(gateway.status("unasked"), 504);
+    gateway.fetch("patch");
+}
+
+#[test]
+fn a_ban_ends_a_response_of_a_stored_title() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 60_000_000);
+    let gateway = Gateway::start(&work, "");
+    gateway.fetch("patch");
+    // At this rate the whole would take a minute.
+    let mut reading = gateway.begin("patch", &["--limit-rate", "1M"]);
+    work.run("withdraw --fleet fleet patch");
+    assert_eq!(reading.end().code(), Some(PARTIAL_FILE));
+    assert_eq!(gateway.metric("cut_responses_total"), 1);
+}
+
+#[test]
+fn an_old_answer_does_not_stand_in_while_an_edge_says_that_it_cannot_serve() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    let gateway = Gateway::start(&work, "");
+    gateway.fetch("patch");
+    up.children()[2..].iter().for_each(|edge| kill_process(*edge, Signal::KILL).unwrap());
+    wait_for("the stored title to be refused", || gateway.status("patch") == 502);
+}
+
+#[test]
+fn a_burst_of_unknown_names_cuts_no_running_response() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 45_000_000);
+    let mut gateway = Gateway::start(&work, "");
+    gateway.fetch("patch");
+    // A new gateway has no keys, which would spare it questions.
+    assert!(gateway.process.stop(Signal::TERM).success());
+    let gateway = Gateway::start(&work, "");
+    let mut reading = gateway.begin("patch", &["--limit-rate", "1M"]);
+    sleep(Duration::from_secs(8));
+    let ask = |number| {
+        let mut client = gateway.connect();
+        write!(client, "GET /absent-{number} HTTP/1.0\r\n\r\n").unwrap();
+        client
+    };
+    let _clients = Vec::from_iter((0..500).map(ask));
+    reading.succeed();
+    assert_eq!(work.hash("patch.copy"), hash);
+}
+
+#[test]
+fn a_request_after_an_outage_is_not_refused_for_it() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 100_000_000);
+    let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+    let reading = gateway.begin("patch", &[]);
+    let signal =
+        |signal| up.children()[1..].iter().for_each(|it| kill_process(*it, signal).unwrap());
+    signal(Signal::STOP);
+    wait_for("the outage", || gateway.request("", &[]).text().contains("no edge answers"));
+    drop(reading);
+    gateway.wait_for_quiet();
+    wait_for("the download to rest", || gateway.metric("connections") == 1);
+    sleep(Duration::from_secs(6));
+    signal(Signal::CONT);
+    wait_for("the last bytes", || gateway.request("patch", &["-r", "-1000"]).status == 206);
+}
+
+#[test]
+fn a_name_is_served_though_another_with_its_bytes_is_stopped() {
+    let (work, _up) = Workdir::with_fleet();
+    let gateway = Gateway::start(&work, "--max-rate 16Mbit");
+    for (name, stop) in [("late", "reschedule --release-in 1d"), ("gone", "withdraw")] {
+        let (hash, twin) = (work.publish(name, 16_000_000), format!("{name}-twin"));
+        work.run(&format!("publish --fleet fleet {name} --name {twin}"));
+        let (mut stopped, mut served) = (gateway.begin(name, &[]), gateway.begin(&twin, &[]));
+        work.run(&format!("{stop} --fleet fleet {name}"));
+        served.succeed();
+        assert_eq!(work.hash(&format!("{twin}.copy")), hash);
+        assert_eq!(stopped.end().code(), Some(PARTIAL_FILE));
+        assert_ne!(gateway.status(name), 200);
+    }
+}
+
+#[test]
+fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2");
+        let start_edge = || {
+            let edge = work.start("edge --config fleet/edge-0/edge.toml");
+            work.wait_until_serving(0);
+            edge
+        };
+        let mut edge = start_edge();
+        let old = work.publish("patch", 100_000_000);
+        let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+        let mut cut = gateway.begin("patch", &[]);
+        edge.stop(Signal::KILL);
+        // The record and the witness file would keep the name's bytes, so those are lost too.
+        work.tool("rm", &["-r", "fleet/edge-0/data", "fleet/edge-0/witness", "fleet/changes"]);
+        let _edge = start_edge();
+        let new = work.write("other", 3_000_000);
+        work.run("publish --fleet fleet other --name patch");
+        assert_eq!(cut.end().code(), Some(PARTIAL_FILE));
+        let sent = fs::read(work.path("patch.copy")).unwrap();
+        assert!(fs::read(work.path("patch")).unwrap().starts_with(&sent));
+
+        let condition = format!("If-Range: \"{old}\"");
+        let resumed = gateway.request("patch", &["-r", "1000-", "-H", &condition]);
+        assert_eq!((resumed.status, resumed.header("etag")), (200, &*format!("\"{new}\"")));
+        assert!(resumed.body == fs::read(work.path("other")).unwrap());
+    });
+}

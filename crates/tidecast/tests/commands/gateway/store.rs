@@ -1,0 +1,134 @@
+//! The gateway's store: its size, its disk, and what is done to it from outside.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use rustix::process::Signal;
+use tidecast_testing::{system, with_private_mounts};
+
+use super::{Gateway, stored};
+use crate::harness::{Workdir, wait_for};
+
+#[test]
+fn the_store_keeps_to_its_size() {
+    let (work, _up) = Workdir::with_fleet();
+    let [old, used, new] = ["old", "used", "new"].map(|name| work.publish(name, 4_000_000));
+    work.publish("huge", 11_000_000);
+    let mut gateway = Gateway::start(&work, "--store-size 10MB");
+    work.refuse(Gateway::COMMAND, "another gateway is using it");
+    work.refuse(
+        &Gateway::COMMAND.replace("--store store", "--store fleet"),
+        "is no gateway's store",
+    );
+    ["used", "old", "used", "new"].into_iter().for_each(|name| gateway.fetch(name));
+    assert_eq!([&old, &used, &new].map(|hash| stored(&work, hash)), [false, true, true]);
+    let huge = gateway.request("huge", &[]);
+    assert!(huge.status == 507 && huge.text().contains("--store-size"), "{}", huge.text());
+    assert!(stored(&work, &used) && stored(&work, &new));
+
+    assert!(gateway.process.stop(Signal::TERM).success());
+    let gateway = Gateway::start(&work, "--store-size 5MB --max-rate 1Mbit");
+    assert_eq!([&used, &new].map(|hash| stored(&work, hash)).iter().filter(|it| **it).count(), 1);
+    let _reading = gateway.begin("old", &[]);
+    let full = gateway.request("new", &[]);
+    assert!(full.status == 503 && full.text().contains("no room"), "{}", full.text());
+}
+
+#[test]
+fn a_full_disk_is_cleared_only_for_a_title_that_then_fits() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        let [old, new] = ["old", "new"].map(|name| work.publish(name, 4_000_000));
+        work.publish("huge", 8_000_000);
+        let store = work.path("store").display().to_string();
+        fs::create_dir(&store).unwrap();
+        system(&format!("mount -t tmpfs -o size=6m tmpfs {store}"));
+        let gateway = Gateway::start(&work, "");
+        gateway.fetch("old");
+        let huge = gateway.request("huge", &[]);
+        assert!(huge.status == 507 && huge.text().contains("disk is full"), "{}", huge.text());
+        assert!(stored(&work, &old));
+        gateway.fetch("new");
+        assert!(stored(&work, &new) && !stored(&work, &old));
+        system(&format!("umount --lazy {store}"));
+    });
+}
+
+#[test]
+fn a_disk_that_fills_costs_no_whole_title_and_makes_room_for_a_running_download() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        let [old, _] = ["old", "kept"].map(|name| work.publish(name, 8_000_000));
+        let new = work.publish("new", 6_000_000);
+        let store = work.path("store").display().to_string();
+        fs::create_dir(&store).unwrap();
+        system(&format!("mount -t tmpfs -o size=40m tmpfs {store}"));
+        let fill = || {
+            io::copy(&mut io::repeat(0), &mut File::create(work.path("store/other")).unwrap())
+                .unwrap_err()
+        };
+        let mut gateway = Gateway::start(&work, "");
+        ["old", "kept"].into_iter().for_each(|name| gateway.fetch(name));
+        wait_for("both to be whole", || gateway.metric("downloads") == 0);
+        assert!(gateway.process.stop(Signal::TERM).success());
+        fill();
+        let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+        gateway.fetch("kept");
+        assert!(stored(&work, &old));
+
+        fs::remove_file(work.path("store/other")).unwrap();
+        let mut curl = gateway.begin("new", &[]);
+        fill();
+        curl.succeed();
+        assert!(work.hash("new.copy") == new && !stored(&work, &old));
+        system(&format!("umount --lazy {store}"));
+    });
+}
+
+#[test]
+fn a_download_is_charged_for_its_rows_or_comes_without_any() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 20_000_000);
+    let mut gateway = Gateway::start(&work, "--store-size 25MB");
+    gateway.fetch("patch");
+    gateway.process.wait_to_print("downloaded");
+    assert_eq!(gateway.logged("multicast_bytes"), [0], "its rows and its blocks can't both fit");
+}
+
+#[test]
+fn a_store_that_a_cleaner_has_been_through_is_used_again() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    let gateway = Gateway::start(&work, "");
+    fs::remove_dir_all(work.path("store")).unwrap();
+    gateway.fetch("patch");
+    work.refuse(Gateway::COMMAND, "another gateway is using it");
+    drop(gateway);
+    fs::remove_file(work.path("store/tidecast-gateway.lock")).unwrap();
+    Gateway::start(&work, "").fetch("patch");
+}
+
+#[test]
+fn a_restart_resumes_and_damage_on_disk_is_never_sent() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 30_000_000);
+    let mut gateway = Gateway::start(&work, "--max-rate 16Mbit");
+    let mut curl = gateway.begin("patch", &[]);
+    work.wait_for_partial(&format!("store/{hash}/object"), 10_000_000);
+    gateway.process.stop(Signal::KILL);
+    assert!(!curl.end().success());
+
+    let gateway = Gateway::start(&work, "");
+    work.spawn(&mut gateway.curl("patch", &["--fail", "-C", "-", "-o", "patch.copy"])).succeed();
+    assert_eq!(work.hash("patch.copy"), hash);
+    assert!(gateway.logged("missing_bytes")[0] < 25_000_000, "{}", gateway.process.printed());
+
+    let object = work.path(&format!("store/{hash}/object"));
+    wait_for("the whole object", || object.exists());
+    File::options().write(true).open(object).unwrap().write_all_at(b"rot", 20_000_000).unwrap();
+    let cut = gateway.request("patch", &[]);
+    assert!(!cut.is_whole && cut.body.len() <= 20_000_000);
+    assert!(fs::read(work.path("patch")).unwrap().starts_with(&cut.body));
+    gateway.fetch("patch");
+}
