@@ -6,7 +6,7 @@ The tester of the operator's commands found three forms.
 
 **Two of three were replaced.** The log's voters could never make a majority, and Raft changes its members only with one. The design had the edge edit its store and restart Raft. It is simpler to hand its own Raft two entries as if a leader with a fresh fence had sent them: a hold, and a membership in which it alone votes. `continue-without` now does that.
 
-The first rule for when that is allowed was wrong, and would have split a fleet. It took any absent voter that the config does not list for a replaced one, but most configs are older than the fleet: a founder that is cut off from two edges that were added later would have been advised to go on alone. IDs only rise, so the config must also list a higher one. A backup from before a fleet only lost its highest edges, and most of its voters with them, is therefore still stuck.
+The first rule for when that is allowed was wrong, and would have split a fleet. It took any absent voter that the config does not list for a replaced one, but most configs are older than the fleet: a founder that is cut off from two edges that were added later would have been advised to go on alone. IDs only rise, so the config must also know of a higher one. The tester of the new record showed that a fleet which only lost its highest edges was then still stuck, so `edge.toml` now says which ID was next. A folder that 0.3 scaled in gets that line at its next change of edges.
 
 **Another admin removed an edge.** The owner's folder still listed it, so a start from empty disks waited for it. `status` now warns of that, and `remove-edge` brings the folder up to date.
 

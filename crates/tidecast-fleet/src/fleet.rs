@@ -161,7 +161,7 @@ impl Fleet {
         Ok(consoles.map(|console| state.revocation(console.clone())).collect())
     }
 
-    /// Every subject that a ban is on, but for consoles and for bans that have no mark.
+    /// Every subject that may be under a ban, but for consoles and for titles whose bans have no mark.
     pub async fn subjects(&self) -> Result<Vec<Subject>, Error> {
         let state = self.current().await?;
         Ok(spawn_blocking(move || state.subjects()).await.expect("it does not panic"))

@@ -28,6 +28,8 @@ pub struct Node {
     pub id: NodeId,
     /// The edges that this one's config lists.
     pub configured: BTreeMap<EdgeId, Addresses>,
+    /// Its config knows of no edge with this ID or a higher one, unless it lists that edge.
+    pub next_edge_id: Option<EdgeId>,
     pub raft: Raft<Types, StateMachine>,
     pub store: LogStore,
     pub log_file: PathBuf,

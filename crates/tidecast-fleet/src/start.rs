@@ -111,6 +111,7 @@ async fn start(
     let node = Arc::new(Node {
         id,
         configured: config.peers.iter().map(|peer| (peer.id, peer.into())).collect(),
+        next_edge_id: config.next_edge_id,
         raft,
         store,
         log_file: config.data_dir.join(disk::FILE_NAME),

@@ -10,8 +10,9 @@ use crate::error::Error;
 use crate::files::{read_text, write_private};
 
 /// Makes the config at `path` list these edges. An edge that it lists already keeps its addresses there.
-pub(crate) fn set_peers(path: &Path, edges: &[Peer]) -> Result<(), Error> {
+pub(crate) fn set_peers(path: &Path, edges: &[Peer], next: EdgeId) -> Result<(), Error> {
     let mut config = read(path)?;
+    config["next_edge_id"] = toml_edit::value(i64::from(next.0));
     let listed = config.remove("peers").and_then(|peers| peers.into_array_of_tables().ok());
     let listed = listed.unwrap_or_default();
     let mut peers = ArrayOfTables::new();

@@ -64,6 +64,8 @@ pub struct EdgeConfig {
     #[serde(with = "hex")]
     pub(crate) token_public_key: [u8; 32],
     pub(crate) authority: Authority,
+    /// The ID that the next new edge was to get when `peers` was written. Any lower one that it lacks has left.
+    pub next_edge_id: Option<EdgeId>,
     /// How it reaches consoles.
     pub network: Network,
     /// What the operator knows of the network.

@@ -14,7 +14,7 @@ use tidecast_wire::ids::EdgeId;
 
 use crate::advice::Wording;
 use crate::output::counted;
-use crate::record::{Change, Entry, Record};
+use crate::record::{Change, Entry, Record, quieten_old_lifts};
 use crate::titles::{held_until, seconds};
 use crate::{FleetOption, say};
 
@@ -133,7 +133,9 @@ fn make_good(
             .extend(unless_overtaken(intent, facts, client, news)?.into_iter().map(Fact::unsure));
         settled.push(intent);
     }
-    let facts = Vec::from_iter(facts.into_iter().flatten().chain(presumed.clone()));
+    let mut facts = facts.concat();
+    quieten_old_lifts(&mut facts);
+    facts.extend(presumed.clone());
     let banned = facts.iter().filter(|fact| matches!(fact, Fact::Ban(..))).map(Fact::subject);
     let banned = Vec::from_iter(BTreeSet::from_iter(banned));
 
@@ -147,24 +149,43 @@ fn make_good(
     unread
 }
 
-/// In a fleet that has lost nothing, an interrupted command gives way to those that came after it. In a
-/// held one, nobody can tell which those are.
+/// In a fleet that has lost nothing, an interrupted command gives way to any that may have come after it, and
+/// does nothing that the fleet would have refused. In a held one, nobody can tell which those are.
 fn unless_overtaken(
     intent: &Entry,
     facts: Vec<Fact>,
     client: &Client,
     news: &mut Vec<String>,
 ) -> Result<Vec<Fact>> {
-    let (Some(seen), None) = (intent.seen, client.hold()?) else { return Ok(facts) };
+    if client.hold()?.is_some() {
+        return Ok(facts);
+    }
     let standings = client.standings(&Vec::from_iter(facts.iter().map(Fact::subject)))?;
-    let (overtaken, rest): (Vec<_>, Vec<_>) =
-        facts.into_iter().zip(standings).partition(|(_, standing)| standing.edited > seen.0);
-    let subjects =
-        BTreeSet::from_iter(overtaken.iter().map(|(fact, _)| fact.subject().to_string()));
-    news.extend(subjects.iter().map(|subject| {
-        format!("An interrupted command is given up for {subject}, which another has changed since")
+    let (keys, seen) = (client.token_keys()?, intent.seen.unwrap_or_default());
+    let (mut given_up, mut rest) = (BTreeSet::new(), Vec::new());
+    for (fact, standing) in facts.into_iter().zip(standings) {
+        let is_in_force = match &fact {
+            Fact::Ban(Subject::TokenKey(key), _) if keys.keys().eq([key]) => {
+                news.push(format!(
+                    "An interrupted command is given up, as {key} is the only token key"
+                ));
+                continue;
+            }
+            Fact::Ban(Subject::TokenKey(key), _) => !keys.contains_key(key),
+            Fact::Ban(..) => standing.is_shut_out,
+            Fact::Lift(_) => false,
+        };
+        match is_in_force || standing.edited <= seen.0 {
+            true => rest.push(fact),
+            false => _ = given_up.insert(fact.subject().to_string()),
+        }
+    }
+    news.extend(given_up.iter().map(|subject| {
+        format!(
+            "An interrupted command is given up for {subject}, which another may have changed since"
+        )
     }));
-    Ok(rest.into_iter().map(|(fact, _)| fact).collect())
+    Ok(rest)
 }
 
 /// Says which of these are under a ban now. A lift in the record may have cancelled it.

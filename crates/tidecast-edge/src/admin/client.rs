@@ -118,7 +118,7 @@ impl Client {
         self.runtime.block_on(select_ok(asked)).ok().map(|(time, _)| time)
     }
 
-    /// Every subject that a ban is on, but for consoles and for bans that have no mark.
+    /// Every subject that may be under a ban, but for consoles and for titles whose bans have no mark.
     pub fn subjects(&self) -> Result<Vec<Subject>, Error> {
         self.ask(Request::Subjects {}).map(|Subjects { subjects }| subjects)
     }

@@ -109,27 +109,25 @@ async fn hash(
     }
 }
 
-struct Publish<'a> {
-    fleet: &'a FleetDir,
+struct Publish {
+    fleet: FleetDir,
     name: Name,
     options: PublishOptions,
     prepared: Prepared,
 }
 
-impl<'a> Publish<'a> {
+impl Publish {
     async fn prepare(
-        fleet: &'a FleetDir,
+        fleet: &FleetDir,
         name: Name,
         length: u64,
         options: PublishOptions,
     ) -> Result<Self, Error> {
         let request = Request::Prepare { name: name.clone(), length, channels: options.channels };
-        let publish = Self { fleet, name, options, prepared: ask_fleet(fleet, &request).await? };
+        let prepared: Prepared = ask_fleet(fleet, &request).await?;
         // Connections go by the folder's list, and another admin may have added to the fleet's.
-        fleet
-            .parse_revocations(&publish.prepared.revoked)
-            .iter()
-            .try_for_each(|heard| fleet.learn_revocations(heard))?;
+        let publish =
+            Self { fleet: fleet.having_heard(&prepared.revoked), name, options, prepared };
         publish.check_name(|existing| existing.bytes == length)?;
         publish.prepared.existing.iter().try_for_each(|title| check_channels(title, options))?;
         Ok(publish)
@@ -152,18 +150,18 @@ impl<'a> Publish<'a> {
     ) -> Result<Published, Error> {
         self.check_name(|existing| existing.object == layout.object().to_string())?;
         // The edges keep the object while `spread` lives, which is until the log has answered.
-        let spread = Spread::start(self.fleet, &self.name, layout, &self.prepared.edges);
+        let spread = Spread::start(&self.fleet, &self.name, layout, &self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
         let (stage, total_bytes) = (Stage::Listing(layout), layout.length());
         progress(Progress { stage, done_bytes: total_bytes, total_bytes });
         let request =
             Request::Publish { stamp, name: self.name.clone(), layout, options: self.options };
-        let Listed { title, edges } = ask_fleet(self.fleet, &request).await?;
+        let Listed { title, edges } = ask_fleet(&self.fleet, &request).await?;
         let title = as_asked(title, self.options)?;
         // The edges may have changed meanwhile, or the first answer came from one that lagged.
         if edges != self.prepared.edges {
-            let spread = Spread::start(self.fleet, &self.name, layout, &edges);
+            let spread = Spread::start(&self.fleet, &self.name, layout, &edges);
             held_by = spread.to_majority(source, progress).await.map_err(|error| match error {
                 Error::NotStored { edges, .. } => Error::Refused(format!(
                     "it is listed, but the fleet's edges changed and too few have it: {edges}"

@@ -6,6 +6,7 @@
 use immutable_chunkmap::map::MapS;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::token::Fingerprint;
 
 use super::command::{Edit, Seen};
 use super::fact::Subject;
@@ -63,6 +64,13 @@ impl Guard {
 
     pub fn note(&mut self, subject: String, index: u64) {
         self.0.insert_cow(subject, index);
+    }
+
+    /// Every token key that has been edited.
+    pub fn token_keys(&self) -> impl Iterator<Item = Fingerprint> {
+        self.0
+            .into_iter()
+            .filter_map(|(words, _)| words.strip_prefix("the token key ")?.parse().ok())
     }
 
     pub fn last_edit(&self, subject: &str) -> u64 {

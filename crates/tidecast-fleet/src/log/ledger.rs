@@ -55,7 +55,7 @@ impl Ledger {
         }
     }
 
-    /// Every subject that it has a ban on, but for consoles.
+    /// Every subject that it has a ban on, but for consoles and token keys.
     pub fn subjects(&self) -> impl Iterator<Item = Subject> {
         let banned = self.accounts.into_iter().filter(|(_, account)| !account.bans.is_empty());
         (banned.filter_map(|(key, _)| subject(key)))
@@ -79,8 +79,7 @@ fn key(subject: &Subject) -> String {
 
 fn subject(key: &str) -> Option<Subject> {
     let name = |start| key.strip_prefix(start)?.parse().ok();
-    (name("the title ").map(Subject::Title).or(name("the release of ").map(Subject::Release)))
-        .or_else(|| key.strip_prefix("the token key ")?.parse().ok().map(Subject::TokenKey))
+    name("the title ").map(Subject::Title).or(name("the release of ").map(Subject::Release))
 }
 
 impl Account {
@@ -102,11 +101,22 @@ impl Account {
         self.undone.iter().take(MAX_BANS).map(|&mark| Ban { mark, until: None })
     }
 
+    /// The loss of a key counts as a removal, so that adding it again comes after the addition that was lost.
+    pub fn loss_of_key(&self) -> Option<Ban> {
+        let lost = self.lost.as_ref().filter(|lost| matches!(lost.lift, Lift::AddTokenKey(..)))?;
+        Some(Ban { mark: lost.undoes.len() as u64, until: None })
+    }
+
+    /// Whether there have been too many bans to tell if a lift came after them all.
+    pub fn has_lost_count(&self, lifted: &Lifted) -> bool {
+        self.has(MANY) || lifted.undoes.len() >= MAX_BANS
+    }
+
     pub fn is_within(&self, marks: &BTreeSet<u64>) -> bool {
         self.bans.iter().all(|ban| marks.contains(&ban.mark))
     }
 
-    /// Adds a command's ban. The oldest can make room, as any lift of this one comes after that one too.
+    /// Adds a command's ban. The oldest can make room, at the price of [`Self::has_lost_count`].
     pub fn impose(&mut self, ban: Ban) {
         if self.bans.len() >= MAX_BANS && ban.until.is_none() {
             self.bans.remove(0);
@@ -138,10 +148,29 @@ impl Account {
             self.undone.extend(lifted.undoes.iter().filter(|mark| **mark != MANY));
             self.bans.retain(|ban| !self.undone.contains(&ban.mark));
         }
-        let rank = |lifted: &Lifted| match lifted.lift {
-            Lift::Reschedule(_, time) => (lifted.is_sure, u64::MAX - time),
-            Lift::Publish(_, _, block_log2) => (lifted.is_sure, block_log2.is_some().into()),
-            _ => (lifted.is_sure, lifted.undoes.len() as u64),
+        let rank = |lifted: &Lifted| {
+            let names_any = u64::from(!lifted.undoes.is_empty());
+            match &lifted.lift {
+                Lift::Reschedule(_, time) => (lifted.is_sure, names_any, u64::MAX - time),
+                Lift::Publish(_, _, block_log2) => {
+                    (lifted.is_sure, block_log2.is_some().into(), names_any)
+                }
+                // Of two additions that knew nothing of each other, the one with more limits.
+                Lift::AddTokenKey(_, Some(key)) => {
+                    let limits = [
+                        key.title_prefix.is_some(),
+                        key.platform.is_some(),
+                        key.issuer.is_some(),
+                        key.audience.is_some(),
+                    ];
+                    (
+                        lifted.is_sure,
+                        lifted.undoes.len() as u64,
+                        limits.iter().filter(|it| **it).count() as u64,
+                    )
+                }
+                _ => (lifted.is_sure, lifted.undoes.len() as u64, 0),
+            }
         };
         if self.lost.as_deref().is_none_or(|known| rank(known) < rank(&lifted)) {
             self.lost = Some(lifted.into());

@@ -145,15 +145,20 @@ impl State {
                 (Lift::Publish(name.clone(), self.binding(name)?.0, *block_log2), time)
             }
             Lift::Reschedule(name, time) => {
-                let (held, newest) = (listed(name)?.release_at?, account.until()?);
-                if newest < held {
+                let (newest, listed) =
+                    (account.until()?, listed(name).and_then(|title| title.release_at));
+                if listed > Some(newest) {
                     let lift = Lift::Reschedule(name.clone(), newest);
-                    return Some(Advice::Redo { lift, release_at: Some(held) });
+                    return Some(Advice::Redo { lift, release_at: listed });
                 }
                 let mut later = account.bans.iter().filter(|ban| ban.until > Some(*time));
-                let may_have = *time < held && later.all(|ban| lifted.undoes.contains(&ban.mark));
-                return (may_have && !lifted.is_sure)
-                    .then(|| Advice::Check { lift: lifted.lift.clone(), release_at: Some(held) });
+                let may_have =
+                    !lifted.is_sure && later.all(|ban| lifted.undoes.contains(&ban.mark));
+                let is_wanted = self.account(&Subject::Title(name.clone())).bans.is_empty();
+                return (is_wanted
+                    && *time < newest
+                    && (may_have || account.has_lost_count(lifted)))
+                .then(|| Advice::Check { lift: lifted.lift.clone(), release_at: Some(newest) });
             }
             Lift::AddTokenKey(key, _) => {
                 let keys = self.catalogue.token_keys.as_deref();
@@ -163,11 +168,12 @@ impl State {
             Lift::SetNetwork => (Lift::SetNetwork, None),
             _ => return None,
         };
-        account.is_within(&lifted.undoes).then_some(
-            match lifted.is_sure || account.bans.is_empty() {
-                true => Advice::Redo { lift, release_at },
-                false => Advice::Check { lift, release_at },
-            },
-        )
+        let is_last = account.is_within(&lifted.undoes);
+        if is_last && (lifted.is_sure || account.bans.is_empty()) {
+            return Some(Advice::Redo { lift, release_at });
+        }
+        // A key's account keeps every removal.
+        let may_be_last = account.has_lost_count(lifted) && !matches!(lift, Lift::AddTokenKey(..));
+        (is_last || may_be_last).then_some(Advice::Check { lift, release_at })
     }
 }

@@ -46,15 +46,21 @@ impl State {
         }
     }
 
-    /// Every subject that a ban is on, but for consoles and for bans that have no mark.
+    /// Every subject that may be under a ban, but for consoles and for titles whose bans have no mark.
     pub fn subjects(&self) -> Vec<Subject> {
-        self.ledger.subjects().collect()
+        self.ledger.subjects().chain(self.guard.token_keys().map(Subject::TokenKey)).collect()
     }
 
     pub fn standing(&self, subject: &Subject) -> Standing {
         let (mut account, is_shut_out) = (self.account(subject), self.is_shut_out(subject));
-        if let Subject::TokenKey(_) = subject {
+        if let Subject::TokenKey(key) = subject {
             account.add(Ban { mark: UNMARKED, until: None });
+            let is_trusted = self.catalogue.token_keys.iter().any(|keys| keys.contains_key(key));
+            account
+                .loss_of_key()
+                .filter(|_| !is_trusted)
+                .into_iter()
+                .for_each(|ban| account.add(ban));
         }
         let undone = Vec::from_iter(account.undone().filter(|_| is_shut_out));
         let edited = self.guard.last_edit(&subject.to_string());
@@ -133,6 +139,10 @@ impl State {
             return Err(Rejection::Overtaken(subject));
         }
         for (effect, account) in effects.into_iter().zip(accounts) {
+            // Its mark would tell a restore that the bans which it names were lifted.
+            if effect.lifts && stamp.mark.is_some() && self.is_shut_out(&effect.subject) {
+                return Err(Rejection::Overtaken(effect.subject.to_string()));
+            }
             self.enter(stamp, effect, account);
         }
         Ok(())
@@ -186,9 +196,10 @@ impl State {
     fn enter(&mut self, stamp: &Stamp, effect: Effect, mut account: Account) {
         let Effect { subject, lifts, ban } = effect;
         let ban = ban.map(|until| Ban { mark: stamp.mark.unwrap_or(UNMARKED), until });
+        let loss = account.loss_of_key().filter(|loss| stamp.undoes.contains(&loss.mark));
         (account.lost, account.rival) = (None, None);
         match &subject {
-            Subject::TokenKey(_) => ban.into_iter().for_each(|ban| account.add(ban)),
+            Subject::TokenKey(_) => ban.into_iter().chain(loss).for_each(|ban| account.add(ban)),
             // It named an earlier revocation than the one in force.
             Subject::Console(id) if lifts && self.catalogue.revoked.contains(id) => return,
             _ => {

@@ -16,9 +16,9 @@ use crate::recovery::survey::{Report, draw_fence, newest};
 
 /// Whether the config shows that every absent edge has left the fleet, so that they can't be one of their own.
 ///
-/// IDs only rise. A config that lacks an edge and lists no higher one may just be from before that was added.
+/// IDs only rise. A config that lacks an edge and knows of no higher one may just be from before that was added.
 pub fn only_lacks_replaced(node: &Node, absent: &[EdgeId]) -> bool {
-    let highest = node.configured.keys().next_back();
+    let highest = node.configured.keys().next_back().max(node.next_edge_id.as_ref());
     absent.iter().all(|edge| !node.configured.contains_key(edge) && Some(edge) < highest)
 }
 

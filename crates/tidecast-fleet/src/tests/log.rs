@@ -34,8 +34,8 @@ pub enum Wish {
 pub struct Call {
     pub mark: u64,
     pub facts: Vec<Fact>,
-    stamp: Stamp,
-    edit: Edit,
+    pub stamp: Stamp,
+    pub edit: Edit,
 }
 
 pub fn key(number: u8, title_prefix: Option<&str>) -> TokenKey {

@@ -138,26 +138,33 @@ async fn a_new_console_address_in_an_edges_config_reaches_the_catalogue() {
 
 #[tokio::test]
 async fn a_backup_from_before_most_edges_were_replaced_goes_on_at_the_operators_word() {
+    restore_without_1_and_2(&[3, 4]).await;
+}
+
+#[tokio::test]
+async fn so_does_one_from_before_most_edges_were_removed() {
+    restore_without_1_and_2(&[]).await;
+}
+
+async fn restore_without_1_and_2(added: &[u16]) {
     let mut cluster = Cluster::start(3).await;
     cluster.revoke(0, &["thief"]).await.unwrap();
     cluster.settle().await;
-    let backup = cluster.back_up();
+    let (backup, edges) = (cluster.back_up(), [&[0], added].concat());
     cluster.stop([0, 1, 2]).await;
-    for (old, new) in [(1, 3), (2, 4)] {
-        cluster.dir.put_edge(EdgeId(new), &edge_spec()).unwrap();
-        cluster.dir.remove_edge(EdgeId(old)).unwrap();
-    }
-    for edge in [0, 3, 4] {
+    added.iter().for_each(|new| cluster.dir.put_edge(EdgeId(*new), &edge_spec()).unwrap());
+    (1..=2).for_each(|old| cluster.dir.remove_edge(EdgeId(old)).unwrap());
+    for &edge in &edges {
         let config = EdgeConfig::load(cluster.dir.edge_config_path(EdgeId(edge))).unwrap();
         cluster.configs.insert(edge, config);
     }
     cluster.restore(&[0], &backup);
-    cluster.run([0, 3, 4]).await;
+    cluster.run(edges.clone()).await;
     until_waiting_for(&cluster, 0, "continue-without 1 2").await;
     cluster.edge(0).continue_without(vec![EdgeId(1), EdgeId(2)]).await.unwrap();
     cluster.settle().await;
-    assert_eq!(cluster.edge(4).status().voters, [0, 3, 4].map(EdgeId));
-    assert!(cluster.catalogue(4).held && cluster.catalogue(4).revoked.contains(&name("thief")));
+    assert!(cluster.edge(0).status().voters.iter().map(|voter| voter.0).eq(edges));
+    assert!(cluster.catalogue(0).held && cluster.catalogue(0).revoked.contains(&name("thief")));
 }
 
 #[tokio::test]

@@ -106,3 +106,51 @@ fn no_title_is_listed_on_the_groups_of_another() {
     assert_eq!(log.edit(publish("first")), Err(Rejection::GroupsTaken(name("second"))));
     assert!(log.0.catalogue.titles[&name("first")].withdrawn);
 }
+
+#[test]
+fn an_undo_that_leaves_a_console_revoked_takes_no_mark() {
+    let (mut log, id) = (Log::new(), || name("player"));
+    log.run(Wish::Revoke(id())).unwrap();
+    let listed = log.begin(Wish::Unrevoke(id()), 1);
+    log.run(Wish::Unrevoke(id())).unwrap();
+    log.run(Wish::Revoke(id())).unwrap();
+    // It read the revocations before those two, and the bans after them.
+    let mut slow = log.begin(Wish::Unrevoke(id()), 1);
+    (slow.edit, slow.stamp.seen) = (listed.edit, listed.stamp.seen);
+    assert!(matches!(log.send(&slow), Err(Rejection::Overtaken(_))));
+    assert!(!log.0.has_mark(1));
+}
+
+#[test]
+fn the_undo_of_more_bans_than_are_told_apart_is_still_mentioned() {
+    let (mut log, id) = (Log::new(), || name("player"));
+    log.run(Wish::Revoke(id())).unwrap();
+    let mut restored = log.restored();
+    let mut record = Vec::from_iter((0..40).flat_map(|_| log.run(Wish::Revoke(id())).unwrap()));
+    record.extend(log.run(Wish::Unrevoke(id())).unwrap());
+    restored.take_back(record, usize::MAX);
+    let advice = Advice::Check { lift: Lift::Unrevoke(id()), release_at: None };
+    assert_eq!(Vec::from_iter(restored.0.advice()), [advice]);
+}
+
+#[test]
+fn a_lost_key_is_advised_with_the_settings_that_it_was_given_last() {
+    let (backup, mut record) = (Log::new(), Vec::new());
+    for prefix in ["r", "red-", "red-2"] {
+        let mut log = backup.restored();
+        log.take_back(record.clone(), usize::MAX);
+        record.extend(log.run(Wish::AddKey(key(1, Some(prefix)))).unwrap());
+        let mut log = backup.restored();
+        log.take_back(record.clone(), usize::MAX);
+        let lift = Lift::AddTokenKey(key(1, None).id(), Some(key(1, Some(prefix)).into()));
+        assert_eq!(Vec::from_iter(log.0.advice()), [Advice::Redo { lift, release_at: None }]);
+    }
+}
+
+#[test]
+fn a_key_that_0_3_removed_is_among_the_subjects_of_bans() {
+    let (mut log, stolen) = (Log::new(), key(0, None).id());
+    let edits = [Edit::AddTokenKeys(vec![key(1, None)]), Edit::RemoveTokenKey(stolen)];
+    log.apply(Command::Edits(edits.map(|edit| (Seen(1), edit)).into())).unwrap();
+    assert!(log.0.subjects().contains(&crate::Subject::TokenKey(stolen)));
+}

@@ -95,7 +95,14 @@ impl FleetDir {
 
     /// The revocations that this folder knows of.
     pub fn revocations(&self) -> Result<Revocations, Error> {
-        Revocations::load(&self.path, &self.manifest.authority)
+        let mut known = Revocations::load(&self.path, &self.manifest.authority)?;
+        known.merge(&self.heard);
+        Ok(known)
+    }
+
+    /// The same folder, knowing of these revocations in PEM too. It writes nothing, so it may be read-only.
+    pub fn having_heard(&self, revoked: &str) -> Self {
+        Self { heard: self.parse_revocations(revoked).unwrap_or_default(), ..self.clone() }
     }
 
     /// Reads revocations in PEM that an edge has sent.

@@ -30,7 +30,7 @@ use crate::files::{folder_of, read_text, read_toml, write_private, write_toml};
 use crate::key_file::{create_key, load_key};
 use crate::{
     Authority, CERTIFICATE_LIFE, ChannelSettings, ConsoleProfile, EdgeConfig, Error,
-    KeyAndCertificate, Peer, Role, TokenIssuer, Version, config_edits, provider,
+    KeyAndCertificate, Peer, Revocations, Role, TokenIssuer, Version, config_edits, provider,
 };
 
 const MANIFEST: &str = "fleet.toml";
@@ -78,6 +78,8 @@ impl EdgeSpec {
 pub struct FleetDir {
     path: PathBuf,
     manifest: Manifest,
+    /// Revocations that hold for this value, whether or not the folder has them.
+    heard: Revocations,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,7 +147,7 @@ impl FleetDir {
             channels,
             edges,
         };
-        let fleet = Self { path, manifest };
+        let fleet = Self { path, manifest, heard: Revocations::default() };
         fleet.write_authority(fleet.manifest.authority.clone().into())?;
         let mut issued = vec![fleet.issue(&signer, Role::Admin, CERTIFICATE_LIFE)?];
         for (id, edge) in (0..count).zip(&spec.edges) {
@@ -167,7 +169,7 @@ impl FleetDir {
         let manifest: Manifest = read_toml(&manifest_path)?;
         check(&manifest.edges, &manifest.provider, &manifest.channels)
             .map_err(|cause| Error::invalid(&manifest_path, cause))?;
-        Ok(Self { path: folder_of(&manifest_path)?, manifest })
+        Ok(Self { path: folder_of(&manifest_path)?, manifest, heard: Revocations::default() })
     }
 
     /// The folder, as an absolute path.
@@ -312,7 +314,8 @@ impl FleetDir {
 
     /// Edges with empty disks found a fleet of the edges that their configs list, so those must be current.
     fn update_peer_lists(&self) -> Result<(), Error> {
-        self.edge_configs().try_for_each(|path| config_edits::set_peers(&path, self.edges()))
+        self.edge_configs()
+            .try_for_each(|path| config_edits::set_peers(&path, self.edges(), self.next_edge_id()))
     }
 
     /// The configs that are here. An edge's folder may have been moved to its host.
@@ -351,6 +354,7 @@ impl FleetDir {
             shared_objects: None,
             scrub_every: None,
             max_outage: None,
+            next_edge_id: None,
             certificate,
             key,
             token_public_key: self.manifest.token_public_key,

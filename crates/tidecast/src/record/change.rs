@@ -1,5 +1,7 @@
 //! What a file of the record holds.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Error, Result};
 use serde::{Deserialize, Serialize};
 use tidecast_edge::admin::{Ban, Fact, Lift, Subject, UNMARKED};
@@ -27,6 +29,24 @@ pub enum Change {
     TokenKeysAdded(Vec<Fingerprint>),
     TokenKeyRemoved(Fingerprint),
     NetworkSet,
+}
+
+/// Keeps quiet about the lifts in old files that a later file seems to have reversed. `facts` are in the order
+/// of the files' names. That order can be wrong, so it decides only what is advised, and never a ban.
+pub fn quieten_old_lifts(facts: &mut [Fact]) {
+    let mut touched_later = BTreeSet::new();
+    for fact in facts.iter_mut().rev() {
+        let subject = fact.subject();
+        match fact {
+            // A release time is the ban of its own reschedule.
+            Fact::Ban(Subject::Release(_), _) => {}
+            Fact::Ban(_, Ban { mark: UNMARKED, .. }) => _ = touched_later.insert(subject),
+            Fact::Lift(lifted) if !lifted.is_sure && !touched_later.insert(subject) => {
+                lifted.undoes.remove(&UNMARKED);
+            }
+            _ => {}
+        }
+    }
 }
 
 impl Change {

@@ -2,7 +2,7 @@
 //!
 //! Each change is a file in the folder `changes`, with a random mark in its name. The fleet's log takes the
 //! mark in the same entry as the change, so a log that lacks the mark of a confirmed change has lost it.
-//! The time in a name is only for people: nothing depends on the order of the files.
+//! No ban depends on the order of the files, as the times in their names may be wrong.
 //!
 //! A change is first written down as an intent, which is locked while its command runs. An intent that is
 //! left behind is from a command that was interrupted, and may have taken effect.
@@ -19,10 +19,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use tempfile::NamedTempFile;
-use tidecast_edge::admin::{Client, Fact, Seen};
-use tidecast_trust::{read_text, write_private};
+use tidecast_edge::admin::{Client, Fact, Seen, Subject};
+use tidecast_trust::read_text;
 
-pub use self::change::Change;
+pub use self::change::{Change, quieten_old_lifts};
 pub use self::recording::{Intent, Recording};
 
 const FOLDER: &str = "changes";
@@ -69,9 +69,7 @@ impl Record {
         client.hold_unless_marked(&marks(&lost))?;
         for intent in interrupted.iter().filter(|it| !lacking.contains(&it.mark) && !it.is_made()) {
             // If this fails, it is still an intent.
-            if let Ok(text) = read_text(&intent.path) {
-                write_private(&intent.path.with_extension(CONFIRMED), &text).ok();
-            }
+            self.confirm_what_stands(&intent.path, client).ok();
         }
         Ok(lost)
     }
@@ -99,6 +97,18 @@ impl Record {
         Ok(intents)
     }
 
+    /// Confirms a copy of an intent whose mark is in the log. A revocation takes its mark even if it leaves out
+    /// consoles that were let back in after it began, so only those that are revoked now are kept.
+    fn confirm_what_stands(&self, intent: &Path, client: &Client) -> Result<()> {
+        let facts = Change::parse(&read_text(intent)?)?;
+        let is_revocation = |fact: &Fact| matches!(fact, Fact::Ban(Subject::Console(_), _));
+        let (revocations, mut facts): (Vec<_>, Vec<_>) = facts.into_iter().partition(is_revocation);
+        let standings = client.standings(&Vec::from_iter(revocations.iter().map(Fact::subject)))?;
+        let revoked = revocations.into_iter().zip(standings).filter(|(_, it)| it.is_shut_out);
+        facts.extend(revoked.map(|(fact, _)| fact));
+        self.create(intent.with_extension(CONFIRMED), &Change::Facts(facts)).map(drop)
+    }
+
     fn entries(&self, kind: &str) -> Result<Vec<Entry>> {
         let files = match fs::read_dir(&self.folder) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
@@ -112,7 +122,9 @@ impl Record {
             let seen = start.split_once('-').and_then(|(_, seen)| seen.parse().ok()).map(Seen);
             Some(Entry { path: file.path(), mark: u64::from_str_radix(mark, 16).ok()?, seen })
         };
-        Ok(files.into_iter().filter_map(entry).collect())
+        let mut entries = Vec::from_iter(files.into_iter().filter_map(entry));
+        entries.sort_by(|a, b| a.path.cmp(&b.path));
+        Ok(entries)
     }
 
     fn path(&self, mark: u64, seen: Option<Seen>, kind: &str) -> PathBuf {

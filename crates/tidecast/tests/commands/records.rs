@@ -128,7 +128,9 @@ fn the_bans_in_a_record_of_0_3_come_back_whatever_the_order_of_its_files() {
         r#"{"revoked":["thief"]}"#.into(),
         r#"{"unrevoked":["thief"]}"#.into(),
         listed("early", "32472144000"),
-        listed("early", "null"),
+        listed("early", "1"),
+        listed("gone", "null"),
+        r#"{"withdrawn":"gone"}"#.into(),
         r#"{"withdrawn":"recalled"}"#.into(),
         listed("recalled", "null"),
         r#""network_set""#.into(),
@@ -144,6 +146,7 @@ fn the_bans_in_a_record_of_0_3_come_back_whatever_the_order_of_its_files() {
         ("To do", "set the network map"),
         ("To check", "publish recalled"),
         ("To do", "publish early"),
+        ("To check", "reschedule early, which was released"),
         ("To check", "unrevoke thief"),
     ];
     assert_eq!(advice.len(), expected.len(), "{told}");
@@ -177,8 +180,21 @@ fn an_interrupted_command_can_be_run_again_and_undoes_no_newer_one() {
     let (start, _) = intent.to_str().unwrap().rsplit_once('-').unwrap();
     let ban = r#"{"facts":[{"ban":[{"title":"patch"},{"mark":7}]}]}"#;
     fs::write(format!("{start}-{:016x}.intent", 7), ban).unwrap();
+    // And two that had heard nothing from the fleet.
+    let key = own_key(&work);
+    for (mark, subject) in
+        [(8, r#""console":"typo""#.into()), (9, format!(r#""token_key":"{key}""#))]
+    {
+        let ban = format!(r#"{{"facts":[{{"ban":[{{{subject}}},{{"mark":{mark}}}]}}]}}"#);
+        fs::write(work.path(&format!("fleet/changes/20260101T000000Z-{mark:016x}.intent")), ban)
+            .unwrap();
+    }
     work.run("publish --fleet ana patch --name patch");
-    assert!(work.run("restore --fleet fleet").contains("given up for the title patch"));
+    let told = work.run("restore --fleet fleet");
+    for cause in ["for the title patch", "for the console typo", "the only token key"] {
+        assert!(told.contains(cause), "{told}");
+    }
+    assert_eq!(work.run("revocations --fleet fleet"), "");
     assert!(!warns_of_interruption(&work));
     work.run("get --fleet fleet patch -o copy");
 }
@@ -190,6 +206,7 @@ fn a_named_admin_sends_nothing_to_an_edge_that_the_owner_has_revoked() {
     work.run("certificate revoke --fleet fleet edge-0");
     work.write("secret", 1000);
     work.run("publish --fleet ana secret --name secret --release-in 48h");
+    assert!(!work.path("ana/revoked.crl").exists(), "a read-only folder could not publish");
     assert_eq!(work.tool("find", &["fleet/edge-0/data/objects", "-name", "data"]), "");
 }
 
@@ -227,4 +244,15 @@ fn an_edge_that_was_removed_after_the_backup_is_removed_again() {
     work.run("remove-edge --fleet fleet 2");
     assert_eq!(work.status()["voters"], serde_json::json!([0, 1]));
     assert_eq!(work.status()["edges"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn the_record_of_a_revocation_leaves_out_a_console_that_was_let_back_in_meanwhile() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    interrupt(&work, "revoke --fleet fleet thief typo");
+    work.run("unrevoke --fleet ana typo");
+    work.run("restore --fleet fleet");
+    let confirmed = fs::read_to_string(changes(&work).pop().unwrap()).unwrap();
+    assert!(confirmed.contains("thief") && !confirmed.contains("typo"), "{confirmed}");
 }
