@@ -1,5 +1,5 @@
 //! Times what a console does with its disk: it keeps a title's rows as a channel deals them, and then
-//! decodes them into a file.
+//! decodes them into a file, and checks that.
 //!
 //!     cargo run --release -p tidecast-console --example storage_load -- FILE MEGABYTES THREADS
 //!
@@ -82,8 +82,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         }
     }
     drop(storage);
-    sink.finish()?;
     clock.report("decode", length);
+    let clock = Clock::start();
+    sink.finish()?;
+    clock.report("check", length);
     let status = fs::read_to_string("/proc/self/status")?;
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or("?").trim();
     println!("memory   {peak}\ndisk     {:.4} of the title", most_disk as f64 / length as f64);
