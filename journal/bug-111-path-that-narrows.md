@@ -9,6 +9,8 @@ They were held off in turn, and a jammed link takes almost no handshakes.
 
 **Fix.** A console that lacks data, hears its edge, and has had no full-sized packet for 20 to 40 s opens a tunnel to that same edge, and its connection moves into it. That needs no new place. None of the eight gives up.
 
+That alone still left silences of over 10 s in the simulation. An edge packs `Busy` into the same packets as blocks, so it was dropped with them. An edge that acknowledges complaints and does not answer them now brings the tunnel on at once.
+
 **Cost.** On a link that really has collapsed, a console that gets no full-sized packet for so long makes one TLS handshake of about 4 kB. Near 1 kbit/s for each console, that competes with refusals. It was not measured, as neither the lab nor the simulation carries TCP.
 A padded probe was considered, and would cost such a link nearly as much each time.
 

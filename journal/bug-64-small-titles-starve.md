@@ -8,4 +8,6 @@ The tester of the console's library found it. A title of 1 MiB had half of its b
 
 Unicast's rate is not measured, as was planned. Two connections share a line by their own congestion control, so a loan only has to be large enough. No cost is known.
 
+The first form took the layers off the fastest line on sale. Where one layer is nearly that fast and a home drops most of it, that left unicast nothing, and five seeds of the tests failed. Layers are taken only off a measured rate or a cap.
+
 **Test.** `a_download_by_unicast_lends_part_of_its_cap_to_waiting_titles`.
