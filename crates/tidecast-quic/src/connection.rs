@@ -45,6 +45,8 @@ pub struct Connection {
     pub(crate) dirty: bool,
     /// The connection's next timer, as of that transmit.
     pub(crate) deadline: Option<Time>,
+    /// Where the peer was at the last look, and whether nothing has been sent there yet.
+    path: (SocketAddr, bool),
     acknowledged: bool,
     /// Only a console uses the one, and only an edge the other.
     ack_hold: AckHold,
@@ -82,6 +84,7 @@ impl Connection {
         let (last_flight, control, data, control_out, data_out) = Default::default();
         Self {
             handle,
+            path: (quic.remote_address(), false),
             quic,
             dirty: true,
             deadline: None,
@@ -341,6 +344,17 @@ impl Connection {
         }
     }
 
+    /// Whether the peer is on a path that has had no packet yet. quinn leaves its probe timer set
+    /// when the path changes, and asserts that it ends only with packets in flight. So a new path
+    /// gets a ping, which sets that timer anew, before any timer runs.
+    pub(crate) fn has_bare_path(&mut self) -> bool {
+        if self.path.0 != self.quic.remote_address() {
+            self.path = (self.quic.remote_address(), true);
+            self.ping();
+        }
+        self.path.1
+    }
+
     pub(crate) fn poll_transmit(
         &mut self,
         now: Time,
@@ -358,10 +372,13 @@ impl Connection {
         let (rate_bps, mtu) = (self.pacing_rate_bps(), self.quic.current_mtu());
         // A console's budget for retries admits one packet at a time, and QUIC repeats in pairs.
         let most = if self.quic.side() == Side::Client { 1 } else { MAX_BATCH };
-        let batch = rate_bps.map_or(Ok(most), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
+        let is_bare = self.has_bare_path();
+        let paced_bps = rate_bps.filter(|_| !is_bare);
+        let batch = paced_bps.map_or(Ok(most), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
         let time = clock::instant(now);
         let poll = |batch| self.quic.poll_transmit(time, batch, buffer);
         let Some(sent) = batch.ok().and_then(poll) else {
+            self.path.1 = false;
             let timer = self.quic.poll_timeout().map(|timer| {
                 self.ack_wait.timer(clock::time(timer), self.quic.rtt()).max(self.ack_hold.until())
             });

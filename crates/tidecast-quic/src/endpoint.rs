@@ -238,7 +238,9 @@ impl Endpoint {
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
         self.side_channel.set_now(now, connection.ack_wait.allowance(now));
-        if connection.deadline.take_if(|deadline| *deadline <= now).is_some() {
+        if !connection.has_bare_path()
+            && connection.deadline.take_if(|deadline| *deadline <= now).is_some()
+        {
             connection.dirty = true;
             connection.quic.handle_timeout(instant(now));
         }

@@ -14,12 +14,12 @@ use crate::{ADDRESS, End, Flight, dialled};
 
 const COMPLAINT: Request = Request::Stalled(Duration::from_secs(6));
 
-fn busy() -> Notice {
+pub fn busy() -> Notice {
     Notice::Refused { reason: Refusal::Busy, retry_after: Duration::ZERO, edges: Vec::new() }
 }
 
 /// A console that has had its edge's side of the handshake after `round_trip`, that edge, and the time.
-fn half_connected(round_trip: Duration) -> (End, End, Time) {
+pub fn half_connected(round_trip: Duration) -> (End, End, Time) {
     let ((mut console, tls), now) = (dialled(), Time::default());
     let mut edge = End::edge(tls);
     edge.take::<Request>(now + round_trip, console.send(now)).unwrap();

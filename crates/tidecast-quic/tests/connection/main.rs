@@ -2,6 +2,7 @@
 
 mod congestion;
 mod lost_packets;
+mod paths;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
@@ -20,6 +21,8 @@ struct Flight(Vec<Vec<u8>>);
 struct End {
     endpoint: Endpoint,
     connection: Option<Connection>,
+    /// Where its datagrams come from.
+    peer: SocketAddr,
     /// Bytes of blocks that it has read.
     block_bytes: usize,
     data_drops: usize,
@@ -30,6 +33,7 @@ impl End {
         Self {
             endpoint: Endpoint::edge(tls, 0, 1, [1; 32]),
             connection: None,
+            peer: ADDRESS,
             block_bytes: 0,
             data_drops: 0,
         }
@@ -51,7 +55,7 @@ impl End {
 
     fn take<Own: Addition>(&mut self, now: Time, flight: Flight) -> Result<Vec<Own>, WireError> {
         for datagram in flight.0 {
-            match self.endpoint.handle(now, ADDRESS, &datagram) {
+            match self.endpoint.handle(now, self.peer, &datagram) {
                 Arrival::Incoming(incoming) => {
                     self.connection = self.endpoint.accept(now, *incoming)
                 }
@@ -97,5 +101,5 @@ fn dialled() -> (End, rustls::ServerConfig) {
     let tls = EdgeConfig::load(fleet.edge_config_path(EdgeId(0))).unwrap().console_tls().unwrap();
     let mut endpoint = Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
     let connection = endpoint.connect(Time::default(), ADDRESS).ok();
-    (End { endpoint, connection, block_bytes: 0, data_drops: 0 }, tls)
+    (End { endpoint, connection, peer: ADDRESS, block_bytes: 0, data_drops: 0 }, tls)
 }
