@@ -128,7 +128,9 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let mesh = &self.network.mesh;
+        let Network { mesh, disks, .. } = &self.network;
+        // Disks that it knew of in an earlier term may have been replaced since.
+        disks.lock().unwrap().clear();
         let (asked, sessions) = (tidecast_net::now(), mesh.sessions());
         let answer = self.campaign(request, RaftCall::Vote, SLOW_VOTE_TIMEOUT).await?;
         if tidecast_net::now() - asked > VOTE_TIMEOUT && !are_still_up(mesh, &sessions).await {

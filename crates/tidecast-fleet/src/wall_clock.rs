@@ -93,10 +93,11 @@ impl WallClock {
         *self.bounds(now).start()
     }
 
-    /// The median since 2026, for numbers that must not recur after a rollback. It has a limit, so that a clock
+    /// The later bound since 2026, for numbers that must not recur after a rollback. It has a limit, so that a clock
     /// which is centuries ahead does not use them up.
     pub fn since_origin(&self, now: Time) -> Duration {
-        let elapsed = self.median(now).duration_since(UNIX_EPOCH + ORIGIN).unwrap_or_default();
+        let elapsed =
+            self.bounds(now).end().duration_since(UNIX_EPOCH + ORIGIN).unwrap_or_default();
         elapsed.min(Duration::from_secs(u32::MAX.into()))
     }
 

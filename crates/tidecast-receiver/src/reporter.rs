@@ -14,8 +14,9 @@ use tidecast_wire::time::Time;
 use crate::outbox::Outbox;
 use crate::transfer::Transfer;
 
-/// The next key is overdue once the console holds keys for less than this.
-const KEY_OVERDUE: Duration = Duration::from_secs(EPOCH_LEAD.as_secs() * 8 / 15);
+/// The next key is overdue once the console holds keys for less than this. By then a report has been
+/// due since the key was committed.
+const KEY_OVERDUE: Duration = EPOCH_LEAD.saturating_sub(Duration::from_secs(5));
 
 pub(crate) struct Reporter {
     /// The last epoch whose key the edge has been told of, and the interval that it expects.

@@ -1,11 +1,11 @@
 //! The checks on every raft call to or from an edge that may have forgotten something.
 
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use openraft::raft::{VoteRequest, VoteResponse};
 
 use super::survey::Floor;
-use crate::log::types::{DiskId, Types, Vote};
+use crate::log::types::{DiskId, FleetId, Types, Vote};
 use crate::protocol::Unavailable;
 
 /// Each check gives `None` to let the call through, or the answer to give in raft's place.
@@ -13,6 +13,8 @@ pub struct Gate {
     memory: Mutex<Memory>,
     /// A lost disk of this edge, whose calls it answers.
     predecessor: Mutex<Option<DiskId>>,
+    /// The fleet that counts this edge as a member, if its own log is a second one.
+    pub first_fleet: OnceLock<FleetId>,
 }
 
 #[derive(Clone, Copy)]
@@ -28,7 +30,11 @@ enum Memory {
 impl Gate {
     pub fn new(fresh_disk: bool) -> Self {
         let memory = if fresh_disk { Memory::Whole } else { Memory::Unknown };
-        Self { memory: Mutex::new(memory), predecessor: Mutex::default() }
+        Self {
+            memory: Mutex::new(memory),
+            predecessor: Mutex::default(),
+            first_fleet: OnceLock::new(),
+        }
     }
 
     pub fn remembers(&self) -> bool {

@@ -50,7 +50,11 @@ impl Floor {
         // Edges that recover together share the highest fence, or each would depose the leader of the last.
         let fence = own_fleet(reports).filter_map(|report| report.fence).max().max(drawn);
         let vote = fence.filter(|fence| *fence > term).map(|fence| Vote::new(fence, NOBODY));
-        Self { vote: vote.or(found), last: newest(reports).last, fence }
+        // An edge that votes in no log is never elected, so only what it knows to be committed can be asked for.
+        let votes =
+            |id| own_fleet(reports).any(|r| r.membership.voter_ids().any(|voter| voter == id));
+        let last = own_fleet(reports).map(|r| if votes(r.id) { r.last } else { r.committed }).max();
+        Self { vote: vote.or(found), last: last.flatten(), fence }
     }
 }
 
@@ -187,7 +191,9 @@ pub fn lost_disk(reports: &[Report], given_up: &[EdgeId]) -> Option<DiskId> {
         given_up.contains(&voter.edge)
             || own_fleet(reports).any(|report| report.id.edge == voter.edge)
     });
-    let intact: BTreeSet<_> = reports.iter().map(|report| report.id).collect();
+    // An edge that is contradicted shows a fleet but no log, and takes no part.
+    let intact = reports.iter().filter(|report| report.fleet.is_none() || report.last.is_some());
+    let intact: BTreeSet<_> = intact.map(|report| report.id).collect();
     let stuck =
         |voters: &BTreeSet<NodeId>| voters.intersection(&intact).count() <= voters.len() / 2;
     let lost = membership.voter_ids().find(|voter| voter.edge == own.edge && *voter != own)?;
@@ -328,6 +334,22 @@ mod tests {
         assert!(
             !foreign("LRR", 2) && !foreign("RRL", 3) && !foreign("LRE", 3) && !foreign("RR-", 3)
         );
+    }
+
+    #[test]
+    fn a_contradicted_edge_is_of_no_more_use_than_a_lost_disk() {
+        let mut reports = survey("ERR");
+        assert_eq!(lost_disk(&reports, &[]), None);
+        (reports[2].last, reports[2].remembers) = (None, false);
+        assert_eq!(lost_disk(&reports, &[]), Some(DiskId(1)));
+    }
+
+    #[test]
+    fn no_floor_rests_on_an_entry_that_only_a_joining_edge_holds() {
+        let mut reports = survey("LLLE");
+        let committed = reports[0].last;
+        reports[3].last = committed.map(|id| LogId::new(id.leader_id, id.index + 1));
+        assert_eq!(Floor::of(&reports, None).last, committed);
     }
 
     #[test]

@@ -20,7 +20,7 @@ pub enum Wait {
     /// The fleet has gone on without changes that this log holds as committed.
     Contradicted { log: PathBuf, revocations_passed_on: bool },
     /// This log is of a fleet that was founded beside the one that counts this edge as a member.
-    SecondFleet { log: PathBuf },
+    SecondFleet { log: PathBuf, revocations_passed_on: bool },
 }
 
 impl fmt::Display for Wait {
@@ -48,7 +48,10 @@ impl fmt::Display for Wait {
                     numbers.join(" ")
                 )
             }
-            Self::SecondFleet { log } => write!(
+            Self::SecondFleet { revocations_passed_on: false, .. } => f.write_str(
+                "the first fleet to take this edge's revocations, as it has founded a second. Leave it running",
+            ),
+            Self::SecondFleet { log, .. } => write!(
                 f,
                 "the operator: this edge has founded a second fleet, as its edge.toml is out of date. \
                  Install the current one, delete {} and restart the edge",

@@ -58,7 +58,8 @@ async fn ask_everyone(
     node: &Node,
     request: impl FnOnce(FleetId) -> Request,
 ) -> Result<Outcome, Unavailable> {
-    let request = request(node.store.fleet().ok_or(Unavailable::Stranger)?);
+    let fleet = node.gate.first_fleet.get().copied().or(node.store.fleet());
+    let request = request(fleet.ok_or(Unavailable::Stranger)?);
     for edge in node.mesh.reachable() {
         if let Ok(outcome) = ask(&node.mesh, edge, &request, CHANGE_TIMEOUT).await {
             return Ok(outcome);

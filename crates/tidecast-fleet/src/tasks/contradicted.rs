@@ -1,5 +1,6 @@
 //! Checking a leader's calls against this edge's log, and what the edge does if they contradict it.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use openraft::raft::AppendEntriesRequest;
@@ -11,7 +12,7 @@ use super::reports::survey;
 use super::revocations;
 use crate::log::command::Command;
 use crate::log::contents::Contents;
-use crate::log::types::{Types, Vote};
+use crate::log::types::{FleetId, Types, Vote};
 use crate::node::Node;
 use crate::protocol::{Change, RaftCall, Unavailable, stopped};
 use crate::recovery::contradiction::{by_entry, by_snapshot, replay, uncommitted_revocations};
@@ -77,11 +78,16 @@ pub async fn check_snapshot(
 
 /// For a call from another fleet's log, which counts this edge as a member. If this edge's own does not
 /// know the caller, it was founded from a config that is older than that fleet's members.
-pub fn check_other_fleet(node: &Node, caller: EdgeId) {
-    if node.membership().nodes().all(|(member, _)| member.edge != caller) && stand_down(node) {
-        tracing::error!("this edge has founded a second fleet, so it stops serving");
-        node.set_wait(Some(Wait::SecondFleet { log: node.log_file.clone() }));
+pub fn check_other_fleet(node: &Arc<Node>, fleet: FleetId, caller: (EdgeId, SocketAddr)) {
+    if node.membership().nodes().any(|(member, _)| member.edge == caller.0) {
+        return;
     }
+    if stand_down(node) {
+        tracing::error!("this edge has founded a second fleet, so it stops serving");
+        node.gate.first_fleet.get_or_init(|| fleet);
+        tokio::spawn(pass_on_revocations(node.clone()));
+    }
+    node.mesh.include([caller]);
 }
 
 /// Takes no further part in the log, and serves no more. Returns whether that is new.
@@ -124,9 +130,10 @@ fn conclude(node: &Arc<Node>, leader: &Vote, contradicts: bool) -> Result<(), Un
 
 async fn pass_on_revocations(node: Arc<Node>) -> Option<()> {
     let report = |revocations_passed_on| {
-        node.set_wait(Some(Wait::Contradicted {
-            log: node.log_file.clone(),
-            revocations_passed_on,
+        let log = node.log_file.clone();
+        node.set_wait(Some(match node.gate.first_fleet.get() {
+            Some(_) => Wait::SecondFleet { log, revocations_passed_on },
+            None => Wait::Contradicted { log, revocations_passed_on },
         }))
     };
     report(false);

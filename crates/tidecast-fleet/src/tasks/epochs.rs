@@ -25,7 +25,7 @@ use crate::protocol::{Request, Unavailable, poll};
 const OUTAGE: Duration = Duration::from_secs(2);
 /// After an outage, revocations that were asked for during it get this long to go first.
 const REVOCATIONS_FIRST: Duration = Duration::from_millis(400);
-/// And up to this much longer, while an edge still has some or has not said.
+/// Any epoch waits up to this long while an edge has some or has not said.
 const REVOCATIONS_AT_MOST: Duration = Duration::from_secs(1);
 /// The longest sleep. tokio's timers stop while the machine is suspended, and fleet time does not.
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -62,10 +62,12 @@ async fn commit_next(node: &Node) -> Result<(), Unavailable> {
         if fleet_time(node).is_none() {
             fetch_time(node).await;
         }
-        if fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE) {
+        let follows_outage = fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE);
+        if follows_outage {
             sleep(REVOCATIONS_FIRST).await;
-            timeout(REVOCATIONS_AT_MOST, revocations::none_queued(node)).await.ok();
         }
+        // A revocation that waited through an election would otherwise miss the epoch that did so too.
+        timeout(REVOCATIONS_AT_MOST, revocations::none_queued(node, follows_outage)).await.ok();
     }
     if node.applied.state.borrow().receipt_key.is_none() {
         commit(node, Command::SeedReceiptKey(ReceiptKey(fresh_secret())).encode()).await?.ok();

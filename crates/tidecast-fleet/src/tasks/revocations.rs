@@ -132,12 +132,16 @@ pub fn any_queued(node: &Node) -> bool {
     Arc::strong_count(&node.revocations_under_way) > 1 || node.revocations.capacity() < QUEUE
 }
 
-/// Resolves once every voter has said that it has none queued, so never while one is down.
-pub async fn none_queued(node: &Node) {
+/// Resolves once every voter that is up has said that it has none queued, and with `even_absent`, every other.
+pub async fn none_queued(node: &Node, even_absent: bool) {
     loop {
         let answers = poll::<bool>(&node.mesh, &Request::Revoking).await;
         let has_none = |edge| answers.iter().any(|&(from, queued, _)| from == edge && !queued);
-        let is_clear = |edge| if edge == node.id.edge { !any_queued(node) } else { has_none(edge) };
+        let is_excused = |edge| !even_absent && !node.mesh.reachable().contains(&edge);
+        let is_clear = |edge| match edge == node.id.edge {
+            true => !any_queued(node),
+            false => has_none(edge) || is_excused(edge),
+        };
         if node.membership().voter_ids().all(|voter| is_clear(voter.edge)) {
             return;
         }

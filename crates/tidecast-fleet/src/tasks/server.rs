@@ -113,7 +113,7 @@ async fn admit(
         return Err(Unavailable::Stranger);
     }
     if node.store.fleet().is_some_and(|own| own != fleet) {
-        contradicted::check_other_fleet(node, from);
+        contradicted::check_other_fleet(node, fleet, (from, address));
         return Err(Unavailable::OtherFleet);
     }
     if node.store.contents().fleet != Some(fleet) {

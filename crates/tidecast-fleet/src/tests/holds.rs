@@ -7,7 +7,7 @@ use tidecast_trust::EdgeConfig;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::receipt::Receipt;
 
-use super::cluster::{Cluster, edge_spec, until};
+use super::cluster::{Cluster, edge_spec, name, until};
 use super::contradictions::until_waiting_for;
 use crate::log::command::Command;
 use crate::protocol::Change;
@@ -238,8 +238,12 @@ async fn a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_c
     let pauses = [cluster.pause(1).await, cluster.pause(2).await];
     cluster.run([0]).await;
     until("it has founded a fleet", || cluster.edge(0).status().epoch.is_some()).await;
+    cluster.revoke(0, &["thief"]).await.unwrap();
+    cluster.edge(0).mark(vec![7]).await.unwrap();
     drop(pauses);
     until_waiting_for(&cluster, 0, "founded a second fleet").await;
+    assert_eq!(cluster.edge(1).hold().await.unwrap(), Some(HoldReason::LostChanges));
+    assert!(cluster.catalogue(1).revoked.contains(&name("thief")));
     assert_eq!(cluster.edge(0).status().epoch, None);
 
     cluster.stop([0]).await;

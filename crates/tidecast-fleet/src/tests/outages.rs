@@ -128,6 +128,28 @@ async fn with_no_quorum_leases_end_and_a_revocation_precedes_the_next_epoch() {
 }
 
 #[tokio::test]
+async fn a_revocation_that_waits_through_an_election_precedes_the_epoch_that_does_too() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let edge = cluster.all_but(&[leader])[0];
+    let last = || cluster.catalogue(edge).epochs.last().unwrap().clone();
+    let is_nearly_due = || {
+        let due_in =
+            last().end - EPOCH_LEAD - cluster.edge(edge).fleet_time(tidecast_net::now()).unwrap();
+        (Duration::from_millis(300)..Duration::from_millis(700)).contains(&due_in)
+    };
+    until("an epoch is nearly due", is_nearly_due).await;
+    let _frozen = cluster.pause(leader).await;
+    let known = cluster.catalogue(leader).epochs.last().unwrap().sequence;
+    let mut catalogue = cluster.edge(edge).catalogue();
+    let first_with_new_key = async {
+        catalogue.wait_for(|now| now.epochs.last().unwrap().sequence > known).await.unwrap().clone()
+    };
+    let (catalogue, _) = tokio::join!(first_with_new_key, cluster.revoke(edge, &["thief"]));
+    assert!(catalogue.revoked.contains(&name("thief")));
+}
+
+#[tokio::test]
 async fn a_leader_can_wait_for_the_revocations_of_an_edge_that_is_late_back() {
     let cluster = Cluster::start(3).await;
     let leader = cluster.settle().await;
@@ -136,7 +158,7 @@ async fn a_leader_can_wait_for_the_revocations_of_an_edge_that_is_late_back() {
     assert!(matches!(cluster.revoke(late, &["thief"]).await, Err(Error::NoQuorum)));
     let leader = cluster.settle_among(&cluster.all_but(&[late])).await;
     cluster.heal();
-    revocations::none_queued(&cluster.edge(leader).node).await;
+    revocations::none_queued(&cluster.edge(leader).node, true).await;
     assert!(cluster.catalogue(leader).revoked.contains(&name("thief")));
 }
 
