@@ -13,6 +13,9 @@ With no witness, only an operator's own `max_outage` lets time decide. The file'
 **With memory.** A machine that is restored with its memory restarts no process, and brings its witness back. If its wall clock or hardware clock then jumps 10 s or more, the edge stops vouching and a leader judges the
 disks again. It vouches again only by a read that it makes 5 s later. Otherwise it could be cleared by a leader that woke with it and had not yet looked at its own clocks. Smaller jumps are left alone, as time daemons and migrations cause them.
 
+That first held a sound fleet when one edge was down and the leader's clock was stepped, which the tester of restores found. No connection outlasts a rollback of one end, so a leader that would hold the fleet now waits 3 s,
+and vouches again if an edge whose clocks did not jump has stayed connected. It confirms no read meanwhile (`one_clock_that_jumps_holds_no_fleet_even_with_an_edge_down`).
+
 The rest can't be caught by the edges. If memory, disks and all clocks go back together, every input that an edge has is one that it had at the time of the snapshot, when it was right to serve.
 Any rule that held the fleet after the rollback would have held it then. Only someone who was not rolled back can tell: an admin's record, or a console's receipt.
 
@@ -20,7 +23,7 @@ Any rule that held the fleet after the rollback would have held it then. Only so
 Trusting a log of 0.3 by its time, once, would spare an upgrade of all edges together its hold, but would trust a backup of that log just the same.
 
 **Cost.** A power cut of most machines now needs `restore --resume`, unless `max_outage` is set. So does an upgrade from 0.3 of most edges at once, or of a fleet of one, and a restart of most edges' containers if each has its own `/dev/shm`.
-A step of 10 s or more in most edges' clocks within 5 s holds the fleet. Each edge leaves a file of one page in `/dev/shm` until the machine restarts.
+A step of 10 s or more in all running edges' clocks within 3 s holds the fleet. Each edge leaves a file of one page in `/dev/shm` until the machine restarts.
 
 **Tests.** In `tests/holds.rs`: `so_is_one_of_whole_machines`, `a_power_cut_of_a_minority_needs_no_operator` and `machines_whose_clocks_all_jump_may_have_been_rolled_back_with_their_memory`.
 In the commands' tests: `an_old_log_is_held_however_new_its_file_looks`. No real virtual machine has been restored with its memory: the test moves a stand-in for the hardware clock.

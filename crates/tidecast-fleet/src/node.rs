@@ -53,7 +53,7 @@ pub struct Node {
     pub current_at: Mutex<Option<Time>>,
     pub readers: Mutex<Readers>,
     /// When this machine's clocks last showed that it may have been rolled back with its memory.
-    pub woke_at: Mutex<Option<Time>>,
+    pub waking: Mutex<Option<Waking>>,
     /// Held by the leader while it changes the membership.
     pub changing_members: tokio::sync::Mutex<()>,
     pub waiting_for: Mutex<Option<Wait>>,
@@ -62,6 +62,14 @@ pub struct Node {
     /// Through which tests freeze the thread.
     #[cfg(test)]
     pub runtime: tokio::runtime::Handle,
+}
+
+/// A long jump of this machine's clocks.
+#[derive(Clone)]
+pub struct Waking {
+    pub at: Time,
+    /// The sessions that it had then.
+    pub sessions: Vec<(EdgeId, u64)>,
 }
 
 /// What a leader found when it judged the disks.
@@ -107,7 +115,7 @@ impl Node {
 
     /// Whether what this edge learnt at `time` may have come back with a snapshot of its memory.
     pub fn has_woken_since(&self, time: Time) -> bool {
-        self.woke_at.lock().unwrap().is_some_and(|woke_at| woke_at >= time)
+        self.waking.lock().unwrap().as_ref().is_some_and(|waking| waking.at >= time)
     }
 
     /// What keeps this edge from taking part, if recovery knows.

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidecast_wire::time::Time;
 
-use crate::node::Node;
+use crate::node::{Node, Waking};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A clock has jumped once it gains this many seconds. The hardware clock shows only whole ones.
@@ -64,9 +64,9 @@ pub fn start(node: &Arc<Node>, others: Vec<ReadClock>) -> std::io::Result<()> {
 
 fn wake(node: &Node, gap: Duration) {
     tracing::warn!("this machine may have been paused; asking the fleet for the time");
-    let mut woke_at = node.woke_at.lock().unwrap();
+    let mut waking = node.waking.lock().unwrap();
     if gap >= ROLLBACK && node.freshness.doubt_after(gap) {
-        *woke_at = Some(tidecast_net::now());
+        *waking = Some(Waking { at: tidecast_net::now(), sessions: node.mesh.sessions() });
     }
     *node.current_at.lock().unwrap() = None;
     node.clock.void();

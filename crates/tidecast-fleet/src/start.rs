@@ -129,7 +129,7 @@ async fn start(
         judgement: tokio::sync::Mutex::default(),
         current_at: Mutex::default(),
         readers: Mutex::default(),
-        woke_at: Mutex::default(),
+        waking: Mutex::default(),
         changing_members: tokio::sync::Mutex::default(),
         given_up: Mutex::default(),
         waiting_for: Mutex::default(),

@@ -3,14 +3,21 @@
 //! A leader trusts a quorum only if it has judged the disks behind it. A disk can change only while its edge
 //! is away, so a judgement stands until the term ends or an edge connects anew.
 
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
 use super::currency;
 use super::reports::survey;
 use crate::leader::{commit, confirm_leadership, prepare_to_append};
 use crate::log::command::Command;
 use crate::log::types::NodeId;
-use crate::node::{Judgement, Node};
+use crate::node::{Judgement, Node, Waking};
 use crate::protocol::Unavailable;
-use crate::recovery::survey::{reason_to_hold, some_majority, vouchers};
+use crate::recovery::survey::{Report, reason_to_hold, some_majority, vouchers};
+
+/// Edges that were rolled back along with the leader have seen their own clocks jump within this time.
+const OTHERS_WAKE: Duration = Duration::from_secs(3);
 
 /// Hears from a quorum whose disks this leader has judged, holds the fleet if it must, and applies everything
 /// committed so far. Returns the index that it reached.
@@ -40,11 +47,34 @@ fn stands(Judgement { term, began, sessions, vouchers }: &Judgement, node: &Node
             || !some_majority(&node.membership(), |voter| !still_vouches(voter)))
 }
 
+/// Whether a leader that has stopped vouching, because its clock jumped, should look again before it holds the fleet.
+///
+/// No connection outlasts a rollback of one end. So if an edge whose clocks did not jump has stayed
+/// connected, the leader's clock was only set, and it vouches again.
+fn may_have_been_a_step(node: &Node, surveyed: Time, reports: &[Report]) -> bool {
+    let waking = node.waking.lock().unwrap().clone().filter(|_| !reports[0].vouches);
+    let Some(Waking { at, mut sessions }) = waking else { return false };
+    if surveyed - at < OTHERS_WAKE {
+        return true;
+    }
+    let now = node.mesh.sessions();
+    sessions.retain(|session| now.contains(session));
+    let has_stayed = |report: &Report| sessions.iter().any(|(edge, _)| *edge == report.id.edge);
+    let was_a_step = reports.iter().any(|report| report.vouches && has_stayed(report));
+    if was_a_step {
+        node.freshness.vouch();
+    }
+    was_a_step
+}
+
 async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     let began = tidecast_net::now();
     let (term, sessions) = (node.metrics(|now| now.current_term), node.mesh.latest_sessions());
     let (reachable, reports) = (node.mesh.reachable(), survey(node).await?);
     if let Some(reason) = reason_to_hold(&reports) {
+        if may_have_been_a_step(node, began, &reports) {
+            return Err(Unavailable::Recovering);
+        }
         let answered = |edge| reports.iter().any(|report| report.id.edge == edge);
         let voters = Vec::from_iter(reports[0].membership.voter_ids().map(|voter| voter.edge));
         let (heard, silent): (Vec<_>, Vec<_>) = voters.iter().partition(|edge| answered(**edge));

@@ -163,25 +163,40 @@ async fn a_power_cut_of_a_minority_needs_no_operator() {
     assert_eq!(hold_after_start(&mut cluster).await, None);
 }
 
+/// Has a stand-in for these edges' hardware clocks gain ten minutes.
+fn jump_clocks(cluster: &Cluster, edges: &[u16]) {
+    let clocks = Vec::from_iter(edges.iter().map(|edge| {
+        let (clock, gains) = std::sync::mpsc::sync_channel::<f64>(0);
+        let read = move || Some(gains.recv().ok()? + tidecast_net::now().0.as_secs_f64());
+        crate::pause_watch::start(&cluster.edge(*edge).node, vec![Box::new(read)]).unwrap();
+        clock
+    }));
+    // A reading is taken once the one before has been acted on.
+    for gain in [0.0, 600.0, 600.0] {
+        clocks.iter().for_each(|clock| clock.send(gain).unwrap());
+    }
+}
+
 #[tokio::test]
 async fn machines_whose_clocks_all_jump_may_have_been_rolled_back_with_their_memory() {
     let cluster = Cluster::start(3).await;
-    let clocks = [0, 1, 2].map(|edge| {
-        let (clock, gains) = std::sync::mpsc::sync_channel::<f64>(0);
-        let read = move || Some(gains.recv().ok()? + tidecast_net::now().0.as_secs_f64());
-        crate::pause_watch::start(&cluster.edge(edge).node, vec![Box::new(read)]).unwrap();
-        clock
-    });
-    // The second reading is taken once the first has been acted on.
-    let gain = |clocks: &[std::sync::mpsc::SyncSender<f64>], seconds| {
-        (0..2).for_each(|_| clocks.iter().for_each(|clock| clock.send(seconds).unwrap()));
-    };
-    gain(&clocks, 0.0);
-    gain(&clocks[..1], 600.0);
-    until("one edge vouches again", || cluster.edge(0).node.freshness.vouches()).await;
-    assert_eq!(cluster.edge(0).hold().await.unwrap(), None);
-    gain(&clocks, 1200.0);
+    jump_clocks(&cluster, &[0, 1, 2]);
     until("the hold", || cluster.edge(0).status().hold == Some(HoldReason::LongOutage)).await;
+}
+
+#[tokio::test]
+async fn one_clock_that_jumps_holds_no_fleet_even_with_an_edge_down() {
+    // With no relays, which would stop with this thread and so end the sessions.
+    let mut cluster = Cluster::prepare(3);
+    cluster.run(0..3).await;
+    let leader = cluster.settle().await;
+    cluster.stop(cluster.all_but(&[leader]).pop()).await;
+    for edge in cluster.up() {
+        jump_clocks(&cluster, &[edge]);
+        until("it vouches again", || cluster.edge(edge).node.freshness.vouches()).await;
+        cluster.settle().await;
+        assert_eq!(cluster.edge(edge).hold().await.unwrap(), None);
+    }
 }
 
 #[tokio::test]
