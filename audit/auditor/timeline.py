@@ -22,7 +22,7 @@ SENDING_S = 0.3
 STOPPING_S = 2.0
 # The longest that a key which is committed now stays in use.
 LEASE_S = 25.0
-# An edge that loses its majority has a key for 12 s more at least.
+# An edge that loses its majority has a key for 14 s more at least.
 KEPT_S = 4.0
 DOUBLED_S = 3
 # A sender this far ahead of another discloses keys that the other has yet to use.

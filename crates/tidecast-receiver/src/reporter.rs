@@ -14,9 +14,8 @@ use tidecast_wire::time::Time;
 use crate::outbox::Outbox;
 use crate::transfer::Transfer;
 
-/// The next key is overdue once the console holds keys for less than this. By then a report has been
-/// due since the key was committed, with time to spare for an edge that hears only some.
-const KEY_OVERDUE: Duration = EPOCH_LEAD.saturating_sub(Duration::from_secs(6));
+/// The next key is overdue once the console holds keys for less than this.
+const KEY_OVERDUE: Duration = Duration::from_secs(EPOCH_LEAD.as_secs() * 8 / 15);
 
 pub(crate) struct Reporter {
     /// The last epoch whose key the edge has been told of, and the interval that it expects.

@@ -25,8 +25,10 @@ use crate::protocol::{Request, Unavailable, poll};
 const OUTAGE: Duration = Duration::from_secs(2);
 /// After an outage, revocations that were asked for during it get this long to go first.
 const REVOCATIONS_FIRST: Duration = Duration::from_millis(400);
-/// Any epoch waits up to this long while an edge has some or has not said.
-const REVOCATIONS_AT_MOST: Duration = Duration::from_secs(1);
+/// And up to this much longer, for edges that are not back yet.
+const ABSENT_AT_MOST: Duration = Duration::from_secs(1);
+/// Any epoch waits up to this long while an edge that is up has some, or has not said.
+const REVOCATIONS_AT_MOST: Duration = Duration::from_secs(2);
 /// The longest sleep. tokio's timers stop while the machine is suspended, and fleet time does not.
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// How often the others are asked for the time. The quickest answer counts.
@@ -62,12 +64,12 @@ async fn commit_next(node: &Node) -> Result<(), Unavailable> {
         if fleet_time(node).is_none() {
             fetch_time(node).await;
         }
-        let follows_outage = fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE);
-        if follows_outage {
+        if fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE) {
             sleep(REVOCATIONS_FIRST).await;
+            timeout(ABSENT_AT_MOST, revocations::none_queued(node, true)).await.ok();
         }
         // A revocation that waited through an election would otherwise miss the epoch that did so too.
-        timeout(REVOCATIONS_AT_MOST, revocations::none_queued(node, follows_outage)).await.ok();
+        timeout(REVOCATIONS_AT_MOST, revocations::none_queued(node, false)).await.ok();
     }
     if node.applied.state.borrow().receipt_key.is_none() {
         commit(node, Command::SeedReceiptKey(ReceiptKey(fresh_secret())).encode()).await?.ok();

@@ -54,9 +54,9 @@ fn joins_are_refused_before_consoles_are() {
 fn a_new_key_comes_with_the_first_report_after_its_commit_and_only_once() {
     let mut shard = TestShard::new(room_for(1));
     shard.enrol(0);
-    shard.run_until(6990);
+    shard.run_until(5990);
     assert_eq!(shard.report(0, 3), []);
-    assert_eq!(shard.run_until(7000), []);
+    assert_eq!(shard.run_until(6000), []);
     assert_eq!([shard.report(0, 3), shard.report(0, 3)], [vec![Told::Key(3)], vec![]]);
     assert_eq!(shard.run_until(20_000), []);
 }

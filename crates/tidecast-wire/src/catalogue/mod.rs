@@ -27,9 +27,9 @@ use crate::token::TokenKeys;
 /// How long one key is in use.
 pub const EPOCH_LENGTH: Duration = Duration::from_secs(10);
 /// How long before its start an epoch is committed. A member that loses its edge then has
-/// several seconds of keys left to find another. Lockout takes 23 s from the commit of a revocation,
-/// which leaves 2 s of the promised 25 for the command to get there.
-pub const EPOCH_LEAD: Duration = Duration::from_secs(13);
+/// several seconds of keys left to find another. Lockout takes 24 s from the commit of a revocation,
+/// which leaves 1 s of the promised 25 for the command to reach an edge.
+pub const EPOCH_LEAD: Duration = Duration::from_secs(14);
 
 /// The state of the replicated log after some prefix of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
