@@ -82,7 +82,7 @@ pub const TURNS_AT_ONCE: usize = 128;
 
 /// A member gets each new key just before its next report, which then acknowledges it, or else with
 /// the answer to that. If none has come, it is sent the key between these times before its epoch.
-pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(6500)..=millis(8500);
+pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(5500)..=millis(7500);
 
 // Consoles that wait for a release.
 

@@ -73,13 +73,13 @@ fn a_calm_member_gets_a_new_key_in_the_second_before_its_report_is_due() {
 }
 
 #[test]
-fn members_that_do_not_report_get_the_key_once_spread_over_seconds_and_6_s_early() {
+fn members_that_do_not_report_get_the_key_once_spread_over_seconds_and_5_s_early() {
     let mut shard = TestShard::new(room_for(20));
     (0..20).for_each(|session_id| shard.enrol(session_id));
-    assert_eq!(shard.run_until(11_400), []);
-    let mut told = shard.run_until(12_700);
+    assert_eq!(shard.run_until(12_400), []);
+    let mut told = shard.run_until(13_700);
     assert!((5..15).contains(&told.len()), "{told:?}");
-    told.extend(shard.run_until(14_000));
+    told.extend(shard.run_until(15_000));
     told.sort_by_key(|(session_id, _)| *session_id);
     assert_eq!(told, (0..20).map(|session_id| (session_id, Told::Key(3))).collect::<Vec<_>>());
 }
