@@ -12,6 +12,6 @@ Found by the tester of relays and caches, and the tester of field conditions.
 
 **What remains.** nginx handles ready sockets before timers, so a process that is paused just after the origin has said yes still sends that one answer when it wakes, as it would bytes already in its socket.
 
-**Cost.** A round trip to the origin for each request of a console.
+**Cost.** A round trip to the origin for each request of a console. One console with a warm cache and a 100 Mbit/s limit took 97, 93 and 79 Mbit/s with the origin 5, 20 and 50 ms away, against 99, 98 and 96 before. With no delay and a limit of 1 Gbit/s it took 842 against 887. Each is one run of a debug build on busy cores.
 
 **Test.** `a_stock_nginx_carries_blocks_and_serves_no_revoked_console` stops the origin, and expects a ticket that has just passed to fail.

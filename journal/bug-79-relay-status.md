@@ -6,7 +6,7 @@ Found by the tester of relays and caches.
 
 **Fix.** A failure counts only while its copy lacks something. A cache's list is filtered. A relay is down once its edge has been silent for 3.5 s. Telling other edges more often would have done too, at three times the traffic, which a test rightly forbids. An edge that restarts within those 3.5 s still leaves a dead relay up for 12 s.
 
-**Faults seen once, and leads.** A relay with two wildcard addresses now starts. It fills from the edges that it has learned, turns to those first when its edge fails, and deletes copies that it once could not open or delete. The cache's config keeps 100 MB of its disk free. A cache whose disk is filled by something else still shows as serving, and its origin tests only its first address.
+**Faults seen once, and leads.** A relay with two wildcard addresses now starts. It fills from the edges that it has learned, turns to those first when its edge fails, and deletes copies that it once could not open or delete. The cache's config keeps 100 MB of its disk free. A relay with no room for rows fills by unicast, through the console library. A cache whose disk is filled by something else still shows as serving, and its origin tests only its first address.
 
 **Cost.** None measured.
 
