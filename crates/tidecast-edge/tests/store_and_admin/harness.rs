@@ -78,13 +78,16 @@ impl TestFleet {
         fleet
     }
 
-    /// A status with a leader and a report from every running edge. Any one status may lack a slow edge's.
+    /// A status with a leader, whom every running edge follows. Any one status may lack a slow edge's.
     pub fn full_status(&self) -> Status {
         let mut status = None;
         eventually("a leader and every running edge answer", || {
             let Status { leader, edges, .. } = status.insert(self.client.status());
             let mut edges = edges.iter().zip(&self.edges);
-            leader.is_some() && edges.all(|(its, edge)| its.report.is_some() || edge.is_none())
+            // After a slow election, an edge has no quorum until its next read.
+            let follows = |report: &EdgeReport| report.health != admin::Health::NoQuorum;
+            leader.is_some()
+                && edges.all(|(its, edge)| its.report.as_ref().map_or(edge.is_none(), follows))
         });
         status.unwrap()
     }
