@@ -21,6 +21,14 @@ The random histories first failed at seed 1, and the model was at fault. It let 
 
 Some bans are needless: a key that was removed and added again must be added once more, and so must a relay that was narrowed. The lifts in records of 0.2 and 0.3 name nothing, so their bans come back with a line to check. While the fleet is held, it brings back no withdrawn title. Each revoked console has an entry in the ledger as well.
 
+One run each, on four busy cores, with three edges and a list of 300,000 consoles. The old program was a release build and the new one a development build, so the times are not like for like:
+
+| | 0.3 | 0.4 |
+|---|---|---|
+| An edge's memory after `revoke` | 82 to 91 MB | 160 to 168 MB |
+| The record | 5.3 MB | 20.4 MB |
+| `unrevoke` | 2.5 s | 5.0 s |
+
 ## Tests
 
 `restores::no_history_loses_a_ban_or_is_advised_to_undo_one` plays 400 seeded histories of three folders, with overlapping and interrupted commands, late copies, losses, and restores that are interrupted or repeated. `restores::following_the_advice_brings_back_exactly_what_was_lost` checks that the bans are not merely kept by keeping everything out. On the real programs: `records::the_newest_bans_of_every_admin_stand_and_advice_is_repeated_until_it_is_followed` and `records::the_bans_in_a_record_of_0_3_come_back_whatever_the_order_of_its_files`.

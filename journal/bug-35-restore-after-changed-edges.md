@@ -8,6 +8,8 @@ The tester of the operator's commands found three forms.
 
 The first rule for when that is allowed was wrong, and would have split a fleet. It took any absent voter that the config does not list for a replaced one, but most configs are older than the fleet: a founder that is cut off from two edges that were added later would have been advised to go on alone. IDs only rise, so the config must also know of a higher one. The tester of the new record showed that a fleet which only lost its highest edges was then still stuck, so `edge.toml` now says which ID was next. A folder that 0.3 scaled in gets that line at its next change of edges.
 
+A backup from the replaced edge itself is only found if that edge starts first, as the others no longer know its address and found an empty fleet. The tester of the new record showed that. The manual now gives the order, and the program does not enforce it.
+
 **Another admin removed an edge.** The owner's folder still listed it, so a start from empty disks waited for it. `status` now warns of that, and `remove-edge` brings the folder up to date.
 
 Tests: `members::a_backup_from_before_most_edges_were_replaced_goes_on_at_the_operators_word`, `members::an_edge_whose_config_is_old_does_not_go_on_without_the_majority_that_was_added` and `records::an_edge_that_was_removed_after_the_backup_is_removed_again`.

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use jiff::Timestamp;
-use tidecast_edge::admin::{Fact, Lift, Subject};
+use tidecast_edge::admin::{Advice, Fact, Lift, Subject};
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
 use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
@@ -165,7 +165,12 @@ fn remove(fleet: &FleetOption, key: Fingerprint) -> Result<()> {
     // To run an interrupted command again is no slip, however far it got.
     let is_repeat =
         || recording.interrupted_facts().any(|it| it.subject() == Subject::TokenKey(key));
-    ensure!(removed.is_some() || is_repeat(), "the fleet has no token key {key}");
+    // Nor is it one to strike off a lost key that `restore` advises adding.
+    let is_advised = |it: &Advice| matches!(it, Advice::Redo { lift, .. } | Advice::Check { lift, .. } if lift.subject() == Subject::TokenKey(key));
+    ensure!(
+        removed.is_some() || is_repeat() || recording.client.advice()?.iter().any(is_advised),
+        "the fleet has no token key {key}"
+    );
     recording.make(
         |mark| vec![Fact::ban(Subject::TokenKey(key), mark)],
         |client| client.remove_token_key(key),

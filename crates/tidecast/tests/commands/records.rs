@@ -79,6 +79,8 @@ fn a_key_in_rotation_can_be_added_again_from_the_advice_alone() {
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
     let told = work.run("restore --fleet fleet --resume");
     let advice = told.split_once(&format!("To do: add the token key {old} with ")).unwrap().1;
+    work.run(&format!("token-key remove --fleet fleet {old}"));
+    assert!(work.run("restore --fleet fleet").starts_with("Every change"));
     let (options, jwk) = advice.lines().next().unwrap().split_once(". It is ").unwrap();
     fs::write(work.path("old.jwk"), jwk).unwrap();
     work.run(&format!("token-key add --fleet fleet old.jwk {options}"));
