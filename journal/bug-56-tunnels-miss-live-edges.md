@@ -12,8 +12,10 @@ In between, the console probes that edge by UDP, and an answer ends the search. 
 Two parts of the plan were changed. A connect does not replace a probe, since a home that blocks TCP would then go round its fleet half as fast. Handshakes are not strictly one at a time,
 since a frozen edge's system still takes connections, and two such edges would use up the 10 s.
 
+The first form gave every connect 1.5 s. The tester of these fixes found that a line with a longer round trip then never opened a tunnel, which 0.3 could. Three connects at a time now get 8 s.
+
 A stream that was closed also went on connecting for 8 s and then sent its TLS hello. Its connect no longer blocks.
 
 **Cost.** While a fleet is down, each console sends every edge a SYN once in 4 s, which its system may repeat once. It used to open one connection in 4 s in all. A first tunnel takes 0.3 s longer. A caller of `Client` must call `handle_connected`.
 
-**Tests.** The simulation's `tunnels.rs`, and the `waits` trial.
+**Tests.** `a_line_whose_round_trip_takes_seconds_gets_as_far_as_a_handshake`, the simulation's `tunnels.rs`, and the `waits` trial.

@@ -17,6 +17,8 @@ use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, ROUND, SHORT_PATIENCE};
 
 /// A connect is given up after this long, in which the system repeats it once.
 const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
+/// But so many at a time get this long, for a line whose round trip is longer than that.
+const PATIENT_CONNECTS: (usize, Duration) = (3, Duration::from_secs(8));
 /// How long an edge that has taken a connection has to accept the tunnel.
 const ACCEPTANCE: Duration = Duration::from_secs(5);
 /// A frozen edge's system still takes connections, so this many handshakes in a row may follow each
@@ -40,12 +42,15 @@ pub(super) struct TunnelSearch {
 struct Opening {
     stream: StreamId,
     edge: SocketAddr,
-    began: Time,
+    /// When it is given up, unless it has come to its next stage.
+    end: Time,
     stage: Stage,
 }
 
 enum Stage {
-    Connecting,
+    Connecting {
+        is_patient: bool,
+    },
     Connected,
     /// UDP has until this time to show that no tunnel is needed.
     Ready(Time),
@@ -66,13 +71,13 @@ impl TunnelSearch {
         (edges, doubts_udp): (&[SocketAddr], bool),
         streams: &mut Streams,
     ) -> Vec<SocketAddr> {
-        let is_late = |it: &mut Opening| now >= it.end();
-        self.openings.extract_if(.., is_late).for_each(|it| streams.close(it.stream));
         let mut probes = Vec::new();
         for opening in self.openings.iter_mut().filter(|it| matches!(it.stage, Stage::Connected)) {
             probes.extend((!doubts_udp).then_some(opening.edge));
             opening.stage = Stage::Ready(if doubts_udp { now } else { now + FIRST_GAP });
+            opening.end = now + ACCEPTANCE;
         }
+        self.openings.extract_if(.., |it| now >= it.end).for_each(|it| streams.close(it.stream));
         if let Some((_, place)) = self.next_handshake().filter(|(due, _)| now >= *due) {
             self.shake_hands(now, place, streams);
         }
@@ -80,7 +85,7 @@ impl TunnelSearch {
             self.connect(now, edges, streams);
         }
         let step = self.next_handshake().map_or(self.next_connect(edges), |(due, _)| due);
-        self.deadline = Some(self.openings.iter().map(Opening::end).fold(step, Time::min));
+        self.deadline = Some(self.openings.iter().map(|it| it.end).fold(step, Time::min));
         probes
     }
 
@@ -98,7 +103,7 @@ impl TunnelSearch {
 
     pub fn connected(&mut self, stream: StreamId) {
         let is_it = |it: &&mut Opening| it.stream == stream;
-        if let Some(Opening { stage: stage @ Stage::Connecting, .. }) =
+        if let Some(Opening { stage: stage @ Stage::Connecting { .. }, .. }) =
             self.openings.iter_mut().find(is_it)
         {
             *stage = Stage::Connected;
@@ -143,7 +148,10 @@ impl TunnelSearch {
         (self.next, self.round.1) = ((place + 1, now + gap), self.round.1 + 1);
         let edge = edges[place];
         let stream = streams.open(edge, self.tls.0.clone(), &self.tls.1);
-        self.openings.push(Opening { stream, edge, began: now, stage: Stage::Connecting });
+        let is_patient = |it: &&Opening| matches!(it.stage, Stage::Connecting { is_patient: true });
+        let is_patient = self.openings.iter().filter(is_patient).count() < PATIENT_CONNECTS.0;
+        let end = now + if is_patient { PATIENT_CONNECTS.1 } else { CONNECT_PATIENCE };
+        self.openings.push(Opening { stream, edge, end, stage: Stage::Connecting { is_patient } });
     }
 
     /// When the next handshake is due, and the place of its connection.
@@ -156,19 +164,38 @@ impl TunnelSearch {
     }
 
     fn shake_hands(&mut self, now: Time, place: usize, streams: &mut Streams) {
-        let (Opening { stream, edge, began, stage }, (path, protocol)) =
+        let (Opening { stream, edge, end, stage }, (path, protocol)) =
             (&mut self.openings[place], TUNNEL);
         let fields = format!("Host: {edge}\r\nConnection: upgrade\r\nUpgrade: {protocol}");
         streams.send(*stream, format!("GET {path} HTTP/1.1\r\n{fields}\r\n\r\n"));
-        (*began, *stage) = (now, Stage::Upgrading(HeadReader::default()));
+        (*end, *stage) = (now + ACCEPTANCE, Stage::Upgrading(HeadReader::default()));
         let gap = if self.handshakes.1 < PROMPT_HANDSHAKES { SHORT_PATIENCE } else { ROUND };
         self.handshakes = (now + gap, self.handshakes.1 + 1);
     }
 }
 
-impl Opening {
-    fn end(&self) -> Time {
-        let is_connecting = matches!(self.stage, Stage::Connecting);
-        self.began + if is_connecting { CONNECT_PATIENCE } else { ACCEPTANCE }
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StreamCommand;
+
+    #[test]
+    fn a_line_whose_round_trip_takes_seconds_gets_as_far_as_a_handshake() {
+        let tls = rustls::ClientConfig::builder_with_provider(
+            rustls::crypto::aws_lc_rs::default_provider().into(),
+        );
+        let tls = tls.with_safe_default_protocol_versions().unwrap();
+        let tls = tls.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+        let (mut search, mut streams) = (TunnelSearch::new(tls, "a".into(), 1), Streams::default());
+        let edges = Vec::from_iter((0..24).map(|host| SocketAddr::from(([192, 0, 2, host], 1))));
+        let at = |millis: u64| Time(Duration::from_millis(100_000 + millis));
+        for millis in (0..2500).step_by(50) {
+            search.run(at(millis), (&edges, true), &mut streams);
+        }
+        let Some(&StreamCommand::Open(first, ..)) = streams.commands.front() else { panic!() };
+        search.connected(first);
+        search.run(at(2500), (&edges, true), &mut streams);
+        let asks = |it: &StreamCommand| matches!(it, StreamCommand::Send(id, _) if *id == first);
+        assert!(streams.commands.iter().any(asks));
     }
 }
