@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
 from .findings import Findings, Json
@@ -73,7 +73,15 @@ class Events:
         return 2 * len({edge for outage in near for edge in outage.edges}) < self._scenario.edges
 
     def failovers(self) -> list[Outage]:
-        return [outage for outage in self._outages if self.majority_around(outage.start)]
+        """The outages that left a majority, each with the edges whose channels must then go on in time.
+
+        Those are all edges if nothing but failovers can have kept a member waiting. Otherwise the fabric's longest
+        wait can't tell a stall from an idle channel, and they are only the edges that were hit.
+        """
+        failovers = [outage for outage in self._outages if self.majority_around(outage.start)]
+        if len(failovers) + len(self.revocations()) < len(self._rows):
+            return failovers
+        return [replace(outage, edges=frozenset(range(self._scenario.edges))) for outage in failovers]
 
     def down_spells(self, edge: int) -> list[tuple[float, float]]:
         """When this edge was surely dead or frozen."""

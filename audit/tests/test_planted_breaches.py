@@ -154,7 +154,7 @@ def test_a_bad_secret(run: Run, tmp_path: Path, sequence: int, channel: bytes, s
 
 @pytest.mark.parametrize(
     ("killed", "stop", "gap", "found"),
-    [(0, 5, 0.5, set()), (0, 5, 1.5, {"channel-gap"}), (2, 5, 1.5, set()), (0, 4, 1.5, set())],
+    [(0, 5, 0.5, set()), (0, 5, 1.5, {"channel-gap"}), (2, 5, 1.5, {"channel-gap"}), (0, 4, 1.5, set())],
     ids=["quick", "slow", "another-edge-died", "idle-already"],
 )
 def test_a_takeover(run: Run, tmp_path: Path, killed: int, stop: float, gap: float, found: set[str]) -> None:
@@ -163,8 +163,9 @@ def test_a_takeover(run: Run, tmp_path: Path, killed: int, stop: float, gap: flo
     assert run.breaches(tmp_path) == found
 
 
-def test_a_channel_whose_last_member_left_as_its_sender_died(run: Run, tmp_path: Path) -> None:
-    run.events[1]["edges"] = [0]
+@pytest.mark.parametrize("killed", [0, 2], ids=["its-sender", "another"])
+def test_a_channel_whose_last_member_left_as_an_edge_died(run: Run, tmp_path: Path, killed: int) -> None:
+    run.events[1]["edges"] = [killed]
     run.packets = [replace(p, edge=int(p.at >= 5)) for p in run.packets if not 5 <= p.at < 6.5]
     run.report["channels"]["longest_gap_s"] = 0.5
     assert run.breaches(tmp_path) == set()

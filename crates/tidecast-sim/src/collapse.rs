@@ -32,6 +32,11 @@ pub(crate) fn trial(seed: u64, trace: bool) -> Result<Outcome, Breach> {
 impl Scenario {
     /// Draws the crowd, its link, and when and how far that falls.
     pub fn collapse(seed: u64) -> Self {
+        Self::collapse_with_floor(seed, LEAST_BPS)
+    }
+
+    /// The same, with a link that keeps `least_bps` however small its crowd.
+    pub fn collapse_with_floor(seed: u64, least_bps: u64) -> Self {
         let rng = &mut Self::calm(seed).generator("collapse");
         let consoles = pick(rng, &[12, 30, 60, 100, 300]);
         let mut scenario = Self { seed, ..Self::steady(pick(rng, &[1, 3, 3, 5]), consoles) };
@@ -57,7 +62,7 @@ impl Scenario {
                 customer.line.leave_delay = Duration::from_secs(2);
             }
         }
-        let left_bps = (pick(rng, &[1, 1, 2, 4, 10, 30]) * 1000 * consoles).max(LEAST_BPS);
+        let left_bps = (pick(rng, &[1, 1, 2, 4, 10, 30]) * 1000 * consoles).max(least_bps);
         let factor = (left_bps as f64 / link_bps as f64).min(0.5);
         let [at, lasts] =
             [10.0..20.0, 12.0..45.0].map(|range| Duration::from_secs_f64(rng.random_range(range)));

@@ -1,5 +1,5 @@
 //! Promise 4: a revoked console gets no key of a later epoch, and decrypts nothing after 30 s.
-//! The same 30 s hold once its last token has expired.
+//! Those count from the request. An expiry needs no commit, so it has the promise's 25 s.
 //!
 //! A console is taken to hold every key that was ever sent toward it, and to see every packet.
 
@@ -12,6 +12,7 @@ use tidecast_wire::time::Time;
 use super::Breach;
 
 const LONGEST: Duration = Duration::from_secs(30);
+const LONGEST_AFTER_EXPIRY: Duration = Duration::from_secs(25);
 
 #[derive(Default)]
 pub(crate) struct Lockout {
@@ -44,9 +45,12 @@ impl Lockout {
 
     /// A packet was sealed under a key that follows from `secret`.
     pub fn packet(&self, now: Time, secret: [u8; 32]) -> Result<(), Breach> {
-        for (&console, &requested) in self.requested.iter().chain(&self.expiries) {
-            if now - requested > LONGEST && self.held.contains(&(console, secret)) {
-                return Err(Breach::LateLockout { console, after: now - requested });
+        for (bans, longest) in [(&self.requested, LONGEST), (&self.expiries, LONGEST_AFTER_EXPIRY)]
+        {
+            for (&console, &since) in bans {
+                if now - since > longest && self.held.contains(&(console, secret)) {
+                    return Err(Breach::LateLockout { console, after: now - since });
+                }
             }
         }
         Ok(())
@@ -69,6 +73,14 @@ mod tests {
         lockout.requested(0, Time::default());
         let after = LONGEST * 2;
         assert_eq!(lockout.packet(Time(LONGEST), secret), Ok(()));
+        assert_eq!(
+            lockout.packet(Time(after), secret),
+            Err(Breach::LateLockout { console: 0, after })
+        );
+
+        lockout.expiries.insert(0, Time::default());
+        let after = Duration::from_secs(26);
+        assert_eq!(lockout.packet(Time(LONGEST_AFTER_EXPIRY), secret), Ok(()));
         assert_eq!(
             lockout.packet(Time(after), secret),
             Err(Breach::LateLockout { console: 0, after })

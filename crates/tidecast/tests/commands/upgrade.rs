@@ -61,6 +61,19 @@ fn so_do_those_of_version_3_and_a_relays_store() {
 }
 
 #[test]
+fn an_upgrade_in_place_is_not_held_within_max_outage() {
+    in_private_network(|| {
+        let work = unpack(3);
+        for edge in 0..3 {
+            let config = format!("fleet/edge-{edge}/edge.toml");
+            work.tool("sed", &["-i", "1i max_outage = \"36500d\"", &config]);
+        }
+        let _edges = start_edges(&work);
+        assert_eq!(work.status()["hold"], Value::Null);
+    });
+}
+
+#[test]
 fn an_old_log_is_held_however_new_its_file_looks() {
     in_private_network(|| {
         let work = unpack(2);
