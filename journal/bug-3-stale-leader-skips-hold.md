@@ -14,4 +14,5 @@ every read waiting. So the judgement also stands while enough of the edges that 
 
 **Cost.** None was seen.
 
-**Test.** `a_leader_that_was_cut_off_judges_the_disks_that_come_back`.
+**Tests.** `a_leader_that_was_cut_off_judges_the_disks_that_come_back` is the tester's case. It turned out to pass without this fix too, once a majority that restarts [drew a fence](bug-1-two-histories-share-entry-ids.md), which ends the term.
+`it_does_so_even_if_its_term_goes_on` has no restart, and needs this fix.

@@ -110,6 +110,22 @@ async fn a_leader_that_was_cut_off_judges_the_disks_that_come_back() {
     (0..3).for_each(|e| assert_eq!(cluster.edge(e).status().hold, Some(HoldReason::LostDisks)));
 }
 
+/// As when machines are rolled back with their memory. No edge restarts, so none draws a fence.
+#[tokio::test]
+async fn it_does_so_even_if_its_term_goes_on() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let others = Vec::from_iter(cluster.all_but(&[leader]).into_iter().map(|e| cluster.edge(e)));
+    others.iter().for_each(|edge| edge.node.raft.runtime_config().elect(false));
+    cluster.isolate(&[leader]);
+    until("it has lost them", || cluster.edge(leader).status().reachable.is_empty()).await;
+    until("their reads have ended", || others.iter().all(|edge| !edge.status().current)).await;
+    others.iter().for_each(|edge| assert!(edge.node.freshness.doubt_after(Duration::MAX)));
+    cluster.heal();
+    until("they are back", || others.iter().all(|edge| edge.status().current)).await;
+    assert!(others.iter().all(|edge| edge.status().hold == Some(HoldReason::LongOutage)));
+}
+
 #[tokio::test]
 async fn a_lost_mark_holds_the_fleet_and_an_older_order_to_resume_does_not_end_that() {
     let cluster = Cluster::start(1).await;
