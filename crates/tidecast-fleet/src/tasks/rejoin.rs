@@ -40,7 +40,7 @@ pub async fn rejoin(node: Arc<Node>) {
     sleep(VOTE_TIMEOUT).await;
     let (configured, ever_had) =
         (Vec::from_iter(node.configured.keys().copied()), ever_had(&node).await);
-    let (mut likely_since, mut fence) = (None, None);
+    let (mut likely_since, mut fence, mut may_campaign) = (None, None, true);
     // A survey that ends after this edge has caught up is out of date.
     while let Ok(reports) = survey(&node).await
         && !*node.applied.caught_up.borrow()
@@ -77,13 +77,15 @@ pub async fn rejoin(node: Arc<Node>) {
                 Some(disk) => node.gate.stand_in(disk, floor),
                 None => node.gate.set_floor(floor),
             }
-            let may_campaign = rise_to(&node, floor).await;
+            may_campaign = rise_to(&node, floor).await;
             node.raft.runtime_config().elect(may_campaign && !node.gate.is_shut());
         }
         node.set_wait(wait);
         sleep(SURVEY_EVERY).await;
     }
-    node.raft.runtime_config().elect(!node.gate.is_shut());
+    if !may_campaign {
+        node.raft.runtime_config().elect(!node.gate.is_shut());
+    }
 }
 
 /// The edges that this one's log has or has had.
