@@ -12,6 +12,9 @@ It is done by withholding pre-votes, which leaves the switch for elections to re
 A vote may now take 10 s. Recovery relied on the 500 ms: an edge that has forgotten its vote must find the election over when it surveys. Making every start wait 10 s was too dear. So a late vote counts only if every edge that was
 connected when it was asked for still answers in the same session. Any restart then comes after the vote was cast, and its survey finds it.
 
+**What stays.** A later tester gave one follower of three syncs of 3 s. A leader was elected, but no console was admitted for 27 s, which is longer than keys last. The guess, not yet proved, is that a fast edge
+rests by its own sync time, and needs several doublings to reach the slow one's.
+
 **Cost.** After many failed elections, an edge may rest for up to 10 s before it tries again.
 
 **Test.** `slow_disks_elect_a_leader`, with syncs of 0.3 to 1 s on one edge or all.
