@@ -148,14 +148,21 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [1](bug-1-two-histories-share-entry-ids.md) | Two histories of the log shared entry IDs |
 | [2](bug-2-old-disk-forgets-added-edges.md) | An old disk went on alone in a fleet that had grown |
 | [3](bug-3-stale-leader-skips-hold.md) | A leader that had been cut off took in empty disks with no hold |
+| [4](bug-4-held-fleet-deletes-titles.md) | A held fleet deleted the last copies of a confirmed title |
 | [5](bug-5-rollback-of-whole-machines.md) | A fleet whose machines were rolled back served with its bans lost |
 | [6](bug-6-rot-in-a-running-log.md) | Rot in a running edge's log got a fresh checksum, or aborted the edge |
 | [7](bug-7-stale-edge-admits-consoles.md) | An edge that had missed a withdrawal admitted new consoles |
 | [8](bug-8-stale-edge-refuses-for-good.md) | An edge that had missed `publish` or `unrevoke` refused consoles for good |
+| [9](bug-9-intact-title-called-lost.md) | A pause, or a lack of descriptors, made an intact title lost |
 | [10](bug-10-removed-key-keeps-old-rights.md) | A token key that was removed and added again kept its old rights |
+| [11](bug-11-drain-counts-unreadable-copies.md) | `drain` counted copies that could not be read |
 | [12](bug-12-admins-read-an-old-catalogue.md) | `list`, `network show` and `token-key list` gave answers from before a confirmed change |
+| [13](bug-13-healthy-while-serving-nobody.md) | `status` and `/health` looked well while nobody could be served |
 | [14](bug-14-half-cut-leader-blocks-election.md) | A leader that kept one path stopped a connected majority from electing another |
 | [15](bug-15-slow-disk-blocks-election.md) | With one slow disk, no leader was elected |
+| [16](bug-16-drain-stops-the-fleet.md) | `drain` without `--force` stopped the fleet |
+| [17](bug-17-stalled-log-silences-edge.md) | A stalled reader of its log silenced an edge that looked healthy |
+| [18](bug-18-revoke-is-late-through-an-election.md) | `revoke` and the lockout were late when the leader froze |
 | [19](bug-19-refounded-fleet-repeats-epoch-numbers.md) | A fleet that was restored with no backup repeated its epoch numbers |
 | [20](bug-20-unrevoke-runs-out.md) | `unrevoke` failed for good after 1,048,576 consoles |
 | [21](bug-21-refused-reschedule.md) | A `reschedule` that was refused ended an embargo |
@@ -189,7 +196,22 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [49](bug-49-storage-gets-blocks-twice.md) | An application's storage was opened twice, and got blocks twice |
 | [50](bug-50-hotfix-takes-whole-title.md) | A hotfix fetched the whole title or more |
 | [51](bug-51-unusable-path-refused-late.md) | A path that can't be replaced was refused only at the end |
+| [52](bug-52-refused-joins.md) | Consoles that were refused a channel cancelled every block |
+| [53](bug-53-slow-blocks.md) | A block that took over 20 s was never finished |
+| [54](bug-54-lost-title-hangs.md) | A hotfix or a wanted range of a lost title hung with no event |
+| [55](bug-55-silent-after-release.md) | A console that waited for a release was silent after it |
+| [56](bug-56-tunnels-miss-live-edges.md) | A home that blocks UDP could not find the live edges |
+| [57](bug-57-tunnel-after-address-change.md) | A console in a tunnel was silent for up to 22 s when its address changed |
+| [58](bug-58-full-edge-drops-tunnels.md) | A full edge dropped tunnels with no refusal |
+| [59](bug-59-unheard-layers.md) | A console whose firewall dropped multicast flooded its own line |
+| [60](bug-60-names-looked-up-once.md) | The portable receiver looked a name up only once |
+| [61](bug-61-bad-lines-jam-the-backbone.md) | A few bad lines closed the backbone to healthy homes |
 | [62](bug-62-token-had-no-owner.md) | A good token was thrown away, expiry came unwarned, and renewals spun |
+| [63](bug-63-loss-as-edges-die.md) | Heavy loss just as edges die gives over 10 s of silence |
+| [64](bug-64-small-titles-starve.md) | Behind a unicast download, small titles and wanted ranges starved |
+| [65](bug-65-titles-pass-the-cap.md) | Several titles together passed the application's cap |
+| [66](bug-66-rests-no-edge-named.md) | A queued console rested for 15 s that no edge had named |
+| [67](bug-67-relayed-home-not-told.md) | A home that a relay served was never told why it had no multicast |
 | [68](bug-68-cache-kept-tickets.md) | The nginx cache served a revoked console late |
 | [69](bug-69-gateway-asked-only-on-requests.md) | A gateway's response outlived a ban |
 | [70](bug-70-gateway-took-delay-for-outage.md) | A gateway took a healthy fleet for an outage |
@@ -202,11 +224,20 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [77](bug-77-relay-times.md) | A console was slow to reach its edge, and slow to return to a relay |
 | [78](bug-78-relay-rates.md) | A relay overran the link below it, and its own rate |
 | [79](bug-79-relay-status.md) | `status` was wrong about relays |
+| [80](bug-80-made-up-refusals.md) | A waiting console made up refusals |
 | [81](bug-81-lab-calls-unseen-lockout-tested.md) | The lab called a lockout tested and held that it never saw |
 | [83](bug-83-confirming-what-was-not-meant.md) | `revoke` and `publish` confirmed what was not meant |
+| [84](bug-84-second-fleet-and-lost-titles.md) | A second fleet's changes were lost, and a contradicted edge's titles are given up |
 | [85](bug-85-lab-blames-the-product.md) | The lab blamed the product for a starved host |
+| [86](bug-86-late-lockouts.md) | Lockouts of over 25 s, and packets under an old key |
+| [89](bug-89-trickle-of-multicast.md) | A trickle of multicast kept a console from unicast |
+| [90](bug-90-hostile-seeds.md) | Hostile members seemed to slow an honest console up to four times |
 | [91](bug-91-get-aborts.md) | `get` aborted under a limit on memory, and when standard error was full |
+| [91](bug-91-quinn-assertion.md) | An assertion in quinn could kill a debug build of an edge |
+| [92](bug-92-edge-misses-a-region.md) | An edge that reached only some regions read as healthy |
 | [93](bug-93-test-of-a-clients-limit.md) | The test of a client's limit failed now and then |
+| [94](bug-94-changed-fault-tests.md) | Fault tests were changed or removed after they failed |
+| [100](bug-100-invited-console-loses-place.md) | At a full fleet, an admitted console was invited to a full edge and lost its place |
 | [101](bug-101-paused-machine-never-heard.md) | An edge whose clock stood still, or was slewed, was never heard again |
 | [102](bug-102-removed-edge-serves-withdrawn-title.md) | An edge that had just been removed served a withdrawn title |
 | [103](bug-103-even-fleet-stuck-after-new-disk.md) | An even fleet with a majority up stopped after one disk was replaced |
@@ -217,6 +248,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [108](bug-108-revoked-admins-record.md) | A restore lost the bans of an admin who had since been revoked |
 | [109](bug-109-returning-title-shares-groups.md) | A title that was brought back shared its multicast groups |
 | [110](bug-110-restore-readmits-relay.md) | A restore readmitted a relay that had been dropped from the map |
+| [111](bug-111-path-that-narrows.md) | A console whose path stopped carrying large UDP never tried HTTPS |
 | [112](bug-112-publish-goes-round-the-proxy.md) | `publish` went round a proxy that it could not read |
 | [113](bug-113-ipv6-url-through-a-proxy.md) | A URL with an IPv6 address can't be published through a proxy |
 | [114](bug-114-message-limit-has-gaps.md) | The limit on messages had three gaps |
@@ -224,6 +256,16 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [116](bug-116-stopped-edges-clock-votes.md) | The wrong clock of a stopped edge still voted |
 | [117](bug-117-download-outlives-its-token.md) | With two clocks in dispute, a download outlived its token |
 | [118](bug-118-two-clocks-refuse-good-tokens.md) | With two clocks, one that is ahead refuses good tokens |
+| [119](bug-119-status-calls-big-fleet-down.md) | With thousands of titles, `status` said that a healthy fleet could not serve |
+| [120](bug-120-leads-in-recovery.md) | Four ways for recovery to stall or to repeat a number |
+| [130](bug-130-slow-unrevoke-cancels-ban.md) | A slow `unrevoke` made a restore drop a newer ban |
+| [131](bug-131-daily-list-outlives-unrevoke.md) | A console in a daily list of bans was revoked again with no advice |
+| [132](bug-132-restore-makes-overtaken-revoke.md) | A restore made a `revoke` that had failed as overtaken |
+| [133](bug-133-old-record-hides-release.md) | A record of 0.3 brought back a lifted embargo with no word |
+| [134](bug-134-second-restore-advises-loose-key.md) | A second restore advised a key's older, looser settings |
+| [135](bug-135-read-only-folder-cant-publish.md) | A read-only folder could not publish once a certificate was revoked |
+| [136](bug-136-restore-removes-only-key.md) | `restore` removed a sound fleet's only token key |
+| [137](bug-137-unsent-revoke-undoes-unrevoke.md) | A `revoke` that had reached no edge undid a newer `unrevoke` |
 | [140](bug-140-check-deletes-next-version.md) | A check of the installed version deleted the partial download of the next |
 | [170](bug-170-gateway-at-a-full-fleet.md) | At a full fleet, a gateway served a withdrawn title |
 | [172](bug-172-questions-in-one-queue.md) | A burst of unknown names cut a running response |

@@ -10,6 +10,6 @@
 
 **What was rejected.** Dropping the dependency, since the edge would then start on the empty mount point.
 
-**Cost.** Mounting the disk by hand starts an enabled edge. A unit that was enabled before needs `systemctl reenable`.
+**Cost.** The package overrides lintian, which finds such a `WantedBy=` unusual. Mounting the disk by hand starts an enabled edge. A unit that was enabled before needs `systemctl reenable`.
 
 **Test.** "a disk that comes late starts the edge" in `packaging/tests/installed`, which has no running systemd and checks the link that enabling makes.

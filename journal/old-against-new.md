@@ -24,3 +24,14 @@ which broke promise 3. Turns became shorter in a85f3eb, and the scenario has not
 
 On d1674e1, which is before the last changes to [rate control](rate-control.md), `relay-morning`, `failover`, `rotation`, `overload` and `implosion` each exited 0 on three seeds. `failover`'s longest gap was 0.44 s, and its seeds included 8123.
 `shared-homes` passed on one seed of three, with a worst console of 3.4 beside BBR. On cb3f9c1 one seed of `relay-morning` missed, with a p99 of 1.238, while the hypervisor took 11% of the CPU.
+
+## What the fixes of 0.4 cost in an outage
+
+492cd5f and a362631 were run in turn, three times each, with the two scenarios side by side on 16 cores each. All twelve runs exited 0, with every console complete.
+
+| Scenario | Figure | 492cd5f | a362631 |
+|---|---|---|---|
+| `outage-recovery` | Stretch: median; p99 | 1.239 to 1.244; 1.282 to 1.294 | 1.260 to 1.273; 1.308 to 1.331 |
+| `outage-recovery` | Longest silence | 4.3 to 4.8 s | 4.9 to 5.0 s |
+| `choked-edges` | Stretch: median; p99 | 1.122; 1.155 | 1.122; 1.155 |
+| `choked-edges` | Longest silence | 2.2 to 4.6 s | 4.2 to 5.8 s |

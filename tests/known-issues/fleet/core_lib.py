@@ -42,7 +42,7 @@ class Fleet:
     def __init__(self, binary):
         self.binary, self.edges, self.hosts, self.count = binary, {}, set(), 0
         sh(
-            "mkdir -p /run/netns; mount -t tmpfs none /run/netns; mount --make-rshared /; ip link set lo up;"
+            "mkdir -p /run/netns; mount -t tmpfs none /run/netns; mount -t tmpfs none /dev/shm; mount --make-rshared /; ip link set lo up;"
             f"ip link add hub up type bridge mcast_snooping 0; ip address add {NET}99/24 dev hub; ip route add default dev hub"
         )
 
@@ -178,7 +178,10 @@ class Fleet:
             lines = Path(profile).read_text().splitlines()
             profile = f"{out}.toml"
             Path(profile).write_text(
-                "\n".join(f'edges = ["{NET}{first + 1}:4433"]' if line.startswith("edges =") else line for line in lines) + "\n"
+                "\n".join(
+                    f'edges = ["{NET}{first + 1}:4433"]' if line.startswith("edges =") else line for line in lines
+                )
+                + "\n"
             )
         words = [
             self.binary,
