@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Of five edges, one is dead, and the path between two followers is broken. The four that run all serve.
 edges.md says that the edges which stay "must reach each other", so `drain` of a fourth must be refused, or the fleet must
-still be able to serve afterwards. Which edge then leads is a matter of chance.
+still be able to serve afterwards.
 Usage, as root: drain-leaves-two-edges-without-quorum.py TIDECAST      (CONTROL=1: no path is broken)"""
 
 import time
