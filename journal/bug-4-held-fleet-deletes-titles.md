@@ -13,6 +13,17 @@ The same mistake was in three more places. A failed `stat` counted as a short fi
 
 **What would not have worked.** Checking only for a hold, as the report suggested. The hold may come late, and the copies would go at `--resume`.
 
-**Cost.** A whole copy whose publish failed stays if the edge restarts within 35 s, until the operator deletes its folder. The mark that a hold leaves is only in memory, so a copy whose title reads as withdrawn goes at the first restart after `--resume`.
+**Cost.** A whole copy whose publish failed stays if the edge restarts within 35 s, until the operator deletes its folder.
 
 **Tests.** The store's `a_whole_copy_stays_if_the_log_may_have_lost_its_publish`, and the edge's `the_last_copys_bytes_outlive_its_proofs`.
+
+## The rest: a restart after `--resume`
+
+The first fix kept its mark in memory, so a copy whose title read as withdrawn went at the next restart. A file beside the copy would have mended only that case. An edge that is down for the whole hold
+never makes the mark. Nor does one whose title `restore` withdraws for one admin, before another admin's record shows that it was published again.
+
+The log now keeps the titles that are in doubt, and the store's own memory can only add to what is kept. A title leaves that set when a command publishes or withdraws it.
+
+**Cost.** An edge that had not yet freed a withdrawn title when a hold began keeps it until `withdraw` is run again.
+
+**Tests.** `stamps::a_title_that_a_lost_publish_may_have_brought_back_is_in_doubt_until_it_is_withdrawn_again`, and on the real programs `backups::the_copies_of_a_title_whose_return_was_lost_stay`.

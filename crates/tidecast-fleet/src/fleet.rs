@@ -1,5 +1,6 @@
 //! The handle through which an edge uses the fleet.
 
+use std::collections::HashSet;
 use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
 use tidecast_trust::{Certificate, Credentials, EdgeConfig, KeyAndCertificate, Peer, console_id};
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::{FleetTime, Time};
@@ -184,6 +185,11 @@ impl Fleet {
     /// The size of the blocks that a title had before the log lost it, as a power of two.
     pub fn lost_block_log2(&self, name: &Name) -> Option<u8> {
         self.node.applied.state.borrow().lost_block_log2(name)
+    }
+
+    /// The objects of which the log may have lost a publish, whatever the catalogue says of them.
+    pub fn objects_in_doubt(&self) -> HashSet<ObjectId> {
+        self.node.applied.state.borrow().objects_in_doubt().collect()
     }
 
     /// Puts numbers in the log, by which an operator can later tell whether it has lost its end.

@@ -1,8 +1,8 @@
 //! Decides when a copy is known to be unwanted.
 //!
 //! That a catalogue lacks a title does not show it, since the log may have lost the publish, and the
-//! copy may then be one of the last. So a whole copy goes only if its title is withdrawn, or if this
-//! process saw its publish come to nothing.
+//! copy may then be one of the last. So a whole copy goes only if the log is sure that its title is
+//! withdrawn, or if this process saw its publish come to nothing. A restart can only keep more.
 
 use std::time::Duration;
 
@@ -21,6 +21,8 @@ pub(crate) enum Listing {
     Listed,
     /// Only withdrawn titles do.
     Withdrawn,
+    /// None uses it, but the log may have lost a publish of it.
+    InDoubt,
     /// No title names it.
     Absent,
 }
@@ -28,27 +30,15 @@ pub(crate) enum Listing {
 /// What this process has seen of a copy's use.
 #[derive(Debug)]
 pub(crate) struct Retention {
-    history: History,
+    /// Whether this process received it for a publish that no log can have listed yet.
+    is_pending: bool,
     /// When a publish last kept it, or the edge started. `None` once the catalogue has listed it.
     unlisted_since: Option<Instant>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum History {
-    /// It was not whole when it was opened, and has never been listed.
-    Uploaded,
-    /// It was whole already.
-    Found,
-    /// The catalogue has listed it.
-    Listed,
-    /// A held fleet did not list it, so even a withdrawal may be older than its publish.
-    Orphaned,
-}
-
 impl Retention {
     pub fn new(is_whole: bool) -> Self {
-        let history = if is_whole { History::Found } else { History::Uploaded };
-        Self { history, unlisted_since: None }
+        Self { is_pending: !is_whole, unlisted_since: None }
     }
 
     /// Notes that a publish has let go of it.
@@ -56,17 +46,10 @@ impl Retention {
         self.unlisted_since = Some(now);
     }
 
-    /// Takes in what a catalogue says. It returns true if the copy has just been orphaned.
-    pub fn review(&mut self, listing: Listing, is_held: bool) -> bool {
-        match (listing, self.history) {
-            (Listing::Listed, _) => *self = Self { history: History::Listed, unlisted_since: None },
-            (_, History::Uploaded | History::Found) if is_held => {
-                self.history = History::Orphaned;
-                return true;
-            }
-            _ => {}
-        }
-        false
+    /// Takes in what a catalogue says.
+    pub fn review(&mut self, listing: Listing, is_held: bool) {
+        self.is_pending &= listing != Listing::Listed && !is_held;
+        self.unlisted_since.take_if(|_| listing == Listing::Listed);
     }
 
     /// Whether the copy should go, by the current catalogue of a fleet that is not held.
@@ -74,8 +57,9 @@ impl Retention {
         let is_unwanted = match listing {
             Listing::Listed => false,
             _ if !is_whole => true,
-            Listing::Withdrawn => self.history != History::Orphaned,
-            Listing::Absent => self.history == History::Uploaded,
+            Listing::Withdrawn => true,
+            Listing::InDoubt => false,
+            Listing::Absent => self.is_pending,
         };
         let grace = if is_whole { WHOLE_GRACE } else { PARTIAL_GRACE };
         is_unwanted && self.unlisted_since.is_none_or(|since| now - since >= grace)
@@ -84,14 +68,14 @@ impl Retention {
 
 #[cfg(test)]
 mod tests {
-    use super::Listing::{Absent, Listed, Withdrawn};
+    use super::Listing::{Absent, InDoubt, Listed, Withdrawn};
     use super::*;
 
     /// Whether a whole copy goes in the end, after catalogues that list it so and are held or not.
     fn goes(was_found: bool, catalogues: &[(Listing, bool)]) -> bool {
         let (mut retention, start) = (Retention::new(was_found), Instant::now());
         retention.released(start);
-        catalogues.iter().for_each(|&(listing, is_held)| _ = retention.review(listing, is_held));
+        catalogues.iter().for_each(|&(listing, is_held)| retention.review(listing, is_held));
         retention.is_spent(start + WHOLE_GRACE, catalogues.last().unwrap().0, true)
     }
 
@@ -108,6 +92,7 @@ mod tests {
         assert!(!goes(true, &[(Absent, false)]));
         assert!(!goes(false, &[(Listed, false), (Absent, false)]));
         assert!(!goes(false, &[(Absent, true), (Absent, false)]));
-        assert!(!goes(true, &[(Withdrawn, true), (Withdrawn, false)]));
+        assert!(!goes(true, &[(InDoubt, true), (InDoubt, false)]));
+        assert!(!goes(true, &[(InDoubt, false)]) && !goes(false, &[(InDoubt, false)]));
     }
 }

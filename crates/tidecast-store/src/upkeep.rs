@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidecast_fleet::Fleet;
 use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
@@ -32,10 +33,11 @@ pub(crate) async fn run(store: Store, fleet: Fleet) {
     let turns = Arc::new([AT_ONCE, AT_ONCE, AT_ONCE, precode::at_once()].map(Semaphore::new));
     let mut upkeep = Upkeep { store, peers, turns, tasks: HashMap::new(), failed: HashMap::new() };
     loop {
-        // In this order, so that the catalogue is no older than the read that made the edge current.
+        // In this order, so that the catalogue is no older than the read that made the edge current,
+        // and the doubts are no older than the catalogue.
         let is_current = fleet.status().current;
         let catalogue = catalogues.borrow_and_update().clone();
-        upkeep.step(&catalogue, is_current).await;
+        upkeep.step(&catalogue, &fleet.objects_in_doubt(), is_current).await;
         tokio::select! {
             Ok(()) = catalogues.changed() => {}
             () = upkeep.store.0.changed.notified() => {}
@@ -55,7 +57,12 @@ struct Upkeep {
 }
 
 impl Upkeep {
-    async fn step(&mut self, catalogue: &Catalogue, is_current: bool) {
+    async fn step(
+        &mut self,
+        catalogue: &Catalogue,
+        in_doubt: &HashSet<ObjectId>,
+        is_current: bool,
+    ) {
         let layouts = |withdrawn| -> HashSet<Layout> {
             let titles = catalogue.titles.values().filter(|title| title.withdrawn == withdrawn);
             titles.map(|title| title.layout.stored()).collect()
@@ -74,12 +81,11 @@ impl Upkeep {
         for (layout, entry) in self.store.entries().iter_mut() {
             let listing = match () {
                 () if listed.contains(layout) => Listing::Listed,
+                () if in_doubt.contains(&layout.object()) => Listing::InDoubt,
                 () if withdrawn.contains(layout) => Listing::Withdrawn,
                 () => Listing::Absent,
             };
-            if entry.retention.review(listing, catalogue.held) && entry.object.is_whole() {
-                tracing::warn!(object = %layout.object(), "keeping an object that the held fleet does not list");
-            }
+            entry.retention.review(listing, catalogue.held);
             let verdict = may_free.then_some(listing);
             if is_spent(entry, verdict) {
                 spent.push((entry.object.clone(), verdict));

@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 
 use immutable_chunkmap::map::MapS;
+use immutable_chunkmap::set::SetS;
 use serde::{Deserialize, Serialize};
-use tidecast_wire::ids::{EdgeId, ObjectId};
+use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::relay::RelayKey;
 
 use super::fact::{Ban, Lift, Lifted, Subject};
@@ -25,6 +26,9 @@ pub struct Ledger {
     /// The relays that a map has ever dropped or narrowed.
     #[serde(default)]
     pub narrowed_relays: BTreeSet<RelayKey>,
+    /// The titles that a lost publish may have listed. Their copies stay until a command withdraws them.
+    #[serde(default)]
+    pub titles_in_doubt: SetS<Name>,
 }
 
 /// What is known of one subject.

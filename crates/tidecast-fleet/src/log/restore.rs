@@ -43,6 +43,17 @@ impl State {
         }
     }
 
+    pub fn objects_in_doubt(&self) -> impl Iterator<Item = ObjectId> {
+        self.ledger.titles_in_doubt.into_iter().filter_map(|name| Some(self.binding(name)?.0))
+    }
+
+    /// A log that may have lost its end can't tell which withdrawn titles were brought back.
+    pub(super) fn doubt_withdrawals(&mut self) {
+        for (name, _) in self.catalogue.titles.iter().filter(|(_, title)| title.withdrawn) {
+            self.ledger.titles_in_doubt.insert_cow(name.clone());
+        }
+    }
+
     fn reimpose(
         &mut self,
         subject: &Subject,
@@ -93,7 +104,10 @@ impl State {
         index: u64,
     ) -> Result<(), Rejection> {
         match &lifted.lift {
-            Lift::Publish(name, object, _) => self.bind(name, *object, lifted.is_sure, account)?,
+            Lift::Publish(name, object, _) => {
+                self.bind(name, *object, lifted.is_sure, account)?;
+                self.ledger.titles_in_doubt.insert_cow(name.clone());
+            }
             // The removals that it names took place, whether or not their records are left.
             Lift::AddTokenKey(..) => {
                 for &mark in lifted.undoes.iter().filter(|mark| **mark != UNMARKED) {

@@ -198,6 +198,9 @@ impl State {
         let ban = ban.map(|until| Ban { mark: stamp.mark.unwrap_or(UNMARKED), until });
         let loss = account.loss_of_key().filter(|loss| stamp.undoes.contains(&loss.mark));
         (account.lost, account.rival) = (None, None);
+        if let Subject::Title(name) = &subject {
+            self.ledger.titles_in_doubt.remove_cow(name);
+        }
         match &subject {
             Subject::TokenKey(_) => ban.into_iter().chain(loss).for_each(|ban| account.add(ban)),
             // It named an earlier revocation than the one in force.

@@ -158,6 +158,9 @@ impl State {
     }
 
     fn hold_for(&mut self, reason: HoldReason, index: u64) {
+        if !self.catalogue.held {
+            self.doubt_withdrawals();
+        }
         self.hold_reason = self.hold().map_or(reason, |earlier| earlier.max(reason));
         self.edit().held = true;
         self.guard.note(guard::HOLD.into(), index);

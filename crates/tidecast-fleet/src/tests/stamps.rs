@@ -6,6 +6,7 @@ use tidecast_wire::ids::ObjectId;
 use super::cluster::{name, title_of};
 use super::log::{Log, Wish, key};
 use crate::log::command::Command;
+use crate::log::snapshot;
 use crate::{Advice, Edit, Fact, Lift, MAX_REVOKED, Rejection, Revocation, Seen};
 
 #[test]
@@ -153,4 +154,28 @@ fn a_key_that_0_3_removed_is_among_the_subjects_of_bans() {
     let edits = [Edit::AddTokenKeys(vec![key(1, None)]), Edit::RemoveTokenKey(stolen)];
     log.apply(Command::Edits(edits.map(|edit| (Seen(1), edit)).into())).unwrap();
     assert!(log.0.subjects().contains(&crate::Subject::TokenKey(stolen)));
+}
+
+#[test]
+fn a_title_that_a_lost_publish_may_have_brought_back_is_in_doubt_until_it_is_withdrawn_again() {
+    for backup_has_withdrawal in [true, false] {
+        let (mut log, patch) = (Log::new(), || name("patch"));
+        log.run(Wish::Publish(patch(), None)).unwrap();
+        let mut restored = log.restored();
+        let withdrawal = log.run(Wish::Withdraw(patch())).unwrap();
+        assert_eq!(log.0.objects_in_doubt().count(), 0);
+        if backup_has_withdrawal {
+            restored = log.restored();
+        } else {
+            restored.take_back(withdrawal, usize::MAX);
+            assert_eq!(restored.0.objects_in_doubt().count(), 0);
+            restored.take_back(log.run(Wish::Publish(patch(), None)).unwrap(), usize::MAX);
+        }
+        restored.edit(Edit::Resume).unwrap();
+        let mut restarted = Log(snapshot::decode(&snapshot::encode(&restored.0)).unwrap());
+        assert!(restarted.0.catalogue.titles[&patch()].withdrawn);
+        assert!(restarted.0.objects_in_doubt().eq([title_of(1).layout.object()]));
+        restarted.run(Wish::Withdraw(patch())).unwrap();
+        assert_eq!(restarted.0.objects_in_doubt().count(), 0);
+    }
 }

@@ -212,3 +212,30 @@ fn restore_finishes_a_command_that_was_interrupted_unless_a_later_one_has_settle
     assert_eq!(work.run("revocations --fleet fleet"), "cheat\nthief\n");
     assert_eq!(count("intent"), 0);
 }
+
+#[test]
+fn the_copies_of_a_title_whose_return_was_lost_stay() {
+    let (work, up) = Workdir::with_fleet();
+    let copies = |object: &str| {
+        work.tool(
+            "find",
+            &["fleet", "-ignore_readdir_race", "-name", &format!("{object}-*"), "-prune"],
+        )
+        .lines()
+        .count()
+    };
+    let [patch, spent] = ["patch", "spent"].map(|name| work.publish(name, 1000));
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("status --fleet fleet --wait 60s");
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    work.run("withdraw --fleet fleet patch");
+    work.run("publish --fleet ana patch --name patch");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data; cp -a $backup $data");
+    work.run("restore --fleet fleet --record ana --resume");
+
+    work.run("withdraw --fleet fleet spent");
+    wait_for("the other title's copies to go", || copies(&spent) == 0);
+    assert_eq!(copies(&patch), 3);
+    work.run("withdraw --fleet fleet patch");
+    wait_for("its own to go", || copies(&patch) == 0);
+}
