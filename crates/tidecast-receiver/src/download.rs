@@ -447,7 +447,7 @@ impl DownloadState {
     }
 
     /// When the application last had a block, woke, or came to the end of a refusal's retry time.
-    fn last_news(&self) -> Time {
+    pub(crate) fn last_news(&self) -> Time {
         let last_progress = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
         last_progress.max(self.stall.waiting_since).max(self.counted_from)
     }
@@ -469,6 +469,7 @@ impl DownloadState {
     pub(crate) fn handshake_refused(&mut self, now: Time) {
         if !self.is_told_to_wait(now) {
             self.outbox.event(Event::Refused { reason: None, retry_after: None });
+            self.stall.wait(now, Duration::ZERO);
         }
     }
 

@@ -89,6 +89,7 @@ fn seeds_that_once_broke_a_promise_keep_them_all() {
         81011, 7100593, 7102534,
     ];
     let others = [
+        (Trial::Mixed, 400),
         (Trial::Mixed, 60698),
         (Trial::Collapse, 47),
         (Trial::Hostile, 41),

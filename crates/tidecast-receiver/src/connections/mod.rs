@@ -270,6 +270,7 @@ impl Connections {
         };
         download.note_wait(now, wait);
         self.dialer.persists = !self.is_served && self.retries.doubts_line(now);
+        self.dialer.silence = now - download.last_news();
         while now >= self.uplink_free {
             let pace = match self.retries.has_reserve(now) {
                 true => Pace::Hurried,

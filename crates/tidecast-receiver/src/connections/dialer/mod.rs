@@ -15,15 +15,17 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::Availability;
 use tidecast_wire::time::Time;
 
-use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, PATIENCE, ROUND, TRIES};
+use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, LONGEST_SILENCE, PATIENCE, ROUND};
 use crate::{Failure, Wait};
 
 /// A console that full edges turn away asks again when the edge tells it to, and no sooner than
 /// this. No other rest is longer, which keeps its silence short.
 const QUEUE_REST: Duration = Duration::from_secs(3);
-/// The gaps after its unanswered probes, in milliseconds. An edge that is out of CPU answers late,
-/// and must not be asked more for that. Then, as its 10 s run out, it hurries.
-const QUEUE_GAPS: [u64; 6] = [1500, 1500, 1500, 1500, 750, 500];
+/// The gap after its unanswered probes. An edge that is out of CPU answers late, and must not be
+/// asked more for that.
+const QUEUE_GAP: Duration = Duration::from_millis(1500);
+/// It hurries in this last part of its 10 s, which is time for a round of 24 edges and a handshake.
+const QUEUE_HURRY: Duration = Duration::from_millis(2750);
 /// If another edge is overloaded, the console's own probably is too, and has this long to say so.
 pub(super) const OVERLOADED_GRACE: Duration = Duration::from_millis(2500);
 const MAX_EDGES: usize = 256;
@@ -74,6 +76,8 @@ pub(crate) struct Dialer {
     probes_pass: bool,
     /// Whether the line may be what loses the probes, so that a few would not be enough.
     pub persists: bool,
+    /// How long the application has had neither a block nor a refusal.
+    pub silence: Duration,
     rng: SmallRng,
 }
 
@@ -117,6 +121,7 @@ impl Dialer {
             last_full: None,
             probes_pass,
             persists: false,
+            silence: Duration::ZERO,
             rng,
         };
         dialer.learn(edges);
@@ -176,10 +181,9 @@ impl Dialer {
         }
         let search = self.search.as_mut().filter(|search| now >= search.next_probe)?;
         let count = self.edges.len();
+        let until_hurry = LONGEST_SILENCE.saturating_sub(self.silence + QUEUE_HURRY);
         // A console that queues probes too slowly to get round a fleet that is mostly dead.
-        let is_repeat = self.is_queueing
-            && search.probes % 2 == 1
-            && (search.probes as usize) < QUEUE_GAPS.len();
+        let is_repeat = self.is_queueing && search.probes % 2 == 1 && !until_hurry.is_zero();
         let repeated = self.last_full.filter(|_| is_repeat);
         let index = repeated
             .into_iter()
@@ -190,11 +194,8 @@ impl Dialer {
         let is_late = search.began_pressed && (search.probes as usize) < count;
         let longest = if self.persists { 2 * HURRIED_GAP } else { ROUND };
         let gap = match pace {
-            _ if self.is_queueing => match QUEUE_GAPS.get(search.probes as usize) {
-                Some(millis) => Duration::from_millis(*millis),
-                None if (search.probes as usize) < QUEUE_GAPS.len() + TRIES as usize => HURRIED_GAP,
-                None => ROUND / count as u32,
-            },
+            _ if self.is_queueing && self.silence >= LONGEST_SILENCE => ROUND / count as u32,
+            _ if self.is_queueing => until_hurry.mul_f32(0.6).clamp(HURRIED_GAP, QUEUE_GAP),
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
             Pace::Hurried => HURRIED_GAP,
             _ if is_late => longest.min(ROUND / 2 / count.max(3) as u32),
@@ -233,9 +234,7 @@ impl Dialer {
             let named =
                 named.min(Availability::LONGEST_WAIT).mul_f32(self.rng.random_range(0.9..1.0));
             let gap = QUEUE_REST.mul_f32(self.rng.random_range(0.7..1.0)).max(named);
-            // Its 10 s run from the end of the named time, so a longer rest counts as its first gaps.
-            let probes = if gap > named { 2 } else { 0 };
-            (search.probes, search.next_probe, search.began_pressed) = (probes, now + gap, false);
+            (search.probes, search.next_probe, search.began_pressed) = (0, now + gap, false);
             // Probes are getting through, so there is no call for a handshake without an answer.
             (search.last_handshake, search.asks_from) = (now + gap, now + gap);
             return Some(gap);

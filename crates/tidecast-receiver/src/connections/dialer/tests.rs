@@ -220,3 +220,27 @@ fn a_console_that_doubts_its_line_probes_any_fleet_as_often_as_one_of_24() {
     assert_eq!([1, 3, 24].map(|edges| probes_a_second(edges, false)), [1.0, 1.0, 6.0]);
     assert_eq!([1, 3, 24].map(|edges| probes_a_second(edges, true)), [6.0; 3]);
 }
+
+/// The probes in each second after a refusal for want of room, if a search begins at `millis`.
+fn probes_after_refusal(need: Need, millis: u64) -> [u32; 13] {
+    let (mut dialer, mut probes) = (Dialer::new(&[0, 1, 2].map(address), 1), [0; 13]);
+    dialer.crowded_out();
+    dialer.probes_pass = true;
+    for millis in millis..13_000 {
+        let now = Time(Duration::from_millis(millis));
+        dialer.set_need(now, Some(need));
+        dialer.silence = now.0;
+        let is_probe = matches!(dialer.dial(now, Pace::Steady), Some(Call::Probe(_)));
+        probes[millis as usize / 1000] += u32::from(is_probe);
+    }
+    probes
+}
+
+#[test]
+fn a_console_that_queues_hurries_through_the_last_of_its_10_seconds_whenever_its_search_began() {
+    for (need, millis) in [(Need::Connection, 0), (Need::Replacement, 4500)] {
+        let probes = probes_after_refusal(need, millis);
+        assert!(probes[8] > 10 && probes[9] > 10, "{probes:?}");
+        assert!(probes[..6].iter().chain(&probes[11..]).all(|count| *count <= 1), "{probes:?}");
+    }
+}
