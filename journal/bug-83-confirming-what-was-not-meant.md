@@ -17,3 +17,6 @@ another user's descriptors either. A writer that has paused for over 15 minutes 
 
 **Tests.** `a_subject_that_no_trusted_key_can_sign_for_is_not_called_revoked`, `what_may_name_the_wrong_console_is_an_error`, `another_users_file_is_published_only_once_it_has_long_been_left_alone`,
 `a_file_is_not_published_while_a_program_is_writing_it` and `a_url_that_cannot_be_relied_on_leaves_no_title`.
+
+A heading with a digit, such as `steamid64`, still passed for an identity. A first line now also counts as a heading if it alone is no long number, or if it is a word for an identity with its width.
+The cases are in `console_list::tests::what_may_name_the_wrong_console_is_an_error`.

@@ -19,8 +19,8 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Error;
-use crate::log::command::{Command, Edit, HoldReason, Position, Revocation, Seen, Stamp};
-use crate::log::fact::{Advice, Standing, Subject};
+use crate::log::command::{Command, Edit, HoldReason, Position, Revocation, Stamp};
+use crate::log::fact::{Advice, Place, Standing, Subject};
 use crate::log::state::State;
 use crate::node::Node;
 use crate::protocol::Change;
@@ -98,16 +98,21 @@ impl Fleet {
     }
 
     /// What a command that begins now has seen: every change that has been confirmed.
-    pub async fn seen(&self) -> Result<Seen, Error> {
-        Ok(Seen(self.current().await?.position().index))
+    pub async fn seen(&self) -> Result<Place, Error> {
+        Ok(self.current().await?.place())
     }
 
     /// The same, or with no majority in reach, as much as this edge knows to be committed.
-    pub async fn seen_at_once(&self) -> Seen {
+    pub async fn seen_at_once(&self) -> Place {
         timeout(BRIEF_READ, reads::barrier(&self.node)).await.ok();
         let committed = self.node.store.contents().last_committed();
         let known = committed.max(self.node.applied.state.borrow().applied);
-        Seen(known.filter(|_| !self.node.gate.is_shut()).map_or(0, |id| id.index))
+        Place::of(known.filter(|_| !self.node.gate.is_shut()))
+    }
+
+    /// If the log has this entry, the index before which it has all that followed.
+    pub async fn whole_until(&self, place: Place) -> Result<Option<u64>, Error> {
+        Ok(self.current().await?.history.whole_until(place))
     }
 
     /// Makes an edit, unless another command has edited the same thing since the stamp's `seen`.
@@ -115,7 +120,7 @@ impl Fleet {
     /// If an edge has missed it, this waits until that edge has stopped answering consoles.
     pub async fn edit(&self, stamp: impl Into<Stamp>, edit: Edit) -> Result<(), Error> {
         // A restore is many edits, and the marks that follow them wait for all.
-        let waits = !matches!(edit, Edit::Restore(_));
+        let waits = !matches!(edit, Edit::Restore(_) | Edit::Show { .. });
         let position = self.command(Command::Stamped(vec![(stamp.into(), edit)])).await?;
         if waits {
             sleep(currency::time_to_stop(position)).await;
@@ -212,7 +217,7 @@ impl Fleet {
 
     /// Holds the fleet if a console's receipt is for a change that the log has lost. It never blocks.
     pub fn check_receipt(&self, receipt: Receipt) {
-        if self.node.applied.state.borrow().is_news_of_loss(&receipt) {
+        if self.node.applied.state.borrow().series_if_lost(&receipt).is_some() {
             self.node.receipts.try_send(receipt).ok();
         }
     }
@@ -220,6 +225,16 @@ impl Fleet {
     /// Why the fleet is held, if it is, by every change that was confirmed before the call.
     pub async fn hold(&self) -> Result<Option<HoldReason>, Error> {
         Ok(self.current().await?.hold())
+    }
+
+    /// Tells a held fleet whose records it has been given, and returns the admins whose records it still lacks.
+    pub async fn show(
+        &self,
+        shown: Vec<String>,
+        admins: Vec<String>,
+    ) -> Result<Vec<String>, Error> {
+        self.edit(Stamp::default(), Edit::Show { shown, admins }).await?;
+        Ok(self.current().await?.unshown())
     }
 
     /// The edges that the log has, by every change that was confirmed before the call.

@@ -16,7 +16,7 @@ use tidecast_wire::ids::{ConsoleId, NameError};
 const KEPT_DIGITS: usize = 15;
 const QUOTES: [char; 7] = ['"', '\'', '`', '‘', '’', '“', '”'];
 /// A word stands before any that it starts with.
-const HEADING_WORDS: [&str; 14] = [
+const HEADING_WORDS: [&str; 21] = [
     "identities",
     "identity",
     "identifier",
@@ -31,6 +31,13 @@ const HEADING_WORDS: [&str; 14] = [
     "serial",
     "number",
     "name",
+    "steam",
+    "psn",
+    "xuid",
+    "uuid",
+    "guid",
+    "gamertag",
+    "email",
 ];
 const LITERAL: &str = "or add --literal if that is the identity as it stands";
 
@@ -82,16 +89,30 @@ fn parse(bytes: &[u8], literal: bool) -> Result<BTreeSet<ConsoleId>> {
     Ok(BTreeSet::from_iter(consoles))
 }
 
-/// Whether a first line is made of the words for identities, or alone in its list has no digit.
+/// Whether a first line is made of the words for identities, as `steamid64` is, or is unlike all the others.
 fn is_heading(first: &str, others: &[ConsoleId]) -> bool {
+    let stem = |text: &str| text.to_lowercase().replace(|c: char| !c.is_alphabetic(), "");
+    let has_digit = |text: &str| text.contains(|c: char| c.is_ascii_digit());
+    let is_long_number = |text: &str| {
+        let text = subject(text);
+        text.len() >= 8 && text.bytes().all(|byte| byte.is_ascii_hexdigit() || byte == b'-')
+    };
+    let only_first_is_not = |is: &dyn Fn(&str) -> bool, fewest| {
+        others.len() >= fewest && !is(first) && others.iter().all(|it| is(it.as_str()))
+    };
     let mut rest = first.to_lowercase().replace(['_', '-', '.'], "");
     while let Some(word) = HEADING_WORDS.iter().find(|word| rest.starts_with(*word)) {
         rest.drain(..word.len());
     }
-    let has_digit = |text: &str| text.contains(|letter: char| letter.is_ascii_digit());
-    let is_odd =
-        others.len() > 1 && !has_digit(first) && others.iter().all(|it| has_digit(it.as_str()));
-    matches!(&*rest, "" | "s") || is_odd
+    // `player64` may be one of many players.
+    let words = stem(first);
+    let is_width = matches!(&*rest, "32" | "64")
+        && (words.ends_with("id") || words == "steam")
+        && others.iter().all(|it| stem(it.as_str()) != words);
+    matches!(&*rest, "" | "s")
+        || is_width
+        || only_first_is_not(&has_digit, 2)
+        || only_first_is_not(&is_long_number, 1)
 }
 
 /// A line without the quotes and empty columns that a spreadsheet puts around one cell.
@@ -188,6 +209,8 @@ mod tests {
             "00000000000000100",
             "david\nidris",
             "inf",
+            "player64",
+            "userid32\nuserid33",
         ];
         for text in usual {
             assert_eq!(parsed(text.as_bytes(), false).unwrap(), text.replace('\n', "|"));
@@ -215,6 +238,10 @@ mod tests {
             (b"76561198000000101\nred/76561198000000200", "line 2"),
             (b"Console_ID\r\na", "heading"),
             (b"sep=;\n\"players\";\na", "heading"),
+            (b"steamid64\n76561198000000101", "heading"),
+            (b"SteamID64", "heading"),
+            (b"Column1\nred/76561198000000101", "heading"),
+            (b"email\na@example.com", "heading"),
             (b"Kennung\np1\np2", "heading"),
             (b"a\n\nb\x01c", "line 3: a name can't contain"),
             (b"zo\xe9", "not UTF-8"),

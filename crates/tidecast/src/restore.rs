@@ -8,7 +8,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tidecast_edge::admin::{self, Advice, Client, Fact, Lift, MAX_ADVICE, Subject, TitleStatus};
+use tidecast_edge::admin::{
+    self, Advice, Client, Fact, HoldReason, Lift, MAX_ADVICE, Subject, TitleStatus,
+};
 use tidecast_trust::{FleetDir, Peer, Role};
 use tidecast_wire::ids::EdgeId;
 
@@ -28,11 +30,15 @@ pub struct Restore {
     /// Then let the fleet serve consoles. Every change that is in no record is given up
     #[arg(long)]
     resume: bool,
+    /// Resume though this admin's folder has not been shown, as in admin-ana. Its lost bans are given up
+    #[arg(long, value_name = "ADMIN", requires = "resume")]
+    without: Vec<String>,
 }
 
 impl Restore {
     pub fn run(self) -> Result<()> {
         let (client, folder) = (self.fleet.client()?, self.fleet.open()?);
+        let mut folders = vec![folder.clone()];
         for path in &self.records {
             let other = FleetDir::open(path).context("can't open the other admin's folder")?;
             ensure!(
@@ -40,10 +46,11 @@ impl Restore {
                 "{} is another fleet's folder",
                 path.display()
             );
+            folders.push(other);
         }
         let mut news = Vec::new();
-        let others = self.records.iter().map(|path| Record::of(path));
-        let made = [self.fleet.record()].into_iter().chain(others).try_for_each(|record| {
+        let made = folders.iter().try_for_each(|folder| {
+            let record = Record::of(folder.path());
             let lost = record.hold_if_lost(&client).map_err(advise_if_shut_out)?;
             make_good(&record, &client, &lost, &mut news)
         });
@@ -54,10 +61,15 @@ impl Restore {
 
         // What follows undoes nothing that another admin's restore brings back meanwhile, nor its hold.
         let client = client.stamped(client.seen()?.into());
-        let is_held = client.hold()?.is_some();
+        let hold = client.hold()?;
+        let unshown = if hold.is_some() { show(&folders, &client)? } else { Vec::new() };
+        // After a long outage, only the operator knows whether any disk was touched.
+        let is_awaited =
+            |admin| hold != Some(HoldReason::LongOutage) && !self.without.contains(admin);
+        let resumes = self.resume && !unshown.iter().any(is_awaited);
         let wording = Wording {
             now: seconds(client.time_of_day()?.earliest),
-            may_be_reversed: is_held && !self.resume && has_other_admins(&folder),
+            may_be_reversed: !resumes && !unshown.is_empty(),
         };
         let mut advice = client.advice()?;
         // Titles are planned for the map that the fleet has when they are published.
@@ -74,13 +86,28 @@ impl Restore {
         if news.is_empty() && lines.is_empty() {
             say!("Every change that this folder records is in the fleet")?;
         }
-        if self.resume {
+        let unshown = unshown.join(" or ");
+        if resumes {
             client.resume()?;
-            say!("The fleet serves consoles")?;
-        } else if is_held {
+            if !unshown.is_empty() {
+                eprintln!("Warning: any lost ban in the record of {unshown} is not in force");
+            }
+            return Ok(say!("The fleet serves consoles")?);
+        }
+        ensure!(
+            !self.resume,
+            "the fleet stays held, as it has not been shown the record of {unshown}, which may have \
+             lost bans. Run `tidecast restore` with each such folder. If one is gone, name its admin with --without"
+        );
+        if !unshown.is_empty() {
             say!(
-                "The fleet serves no console yet. Run this with each other admin's folder, and make again \
-                 any change that is in no record. Then run it with --resume."
+                "The fleet has not been shown the record of {unshown}. Run this with each such folder."
+            )?;
+        }
+        if hold.is_some() {
+            say!(
+                "The fleet serves no console yet. Make again any change that is in no record, and \
+                 then run this with --resume."
             )?;
         }
         Ok(())
@@ -123,17 +150,20 @@ fn make_good(
 ) -> Result<()> {
     let mut unread = Ok(());
     let mut read = |entry: &Entry| entry.read().map_err(|error| unread = Err(error)).ok();
-    let (marks, facts): (Vec<_>, Vec<_>) =
-        lost.iter().filter_map(|entry| Some((entry.mark, read(entry)?))).unzip();
+    let (mut marks, mut facts) = (Vec::new(), Vec::new());
+    for entry in lost {
+        let Some(its) = read(entry) else { continue };
+        marks.push(entry.mark);
+        facts.extend(its.into_iter().map(|fact| fact.confirmed(entry.seen)));
+    }
     let (intents, mut presumed) = (record.interrupted()?, Vec::new());
     let mut settled = Vec::from_iter(intents.iter().filter(|intent| intent.is_made()));
     for intent in intents.iter().filter(|intent| !intent.is_made()) {
         let Some(facts) = read(intent) else { continue };
-        presumed
-            .extend(unless_overtaken(intent, facts, client, news)?.into_iter().map(Fact::unsure));
+        let rest = unless_overtaken(intent, facts, client, news)?;
+        presumed.extend(rest.into_iter().map(|fact| fact.interrupted(intent.mark, intent.seen)));
         settled.push(intent);
     }
-    let mut facts = facts.concat();
     quieten_old_lifts(&mut facts);
     facts.extend(presumed.clone());
     let banned = facts.iter().filter(|fact| matches!(fact, Fact::Ban(..))).map(Fact::subject);
@@ -150,22 +180,23 @@ fn make_good(
 }
 
 /// In a fleet that has lost nothing, an interrupted command gives way to any that may have come after it, and
-/// does nothing that the fleet would have refused. In a held one, nobody can tell which those are.
+/// does nothing that the fleet would have refused. A held one may have lost its effect, so there it gives
+/// way only to an edit that followed it with no gap in the log.
 fn unless_overtaken(
     intent: &Entry,
     facts: Vec<Fact>,
     client: &Client,
     news: &mut Vec<String>,
 ) -> Result<Vec<Fact>> {
-    if client.hold()?.is_some() {
-        return Ok(facts);
-    }
+    let (is_held, began) = (client.hold()?.is_some(), intent.seen.unwrap_or_default());
+    let end = if is_held { client.whole_until(began)?.unwrap_or(0) } else { u64::MAX };
+    let since = began.index + 1..end;
     let standings = client.standings(&Vec::from_iter(facts.iter().map(Fact::subject)))?;
-    let (keys, seen) = (client.token_keys()?, intent.seen.unwrap_or_default());
+    let keys = client.token_keys()?;
     let (mut given_up, mut rest) = (BTreeSet::new(), Vec::new());
     for (fact, standing) in facts.into_iter().zip(standings) {
         let is_in_force = match &fact {
-            Fact::Ban(Subject::TokenKey(key), _) if keys.keys().eq([key]) => {
+            Fact::Ban(Subject::TokenKey(key), _) if !is_held && keys.keys().eq([key]) => {
                 news.push(format!(
                     "An interrupted command is given up, as {key} is the only token key"
                 ));
@@ -175,7 +206,7 @@ fn unless_overtaken(
             Fact::Ban(..) => standing.is_shut_out,
             Fact::Lift(_) => false,
         };
-        match is_in_force || standing.edited <= seen.0 {
+        match is_in_force || !since.contains(&standing.edited) {
             true => rest.push(fact),
             false => _ = given_up.insert(fact.subject().to_string()),
         }
@@ -205,6 +236,10 @@ fn describe_bans(subjects: &[Subject], client: &Client) -> Result<Vec<String>> {
             Subject::Network(Some(key)) => {
                 news.push(format!("Took the relay {key} out of the map again"))
             }
+            Subject::Network(None) => news.push(
+                "Took every relay out of the map, as a record from before 0.4 does not say which were dropped"
+                    .into(),
+            ),
             _ => {}
         }
     }
@@ -255,8 +290,17 @@ fn missing_edges(folder: &FleetDir, client: &Client) -> Result<Vec<String>> {
     Ok(missing.map(line).collect())
 }
 
-fn has_other_admins(folder: &FleetDir) -> bool {
-    let known = folder.certificates(&[]).unwrap_or_default().into_iter();
-    let mut all = known.chain(folder.admin_certificate());
-    all.any(|it| it.role() == Some(Role::Admin) && it.holder != Role::Admin.name())
+/// Tells a held fleet that it has these folders' records, and returns the admins whose records it lacks.
+///
+/// The fleet's own folder knows every admin, and has taken over the bans of those that it revoked.
+fn show(folders: &[FleetDir], client: &Client) -> Result<Vec<String>> {
+    let (mut shown, mut admins) = (Vec::new(), vec![Role::Admin.name()]);
+    for folder in folders {
+        // A folder that has lost its key still has a record.
+        shown.extend(folder.admin_certificate().map(|it| it.holder));
+        let (mut known, revoked) = (folder.certificates(&[])?, folder.revocations()?);
+        known.retain(|it| it.role() == Some(Role::Admin) && !revoked.contains(&it.serial));
+        admins.extend(known.into_iter().map(|it| it.holder));
+    }
+    Ok(client.show(shown, admins)?)
 }

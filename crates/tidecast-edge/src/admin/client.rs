@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures_util::future::select_ok;
 use serde::de::DeserializeOwned;
 use tidecast_fleet::{
-    Advice, Fact, HoldReason, Members, Position, Revocation, Seen, Stamp, Standing, Subject,
+    Advice, Fact, HoldReason, Members, Place, Position, Revocation, Stamp, Standing, Subject,
 };
 use tidecast_trust::{FleetDir, KeyAndCertificate, Peer};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
@@ -20,7 +20,7 @@ use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
 use super::protocol::{
     Detail, Done, Failure, Held, Lockout, LogEnd, Network, Report, Request, Revocations, Standings,
-    Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
+    Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked, Unshown, Whole,
 };
 use super::{
     Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, certificates,
@@ -96,12 +96,12 @@ impl Client {
     }
 
     /// How far the log reaches now, for a [`Stamp`].
-    pub fn seen(&self) -> Result<Seen, Error> {
+    pub fn seen(&self) -> Result<Place, Error> {
         self.ask(Request::Seen { at_once: false }).map(|LogEnd { seen, .. }| seen)
     }
 
     /// The same with no need of a majority, and whether there was one. It is tried for 90 s.
-    pub fn seen_at_once(&self) -> Result<(Seen, bool), Error> {
+    pub fn seen_at_once(&self) -> Result<(Place, bool), Error> {
         self.ask_all(Request::Seen { at_once: true }).map(|end: LogEnd| (end.seen, end.is_current))
     }
 
@@ -142,6 +142,17 @@ impl Client {
             let stamp = Stamp { mark: Some(rand::random()), ..Stamp::default() };
             self.change(Request::Restore { stamp, facts: batch.to_vec() })
         })
+    }
+
+    /// If the log has this entry, the index before which it has all that followed.
+    pub fn whole_until(&self, place: Place) -> Result<Option<u64>, Error> {
+        self.ask(Request::WholeSince { place }).map(|Whole { until }| until)
+    }
+
+    /// Tells a held fleet whose records it has been given, and which `admins` their folders know of.
+    /// Returns those whose records it still lacks.
+    pub fn show(&self, shown: Vec<String>, admins: Vec<String>) -> Result<Vec<String>, Error> {
+        self.ask(Request::Show { shown, admins }).map(|Unshown { admins }| admins)
     }
 
     /// What restores have left to the operator, up to [`MAX_ADVICE`](super::MAX_ADVICE) things.

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{
-    Advice, Fact, HoldReason, Position, Revocation, Seen, Stamp, Standing, Subject,
+    Advice, Fact, HoldReason, Place, Position, Revocation, Stamp, Standing, Subject,
 };
 use tidecast_trust::{KeyAndCertificate, Peer};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
@@ -72,6 +72,10 @@ pub(super) enum Request {
     Standings { subjects: Vec<Subject> },
     /// [`Done`].
     Restore { stamp: Stamp, facts: Vec<Fact> },
+    /// [`Whole`].
+    WholeSince { place: Place },
+    /// [`Unshown`].
+    Show { shown: Vec<String>, admins: Vec<String> },
     /// [`ToDo`].
     ToDo {},
     /// [`TimeOfDay`], by the edges' clocks.
@@ -149,6 +153,7 @@ impl Request {
             Self::Revocations { .. }
             | Self::Standings { .. }
             | Self::Subjects {}
+            | Self::WholeSince { .. }
             | Self::ToDo {}
             | Self::Held {}
             | Self::Members {}
@@ -247,7 +252,7 @@ pub(super) struct Listed {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct LogEnd {
-    pub seen: Seen,
+    pub seen: Place,
     /// Whether a majority has vouched for that.
     pub is_current: bool,
 }
@@ -265,6 +270,16 @@ pub(super) struct Standings {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Held {
     pub hold: Option<HoldReason>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Whole {
+    pub until: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Unshown {
+    pub admins: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -112,6 +112,13 @@ pub enum Edit {
     RemoveTokenKey(Fingerprint),
     /// Takes back what a record says of changes that the log has lost. No other edit overtakes it.
     Restore(Vec<Fact>),
+    /// Tells a held fleet whose records it has been given.
+    Show {
+        /// The holders of those admins' certificates.
+        shown: Vec<String>,
+        /// The admins that their folders know of.
+        admins: Vec<String>,
+    },
     /// Lets a fleet that is held serve consoles.
     Resume,
 }

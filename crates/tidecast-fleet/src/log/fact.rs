@@ -37,7 +37,7 @@ pub enum Subject {
     Release(Name),
     /// It is removed.
     TokenKey(Fingerprint),
-    /// The map loses this relay. Without one, this is the subject of [`Lift::SetNetwork`].
+    /// The map loses this relay. Without one, it loses them all, and this is the subject of [`Lift::SetNetwork`].
     Network(Option<RelayKey>),
     /// It is removed.
     Edge(EdgeId),
@@ -51,6 +51,9 @@ pub struct Ban {
     /// For a release, its time in seconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub until: Option<u64>,
+    /// Where its command began, if that was interrupted and may never have taken effect.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began: Option<Place>,
 }
 
 /// A lift, and what is known of it.
@@ -62,6 +65,18 @@ pub struct Lifted {
     pub undoes: BTreeSet<u64>,
     /// Whether it is known to have taken effect after those. If not, it cancels none.
     pub is_sure: bool,
+    /// Where its command began, if a restore knows that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub began: Option<Place>,
+}
+
+/// An entry, in any of a fleet's histories.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// Its term, or 0 if that is not known.
+    pub term: u64,
+    /// Its index.
+    pub index: u64,
 }
 
 /// A change that lets something out.
@@ -122,10 +137,24 @@ pub enum Advice {
     RemoveEdge(EdgeId),
 }
 
+impl Ban {
+    /// The ban of the command that has this mark.
+    pub fn new(mark: u64, until: Option<u64>) -> Self {
+        Self { mark, until, began: None }
+    }
+}
+
+impl Lifted {
+    /// Whether it names a ban, or began after an interrupted one, which the log would then have refused.
+    pub(super) fn may_follow(&self, ban: &Ban) -> bool {
+        self.undoes.contains(&ban.mark) || ban.began.is_some() && ban.began <= self.began
+    }
+}
+
 impl Fact {
     /// A command's own ban, of any subject but a release.
     pub fn ban(subject: Subject, mark: u64) -> Self {
-        Self::Ban(subject, Ban { mark, until: None })
+        Self::Ban(subject, Ban::new(mark, None))
     }
 
     /// A lift of these bans.
@@ -134,6 +163,7 @@ impl Fact {
             lift,
             undoes: bans.iter().map(|ban| ban.mark).collect(),
             is_sure: true,
+            began: None,
         })
     }
 
@@ -144,7 +174,7 @@ impl Fact {
         match time {
             Some(time) => vec![
                 Self::lift(Lift::Reschedule(name.clone(), time), bans),
-                ban(Ban { mark, until: Some(time) }),
+                ban(Ban::new(mark, Some(time))),
             ],
             None => bans.iter().copied().map(ban).collect(),
         }
@@ -154,6 +184,22 @@ impl Fact {
     pub fn unsure(self) -> Self {
         match self {
             Self::Lift(lifted) => Self::Lift(Lifted { is_sure: false, ..lifted }),
+            ban => ban,
+        }
+    }
+
+    /// The same fact, of an intent with this mark that began at `began`.
+    pub fn interrupted(self, mark: u64, began: Option<Place>) -> Self {
+        match self {
+            Self::Ban(subject, ban) if ban.mark == mark => Self::Ban(subject, Ban { began, ..ban }),
+            other => other.unsure(),
+        }
+    }
+
+    /// The same fact, of a confirmed command that began at `began`.
+    pub fn confirmed(self, began: Option<Place>) -> Self {
+        match self {
+            Self::Lift(lifted) => Self::Lift(Lifted { began, ..lifted }),
             ban => ban,
         }
     }

@@ -102,13 +102,13 @@ impl Account {
 
     /// Some of the bans that lost lifts undid. Whoever makes such a lift again comes after them too.
     pub fn undone(&self) -> impl Iterator<Item = Ban> {
-        self.undone.iter().take(MAX_BANS).map(|&mark| Ban { mark, until: None })
+        self.undone.iter().take(MAX_BANS).map(|&mark| Ban::new(mark, None))
     }
 
     /// The loss of a key counts as a removal, so that adding it again comes after the addition that was lost.
     pub fn loss_of_key(&self) -> Option<Ban> {
         let lost = self.lost.as_ref().filter(|lost| matches!(lost.lift, Lift::AddTokenKey(..)))?;
-        Some(Ban { mark: lost.undoes.len() as u64, until: None })
+        Some(Ban::new(lost.undoes.len() as u64, None))
     }
 
     /// Whether there have been too many bans to tell if a lift came after them all.
@@ -176,7 +176,11 @@ impl Account {
                 _ => (lifted.is_sure, lifted.undoes.len() as u64, 0),
             }
         };
-        if self.lost.as_deref().is_none_or(|known| rank(known) < rank(&lifted)) {
+        if self
+            .lost
+            .as_deref()
+            .is_none_or(|known| (rank(known), known.began) < (rank(&lifted), lifted.began))
+        {
             self.lost = Some(lifted.into());
         }
     }

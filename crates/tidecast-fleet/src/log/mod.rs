@@ -9,6 +9,8 @@ pub mod disk;
 pub mod fact;
 pub mod freshness;
 pub mod guard;
+pub mod history;
+mod hold;
 mod ledger;
 pub mod machine;
 mod restore;

@@ -76,6 +76,10 @@ impl State {
                 self.edit().token_keys.as_mut().map(|keys| Arc::make_mut(keys).remove(key));
             }
             Subject::Network(Some(relay)) => self.drop_relay(*relay),
+            Subject::Network(None) => {
+                let map = self.catalogue.network.clone();
+                map.iter().flat_map(|map| map.relays()).for_each(|it| self.drop_relay(it.key));
+            }
             Subject::Edge(edge) => {
                 self.ledger.removed_edges.insert(*edge);
                 if self.membership.nodes().all(|(node, _)| node.edge != *edge) {
@@ -111,7 +115,7 @@ impl State {
             // The removals that it names took place, whether or not their records are left.
             Lift::AddTokenKey(..) => {
                 for &mark in lifted.undoes.iter().filter(|mark| **mark != UNMARKED) {
-                    self.reimpose(subject, account, Ban { mark, until: None }, index)?;
+                    self.reimpose(subject, account, Ban::new(mark, None), index)?;
                 }
             }
             _ => {}
@@ -166,8 +170,7 @@ impl State {
                     return Some(Advice::Redo { lift, release_at: listed });
                 }
                 let mut later = account.bans.iter().filter(|ban| ban.until > Some(*time));
-                let may_have =
-                    !lifted.is_sure && later.all(|ban| lifted.undoes.contains(&ban.mark));
+                let may_have = later.all(|ban| lifted.may_follow(ban));
                 let is_wanted = self.account(&Subject::Title(name.clone())).bans.is_empty();
                 return (is_wanted
                     && *time < newest
@@ -188,6 +191,7 @@ impl State {
         }
         // A key's account keeps every removal.
         let may_be_last = account.has_lost_count(lifted) && !matches!(lift, Lift::AddTokenKey(..));
-        (is_last || may_be_last).then_some(Advice::Check { lift, release_at })
+        (may_be_last || account.bans.iter().all(|ban| lifted.may_follow(ban)))
+            .then_some(Advice::Check { lift, release_at })
     }
 }

@@ -54,7 +54,7 @@ impl State {
     pub fn standing(&self, subject: &Subject) -> Standing {
         let (mut account, is_shut_out) = (self.account(subject), self.is_shut_out(subject));
         if let Subject::TokenKey(key) = subject {
-            account.add(Ban { mark: UNMARKED, until: None });
+            account.add(Ban::new(UNMARKED, None));
             let is_trusted = self.catalogue.token_keys.iter().any(|keys| keys.contains_key(key));
             account
                 .loss_of_key()
@@ -75,7 +75,7 @@ impl State {
                 _ => None,
             };
             let is_banned = until.is_some() || self.is_shut_out(subject);
-            Account::under(is_banned.then_some(Ban { mark: UNMARKED, until }))
+            Account::under(is_banned.then_some(Ban::new(UNMARKED, until)))
         })
     }
 
@@ -189,13 +189,17 @@ impl State {
                 self.let_in(revocations.clone());
                 Ok(())
             }
+            Edit::Resume => {
+                self.resume();
+                Ok(())
+            }
             _ => self.make(edit),
         }
     }
 
     fn enter(&mut self, stamp: &Stamp, effect: Effect, mut account: Account) {
         let Effect { subject, lifts, ban } = effect;
-        let ban = ban.map(|until| Ban { mark: stamp.mark.unwrap_or(UNMARKED), until });
+        let ban = ban.map(|until| Ban::new(stamp.mark.unwrap_or(UNMARKED), until));
         let loss = account.loss_of_key().filter(|loss| stamp.undoes.contains(&loss.mark));
         (account.lost, account.rival) = (None, None);
         if let Subject::Title(name) = &subject {
@@ -255,6 +259,6 @@ fn effects(edit: &Edit) -> Vec<Effect> {
         }
         Edit::RemoveTokenKey(key) => vec![ban(Subject::TokenKey(*key))],
         Edit::SetNetwork(_) => vec![lift(Subject::Network(None))],
-        Edit::Reserve(..) | Edit::Restore(_) | Edit::Resume => Vec::new(),
+        Edit::Reserve(..) | Edit::Restore(_) | Edit::Show { .. } | Edit::Resume => Vec::new(),
     }
 }

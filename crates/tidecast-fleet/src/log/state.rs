@@ -8,12 +8,13 @@ use openraft::type_config::alias::StoredMembershipOf;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Catalogue, Epoch, MAX_CHANNELS, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
-use tidecast_wire::receipt::{Receipt, ReceiptKey};
+use tidecast_wire::receipt::ReceiptKey;
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
 use super::command::{Command, Edit, HoldReason, Outcome, Position, Revocation, Seen, UndoCounts};
-use super::fact::Subject;
-use super::guard::{self, Guard};
+use super::fact::{Place, Subject};
+use super::guard::Guard;
+use super::history::History;
 use super::ledger::{Account, Ledger};
 use super::types::{Entry, LogId, Membership, Types};
 use crate::clock::Era;
@@ -43,6 +44,14 @@ pub struct State {
     pub marks: Arc<Vec<u64>>,
     #[serde(default)]
     pub receipt_key: Option<ReceiptKey>,
+    /// Receipts of a lower series are void.
+    #[serde(default)]
+    pub(super) receipt_series: u64,
+    #[serde(default)]
+    pub history: History,
+    /// The admins that are known in this hold, and whether each one's record has been shown.
+    #[serde(default)]
+    pub(super) records: Arc<BTreeMap<String, bool>>,
     #[serde(default)]
     pub guard: Guard,
     /// The object and release time of each title that a restore has lost, until it is published again.
@@ -74,6 +83,7 @@ impl State {
             EntryPayload::Normal(command) => self.execute(command.decode()?, entry.log_id.index),
         };
         self.applied = Some(entry.log_id);
+        self.history.reach(self.place());
         Ok(done.map(|()| self.position()))
     }
 
@@ -87,17 +97,13 @@ impl State {
                 ipv6_edges.remove(&edge);
                 ipv6_edges.extend(edges.get(&edge).and(address).map(|address| (edge, address)));
             }
-            Command::HoldFor(reason) => self.hold_for(reason, index),
+            Command::HoldFor(reason) => self.hold_for_disks(reason, index),
             Command::HoldUnlessMarked(marks) => {
                 if !self.unmarked(marks).is_empty() {
                     self.hold_for(HoldReason::LostChanges, index);
                 }
             }
-            Command::HoldForReceipt(receipt) => {
-                if self.is_news_of_loss(&receipt) {
-                    self.hold_for(HoldReason::LostChanges, index);
-                }
-            }
+            Command::HoldForReceipt(receipt) => self.hold_for_receipt(&receipt, index),
             Command::Mark(marks) => self.mark(marks),
             Command::SeedNetwork(map) => _ = self.edit().network.get_or_insert(map),
             Command::SeedTokenKeys(keys) => _ = self.edit().token_keys.get_or_insert(keys.into()),
@@ -147,44 +153,15 @@ impl State {
             Edit::AddTokenKeys(keys) => self.add_token_keys(keys)?,
             Edit::RemoveTokenKey(key) => self.remove_token_key(key)?,
             Edit::Restore(facts) => self.restore(facts, self.position().index + 1)?,
-            Edit::Resume => self.resume(),
+            Edit::Show { shown, admins } => self.note_shown(shown, admins),
+            Edit::Resume => self.resume_as_0_3(),
         }
         Ok(())
     }
 
-    /// Why the fleet is held, if it is.
-    pub fn hold(&self) -> Option<HoldReason> {
-        self.catalogue.held.then_some(self.hold_reason)
-    }
-
-    fn hold_for(&mut self, reason: HoldReason, index: u64) {
-        if !self.catalogue.held {
-            self.doubt_withdrawals();
-        }
-        self.hold_reason = self.hold().map_or(reason, |earlier| earlier.max(reason));
-        self.edit().held = true;
-        self.guard.note(guard::HOLD.into(), index);
-    }
-
-    /// The operator gives up whatever is still lost, so no receipt from before may hold the fleet again.
-    fn resume(&mut self) {
-        if self.catalogue.held {
-            (self.edit().held, self.hold_reason) = Default::default();
-            self.receipt_key = self.receipt_key.as_ref().map(ReceiptKey::successor);
-            self.sign_receipt();
-        }
-    }
-
-    /// Whether a receipt is for a change that this log lacks, while the fleet is not held for that yet.
-    pub fn is_news_of_loss(&self, receipt: &Receipt) -> bool {
-        self.hold() != Some(HoldReason::LostChanges)
-            && self.receipt_key.as_ref().is_some_and(|key| key.has_signed(receipt))
-            && !self.has_mark(receipt.mark)
-    }
-
-    fn sign_receipt(&mut self) {
-        let signed = self.receipt_key.as_ref().zip(self.marks.last());
-        self.edit().receipt = signed.map(|(key, mark)| key.sign(*mark));
+    /// The last applied entry.
+    pub fn place(&self) -> Place {
+        Place::of(self.applied)
     }
 
     /// The position of the last applied entry.

@@ -7,12 +7,11 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 
 use crate::log::command::HoldReason;
+use crate::log::history::TERMS_A_SECOND;
 use crate::log::types::{DiskId, FleetId, LogId, Membership, NOBODY, NodeId, Vote};
 
 /// A fence is at least this far above every term that was found. No run of elections gets that far.
 pub const FENCE_GAP: u64 = 1 << 16;
-/// A fence is no lower than the seconds since 2026 times this, so a later one is above those that were lost.
-const TERMS_A_SECOND: f64 = (1 << 24) as f64;
 /// It is raised by a random number under this, so that it is new even if the clocks were rolled back too.
 const FENCE_SPREAD: u64 = 1 << 22;
 
@@ -65,7 +64,7 @@ impl Floor {
 pub fn draw_fence(reports: &[Report], since_2026: Duration) -> Option<u64> {
     let terms = own_fleet(reports).flat_map(|r| [r.vote.map(|vote| vote.leader_id.term), r.fence]);
     let above_all = terms.flatten().max().unwrap_or(0) + FENCE_GAP;
-    let by_clock = (since_2026.as_secs_f64() * TERMS_A_SECOND) as u64;
+    let by_clock = (since_2026.as_secs_f64() * TERMS_A_SECOND as f64) as u64;
     (newest(reports).last.is_some() && !enough_remember(reports))
         .then(|| above_all.max(by_clock) + rand::random_range(0..FENCE_SPREAD))
 }

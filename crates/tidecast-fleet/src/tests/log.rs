@@ -50,7 +50,8 @@ impl Log {
     }
 
     pub fn apply(&mut self, command: Command) -> Result<(), Rejection> {
-        let leader = Vote::new(1, NodeId { edge: EdgeId(0), disk: DiskId(1) }).leader_id;
+        let term = self.0.applied.map_or(1, |id| id.leader_id.term);
+        let leader = Vote::new(term, NodeId { edge: EdgeId(0), disk: DiskId(1) }).leader_id;
         let log_id = LogId::new(leader, self.0.position().index + 1);
         let entry = Entry { log_id, payload: EntryPayload::Normal(command.encode()) };
         self.0.apply(entry).unwrap().map(drop)

@@ -68,7 +68,7 @@ async fn no_kind_of_edit_undoes_a_newer_one() {
     assert_changes_nothing(&cluster, &late).await;
 }
 
-async fn assert_changes_nothing(cluster: &Cluster, edits: &[(crate::Seen, Edit)]) {
+async fn assert_changes_nothing(cluster: &Cluster, edits: &[(crate::Place, Edit)]) {
     let view = || {
         let now = cluster.catalogue(0);
         (now.titles.clone(), now.revoked.clone(), now.token_keys.clone(), now.network.clone())

@@ -2,10 +2,13 @@
 
 use tidecast_wire::catalogue::{Plan, Title};
 use tidecast_wire::ids::ObjectId;
+use tidecast_wire::receipt::ReceiptKey;
+use tidecast_wire::secret::Secret;
 
 use super::cluster::{name, title_of};
 use super::log::{Log, Wish, key};
 use crate::log::command::Command;
+use crate::log::history::TERMS_A_SECOND;
 use crate::log::snapshot;
 use crate::{Advice, Edit, Fact, Lift, MAX_REVOKED, Rejection, Revocation, Seen};
 
@@ -178,4 +181,55 @@ fn a_title_that_a_lost_publish_may_have_brought_back_is_in_doubt_until_it_is_wit
         restarted.run(Wish::Withdraw(patch())).unwrap();
         assert_eq!(restarted.0.objects_in_doubt().count(), 0);
     }
+}
+
+#[test]
+fn a_log_that_goes_back_to_before_a_resume_is_held_once_by_a_later_receipt() {
+    for makes_a_change in [true, false] {
+        let mut before = Log::new();
+        before.apply(Command::SeedReceiptKey(ReceiptKey(Secret::new([7; 32])))).unwrap();
+        before.run(Wish::Revoke(name("cheat"))).unwrap();
+        let mut later = before.clone();
+        for _ in 0..3 {
+            later = later.restored();
+            later.edit(Edit::Resume).unwrap();
+        }
+        makes_a_change.then(|| later.run(Wish::Revoke(name("thief"))).unwrap());
+        let receipt = later.0.catalogue.receipt.unwrap();
+        let is_held_by_it = |log: &mut Log| {
+            log.apply(Command::HoldForReceipt(receipt)).unwrap();
+            log.0.catalogue.held
+        };
+        assert!(!is_held_by_it(&mut later) && is_held_by_it(&mut before));
+        before.edit(Edit::Resume).unwrap();
+        assert!(!is_held_by_it(&mut before));
+    }
+}
+
+#[test]
+fn a_second_restore_from_one_backup_voids_the_receipts_that_followed_the_first() {
+    let mut backup = Log::new();
+    backup.apply(Command::SeedReceiptKey(ReceiptKey(Secret::new([7; 32])))).unwrap();
+    let [mut first, mut second] = [10, 20].map(|second| {
+        let mut log = backup.clone();
+        log.0.applied.as_mut().unwrap().leader_id.term = second * TERMS_A_SECOND;
+        log = log.restored();
+        log.edit(Edit::Resume).unwrap();
+        log
+    });
+    first.run(Wish::Revoke(name("thief"))).unwrap();
+    second.apply(Command::HoldForReceipt(first.0.catalogue.receipt.unwrap())).unwrap();
+    assert_eq!(second.0.hold(), None);
+}
+
+#[test]
+fn a_log_vouches_for_what_followed_an_entry_only_if_it_has_that_entry_and_up_to_a_hold() {
+    let mut log = Log::new();
+    let (start, mut backup) = (log.0.place(), log.clone());
+    log.run(Wish::Revoke(name("thief"))).unwrap();
+    assert_eq!(log.0.history.whole_until(start), Some(u64::MAX));
+    backup.0.applied.as_mut().unwrap().leader_id.term += 1;
+    let history = backup.restored().0.history;
+    assert_eq!(history.whole_until(start), Some(start.index + 1));
+    assert_eq!(history.whole_until(log.0.place()), None);
 }

@@ -56,7 +56,7 @@ impl Change {
 
     /// Nothing says which bans an old record's lift came after, so it cancels none.
     pub(super) fn parse(text: &str) -> Result<Vec<Fact>> {
-        let any = [Ban { mark: UNMARKED, until: None }];
+        let any = [Ban::new(UNMARKED, None)];
         let ban = |subject| Fact::ban(subject, UNMARKED);
         let lift = |lift| Fact::lift(lift, &any).unsure();
         Ok(match serde_json::from_str(text)? {
@@ -78,7 +78,8 @@ impl Change {
                 keys.into_iter().map(|key| lift(Lift::AddTokenKey(key, None))).collect()
             }
             Self::TokenKeyRemoved(key) => vec![ban(Subject::TokenKey(key))],
-            Self::NetworkSet => vec![lift(Lift::SetNetwork)],
+            // It does not say which relays the map dropped.
+            Self::NetworkSet => vec![ban(Subject::Network(None)), lift(Lift::SetNetwork)],
         })
     }
 }

@@ -19,7 +19,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use jiff::Timestamp;
 use tempfile::NamedTempFile;
-use tidecast_edge::admin::{Client, Fact, Seen, Subject};
+use tidecast_edge::admin::{Client, Fact, Place, Subject};
 use tidecast_trust::read_text;
 
 pub use self::change::{Change, quieten_old_lifts};
@@ -33,13 +33,13 @@ pub struct Record {
     folder: PathBuf,
 }
 
-/// A file of the record, unread. Its name is `TIME-MARK` or `TIME-SEEN-MARK`.
+/// A file of the record, unread. Its name is `TIME-MARK` or `TIME-TERM-SEEN-MARK`.
 #[derive(Clone)]
 pub struct Entry {
     path: PathBuf,
     pub mark: u64,
     /// What its command had seen of the log, if it got that far.
-    pub seen: Option<Seen>,
+    pub seen: Option<Place>,
 }
 
 impl Record {
@@ -119,7 +119,9 @@ impl Record {
             let name = file.file_name();
             let (start, mark) =
                 name.to_str()?.strip_suffix(kind)?.strip_suffix('.')?.rsplit_once('-')?;
-            let seen = start.split_once('-').and_then(|(_, seen)| seen.parse().ok()).map(Seen);
+            let mut numbers = start.split('-').skip(1).map_while(|number| number.parse().ok());
+            let seen = numbers.next().zip(numbers.next());
+            let seen = seen.map(|(term, index)| Place { term, index });
             Some(Entry { path: file.path(), mark: u64::from_str_radix(mark, 16).ok()?, seen })
         };
         let mut entries = Vec::from_iter(files.into_iter().filter_map(entry));
@@ -127,9 +129,9 @@ impl Record {
         Ok(entries)
     }
 
-    fn path(&self, mark: u64, seen: Option<Seen>, kind: &str) -> PathBuf {
+    fn path(&self, mark: u64, seen: Option<Place>, kind: &str) -> PathBuf {
         let time = Timestamp::now().strftime("%Y%m%dT%H%M%S%.6fZ");
-        let seen = seen.map(|Seen(seen)| format!("-{seen}")).unwrap_or_default();
+        let seen = seen.map(|it| format!("-{}-{}", it.term, it.index)).unwrap_or_default();
         self.folder.join(format!("{time}{seen}-{mark:016x}.{kind}"))
     }
 
@@ -175,10 +177,9 @@ mod tests {
     fn only_the_intent_of_a_command_that_has_ended_counts_as_interrupted() {
         let folder = tempfile::tempdir().unwrap();
         let record = Record::of(folder.path());
+        let seen = Some(Place { term: 2, index: 9 });
         let intend = |mark| {
-            record
-                .create(record.path(mark, Some(Seen(9)), INTENT), &Change::Facts(Vec::new()))
-                .unwrap()
+            record.create(record.path(mark, seen, INTENT), &Change::Facts(Vec::new())).unwrap()
         };
         std::thread::scope(|scope| {
             let commands = scope.spawn(|| {
@@ -193,6 +194,6 @@ mod tests {
         drop(intend(100));
         let found =
             Vec::from_iter(record.interrupted().unwrap().iter().map(|it| (it.mark, it.seen)));
-        assert_eq!(found, [(100, Some(Seen(9)))]);
+        assert_eq!(found, [(100, seen)]);
     }
 }

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow};
-use tidecast_edge::admin::{self, Ban, Client, Fact, Seen, Stamp, Subject};
+use tidecast_edge::admin::{self, Ban, Client, Fact, Place, Stamp, Subject};
 use tidecast_trust::write_private;
 
 use super::{CONFIRMED, Change, Entry, INTENT, Record};
@@ -15,7 +15,7 @@ use crate::{FleetOption, restore};
 pub struct Recording {
     pub client: Client,
     record: Record,
-    seen: Option<Seen>,
+    seen: Option<Place>,
     /// The commands that were interrupted before this one began.
     interrupted: Vec<Entry>,
     /// What this one has changed, which settles what those were doing to the same things.
@@ -54,7 +54,7 @@ impl Recording {
     }
 
     /// Notes what the command has seen, in the intents that it has written too.
-    pub fn see(&mut self, seen: Seen, intents: &mut [Intent]) {
+    pub fn see(&mut self, seen: Place, intents: &mut [Intent]) {
         self.seen = Some(seen);
         for Intent { mark, file, .. } in intents {
             let renamed = self.record.path(*mark, self.seen, INTENT);
@@ -112,7 +112,7 @@ impl Recording {
 
     pub fn client_for(&self, intent: &Intent) -> Client {
         let (seen, undoes) = (self.seen.unwrap_or_default(), intent.undoes.clone());
-        self.client.stamped(Stamp { seen, mark: Some(intent.mark), undoes })
+        self.client.stamped(Stamp { mark: Some(intent.mark), undoes, ..seen.into() })
     }
 
     /// Confirms an intent, removes it, or leaves it if nobody knows whether it will take effect.

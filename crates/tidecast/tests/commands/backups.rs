@@ -24,7 +24,7 @@ pub fn while_stopped(work: &Workdir, mut up: Running, edges: &[u16], script: &st
 }
 
 /// Leaves the fabric running, and so any console's line.
-fn kill_edges(up: &Running) {
+pub fn kill_edges(up: &Running) {
     for edge in &up.children()[1..] {
         kill_process(*edge, Signal::KILL).unwrap();
         wait_for("an edge to end", || has_ended(*edge));
@@ -104,9 +104,23 @@ fn a_restored_fleet_serves_nobody_until_it_has_made_good_what_it_lost() {
 
 #[test]
 fn a_console_holds_a_fleet_that_is_rolled_back_with_its_record_and_its_witness_files() {
+    roll_back_under_a_console(false);
+}
+
+#[test]
+fn a_console_holds_a_fleet_that_is_rolled_back_to_before_a_resume() {
+    roll_back_under_a_console(true);
+}
+
+fn roll_back_under_a_console(resumes: bool) {
     let (work, up) = Workdir::with_fleet();
     work.publish("patch", 30_000_000);
-    let up = while_stopped(&work, up, &[0], "cp -a $data/../.. $backup");
+    let mut up = while_stopped(&work, up, &[0], "cp -a $data/../.. $backup");
+    if resumes {
+        up = while_stopped(&work, up, &[1, 2], "rm -r $data");
+        work.refuse("status --fleet fleet", "until `tidecast restore --resume`");
+        work.run("restore --fleet fleet --resume");
+    }
     let mut get = work.start("get --fleet fleet patch -o copy --max-rate 1Mbit --wait");
     work.wait_for_partial("copy", 1);
     work.run("revoke --fleet fleet thief");

@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::backups::while_stopped;
-use crate::harness::Workdir;
+use crate::backups::{kill_edges, while_stopped};
+use crate::harness::{Workdir, wait_for};
 use crate::relays::LINKS;
 
 fn changes(work: &Workdir) -> Vec<PathBuf> {
@@ -23,6 +23,21 @@ fn interrupt(work: &Workdir, command: &str) {
 
 fn warns_of_interruption(work: &Workdir) -> bool {
     work.status()["warnings"].to_string().contains("a command ended")
+}
+
+fn relay() -> String {
+    let (address, key) = ("192.0.2.5:4436", "07".repeat(32));
+    format!(
+        "[[relay]]\nname = 'stolen'\nlink = 'backbone'\naddress = '{address}'\nrate = '1Gbit'\nkey = '{key}'\n"
+    )
+}
+
+/// Leaves the intent of a `revoke` that began where the folder's last command did, and never reached the log.
+fn leave_unsent_revoke(work: &Workdir, console: &str, mark: u64) {
+    let last = changes(work).pop().unwrap();
+    let (start, _) = last.to_str().unwrap().rsplit_once('-').unwrap();
+    let ban = format!(r#"{{"facts":[{{"ban":[{{"console":"{console}"}},{{"mark":{mark}}}]}}]}}"#);
+    fs::write(format!("{start}-{mark:016x}.intent"), ban).unwrap();
 }
 
 fn own_key(work: &Workdir) -> String {
@@ -96,11 +111,7 @@ fn a_dropped_relay_stays_out_and_a_lost_title_keeps_its_blocks_under_another_map
         fs::write(work.path("map"), format!("{lines}\n{LINKS}{relays}")).unwrap();
         work.run("network set --fleet fleet map");
     };
-    let (address, key) = ("192.0.2.5:4436", "07".repeat(32));
-    let relay = format!(
-        "[[relay]]\nname = 'stolen'\nlink = 'backbone'\naddress = '{address}'\nrate = '1Gbit'\nkey = '{key}'\n"
-    );
-    set("slowest_line = '100Mbit'\nfastest_line = '100Mbit'", &relay);
+    set("slowest_line = '100Mbit'\nfastest_line = '100Mbit'", &relay());
     let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
     set("slowest_line = '1Mbit'\nfastest_line = '30Mbit'", "");
     work.publish("patch", 20_000_000);
@@ -257,4 +268,81 @@ fn the_record_of_a_revocation_leaves_out_a_console_that_was_let_back_in_meanwhil
     work.run("restore --fleet fleet");
     let confirmed = fs::read_to_string(changes(&work).pop().unwrap()).unwrap();
     assert!(confirmed.contains("thief") && !confirmed.contains("typo"), "{confirmed}");
+}
+
+#[test]
+fn in_a_held_fleet_an_interrupted_ban_gives_way_only_to_a_lift_that_is_known_to_be_later() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("revoke --fleet ana kept lost thief cheat");
+    work.run("unrevoke --fleet ana thief");
+    work.publish("first", 1000);
+    leave_unsent_revoke(&work, "kept", 1);
+    leave_unsent_revoke(&work, "lost", 2);
+    leave_unsent_revoke(&work, "thief", 3);
+    work.run("unrevoke --fleet ana kept");
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    work.run("unrevoke --fleet ana lost cheat");
+    work.publish("second", 1000);
+    leave_unsent_revoke(&work, "cheat", 4);
+
+    let _up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
+    let told = work.run("restore --fleet fleet --record ana --resume");
+    assert_eq!(work.run("revocations --fleet fleet"), "cheat\nlost\nthief\n");
+    let advice = Vec::from_iter(told.lines().filter(|line| line.contains("unrevoke")));
+    assert!(matches!(advice[..], [line] if line.ends_with("It was to unrevoke lost")), "{told}");
+}
+
+#[test]
+fn a_fleet_that_has_lost_changes_resumes_only_once_every_record_is_shown_or_given_up() {
+    let (work, up) = Workdir::with_fleet();
+    for admin in ["ana", "bo"] {
+        work.run(&format!("certificate issue-admin --fleet fleet {admin} --dir {admin}"));
+    }
+    let mut up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    work.publish("patch", 1000);
+    for _ in 0..2 {
+        up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
+        work.refuse("status --fleet fleet", "it has lost changes");
+        work.refuse("restore --fleet ana --resume", "the record of admin,");
+        work.refuse("restore --fleet fleet --resume", "the record of admin-bo,");
+        work.refuse("restore --fleet ana --resume --without admin-al", "the record of admin-bo,");
+        work.run("restore --fleet ana --resume --without admin-bo");
+        work.run("status --fleet fleet --wait 60s");
+    }
+}
+
+/// An open bug. Nothing tells this rollback from a power cut, after which one folder is enough.
+#[test]
+fn a_rollback_that_only_another_admins_record_shows_still_resumes_without_it() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.publish("recalled", 1000);
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    work.run("withdraw --fleet ana recalled");
+    kill_edges(&up);
+    let _edges = [0, 1, 2].map(|id| {
+        work.tool("cp", &["-a", &format!("backup-{id}/."), &format!("fleet/edge-{id}/data")]);
+        fs::remove_file(work.path(&format!("fleet/edge-{id}/witness"))).unwrap();
+        work.start(&format!("edge --config fleet/edge-{id}/edge.toml"))
+    });
+    wait_for("the hold", || work.status()["hold"] == "long_outage");
+    assert!(work.run("restore --fleet fleet").contains("the record of admin-ana"));
+    work.run("restore --fleet fleet --resume");
+    assert!(work.run("list --fleet fleet").contains("released"));
+}
+
+#[test]
+fn a_lost_map_of_0_3_takes_every_relay_out() {
+    let (work, _up) = Workdir::with_fleet();
+    fs::write(work.path("map"), format!("{LINKS}{}", relay())).unwrap();
+    work.run("network set --fleet fleet map");
+    let name = format!("fleet/changes/20260101T000000.000000Z-{:016x}.json", 1);
+    fs::write(work.path(&name), r#""network_set""#).unwrap();
+    let told = work.run("restore --fleet fleet --resume");
+    assert!(!work.run("network show --fleet fleet").contains("stolen"));
+    assert!(told.contains("Took every relay") && told.contains("To do: set the network"), "{told}");
+    work.run("network set --fleet fleet map");
+    assert!(work.run("restore --fleet fleet").starts_with("Every change"));
+    assert!(work.run("network show --fleet fleet").contains("stolen"));
 }

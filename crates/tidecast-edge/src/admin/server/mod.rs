@@ -20,7 +20,8 @@ use tokio::time::timeout;
 
 use super::protocol::{
     Answer, Detail, Done, Failure, Held, Locked, Lockout, LogEnd, Network, Report, Request,
-    Revocations, Standings, Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked,
+    Revocations, Standings, Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked, Unshown,
+    Whole,
 };
 use super::{EdgeReport, MAX_ADVICE, TitleStatus, VERSION};
 use crate::Stats;
@@ -222,6 +223,14 @@ impl Server {
             }
             Request::Restore { stamp, facts } => {
                 confirm(send, self.change_token_keys(stamp, Edit::Restore(facts))).await
+            }
+            Request::WholeSince { place } => {
+                let until = agreed(fleet.whole_until(place).boxed()).await;
+                reply(send, until.map(|until| Whole { until })).await
+            }
+            Request::Show { shown, admins } => {
+                let admins = agreed(fleet.show(shown, admins).boxed()).await;
+                reply(send, admins.map(|admins| Unshown { admins })).await
             }
             Request::ToDo {} => {
                 let advice = agreed(fleet.advice(MAX_ADVICE).boxed()).await;
