@@ -14,6 +14,9 @@ a surprise, which not every file system can store.
 
 **Cost.** A member of a group can no longer replace another member's 0660 file. That used to work, and took the file from its owner.
 
-**What is left.** Only POSIX ACLs are passed on. NFSv4 ACLs and security labels are whatever the folder gives a new file.
+**NFSv4.** The first fix passed on only POSIX ACLs, as a later tester read in the code. `system.nfs4_acl` is now passed on and compared too. Our kernel has no NFS, and no local file system takes that attribute, so CI has no test of it.
+It was checked by hand with `get` on a FUSE file system that stores the attribute, which lost it before the change and kept it afterwards. It has not met a real NFS server.
+
+**What is left.** Security labels, and the ACLs of SMB and NTFS, are whatever the folder gives a new file.
 
 **Tests.** `tests/replacing.rs` in `tidecast-console`.

@@ -12,6 +12,8 @@ use rustix::io::Errno;
 use crate::work_file::{WorkFile, naming};
 
 const ACL: &str = "system.posix_acl_access";
+/// On NFSv4 every file has this. The mode shows what it gives the owner, the group and everyone.
+const NFS_ACL: &str = "system.nfs4_acl";
 /// The longest value that Linux lets an attribute have.
 const LONGEST_ACL: usize = 64 << 10;
 
@@ -21,17 +23,27 @@ pub struct Permissions {
     group: u32,
     mode: u32,
     acl: Option<Vec<u8>>,
+    nfs_acl: Option<Vec<u8>>,
 }
 
 impl Permissions {
     pub fn of(path: &Path, found: &Metadata) -> io::Result<Self> {
-        let mut acl = Vec::with_capacity(LONGEST_ACL);
-        let acl = match lgetxattr(path, ACL, spare_capacity(&mut acl)) {
-            Ok(_) => Some(acl),
-            Err(Errno::NODATA | Errno::OPNOTSUPP) => None,
-            Err(errno) => return Err(naming("can't read the ACL of", path)(errno.into())),
+        let read = |name| {
+            let mut acl = Vec::with_capacity(LONGEST_ACL);
+            match lgetxattr(path, name, spare_capacity(&mut acl)) {
+                Ok(_) => Ok(Some(acl)),
+                Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(None),
+                Err(errno) => Err(naming("can't read the ACL of", path)(errno.into())),
+            }
         };
-        Ok(Self { owner: found.uid(), group: found.gid(), mode: found.mode() & 0o777, acl })
+        let (acl, nfs_acl) = (read(ACL)?, read(NFS_ACL)?);
+        Ok(Self {
+            owner: found.uid(),
+            group: found.gid(),
+            mode: found.mode() & 0o777,
+            acl,
+            nfs_acl,
+        })
     }
 
     /// Gives `file` as much of them as this user can, and fails unless that makes for the same readers.
@@ -52,6 +64,9 @@ impl Permissions {
             // Another group gets only what everyone has.
             None => fchmod(open, Mode::from_raw_mode(self.mode & 0o707 | (self.mode & 0o7) << 3)),
         };
+        if let Some(acl) = self.nfs_acl.as_ref().filter(|_| has_group) {
+            let _ = fsetxattr(open, NFS_ACL, acl, XattrFlags::empty());
+        }
         let _ = fchown(open, Some(self.owner), None);
         if now()?.readers() == self.readers() {
             return Ok(());
@@ -60,18 +75,18 @@ impl Permissions {
         let why = format!(
             "this user can't give a new file the old one's permissions (user {owner}, group {group}, mode \
              {mode:o}{}), so other users would be able to read it. Download it as its owner or as root",
-            if self.acl.is_some() { ", and an ACL" } else { "" }
+            if self.acl.is_some() || self.nfs_acl.is_some() { ", and an ACL" } else { "" }
         );
         Err(io::Error::new(ErrorKind::PermissionDenied, why))
     }
 
     /// All that decides who can read. An owner or a group that is treated like everyone is left out.
-    fn readers(&self) -> (Option<u32>, Option<u32>, u32, Option<Vec<u8>>) {
+    fn readers(&self) -> (Option<u32>, Option<u32>, u32, [Option<&[u8]>; 2]) {
         let [owner, group, others] = [0o400, 0o040, 0o004].map(|bit| self.mode & bit != 0);
         let group_matters = self.acl.is_some() || group != others;
         let owner_matters = group_matters || owner != others;
         let (owner, group) =
             (owner_matters.then_some(self.owner), group_matters.then_some(self.group));
-        (owner, group, self.mode & 0o444, self.acl.clone())
+        (owner, group, self.mode & 0o444, [self.acl.as_deref(), self.nfs_acl.as_deref()])
     }
 }
