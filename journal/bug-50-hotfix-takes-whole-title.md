@@ -16,3 +16,6 @@ Discarded rows are overwritten with zeros where they can't be punched out. A sin
 after a second hotfix, 7 MiB in place of 155 with no `read`, and 162 MB in place of about 200 on exFAT.
 
 **Tests.** `tests/storage/hotfixes.rs`, `where_files_have_no_holes_rows_that_were_discarded_stay_gone`, and the test of bug 49. `a_second_hotfix_costs_only_the_spans_that_either_changed` had expected the loss, and now forbids it.
+
+**A rollback.** A later tester suspected that going from one version to another and back drops all rows. It costs what any second hotfix does: a generation that changed keeps the rows of the version that has more, less the changed spans.
+`a_rollback_costs_no_more_than_a_second_hotfix` shows that, and passed with no change. To keep both sets, the scratch file would need two hash lists, which is a new format.

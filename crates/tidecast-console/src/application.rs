@@ -9,7 +9,7 @@ use std::{io, mem, panic, thread};
 
 use tidecast_wire::code::{Decoded, HashList};
 
-use crate::storage::{Finding, Inventory, Settings, Storage};
+use crate::storage::{Finding, Inventory, KeptRows, Settings, Storage};
 use crate::worker::Wake;
 use crate::{Control, Event, Generation, Layout, ProvenBlock, ReceivedRow, Sink, SinkError};
 
@@ -107,9 +107,9 @@ impl<'a> Application<'a> {
     }
 
     /// Ends any decode, and says why the application stopped taking jobs, if it did.
-    pub fn close(self) -> Result<(), SinkError> {
+    pub fn close(self) -> Result<KeptRows, SinkError> {
         self.failure.map_or(Ok(()), Err)?;
-        self.storage.map_or(Ok(()), |storage| storage.close(self.sink))
+        self.storage.map_or(Ok(None), |storage| storage.close(self.sink))
     }
 
     fn perform(&mut self, job: Job) -> Option<Done> {

@@ -14,7 +14,8 @@ use tidecast_wire::message::ALPN;
 use crate::application::{Application, Jobs};
 use crate::driver::{Driver, Observer, WAS_TUNNELLED};
 use crate::resolver::Resolver;
-use crate::storage::Settings;
+use crate::scratch::remove_temporary;
+use crate::storage::{KeptRows, Settings};
 use crate::streams::Streams;
 use crate::{
     BlockReader, BlockSet, ConsoleProfile, Control, Event, Layout, Line, Name, ObjectId, Progress,
@@ -212,7 +213,7 @@ impl Download {
         sink: &mut dyn Sink,
         events: &mut dyn FnMut(Event),
     ) -> Result<Summary, Error> {
-        let mut summary = self.fetch(sink, events)?;
+        let (mut summary, mut rows) = self.fetch(sink, events)?;
         let confirm = |sink: &mut dyn Sink, events: &mut dyn FnMut(Event), layout: Layout| {
             // A sink may read all of it back, and no event can be told from this thread meanwhile.
             if layout.length() > SLOW_TO_CHECK {
@@ -221,7 +222,9 @@ impl Download {
             sink.confirm()
         };
         while !confirm(sink, events, summary.layout)? {
-            let more = self.fetch(sink, events)?;
+            drop(rows);
+            let more;
+            (more, rows) = self.fetch(sink, events)?;
             summary.layout = more.layout;
             summary.progress = Progress {
                 multicast_bytes: summary.progress.multicast_bytes + more.progress.multicast_bytes,
@@ -231,6 +234,9 @@ impl Download {
             summary.dropped_packets += more.dropped_packets;
         }
         sink.finish()?;
+        // Until now, the rows may have been all that would survive a power cut.
+        drop(rows);
+        remove_temporary(&summary.layout);
         self.control.exchange(summary.progress, false);
         Ok(summary)
     }
@@ -248,7 +254,7 @@ impl Download {
         &mut self,
         sink: &mut dyn Sink,
         events: &mut dyn FnMut(Event),
-    ) -> Result<Summary, Error> {
+    ) -> Result<(Summary, KeptRows), Error> {
         let config = self.config();
         let network = |jobs: &mut dyn Jobs| {
             let profile = &self.options.profile;
@@ -276,8 +282,8 @@ impl Download {
         } else {
             application.serve(network)?
         };
-        application.close()?;
-        outcome
+        let rows = application.close()?;
+        Ok((outcome?, rows))
     }
 
     fn config(&self) -> Config {

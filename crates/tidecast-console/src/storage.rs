@@ -61,6 +61,9 @@ pub struct Storage {
     searching: Option<Generation>,
 }
 
+/// The rows of a whole object go when this is dropped, which should wait until the sink has finished.
+pub type KeptRows = Option<Arc<dyn Scratch>>;
+
 /// What a client has to know of a storage.
 pub struct Inventory {
     pub holdings: Holdings,
@@ -226,12 +229,15 @@ impl Storage {
     }
 
     /// Ends the work in the background. If the download is unfinished, all that it has is kept.
-    pub fn close(mut self, sink: &mut dyn Sink) -> Result<(), SinkError> {
+    pub fn close(mut self, sink: &mut dyn Sink) -> Result<KeptRows, SinkError> {
         self.worker.iter_mut().for_each(Worker::stop);
         while let Some(step) = self.worker.as_ref().and_then(Worker::drain) {
             self.take_step(sink, step)?;
         }
-        if self.held.is_full() { Ok(()) } else { self.in_scratch(|scratch| scratch.sync()) }
+        if !self.held.is_full() {
+            self.in_scratch(|scratch| scratch.sync())?;
+        }
+        Ok(self.scratch)
     }
 
     /// Deals with what a task yields on its way, and ignores its outcome.
@@ -341,7 +347,9 @@ impl Storage {
         if self.held.contains(index) {
             return Ok(());
         }
-        if let Some(scratch) = self.scratch.as_ref().filter(|_| self.has_rows) {
+        // For a sink that reads nothing back, it has copies of blocks before any row has come.
+        let takes_room = self.has_rows || self.blocks.is_none();
+        if let Some(scratch) = self.scratch.as_ref().filter(|_| takes_room) {
             let (now, in_all) = (block.data().len() as u64, self.missing_bytes.load(Relaxed));
             let need = Need { now, in_all, decoded: None };
             while scratch.make_way(&need).map_err(|error| self.explain(error))? {}

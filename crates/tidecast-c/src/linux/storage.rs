@@ -109,6 +109,9 @@ impl Sink for OwnStorage {
         for block in (0..layout.blocks()).filter(|block| held[*block as usize] != 0) {
             blocks.insert(block);
         }
+        if let Some(path) = self.scratch_path.as_ref().filter(|_| blocks.is_full()) {
+            ScratchFile::remove_leftover(path, layout.object());
+        }
         Ok(blocks)
     }
 

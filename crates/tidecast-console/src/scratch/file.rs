@@ -1,5 +1,6 @@
 //! The library's own scratch space, which syncs its rows and gives their room up to blocks.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -8,20 +9,28 @@ use std::sync::{Arc, Mutex};
 use tidecast_wire::code::{Coding, HashList, ROW_BYTES};
 
 use super::format::Format;
-use super::rows::Rows;
+use super::rows::{Rows, named_in};
 use super::syncer::Syncer;
 use super::{EachBatch, Need, Scratch, SymbolCounts, Threads};
 use crate::room::{self, Demand, Plan, Room};
 use crate::work_file::WorkFile;
-use crate::{Generation, Layout, ReceivedRow, lock};
+use crate::{Generation, Layout, ObjectId, ReceivedRow, lock};
 
 /// A disk with less than this left is as good as full, since a write takes some room besides its bytes.
 const MARGIN: u64 = 128 << 10;
+/// Released rows leave one part in this many of the title's length free, for the sink's overhead and
+/// for other programs.
+const HEADROOM: u64 = 16;
 
 /// The library's own [`Scratch`]. It takes about as much room as the rows that it holds, and a
 /// power cut costs only the last few seconds of them.
+///
+/// It can't tell when a sink syncs its blocks. So the rows that those were decoded from stay until the
+/// download is over, or their disk runs short of room.
 pub struct ScratchFile {
     rows: Arc<Rows>,
+    /// The generations whose rows it keeps for that reason alone, oldest first.
+    released: Mutex<VecDeque<Generation>>,
     /// From the first row on.
     syncer: Mutex<Option<Syncer>>,
     layout: Layout,
@@ -48,6 +57,7 @@ impl ScratchFile {
         let rows = Arc::new(Rows::open(file, layout)?);
         Ok(Self {
             rows,
+            released: Mutex::default(),
             syncer: Mutex::default(),
             layout: *layout,
             can_punch,
@@ -71,6 +81,17 @@ impl ScratchFile {
     /// Deletes the file, once the download is over.
     pub fn remove(&self) {
         self.rows.file.remove();
+    }
+
+    /// Deletes the file at `path` if it has rows of `object`. A sink that holds every block is asked for
+    /// no scratch space, though a crash may have left some.
+    pub fn remove_leftover(path: impl AsRef<Path>, object: ObjectId) {
+        if path.as_ref().exists()
+            && let Ok(file) = WorkFile::lock(path.as_ref().to_owned())
+            && named_in(&file).is_some_and(|(named, _)| named == object)
+        {
+            file.remove();
+        }
     }
 
     /// The room that a generation's rows take.
@@ -121,6 +142,19 @@ impl ScratchFile {
         }
     }
 
+    /// Drops released rows until there is room to spare for so many bytes.
+    fn drop_released(&self, bytes: u64) -> io::Result<()> {
+        let wanted = bytes.saturating_add(MARGIN + self.layout.length() / HEADROOM);
+        let mut released = lock(&self.released);
+        while let Some(&oldest) = released.front()
+            && self.rows.file.free_bytes()? < wanted
+        {
+            released.pop_front();
+            self.rows.discard(oldest)?;
+        }
+        Ok(())
+    }
+
     fn would_fit(&self, blocks: u64) -> io::Result<bool> {
         let room = Room { free: self.rows.file.free_bytes()?, can_punch: self.can_punch };
         let demand = Demand { blocks, rows_taken: self.rows.file.taken(), ..Demand::default() };
@@ -139,6 +173,8 @@ impl ScratchFile {
             }
         }
         drop(syncer);
+        lock(&self.released).retain(|generation| *generation != row.generation);
+        self.drop_released(row.bytes.len() as u64)?;
         self.rows.keep(row)
     }
 }
@@ -146,7 +182,8 @@ impl ScratchFile {
 impl Drop for ScratchFile {
     fn drop(&mut self) {
         *lock(&self.syncer) = None;
-        if !self.rows.has_coded_rows() {
+        if self.rows.with_coded_rows().all(|generation| lock(&self.released).contains(&generation))
+        {
             self.remove();
         } else if self.rows.file.check_in_place().is_ok() {
             let _costs_only_the_last_rows = self.sync();
@@ -189,6 +226,11 @@ impl Scratch for ScratchFile {
         self.rows.discard(generation)
     }
 
+    fn release(&self, generation: Generation) -> io::Result<()> {
+        lock(&self.released).extend((self.bytes_of(generation) > 0).then_some(generation));
+        self.drop_released(0)
+    }
+
     fn sync(&self) -> io::Result<()> {
         Self::sync(self)
     }
@@ -212,6 +254,7 @@ impl Scratch for ScratchFile {
     }
 
     fn make_way(&self, need: &Need) -> io::Result<bool> {
+        self.drop_released(need.now)?;
         if need.decoded.is_none() && !self.would_fit(need.in_all)? {
             self.has_disk_to_itself.store(true, Relaxed);
         }

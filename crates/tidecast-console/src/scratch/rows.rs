@@ -23,7 +23,7 @@ use super::scan::{self, Scan};
 use super::{EachBatch, SymbolCounts, Threads, hotfix};
 use crate::page_cache::{self, PAGE};
 use crate::work_file::{WorkFile, naming, next_data, sync_folder_of};
-use crate::{Generation, Layout, ReceivedRow, RowId, lock, room};
+use crate::{Generation, Layout, ObjectId, ReceivedRow, RowId, lock, room};
 
 /// Rows are gathered into aligned writes, which cost the system half as much from 64 KiB on. All
 /// generations' buffers together take at most this, and each one is between these sizes.
@@ -77,9 +77,7 @@ struct Tail {
 impl Rows {
     /// Keeps the rows that `file` has of this object, or of an earlier version of the same length.
     pub fn open(file: WorkFile, layout: &Layout) -> io::Result<Self> {
-        let mut header = [0; HEADER_LEN];
-        let named =
-            file.file().read_exact_at(&mut header, 0).ok().and(format::read_header(&header));
+        let named = named_in(&file);
         let (format, coding) = (Format::new(layout), Coding::new(layout));
         let other = named.filter(|named| *named != (layout.object(), layout.length()));
         let old_hashes =
@@ -110,7 +108,7 @@ impl Rows {
         let mut buffer = Pages::new(scan::BUFFER);
         let recover = |generation| scratch.recover(generation, &mut buffer).into();
         scratch.regions = (0..coding.generations()).map(recover).collect();
-        if !scratch.has_old_rows() && header[..] != format::header(layout) {
+        if !scratch.has_old_rows() && (named.is_none() || other.is_some()) {
             scratch.write(&format::header(layout), 0)?;
         }
         Ok(scratch)
@@ -152,8 +150,9 @@ impl Rows {
         used.min_by_key(|generation| self.bytes_of(*generation))
     }
 
-    pub fn has_coded_rows(&self) -> bool {
-        self.regions.iter().any(|region| lock(region).tally.symbols != [0; 16])
+    pub fn with_coded_rows(&self) -> impl Iterator<Item = Generation> {
+        let generations = 0..self.coding.generations();
+        generations.filter(|it| lock(&self.regions[*it as usize]).tally.symbols != [0; 16])
     }
 
     /// Keeps synced rows out of the page cache.
@@ -490,6 +489,12 @@ impl Region {
     fn empty(&mut self) {
         *self = Self { discards: self.discards + 1, ..Self::default() };
     }
+}
+
+/// The hash and length of the object that a file has rows of.
+pub fn named_in(file: &WorkFile) -> Option<(ObjectId, u64)> {
+    let mut header = [0; HEADER_LEN];
+    file.file().read_exact_at(&mut header, 0).ok().and(format::read_header(&header))
 }
 
 /// The size of each buffer, if so many generations share `memory`.

@@ -37,6 +37,11 @@ pub fn open_temporary(layout: &Layout, may_create: bool) -> io::Result<Option<Sc
     ScratchFile::in_file(file, layout).map(Some)
 }
 
+/// Deletes what a crash has left of an object that is now stored.
+pub fn remove_temporary(layout: &Layout) {
+    ScratchFile::remove_leftover(folder().join(layout.object().to_string()), layout.object());
+}
+
 fn folder() -> PathBuf {
     let parent = std::env::var_os("TMPDIR").unwrap_or_else(|| "/var/tmp".into());
     Path::new(&parent).join(format!("tidecast-{}", geteuid().as_raw()))

@@ -188,7 +188,7 @@ impl<'a, S: Sink> Run<'a, S> {
     }
 
     pub fn cancel(mut self) -> Result<S, SinkError> {
-        self.storage.close(&mut self.sink).map(|()| self.sink)
+        self.storage.close(&mut self.sink).map(|_| self.sink)
     }
 
     /// Returns how many rows this run received in all.
@@ -234,6 +234,8 @@ pub struct Memory {
     pub held: BlockSet,
     pub reader: Option<Arc<dyn BlockReader>>,
     pub scratch_path: Option<PathBuf>,
+    /// It gets the blocks too, so that they take room on a disk.
+    pub file: Option<File>,
 }
 
 impl Memory {
@@ -256,7 +258,7 @@ impl Sink for Memory {
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
         assert!(self.held.insert(block.index()), "a block came twice");
         self.bytes[offset as usize..][..block.data().len()].copy_from_slice(block.data());
-        Ok(())
+        Ok(self.file.iter().try_for_each(|file| file.write_all_at(block.data(), offset))?)
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {

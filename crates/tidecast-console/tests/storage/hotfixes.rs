@@ -53,3 +53,16 @@ fn blocks_that_such_a_sink_got_before_any_row_count_too() {
     (0..16).for_each(|_| _ = run.fetch(0));
     assert!(run.complete().0 <= title.rows() + SURPLUS);
 }
+
+#[test]
+fn a_rollback_costs_no_more_than_a_second_hotfix() {
+    let first = Title::new(40 * SPAN);
+    let second = first.changed(&[3]);
+    for rows in [[400, 0], [400, 60], [100, 400]] {
+        let folder = TempDir::new().unwrap();
+        Run::in_folder(&first, folder.path()).receive(0, rows[0]);
+        Run::in_folder(&second, folder.path()).receive(0, rows[1]);
+        let extra = complete(&first, folder.path()) + 400 - 16 - first.rows();
+        assert!(extra <= SURPLUS, "{rows:?}: {extra} rows too many");
+    }
+}

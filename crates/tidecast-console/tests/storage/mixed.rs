@@ -14,17 +14,16 @@ use rand::{Rng, SeedableRng};
 use tidecast_console::storage::Settings;
 use tidecast_console::{Control, FileSink, ProvenReader, Room, Sink, SinkError};
 use tidecast_testing::with_private_mounts;
+use tidecast_wire::code::ROW_BYTES;
 
 use crate::disk::{Disk, taken};
-use crate::harness::{Run, SPAN, Title, settings};
+use crate::harness::{Memory, Run, SPAN, Title, settings};
 
 const DOWNLOADS: u32 = 14;
 const MODE: u32 = 0o640;
 
 #[test]
 fn no_mix_of_faults_gives_a_wrong_byte_loses_progress_or_stops_a_title_that_fits() {
-    let seeds = env::var("SEEDS").unwrap_or("0..6".into());
-    let (start, end) = seeds.split_once("..").unwrap();
     // The second has two generations.
     let families = [24 * SPAN + 77, 200 * SPAN].map(|length| {
         let first = Title::new(length);
@@ -35,7 +34,7 @@ fn no_mix_of_faults_gives_a_wrong_byte_loses_progress_or_stops_a_title_that_fits
         [first, second, third, longer, unrelated]
     });
     with_private_mounts(|| {
-        for seed in start.parse().unwrap()..end.parse::<u64>().unwrap() {
+        for seed in seeds() {
             let versions = &families[usize::from(seed % 6 == 5)];
             let (disk, rng) = (Disk::new(300 << 20), StdRng::seed_from_u64(seed));
             let mut home = Home { disk, rng, installed: b"old".to_vec(), most_lacking: None };
@@ -56,6 +55,45 @@ fn no_mix_of_faults_gives_a_wrong_byte_loses_progress_or_stops_a_title_that_fits
             }
         }
     });
+}
+
+/// The sink syncs nothing, so it loses all its blocks at a cut. It panics if one comes twice.
+#[test]
+fn no_mix_of_faults_gives_an_applications_storage_a_block_twice_or_loses_synced_rows() {
+    let first = Title::new(24 * SPAN + 77);
+    let versions = [first.changed(&[2]), first.changed(&[20]), first];
+    with_private_mounts(|| {
+        for seed in seeds() {
+            let (disk, mut rng) = (Disk::new(64 << 20), StdRng::seed_from_u64(seed));
+            let (mut last, mut most_lacking) = (0, u32::MAX);
+            for download in 0..DOWNLOADS {
+                let version = rng.random_range(0..versions.len());
+                if std::mem::replace(&mut last, version) != version {
+                    most_lacking = u32::MAX;
+                }
+                let (title, scratch_path) = (&versions[version], Some(disk.folder().join("rows")));
+                let sink = Memory { scratch_path, ..Memory::default() };
+                let mut run = Run::on_threads(title, sink, rng.random_range(1..3));
+                assert!(run.all_lacking() <= most_lacking, "seed {seed}, download {download}");
+                (0..rng.random_range(0..title.rows() / 30)).all(|_| run.step(0));
+                most_lacking = run.all_lacking();
+                if rng.random_bool(0.3) {
+                    assert!(run.finish().1.bytes == title.bytes, "seed {seed}");
+                    most_lacking = u32::MAX;
+                } else {
+                    disk.cut_power(
+                        run.storage.close(&mut run.sink).inspect(|_| disk.sync()).unwrap(),
+                    );
+                }
+            }
+        }
+    });
+}
+
+fn seeds() -> std::ops::Range<u64> {
+    let seeds = env::var("SEEDS").unwrap_or("0..6".into());
+    let (start, end) = seeds.split_once("..").unwrap();
+    start.parse().unwrap()..end.parse().unwrap()
 }
 
 struct Home {
@@ -105,6 +143,7 @@ impl Home {
             // On a tight disk, rows may have had to make way for blocks that were found.
             let most = self.most_lacking.filter(|_| room.is_none()).unwrap_or(u32::MAX);
             assert!(at_start <= most, "it lacks {at_start} rows, and lacked {most}");
+            assert!(at_start <= self.changed_rows(title), "it lacks what is installed");
             let steps = if end == End::Finish {
                 u32::MAX
             } else {
@@ -124,6 +163,13 @@ impl Home {
         }
         assert!(fs::read(&path).unwrap() == self.installed);
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, MODE);
+    }
+
+    /// The rows of the spans in which the installed file differs.
+    fn changed_rows(&self, title: &Title) -> u32 {
+        let mut installed = self.installed.chunks(SPAN);
+        let differs = |new: &&[u8]| installed.next().is_none_or(|old| !old.starts_with(new));
+        title.bytes.chunks(SPAN).filter(differs).map(|it| it.len().div_ceil(ROW_BYTES) as u32).sum()
     }
 
     /// A crash may cost what this download has brought, which is its last moments, and nothing older.

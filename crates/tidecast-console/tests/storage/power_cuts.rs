@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use tidecast_console::{FileSink, Sink};
+use tidecast_console::{FileSink, ScratchFile, Sink};
 use tidecast_testing::with_private_mounts;
 
 use crate::disk::Disk;
@@ -69,5 +69,33 @@ fn rows_outlast_a_cut_at_the_start_of_a_hotfix() {
             let (fetched, _) = Run::in_folder(&new, &disk.folder()).finish();
             assert!(fetched <= new.rows() - 400 + 16 + SURPLUS, "{fetched} rows");
         });
+    }
+}
+
+#[test]
+fn rows_outlast_the_blocks_that_a_sink_had_yet_to_sync() {
+    let title = Title::new(16 * SPAN);
+    with_private_mounts(|| {
+        let disk = Disk::new(64 << 20);
+        let path = disk.folder().join("rows");
+        let start = || Run::new(&title, Memory::reading_back(&title, path.clone()));
+        let mut run = start();
+        while run.step(0) {}
+        disk.sync();
+        disk.cut_power(run);
+        let (fetched, sink) = start().finish();
+        assert!(fetched == 0 && sink.bytes == title.bytes, "{fetched} rows");
+        assert!(!path.exists());
+    });
+}
+
+#[test]
+fn only_the_finished_objects_leftover_rows_are_removed() {
+    let (title, folder) = (Title::new(16 * SPAN), tempfile::tempdir().unwrap());
+    let path = folder.path().join("rows");
+    Run::new(&title, Memory::reading_back(&title, path.clone())).receive(0, 10);
+    for (finished, stays) in [(&title.changed(&[1]), true), (&title, false)] {
+        ScratchFile::remove_leftover(&path, finished.layout.object());
+        assert_eq!(path.exists(), stays);
     }
 }

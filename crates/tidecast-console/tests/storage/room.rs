@@ -167,3 +167,30 @@ fn where_files_have_no_holes_rows_that_were_discarded_stay_gone() {
         assert_eq!(open().symbols()[0][0], 1);
     });
 }
+
+/// A sink that reads nothing back, and has its blocks and its rows in one folder.
+fn own_storage(folder: &Path) -> Memory {
+    let file = fs::File::create(folder.join("game")).ok();
+    Memory { file, scratch_path: Some(folder.join("rows")), ..Memory::default() }
+}
+
+#[test]
+fn rows_that_were_decoded_make_way_before_any_that_are_needed() {
+    let title = Title::new(400 * SPAN);
+    on_tmpfs(140, |folder| {
+        let fetched = Run::new(&title, own_storage(folder)).finish().0;
+        assert!(fetched <= title.rows() + title.coding.generations() * SURPLUS, "{fetched} rows");
+    });
+}
+
+#[test]
+fn copies_of_blocks_make_way_though_no_row_has_come() {
+    let title = Title::new(40 * SPAN);
+    on_tmpfs(24, |folder| {
+        let mut run = Run::new(&title, own_storage(folder));
+        assert!(run.storage.takes_rows());
+        fs::write(folder.join("filler"), vec![1; 27 << 19]).unwrap();
+        while run.fetch(0) {}
+        assert!(run.complete().1.bytes == title.bytes);
+    });
+}
