@@ -12,4 +12,4 @@
 
 **Cost.** None. A hotfix makes one connection less.
 
-**Tests.** `a_hotfix_over_rows_opens_a_sink_once_and_fetches_what_changed_first`.
+**Tests.** `a_hotfix_over_rows_opens_a_sink_once_and_fetches_what_changed_first`. With the restart put back, it fails with "a block came twice".

@@ -58,8 +58,8 @@ pub(crate) struct Driver<'a> {
     stage: Stage,
     /// Generations that are being decoded, or wait for that.
     decodes: usize,
-    /// Since when it has waited for its storage with no progress, and whether it has said so.
-    held_up: Option<(Time, bool)>,
+    /// While it waits for its storage with no progress: when it next says so.
+    held_up: Option<Time>,
     events_waiting: usize,
     /// Groups to join for these sources, or to leave, once the socket is not being read.
     memberships: Vec<(SocketAddr, Option<Vec<IpAddr>>)>,
@@ -208,11 +208,9 @@ impl<'a> Driver<'a> {
 
     /// No edge owes a block while the console is busy with its own storage, so none says why it waits.
     fn report_hold_up(&mut self, is_busy: bool) {
-        self.held_up = is_busy.then(|| self.held_up.unwrap_or_else(|| (now(), false)));
-        if let Some((since, is_told @ false)) = &mut self.held_up
-            && now() - *since >= WORTH_TELLING
-        {
-            *is_told = true;
+        self.held_up = is_busy.then(|| self.held_up.unwrap_or_else(|| now() + WORTH_TELLING));
+        if self.held_up.is_some_and(|due| now() >= due) {
+            self.held_up = Some(now() + WORTH_TELLING);
             self.tell(Event::Waiting(Wait::Storage));
         }
     }

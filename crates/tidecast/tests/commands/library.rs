@@ -216,10 +216,12 @@ fn an_application_is_told_of_a_decode_that_holds_its_download_up() {
     let mut sink = HangingDecode(FileSink::new(work.path("copy")).unwrap(), Arc::new(gate.into()));
     let (control, (tell, told)) = (download.control(), mpsc::channel());
     let running = thread::spawn(move || download.run(&mut sink, &mut |it| _ = tell.send(it)));
-    wait_for("word of the wait", || {
-        let is_decoding = control.is_decoding();
-        told.try_iter().any(|it| matches!(it, Event::Waiting(Wait::Storage))) && is_decoding
-    });
+    for word in ["word of the wait", "word that it goes on"] {
+        wait_for(word, || {
+            let is_decoding = control.is_decoding();
+            told.try_iter().any(|it| matches!(it, Event::Waiting(Wait::Storage))) && is_decoding
+        });
+    }
     drop(go_on);
     running.join().unwrap().unwrap();
     assert_eq!(work.hash("copy"), object);
