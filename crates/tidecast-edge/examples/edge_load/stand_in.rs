@@ -209,10 +209,15 @@ impl StandIn {
     }
 
     fn end(&mut self, fate: String, deeds: &Deeds) {
+        let was = match (self.is_member(), self.is_waiting || self.title.is_some()) {
+            (true, _) => "a member",
+            (false, true) => "an admitted console",
+            (false, false) => "a newcomer",
+        };
         self.set_waiting(false, deeds);
         deeds.members.fetch_sub(self.channel.take().is_some().into(), Relaxed);
         if !std::mem::replace(&mut self.is_over, true) {
-            self.fate = Some(fate);
+            self.fate = Some(format!("{fate}, as {was}"));
         }
     }
 
