@@ -81,12 +81,12 @@ impl Permissions {
     }
 
     /// All that decides who can read. An owner or a group that is treated like everyone is left out.
-    fn readers(&self) -> (Option<u32>, Option<u32>, u32, [Option<&[u8]>; 2]) {
+    fn readers(&self) -> impl PartialEq + use<> {
         let [owner, group, others] = [0o400, 0o040, 0o004].map(|bit| self.mode & bit != 0);
         let group_matters = self.acl.is_some() || group != others;
         let owner_matters = group_matters || owner != others;
         let (owner, group) =
             (owner_matters.then_some(self.owner), group_matters.then_some(self.group));
-        (owner, group, self.mode & 0o444, [self.acl.as_deref(), self.nfs_acl.as_deref()])
+        (owner, group, self.mode & 0o444, self.acl.clone(), self.nfs_acl.clone())
     }
 }
