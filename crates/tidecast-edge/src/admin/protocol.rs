@@ -50,6 +50,8 @@ pub(super) enum Request {
     Hold { name: Name, layout: Layout },
     /// [`Done`], once these runs of blocks, which follow the call, are written.
     Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },
+    /// [`Done`], if the edge has the whole object. It then keeps it for long enough to be listed.
+    Keep { layout: Layout },
     /// [`Listed`].
     Publish { stamp: Stamp, name: Name, layout: Layout, options: PublishOptions },
     /// [`TitleStatus`].
@@ -127,6 +129,7 @@ impl Request {
                 | Self::TokenKeys {}
                 | Self::Hold { .. }
                 | Self::Upload { .. }
+                | Self::Keep { .. }
                 | Self::Lock {}
                 | Self::Drain {}
                 | Self::ContinueWithout { .. }

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 
 use super::link::ask_fleet;
 use super::protocol::{Listed, Prepared, PublishOptions, Request};
-use super::spread::Spread;
+use super::spread::{Spread, is_kept};
 use super::{Error, TitleStatus};
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
@@ -150,21 +150,26 @@ impl Publish {
     ) -> Result<Published, Error> {
         self.check_name(|existing| existing.object == layout.object().to_string())?;
         // The edges keep the object while `spread` lives, which is until the log has answered.
-        let spread = Spread::start(&self.fleet, &self.name, layout, &self.prepared.edges);
+        let start = |edges| Spread::start(&self.fleet, &self.name, layout, edges);
+        let mut spread = start(&self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
         let (stage, total_bytes) = (Stage::Listing(layout), layout.length());
         progress(Progress { stage, done_bytes: total_bytes, total_bytes });
+        if !is_kept(&self.fleet, layout, &self.prepared.edges).await {
+            spread = start(&self.prepared.edges);
+            held_by = spread.to_majority(source, progress).await?;
+        }
         let request =
             Request::Publish { stamp, name: self.name.clone(), layout, options: self.options };
         let Listed { title, edges } = ask_fleet(&self.fleet, &request).await?;
         let title = as_asked(title, self.options)?;
-        // The edges may have changed meanwhile, or the first answer came from one that lagged.
-        if edges != self.prepared.edges {
-            let spread = Spread::start(&self.fleet, &self.name, layout, &edges);
+        // The edges may have changed meanwhile, or the command may have been paused again.
+        if edges != self.prepared.edges || !is_kept(&self.fleet, layout, &edges).await {
+            spread = start(&edges);
             held_by = spread.to_majority(source, progress).await.map_err(|error| match error {
                 Error::NotStored { edges, .. } => Error::Refused(format!(
-                    "it is listed, but the fleet's edges changed and too few have it: {edges}"
+                    "it is listed, but too few of the fleet's edges have it now: {edges}"
                 )),
                 other => other,
             })?;

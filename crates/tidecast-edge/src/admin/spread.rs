@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tidecast_store::{CopyState, SourceFile};
 use tidecast_trust::FleetDir;
 use tidecast_wire::code::Coding;
@@ -17,7 +19,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer};
+use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer, ask_edge};
 use super::protocol::{Answer, Done, Failure, Request};
 use super::{Error, Progress, Stage, majority};
 
@@ -110,6 +112,17 @@ impl<'a> Spread<'a> {
         let _ = timeout(EDGE_WAIT, answer::<Done>(&mut receive)).await;
         Ok(())
     }
+}
+
+/// Whether a majority of these edges have the object now.
+///
+/// What a hold has reported may be of any age, as the edges let go of a command that is paused.
+pub(super) async fn is_kept(fleet: &FleetDir, layout: Layout, edges: &[EdgeId]) -> bool {
+    let request = Request::Keep { layout };
+    let asked = edges.iter().map(|&edge| ask_edge::<Done>(fleet, edge, &request));
+    let kept = FuturesUnordered::from_iter(asked).filter_map(async |answer| answer.ok());
+    let needed = majority(edges.len());
+    kept.take(needed).count().await == needed
 }
 
 /// Follows one edge's copy, through restarts of the edge.

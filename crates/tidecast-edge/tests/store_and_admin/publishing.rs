@@ -217,3 +217,22 @@ fn an_edge_that_is_removed_during_a_publish_does_not_count() {
     let published = client.publish(&path, name("patch"), Default::default(), &mut remove_once);
     assert_eq!(published.unwrap().title.held_by, [id(1), id(2)]);
 }
+
+#[test]
+fn a_publish_whose_copies_go_while_it_is_paused_sends_them_again() {
+    let (mut fleet, bytes) = (TestFleet::start(3), random(100_000, 1));
+    let (client, file) = (Client::new(&fleet.folder).unwrap(), fleet.file(&bytes));
+    let mut lose_copies = || {
+        (0..3).for_each(|edge| fleet.stop(edge));
+        (0..3).flat_map(|edge| fleet.copies(edge)).for_each(|it| fs::remove_dir_all(it).unwrap());
+        (0..3).for_each(|edge| fleet.restart(edge));
+    };
+    let published = client.publish(&file, name("patch"), PublishOptions::default(), &mut |step| {
+        if let Stage::Listing(_) = step.stage {
+            thread::scope(|scope| _ = scope.spawn(&mut lose_copies));
+        }
+    });
+    let held_by = published.unwrap().title.held_by;
+    assert!(held_by.len() >= 2);
+    held_by.iter().for_each(|edge| assert!(fleet.stored_bytes(edge.0.into()) == bytes));
+}

@@ -190,6 +190,7 @@ impl Server {
             Request::Upload { layout, runs } => {
                 reply(send, self.upload(layout, &runs, receive).await).await;
             }
+            Request::Keep { layout } => reply(send, self.keep(layout).await).await,
             Request::Publish { stamp, name, layout, options } => {
                 reply(send, self.publish(stamp, name, layout, options).await).await;
             }

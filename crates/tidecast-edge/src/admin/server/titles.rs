@@ -73,6 +73,14 @@ impl Server {
         hold.receive(runs, from).await.map(|()| Done {}).map_err(refused)
     }
 
+    /// The end of a hold starts a copy's grace again.
+    pub(super) async fn keep(&self, layout: Layout) -> Answer<Done> {
+        let has_it = || self.store.object(&layout).ok_or_else(|| refused("it has no whole copy"));
+        has_it()?;
+        let _hold = self.store.hold(layout).await.map_err(refused)?;
+        has_it().map(|_| Done {})
+    }
+
     pub(super) async fn publish(
         &self,
         stamp: Stamp,
