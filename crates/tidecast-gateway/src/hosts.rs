@@ -6,7 +6,7 @@
 use std::net::IpAddr;
 
 use hyper::Version;
-use hyper::header::{HOST, HeaderValue, ORIGIN, REFERER};
+use hyper::header::{ACCEPT_LANGUAGE, HOST, HeaderValue, ORIGIN, REFERER, USER_AGENT};
 use hyper::http::request::Parts;
 use hyper::http::uri::Authority;
 
@@ -33,15 +33,12 @@ impl Hosts {
         let own = head.uri.authority().or(named.as_ref()).map(Authority::host);
         let named_by = |field| Vec::from_iter(head.headers.get_all(field));
         let pages = Some(named_by(ORIGIN)).filter(|it| !it.is_empty()).unwrap_or(named_by(REFERER));
-        // A page that hides its address still can't hide that it is not the gateway's own.
-        let is_hidden = pages.is_empty()
-            && head
-                .headers
-                .get("sec-fetch-site")
-                .is_some_and(|it| it != "same-origin" && it != "none");
+        if pages.is_empty() {
+            return check_unnamed(head);
+        }
         let is_known =
             |page: &&HeaderValue| page.to_str().is_ok_and(|it| self.allows_page(it, own));
-        if is_hidden || !pages.iter().all(is_known) { Err(Problem::WebPage) } else { Ok(()) }
+        pages.iter().all(is_known).then_some(()).ok_or(Problem::WebPage)
     }
 
     fn allows(&self, host: &str) -> bool {
@@ -71,6 +68,22 @@ impl Hosts {
     }
 }
 
+/// Judges a request that names no page, which any page can arrange.
+fn check_unnamed(head: &Parts) -> Result<(), Problem> {
+    match head.headers.get("sec-fetch-site") {
+        Some(site) if site != "same-origin" && site != "none" => Err(Problem::WebPage),
+        // A browser sends that field only to its own machine. Elsewhere a hidden frame looks like a typed address.
+        None if is_from_browser(head) => Err(Problem::UnnamedPage),
+        _ => Ok(()),
+    }
+}
+
+/// No page can remove these signs without a preflight. PowerShell and Qt each have only one of them.
+fn is_from_browser(head: &Parts) -> bool {
+    head.headers.get(USER_AGENT).is_some_and(|it| it.as_bytes().starts_with(b"Mozilla/5.0 ("))
+        && head.headers.contains_key(ACCEPT_LANGUAGE)
+}
+
 fn address(host: &str) -> Option<IpAddr> {
     host.trim_end_matches('.').trim_matches(['[', ']']).parse().ok()
 }
@@ -78,6 +91,12 @@ fn address(host: &str) -> Option<IpAddr> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn problem(fields: &[(&str, &str)]) -> Option<Problem> {
+        let request = hyper::Request::get("/patch").header(HOST, "192.0.2.5:4480");
+        let request = fields.iter().fold(request, |it, (name, value)| it.header(*name, *value));
+        Hosts(vec!["den.example".into()]).check(&request.body(()).unwrap().into_parts().0).err()
+    }
 
     #[test]
     fn only_the_homes_own_pages_are_served() {
@@ -100,11 +119,22 @@ mod tests {
             (&[("referer", "https://other.example/?localhost")], false),
         ];
         for (fields, is_served) in cases {
-            let request = hyper::Request::get("/patch").header(HOST, "192.0.2.5:4480");
-            let request = fields.iter().fold(request, |it, (name, value)| it.header(*name, *value));
-            let checked =
-                Hosts(vec!["den.example".into()]).check(&request.body(()).unwrap().into_parts().0);
-            assert_eq!(checked.err(), (!is_served).then_some(Problem::WebPage), "{fields:?}");
+            assert_eq!(problem(fields), (!is_served).then_some(Problem::WebPage), "{fields:?}");
+        }
+    }
+
+    #[test]
+    fn a_browser_must_say_whose_request_it_sends_and_other_clients_need_not() {
+        let agent = ("user-agent", "Mozilla/5.0 (X11; Linux x86_64; rv:153.0) Firefox/153.0");
+        let language = ("accept-language", "");
+        assert_eq!(problem(&[agent, language]), Some(Problem::UnnamedPage));
+        for fields in [
+            &[agent, language, ("referer", "http://192.0.2.5:4480/patch")][..],
+            &[agent, language, ("sec-fetch-site", "none")],
+            &[("user-agent", "Mozilla/5.0 (Windows NT 10.0; en-US) PowerShell/7.4.0")],
+            &[("user-agent", "Mozilla/5.0"), language],
+        ] {
+            assert_eq!(problem(fields), None, "{fields:?}");
         }
     }
 }

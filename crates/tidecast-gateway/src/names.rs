@@ -21,8 +21,6 @@ use crate::answers::{Answers, Service, Standing};
 use crate::problem::Problem;
 use crate::{Fleet, lock};
 
-/// A login service's clock may be ahead. Its token is waited for as long as `tidecast get` would.
-const EARLY_TOKEN: Duration = Duration::from_secs(60);
 /// How long a response that has begun waits for a token in place of a refused one, as a download does.
 const RENEWAL: Duration = Duration::from_secs(30);
 /// An edge may learn of a title this long after `publish` has returned.
@@ -63,24 +61,23 @@ impl Names {
         Self { fleet, answers, questions, news }
     }
 
-    /// The object for a new request, and when the request's own wait for it began.
-    pub async fn resolve(self: &Arc<Self>, name: &Name) -> Result<(Layout, Instant), Problem> {
+    /// The object for a new request.
+    pub async fn resolve(self: &Arc<Self>, name: &Name) -> Result<Layout, Problem> {
         let (came, mut news) = (Instant::now(), self.news.subscribe());
-        let mut began = came;
+        let mut early = None;
         loop {
-            let is_late = began.elapsed() >= PATIENCE;
+            let is_late = came.elapsed() >= PATIENCE;
             match self.standing(name, false) {
-                Standing::Fresh(Err(Problem::Refused(Refusal::TokenNotYetValid)))
-                    if came.elapsed() < EARLY_TOKEN =>
+                // A login service's clock may be a little ahead.
+                Standing::Fresh(Err(it @ Problem::Refused(Refusal::TokenNotYetValid)))
+                    if !is_late =>
                 {
-                    began = Instant::now()
+                    early = Some(it)
                 }
-                Standing::Fresh(outcome) => return Ok((outcome?, began)),
-                Standing::StandsIn(layout) => return Ok((layout, began)),
-                Standing::Ageing(layout) if began.elapsed() >= SHORT_PATIENCE => {
-                    return Ok((layout, began));
-                }
-                _ if is_late => return Err(self.hindrance(name)),
+                Standing::Fresh(outcome) => return outcome,
+                Standing::StandsIn(layout) => return Ok(layout),
+                Standing::Ageing(layout) if came.elapsed() >= SHORT_PATIENCE => return Ok(layout),
+                _ if is_late => return Err(early.unwrap_or_else(|| self.hindrance(name))),
                 _ => {}
             }
             let _looks_again = timeout(TICK, news.changed()).await;

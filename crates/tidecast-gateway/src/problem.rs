@@ -20,6 +20,9 @@ pub(crate) enum Problem {
     ForeignHost(String),
     #[error("this gateway does not serve web pages of other hosts")]
     WebPage,
+    /// Its text is HTML, since the link's request has the gateway as its `Referer`.
+    #[error("this browser did not say which page asked: <a href=\"?go-on\">go on</a> if you did")]
+    UnnamedPage,
     #[error("only GET and HEAD are served")]
     Method,
     #[error("the title is not the one that If-Match names")]
@@ -72,7 +75,7 @@ impl Problem {
     pub fn status(&self) -> StatusCode {
         match self {
             Self::BadName(_) | Self::NoHost => StatusCode::BAD_REQUEST,
-            Self::ForeignHost(_) | Self::WebPage => StatusCode::FORBIDDEN,
+            Self::ForeignHost(_) | Self::WebPage | Self::UnnamedPage => StatusCode::FORBIDDEN,
             Self::Method => StatusCode::METHOD_NOT_ALLOWED,
             Self::Precondition => StatusCode::PRECONDITION_FAILED,
             Self::Range { .. } => StatusCode::RANGE_NOT_SATISFIABLE,

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use headers::{AcceptRanges, CacheControl, ContentLength, ETag, HeaderMapExt, RetryAfter};
-use hyper::header::{ALLOW, CONTENT_RANGE, CONTENT_TYPE, HeaderName, X_CONTENT_TYPE_OPTIONS};
+use hyper::header::{
+    ALLOW, CONTENT_RANGE, CONTENT_TYPE, HeaderName, X_CONTENT_TYPE_OPTIONS, X_FRAME_OPTIONS,
+};
 use hyper::{Response, StatusCode};
 use tidecast_console::Layout;
 
@@ -73,6 +75,11 @@ pub(crate) fn refusal(problem: &Problem) -> Response<Body> {
     }
     match problem {
         Problem::Method => set(&mut response, ALLOW, "GET, HEAD"),
+        Problem::UnnamedPage => {
+            set(&mut response, CONTENT_TYPE, "text/html; charset=utf-8");
+            // Another page must not be able to put the link under its own buttons.
+            set(&mut response, X_FRAME_OPTIONS, "DENY");
+        }
         Problem::Range { length } => {
             set(&mut response, CONTENT_RANGE, &format!("bytes */{length}"))
         }

@@ -164,7 +164,7 @@ impl Gateway {
             ));
         }
         let name = selection::name(head.uri.path())?;
-        let (layout, asked) = self.names.resolve(&name).await?;
+        let (asked, layout) = (Instant::now(), self.names.resolve(&name).await?);
         let etag = response::etag(&layout);
         let selection = selection::select(&head.method, &head.headers, &etag, layout.length())?;
         let (mut response, pieces) = response::selected(&layout, &selection);

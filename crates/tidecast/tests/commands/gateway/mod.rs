@@ -370,13 +370,15 @@ fn an_early_token_is_waited_for_and_a_damaged_one_does_not_displace_a_good_one()
         let claims = json!({"nbf": now() + seconds});
         issue(&work, "fleet/token.key", "EdDSA", claims, json!({}));
     };
-    early(600);
+    // A request that waited for this token would be served.
+    early(50);
     let mut gateway = Gateway::start(&work, "");
     let refused = gateway.request("a", &[]);
     assert_eq!((refused.status, refused.header("retry-after")), (503, "5"));
+    assert!(refused.text().contains("not valid yet"), "{}", refused.text());
     assert!(gateway.process.stop(Signal::TERM).success());
 
-    early(12);
+    early(5);
     let gateway = Gateway::start(&work, "");
     gateway.fetch("a");
     for (renewals, name) in [(1, "b"), (2, "c")] {
