@@ -19,3 +19,16 @@ The design also warned at half of any life under two minutes. That breaks the pr
 **Cost.** One message of about 20 bytes for each hello and renewal, and one connection for each renewal of a sleeping download.
 
 **Tests.** The unit tests of `token.rs`. The test of expiry in `commands/tokens.rs` failed once on the way, by its own mistake: a layer that is joined late is given keys that the console already holds, and it took those for new ones. It now compares their ends.
+
+## A console that no edge has answered
+
+**How it showed.** `get` had a token for 70 s and reached no edge, and gave no warning. The same holds in the queue at a full fleet, and for a renewal during an outage. An application that renews only when it is warned then lost its download.
+
+**Cause.** Only an edge told the console when a token expires.
+
+**Fix.** Once a token has gone unjudged for 3 s, the console reads its `exp` and goes by its own clock. That only times the warning, and an edge's word replaces it. A token that seems expired already gives no guess, since a clock that is hours ahead would have
+every renewal warned of. For such a clock, a token that an edge refuses as expired is warned of then, which leaves the application 30 s. Those warnings are 15 s apart.
+
+**Cost.** The console's library now has a JSON parser.
+
+**Tests.** The last three unit tests of `token.rs`, and that of `expiry.rs`. They were not run on the old code. The run of `get` failed there, and now warns 60 s ahead.

@@ -262,7 +262,7 @@ impl Download {
             let resolver = Resolver::new(profile, socket.waker());
             let place = self.line.join(now(), socket.waker());
             let mut client = Client::new(now(), config);
-            client.share_tokens(self.control.tokens());
+            client.share_tokens(self.control.tokens(), crate::expiry::guess_life);
             if matches!(profile.network, Network::Kernel { .. }) {
                 client.allow_https(WAS_TUNNELLED.load(Relaxed));
             }

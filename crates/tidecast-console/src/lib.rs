@@ -6,6 +6,7 @@ mod control;
 mod diagnosis;
 mod download;
 mod driver;
+mod expiry;
 mod file_sink;
 mod intake;
 mod line;

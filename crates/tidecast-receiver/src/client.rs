@@ -21,7 +21,7 @@ use crate::https::{StreamCommand, StreamId, Streams, Tunnels};
 use crate::outbox::Output;
 use crate::policy::{LineUse, Turn};
 use crate::relay_link::RelayLink;
-use crate::token::Tokens;
+use crate::token::{GuessLife, Tokens};
 
 /// What a [`Client`] downloads, from where, and as whom.
 pub struct Config {
@@ -258,8 +258,9 @@ impl Client {
     }
 
     /// Has a new client show these in place of its config's token, and take up each that is added.
-    pub fn share_tokens(&mut self, tokens: Tokens) {
-        self.download.token.tokens = tokens;
+    /// Until an edge has said how long one has left, it warns of expiry by `guess_life`.
+    pub fn share_tokens(&mut self, tokens: Tokens, guess_life: GuessLife) {
+        (self.download.token.tokens, self.download.token.guess_life) = (tokens, guess_life);
     }
 
     /// Puts out [`Event::TokenExpiring`] if that is due, and returns when it will be. It is for a

@@ -39,7 +39,7 @@ pub enum Event {
     /// The token is about to expire, so the application should renew it. It comes once for each
     /// token, a minute ahead. After a renewal with a shorter life, it waits 15 s or half that life.
     TokenExpiring {
-        /// The time that is left, by the fleet's clock.
+        /// The time that is left, by the fleet's clock, or by the console's if no edge has judged the token.
         left: Duration,
     },
     /// Channels bring nothing, so everything comes by unicast. It comes once in each such spell.

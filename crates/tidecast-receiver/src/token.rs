@@ -1,7 +1,7 @@
 //! A console's tokens, which the application may add to at any time.
 //!
-//! The console never reads a token or its own wall clock. An edge says which it accepts, and how long
-//! that has left. A renewal may be damaged or early, so [`Tokens`] keeps the last accepted token and those
+//! An edge says which it accepts, and how long that has left. The console's own guess at that only times
+//! a warning. A renewal may be damaged or early, so [`Tokens`] keeps the last accepted token and those
 //! given since. Each download's [`Token`] shows the newest that no edge has refused it.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -26,6 +26,11 @@ const WARNING_GAP: Duration = Duration::from_secs(15);
 /// Showing an early token costs the connection. So it is shown again when the accepted one has used up
 /// half of what it had left, but no sooner than this.
 const EARLY_PAUSE: Duration = Duration::from_secs(2);
+/// The console's clock may be wrong, so an edge has this long to judge a token before a guess counts.
+const GUESS_AFTER: Duration = Duration::from_secs(3);
+
+/// How long a token seems to have left, by its own word and the console's wall clock.
+pub(crate) type GuessLife = fn(&str) -> Option<Duration>;
 
 /// The tokens that downloads may show. Clones are the same tokens.
 #[derive(Clone, Default)]
@@ -45,6 +50,9 @@ struct Held {
 /// One download's use of the [`Tokens`].
 pub(crate) struct Token {
     pub tokens: Tokens,
+    pub guess_life: GuessLife,
+    /// The number of the last token that no edge had judged, from when its guess counts, and that expiry.
+    guess: Option<(u64, Time, Option<Time>)>,
     /// The last that was accepted for this download. Another title's may not be for this one.
     accepted: Option<Held>,
     /// Each refused token's number, and when to show it again if it was only early.
@@ -54,8 +62,8 @@ pub(crate) struct Token {
     next_renewal: Time,
     /// Whether that one has replaced the hello's, and has no answer. A refusal may then be of either.
     is_renewed: bool,
-    /// The last token that the application was warned of, and when.
-    warned: Option<(Arc<str>, Time)>,
+    /// The last tokens that the application was warned of, and when.
+    warned: Vec<(Arc<str>, Time)>,
     /// Why another is needed, and when the download gives up waiting for it.
     awaited: Option<(Refusal, Time)>,
 }
@@ -112,6 +120,8 @@ impl Token {
             Default::default();
         Self {
             tokens: Tokens::new(text),
+            guess_life: |_| None,
+            guess: None,
             accepted,
             refused,
             shown,
@@ -145,18 +155,48 @@ impl Token {
 
     /// Warns once of each token, and returns when it next has to.
     pub fn warn(&mut self, now: Time, outbox: &mut Outbox) -> Option<Time> {
-        let renewal = self.best(now).filter(|best| best.expires.is_some());
-        let Held { text, expires, .. } = renewal.or(self.accepted.clone())?;
-        let expires = expires?;
-        let earliest = match &self.warned {
-            Some((last, _)) if *last == text => return None,
+        let best = self.best(now);
+        if let Some(renewal) = best.clone().filter(|best| best.expires.is_some()) {
+            return self.warn_of(now, renewal, outbox);
+        }
+        let accepted = self.accepted.clone().and_then(|held| self.warn_of(now, held, outbox));
+        let unaccepted = match (best, &self.shown, self.awaited) {
+            (Some(best), ..) => self.warn_by_guess(now, best, outbox),
+            // An application that renews only when it is warned can still save the download.
+            (None, Some(shown), Some((Refusal::TokenExpired, _))) => {
+                self.warn_of(now, Held { expires: Some(now), ..shown.clone() }, outbox)
+            }
+            _ => None,
+        };
+        accepted.into_iter().chain(unaccepted).min()
+    }
+
+    fn warn_by_guess(&mut self, now: Time, held: Held, outbox: &mut Outbox) -> Option<Time> {
+        self.guess.take_if(|(number, ..)| *number != held.number);
+        let (_, counts_from, expires) = *self.guess.get_or_insert_with(|| {
+            let left = (self.guess_life)(&held.text);
+            (held.number, now + GUESS_AFTER, left.map(|left| now + left.min(LONGEST_LIFE)))
+        });
+        if now < counts_from {
+            return expires.and(Some(counts_from));
+        }
+        self.warn_of(now, Held { expires, ..held }, outbox)
+    }
+
+    fn warn_of(&mut self, now: Time, held: Held, outbox: &mut Outbox) -> Option<Time> {
+        let Held { text, expires, .. } = held;
+        let expires = expires.filter(|_| self.warned.iter().all(|(warned, _)| *warned != text))?;
+        let earliest = match self.warned.last() {
+            Some((_, at)) if expires <= now => *at + WARNING_GAP,
             Some((_, at)) => *at + WARNING_GAP.min((expires - *at) / 2),
             None => now,
         };
         if now < earliest || expires - now > EXPIRY_WARNING {
             return Some(earliest.max(now + (expires - now).saturating_sub(EXPIRY_WARNING)));
         }
-        self.warned = Some((text, now));
+        let kept = Vec::from_iter(self.candidates().map(|held| held.text));
+        self.warned.retain(|(warned, _)| kept.contains(warned));
+        self.warned.push((text, now));
         outbox.event(Event::TokenExpiring {
             left: Duration::from_secs((expires - now).as_secs_f64().round() as u64),
         });
@@ -366,5 +406,40 @@ mod tests {
             };
             assert_eq!(Vec::from_iter((0..100).filter(renews)), expected);
         }
+    }
+
+    #[test]
+    fn tokens_that_no_edge_has_judged_are_warned_of_by_their_own_word() {
+        for is_first_accepted in [false, true] {
+            let guess_life: GuessLife = |_| Some(Duration::from_secs(99));
+            let mut token = Token { guess_life, ..Token::new("first") };
+            is_first_accepted.then(|| accept(&mut token, 0, 99));
+            let renews = |second: &u64| {
+                warns(&mut token, *second)
+                    .then(|| token.tokens.renew(&second.to_string()))
+                    .is_some()
+            };
+            let warned = Vec::from_iter((0..1000).filter(renews));
+            assert_eq!(warned, Vec::from_iter((39..1000).step_by(40)));
+        }
+    }
+
+    #[test]
+    fn a_wrong_clock_warns_of_no_token_that_an_edge_has_judged() {
+        let mut token =
+            Token { guess_life: |_| Some(Duration::from_secs(9)), ..Token::new("good") };
+        assert!(!warns(&mut token, 0));
+        accept(&mut token, 1, 3600);
+        assert!((1..100).all(|second| !warns(&mut token, second)));
+    }
+
+    #[test]
+    fn a_token_that_is_first_judged_as_expired_is_warned_of_and_cannot_spin() {
+        let mut token = Token::new("first");
+        let renews = |second: &u64| {
+            refuse(&mut token, TokenExpired);
+            warns(&mut token, *second).then(|| token.tokens.renew(&second.to_string())).is_some()
+        };
+        assert_eq!(Vec::from_iter((0..40).filter(renews)), [0, 15, 30]);
     }
 }
