@@ -50,8 +50,12 @@ impl Chunks {
             return Err(StatusCode::METHOD_NOT_ALLOWED);
         }
         let bearer = request.headers().typed_get::<Authorization<Bearer>>();
-        let ticket =
-            bearer.and_then(|it| Ticket::from_bearer(it.token())).ok_or(StatusCode::FORBIDDEN)?;
+        let bearer = bearer.ok_or(StatusCode::FORBIDDEN)?;
+        let (Resource::Check(layout) | Resource::Chunk(Chunk { layout, .. })) = resource;
+        if let Some(bytes) = self.caches.test_bytes(layout, bearer.token()) {
+            return Ok(zeros(if matches!(resource, Resource::Chunk(_)) { bytes } else { 0 }));
+        }
+        let ticket = Ticket::from_bearer(bearer.token()).ok_or(StatusCode::FORBIDDEN)?;
         match resource {
             Resource::Check(layout) => {
                 let until = self.holders.check(now(), &ticket, &layout).map_err(status_of)?;
@@ -147,6 +151,18 @@ fn response(
     let mut response = Response::new(StreamBody::new(body));
     *response.status_mut() = status;
     response.headers_mut().typed_insert(CacheControl::new().with_private());
+    response
+}
+
+/// The answer to the relay's own test of a cache.
+fn zeros(bytes: usize) -> Response<Body> {
+    let pieces = (0..bytes)
+        .step_by(PIECE_BYTES)
+        .map(move |start| Ok(Frame::data(Bytes::from(vec![0; PIECE_BYTES.min(bytes - start)]))));
+    let mut response = response(StatusCode::OK, stream::iter(pieces).boxed());
+    response.headers_mut().typed_insert(ContentLength(bytes as u64));
+    // This overrides the lifetime in nginx's config, so each test writes to its disk.
+    response.headers_mut().insert("x-accel-expires", 1.into());
     response
 }
 

@@ -132,7 +132,7 @@ async fn serve(
     let mut threads =
         start_shards(listening, (&stats, &stop), make).map_err(cannot("start a thread"))?;
 
-    let caches = Arc::<Caches>::default();
+    let caches = Arc::new(Caches::new());
     tokio::spawn(caches.clone().watch(lease.clone(), profile.tls()));
     let chunks = Arc::new(Chunks {
         holders: Holders::new(shared, lease.clone()),

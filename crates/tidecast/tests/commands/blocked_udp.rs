@@ -5,7 +5,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
-use tidecast_testing::system;
+use tidecast_testing::{system, with_private_mounts};
 
 use crate::bridge::{Bridge, SENT};
 use crate::gateway::Gateway;
@@ -192,9 +192,37 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
         assert!(last_served < Some(Duration::from_secs(25)), "{last_served:?}");
 
         nginx.stop(Signal::KILL);
-        wait_for("the cache to show as down", || {
-            work.run("status --fleet fleet").contains("down, a cache of relay-5")
+        wait_to_be_down(&work);
+    });
+}
+
+#[test]
+fn a_cache_is_down_for_as_long_as_its_disk_is_full() {
+    with_private_mounts(|| {
+        Bridge::run("192.0.2.", "/24", |bridge| {
+            let (work, _edge) = start_fleet(bridge, "1GB");
+            let mut origin = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+            let (disk, filler) = (work.path("disk"), work.path("disk/filler"));
+            fs::create_dir(&disk).unwrap();
+            system(&format!("mount -t tmpfs -o size=8m tmpfs {}", disk.display()));
+            let nginx = start_cache(bridge, &work);
+            work.publish("patch", 1000);
+            wait_to_hold(&work, 2, &["patch"]);
+
+            fs::write(&filler, vec![1; 8 << 20]).unwrap_err();
+            origin.wait_to_print("its disk may be full");
+            wait_to_be_down(&work);
+            fs::remove_file(filler).unwrap();
+            wait_to_hold(&work, 2, &["patch"]);
+            drop(nginx);
+            system(&format!("umount -l {}", disk.display()));
         });
+    });
+}
+
+fn wait_to_be_down(work: &Workdir) {
+    wait_for("the cache to show as down", || {
+        work.run("status --fleet fleet").contains("down, a cache of relay-5")
     });
 }
 
@@ -202,7 +230,8 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
 fn start_cache(bridge: &Bridge, work: &Workdir) -> Running {
     let root = work.path("").display().to_string();
     let place = format!("--link street --address 192.0.2.{CACHE}:4433 --rate 1Gbit --size 1GB");
-    let folders = format!("--out nginx --install-dir {root}nginx --data-dir {root}nginx");
+    let folders = format!("--out nginx --install-dir {root}nginx --data-dir {root}disk");
+    fs::create_dir_all(work.path("disk")).unwrap();
     let entry =
         work.run(&format!("init-cache street --origin relay-5/relay.toml {place} {folders}"));
     let street = "[[link]]\nname = 'street'\nparent = 'backbone'\nrate = '200Mbit'\nprefixes = ['192.0.2.8/29']";
