@@ -213,6 +213,9 @@ pub enum RelayNotice {
     /// The answer to a relay's report.
     #[n(3)]
     Lease(#[n(0)] Box<Lease>),
+    /// The console's share of a link has fallen, so it should ask for fresh tickets now.
+    #[n(4)]
+    Renew,
 }
 
 /// A relay, as a console is told of it.

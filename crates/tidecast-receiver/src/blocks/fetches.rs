@@ -195,7 +195,8 @@ impl Fetches {
             self.allowed_bps = None;
         }
         (self.partial[0].0, self.last_piece) = (None, None);
-        self.sources.edge_lost();
+        // The last edge may have left a question unanswered.
+        self.sources.ask_again();
         if let Hashes::Partial(bytes, is_asked) = &mut self.hashes {
             bytes.truncate(bytes.len() - bytes.len() % size_of::<Node>());
             *is_asked = false;

@@ -205,8 +205,8 @@ impl Sources {
         );
     }
 
-    /// A new edge must be asked again, as the last may have left a question unanswered.
-    pub(super) fn edge_lost(&mut self) {
+    /// Has it ask its edge for tickets without waiting for their time.
+    pub fn ask_again(&mut self) {
         self.next_asking = Time::default();
     }
 

@@ -36,6 +36,10 @@ pub(super) fn dispatch(
             transfer.fetches.sources.name(now, relays);
             transfer.hurry();
         }
+        Message::Own(Notice::Relay(RelayNotice::Renew)) => {
+            transfer.fetches.sources.ask_again();
+            transfer.hurry();
+        }
         Message::Own(Notice::Unavailable(block)) => {
             transfer.fetches.unavailable(now, block, &transfer.ledger);
         }

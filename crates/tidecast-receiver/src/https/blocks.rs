@@ -26,6 +26,8 @@ const FEWEST_BYTES: usize = 2560;
 const WINDOW: (Duration, usize) = (Duration::from_millis(300), 32 << 10);
 /// Requests that may be unanswered. They fit in any socket's buffer.
 const MAX_PIPELINED: usize = 32;
+/// A ticket's rate is a share of a link, so it must cover the packets' headers too.
+const PAYLOAD: f64 = 0.95;
 const PARTIAL_CONTENT: u16 = 206;
 
 pub(crate) struct BlockRequests {
@@ -94,7 +96,7 @@ impl BlockRequests {
 
     /// Sends the requests that are due.
     pub fn send(&mut self, now: Time, streams: &mut Streams) {
-        let rate_bps = self.allowed_bps.min(self.ticket.rate_bps);
+        let rate_bps = self.allowed_bps.min((self.ticket.rate_bps as f64 * PAYLOAD) as u64);
         let most = FEWEST_BYTES.max((rate_bps as f64 * QUANTUM.as_secs_f64() / 8.0) as usize);
         let most = most.min(self.window() / 2);
         while self.deadline().is_some_and(|due| due <= now) {

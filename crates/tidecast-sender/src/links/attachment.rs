@@ -152,12 +152,17 @@ impl Attachment {
         self.fair_rate_bps
     }
 
+    /// The most that it is expected to take from a relay.
+    pub fn relayed_demand_bps(&self) -> u64 {
+        2 * self.counted.0.line_bps
+    }
+
     /// Its share of the links below a relay's.
     pub fn relay_share_bps(&self, relays_link: LinkIndex) -> u64 {
         let below = self.hops.iter().take_while(|hop| hop.link != relays_link);
         let share = |hop: &Hop| {
             let part = hop.part.map(|part| part.link).unwrap_or_default();
-            self.table.state(hop.link).relay_share_bps(&part, 2 * self.counted.0.line_bps)
+            self.table.state(hop.link).relay_share_bps(&part, self.relayed_demand_bps())
         };
         below.map(share).fold(u64::MAX, u64::min)
     }
@@ -220,8 +225,8 @@ impl Attachment {
         self.is_recovering = false;
         let from_edge = part.link;
         if needs.relayed.is_some() {
-            part.link =
-                LinkUsage { fetching: 1, relying: 1, demand_bps: 2 * needs.line_bps, ..from_edge };
+            let demand_bps = self.relayed_demand_bps();
+            part.link = LinkUsage { fetching: 1, relying: 1, demand_bps, ..from_edge };
         }
         for hop in &mut self.hops {
             if needs.relayed.is_some_and(|relayed| relayed.link == hop.link) {

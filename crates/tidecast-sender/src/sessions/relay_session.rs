@@ -22,7 +22,7 @@ use super::connections::Tell;
 use super::identity::Identity;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::HELLO_PATIENCE;
+use crate::base::tuning::{HELLO_PATIENCE, LINK_FILL};
 use crate::channels::shared::SharedState;
 use crate::links::{Asking, Attachment, Choice, Relays};
 
@@ -31,6 +31,8 @@ const REPORT_BURST: Duration = Duration::from_secs(10);
 /// Among a thousand relays some news is always fresh, so a console's are looked at no more often
 /// than this, unless it is taking blocks from its edge for want of one.
 const RECHECK: Duration = Duration::from_secs(2);
+/// A console whose share has fallen is asked to renew its ticket, once that is this old.
+const EARLIEST_RENEWAL: Duration = Duration::from_millis(750);
 
 /// A relay that reports to this edge.
 pub(super) struct RelaySession {
@@ -129,6 +131,8 @@ pub(super) struct NearRelays {
     checked: Option<(u64, IpAddr, Time)>,
     /// The link of the relay that it is taken to be using, and when it last asked for tickets.
     in_use: Option<(LinkIndex, Time)>,
+    /// The share for which that relay's ticket was made, until the console is asked to renew it.
+    share_bps: Option<u64>,
 }
 
 impl NearRelays {
@@ -155,6 +159,21 @@ impl NearRelays {
         self.in_use.map(|(link, _)| link)
     }
 
+    /// Asks for a renewal if its ticket lets the console take so much that a link would overflow.
+    pub fn follow_share(&mut self, now: Time, attachment: &Attachment, tell: Tell<'_>) {
+        let Some((link, _)) = self.in_use.filter(|(_, asked)| now - *asked >= EARLIEST_RENEWAL)
+        else {
+            return;
+        };
+        let is_too_much = |given_bps: &mut u64| {
+            let taken_bps = attachment.relayed_demand_bps().min(*given_bps);
+            LINK_FILL * taken_bps as f64 > attachment.relay_share_bps(link) as f64
+        };
+        if self.share_bps.take_if(is_too_much).is_some() {
+            tell(ToConsole::Own(Notice::Relay(RelayNotice::Renew)));
+        }
+    }
+
     /// Names them, with tickets. The console's standing must have been checked at this moment.
     pub fn name(
         &mut self,
@@ -169,6 +188,7 @@ impl NearRelays {
         let chosen = choose((identity, address), title, asking, relays);
         let current = chosen.iter().find(|choice| Some(choice.key) == asking.current);
         self.in_use = current.or(chosen.first()).map(|choice| (choice.link, moment.now));
+        self.share_bps = self.link_in_use().map(|link| attachment.relay_share_bps(link));
         let name = |Choice { key, address, link, origin, prefers_https }| {
             let share_bps = attachment.relay_share_bps(link);
             let ticket = TicketKey::new(epoch?, origin.unwrap_or(key)).issue(

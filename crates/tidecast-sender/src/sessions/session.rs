@@ -489,6 +489,7 @@ impl Session {
         let (layers, opening) = (self.progress.layers(), self.attachment.opening());
         self.grants.allow(layers, opening, shared);
         self.follow_relays(moment.now, shared);
+        self.relays.follow_share(moment.now, &self.attachment, tell);
         let (told, told_spare, then) = self.told;
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
         let wait = match (opening, self.unicast()) {

@@ -365,6 +365,24 @@ fn a_consoles_first_ticket_allows_for_itself_and_for_those_just_before_it() {
 }
 
 #[test]
+fn tickets_fit_their_link_again_soon_after_a_crowd_has_come_and_are_then_left_alone() {
+    let mut shard = edge_with(vec![relay(0, 0, 100)]);
+    (0..40).for_each(|console| _ = shard.hello(console, &console.to_string()));
+    let rates = |shard: &mut TestShard| {
+        report(shard, 0, 0);
+        Vec::from_iter((0..40).map(|console| named(shard, console)[0].ticket.rate_bps))
+    };
+    let first = rates(&mut shard);
+    let too_high = first.iter().filter(|bps| **bps > first[39] * 104 / 100).count();
+    shard.run_until(1700);
+    assert!(too_high > 30);
+    assert_eq!(shard.transcript.of_relays, vec![RelayNotice::Renew; too_high]);
+    assert!(rates(&mut shard).iter().sum::<u64>() <= PROVIDER.narrowest_link_bps);
+    shard.run_until(3500);
+    assert_eq!(shard.transcript.of_relays, []);
+}
+
+#[test]
 fn a_relay_keeps_its_consoles_to_their_shares_of_the_links_below_it() {
     let (mut shard, mut serving) =
         (edge_with(vec![relay(0, 0, 100), relay(1, 1, 100)]), Serving::new());
