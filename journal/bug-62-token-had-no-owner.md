@@ -29,6 +29,6 @@ The design also warned at half of any life under two minutes. That breaks the pr
 **Fix.** Once a token has gone unjudged for 3 s, the console reads its `exp` and goes by its own clock. That only times the warning, and an edge's word replaces it. A token that seems expired already gives no guess, since a clock that is hours ahead would have
 every renewal warned of. For such a clock, a token that an edge refuses as expired is warned of then, which leaves the application 30 s. Those warnings are 15 s apart.
 
-**Cost.** The console's library now has a JSON parser.
+**On the way.** The first form used `serde_json`. Its comparisons with integers broke type inference in the library's own tests, as they would in applications, so the claim is found by its name.
 
 **Tests.** The last three unit tests of `token.rs`, and that of `expiry.rs`. They were not run on the old code. The run of `get` failed there, and now warns 60 s ahead.

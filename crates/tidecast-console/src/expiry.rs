@@ -3,13 +3,17 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use serde_json::Value;
 
 /// How long a token has left by the wall clock. If it seems to have expired, the clock may as well be wrong.
 pub(crate) fn guess_life(token: &str) -> Option<Duration> {
     let claims = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1)?).ok()?;
-    let expires = serde_json::from_slice::<Value>(&claims).ok()?["exp"].as_f64()?;
-    Duration::try_from_secs_f64(expires).ok()?.checked_sub(UNIX_EPOCH.elapsed().ok()?)
+    let left = |after_name: &str| {
+        let value = after_name.trim_start().strip_prefix(':')?.split([',', '}']).next()?;
+        let expires = Duration::try_from_secs_f64(value.trim().parse().ok()?).ok()?;
+        expires.checked_sub(UNIX_EPOCH.elapsed().ok()?)
+    };
+    // A nested claim of the same name can only make the warning early, so no JSON parser is needed.
+    str::from_utf8(&claims).ok()?.split(r#""exp""#).skip(1).filter_map(left).min()
 }
 
 #[cfg(test)]
@@ -23,7 +27,7 @@ mod tests {
             left.map(|left| left.as_secs() / 3600)
         };
         let later = UNIX_EPOCH.elapsed().unwrap().as_secs() + 9000;
-        assert_eq!(hours(&format!(r#"{{"sub":"den","exp":{later}.5}}"#)), Some(2));
+        assert_eq!(hours(&format!(r#"{{"sub":"exp", "exp" : {later}.5}}"#)), Some(2));
         let others = [r#"{"exp":5}"#, r#"{"exp":-5}"#, r#"{"exp":1e99}"#, "[]", "no JSON"];
         assert_eq!((others.map(hours), guess_life("an error")), ([None; 5], None));
     }
