@@ -30,8 +30,10 @@ use crate::tasks::{
     certificates, changes, epochs, founding, membership, reads, rejoin, revocations, server,
     silence, witnesses,
 };
+use crate::transport::datagram::Clocks;
 use crate::transport::listener::{Inbox, listen};
 use crate::transport::mesh::Mesh;
+use crate::wall_clock::WallClock;
 
 /// How long stopping waits for raft, which may be stuck on a failing disk.
 const STOP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -91,7 +93,9 @@ async fn start(
 ) -> Result<(Arc<Node>, Inbox), Error> {
     let (id, fresh_disk) = (opened.id, opened.fresh);
     let clock = Arc::<Clock>::default();
-    let mesh = Arc::new(Mesh::bind(config, application, clock.clone())?);
+    let wall = WallClock::new(config.clone(), opened.freshness.booted.clone());
+    let clocks = Arc::new(Clocks { wall, fleet: clock.clone() });
+    let mesh = Arc::new(Mesh::bind(config, application, clocks)?);
     let network = Network {
         mesh,
         store: store.clone(),

@@ -2,12 +2,12 @@
 //!
 //! Each edge remembers the last time that was settled, and carries it forward. An edge that has gone
 //! silent counts for that time, whatever its own clock said, and that time also decides between two middle
-//! clocks that disagree. An edge that restarts has lost it, and takes it from one that has not. If no
-//! edge has it, the time is known only to lie between the middle clocks.
+//! clocks that disagree. It lasts until the machine restarts, and is then taken from an edge that still has it.
+//! If no edge has it, the time is known only to lie between the middle clocks.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidecast_trust::EdgeConfig;
@@ -27,9 +27,11 @@ pub struct WallClock {
     config: EdgeConfig,
     /// Each edge's last reading, and when it was taken.
     readings: Mutex<BTreeMap<EdgeId, (WallReading, Time)>>,
-    /// The last time that was settled, and when.
-    settled: Mutex<Option<(Duration, Time)>>,
+    booted: BootTime,
 }
+
+/// When this machine's boot clock read zero, by the last time that was settled. The boot witness keeps it.
+pub type BootTime = Arc<Mutex<Option<Duration>>>;
 
 /// What an edge says of the time of day, since 1970.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,8 +42,8 @@ pub struct WallReading {
 }
 
 impl WallClock {
-    pub fn new(config: EdgeConfig) -> Self {
-        Self { config, readings: Mutex::default(), settled: Mutex::default() }
+    pub fn new(config: EdgeConfig, booted: BootTime) -> Self {
+        Self { config, readings: Mutex::default(), booted }
     }
 
     pub fn reading(&self, now: Time) -> WallReading {
@@ -78,12 +80,14 @@ impl WallClock {
             memories.extend(settled);
             memories.sort_unstable();
             if !memories.is_empty() {
-                (earlier, later) = middle(&memories);
+                // A memory only decides between the clocks, as it falls behind when its machine is paused.
+                let (first, second) = middle(&memories);
+                (earlier, later) = (first.clamp(earlier, later), second.clamp(earlier, later));
             }
         }
         // One clock alone settles nothing, or a wrong one would outvote the next that it hears.
         if clocks.len() > 1 && later - earlier < AGREEMENT {
-            *self.settled.lock().unwrap() = Some((earlier, now));
+            *self.booted.lock().unwrap() = earlier.checked_sub(now.0);
         }
         UNIX_EPOCH + earlier..=UNIX_EPOCH + later
     }
@@ -108,7 +112,7 @@ impl WallClock {
     }
 
     fn settled(&self, now: Time) -> Option<Duration> {
-        self.settled.lock().unwrap().map(|(time, at)| time + (now - at))
+        self.booted.lock().unwrap().map(|booted| booted + now.0)
     }
 
     fn own(&self, now: Time) -> Duration {

@@ -106,6 +106,12 @@ pub enum Refusal {
     #[error("the fleet may have been restored from a backup, and waits for its operator")]
     #[n(30)]
     Restored,
+    /// The token is good by some edges' clocks and not by others, and nothing shows which are right.
+    #[error(
+        "the edges' clocks disagree, so the fleet can't tell whether this console's token is good"
+    )]
+    #[n(31)]
+    ClocksDisagree,
 }
 
 impl Refusal {

@@ -4,6 +4,7 @@
 
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
@@ -33,8 +34,9 @@ impl Stamp {
 /// What the witness says of the log.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Testimony {
-    /// The edge vouched for its log, and synced it up to here.
-    Synced(Stamp),
+    /// The edge vouched for its log, and synced it up to here. It may also have known when the machine
+    /// started, since 1970.
+    Synced(Stamp, Option<Duration>),
     /// The edge has run, and did not vouch for its log.
     Doubted,
 }
@@ -55,16 +57,22 @@ impl BootWitness {
     pub fn read(&self) -> Option<Testimony> {
         let is_in_memory = rustix::fs::statfs(&self.path).ok()?.f_type == TMPFS_MAGIC;
         let text = (is_in_memory && self.path.is_file()).then(|| read_text(&self.path).ok())??;
-        let stamp = text.trim_end().split_once(' ').and_then(|(series, writes)| {
-            Some(Stamp { series: series.parse().ok()?, writes: writes.parse().ok()? })
-        });
-        Some(stamp.map_or(Testimony::Doubted, Testimony::Synced))
+        let mut numbers = text.split_whitespace().map_while(|word| word.parse().ok());
+        Some(match (numbers.next(), numbers.next(), numbers.next()) {
+            (Some(series), Some(writes), booted) => {
+                Testimony::Synced(Stamp { series, writes }, booted.map(Duration::from_micros))
+            }
+            _ => Testimony::Doubted,
+        })
     }
 
     /// If that fails the file is removed, since an old one would vouch for an old log.
     pub fn write(&self, testimony: Testimony) -> io::Result<()> {
         let text = match testimony {
-            Testimony::Synced(Stamp { series, writes }) => format!("{series} {writes}\n"),
+            Testimony::Synced(Stamp { series, writes }, booted) => {
+                let booted = booted.map(|time| format!(" {}", time.as_micros()));
+                format!("{series} {writes}{}\n", booted.unwrap_or_default())
+            }
             Testimony::Doubted => "doubted\n".into(),
         };
         write_private(&self.path, &text).map_err(|error| {

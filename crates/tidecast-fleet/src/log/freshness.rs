@@ -10,6 +10,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use tidecast_trust::EdgeConfig;
 
 use super::boot_witness::{BootWitness, Stamp, Testimony};
+use crate::wall_clock::BootTime;
 
 /// Without `max_outage`, a witness counts for this long. A snapshot with memory would bring back an older one.
 const WITNESS_LASTS: Duration = Duration::from_secs(15 * 60);
@@ -26,6 +27,7 @@ pub struct Freshness {
     clock: Box<dyn Fn() -> Duration + Send + Sync>,
     max_outage: Option<Duration>,
     witness: BootWitness,
+    pub booted: BootTime,
     /// Held while the witness is written, so that it can't outlast a doubt.
     standing: Mutex<Standing>,
 }
@@ -50,15 +52,21 @@ impl Freshness {
         max_outage: Option<Duration>,
         witness: BootWitness,
     ) -> Self {
-        Self { clock: Box::new(clock), max_outage, witness, standing: Mutex::default() }
+        let (booted, standing) = Default::default();
+        Self { clock: Box::new(clock), max_outage, witness, booted, standing }
     }
 
     /// Judges the log that the edge starts with, unless it is new. Returns what its first write must record.
     pub fn judge(&self, found: Option<LastWrite>) -> LastWrite {
         let (LastWrite { time, stamp }, testimony) =
             (found.unwrap_or_default(), self.witness.read());
-        let is_witnessed = |stamp: &Stamp| matches!(testimony, Some(Testimony::Synced(synced)) if stamp.includes(synced));
-        let stamp = stamp.filter(is_witnessed);
+        let stamp = match (stamp, testimony) {
+            (Some(stamp), Some(Testimony::Synced(synced, booted))) if stamp.includes(synced) => {
+                *self.booted.lock().unwrap() = booted;
+                Some(stamp)
+            }
+            _ => None,
+        };
         let limit = self.max_outage.unwrap_or(WITNESS_LASTS);
         let doubt = match () {
             () if found.is_none() => None,
@@ -93,7 +101,8 @@ impl Freshness {
     pub fn note_synced(&self, write: &LastWrite) {
         let mut standing = self.standing.lock().unwrap();
         let stamp = write.stamp.filter(|_| standing.vouches);
-        self.testify(&mut standing, stamp.map_or(Testimony::Doubted, Testimony::Synced));
+        let synced = |stamp| Testimony::Synced(stamp, *self.booted.lock().unwrap());
+        self.testify(&mut standing, stamp.map_or(Testimony::Doubted, synced));
     }
 
     /// For a log that has caught up with the fleet. Returns whether that is news.

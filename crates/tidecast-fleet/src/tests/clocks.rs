@@ -27,8 +27,13 @@ fn all_know_the_time(cluster: &Cluster) -> bool {
     cluster.up().into_iter().all(right)
 }
 
-async fn restart_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
+async fn reboot_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
     cluster.stop(edges.to_vec()).await;
+    cluster.reboot(edges);
+    start_without_edge_2(cluster, edges).await;
+}
+
+async fn start_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
     cluster.run(edges.to_vec()).await;
     for edge in edges {
         until_waiting_for(cluster, *edge, "continue-without").await;
@@ -45,12 +50,17 @@ async fn a_wrong_wall_clock_never_counts_even_with_an_edge_down() {
         assert!(cluster.edge(0).status().clock_fault.unwrap().contains(way));
         cluster.stop([2]).await;
         // It has now never heard the third clock.
-        restart_without_edge_2(&mut cluster, &[0]).await;
+        reboot_without_edge_2(&mut cluster, &[0]).await;
         assert!(all_know_the_time(&cluster));
         assert_eq!(cluster.edge(1).status().clock_fault, None);
 
-        // Now neither has, and each allows for both clocks.
-        restart_without_edge_2(&mut cluster, &[0, 1]).await;
+        // Now neither has, but their machines remember the time.
+        cluster.stop([0, 1]).await;
+        start_without_edge_2(&mut cluster, &[0, 1]).await;
+        assert!(all_know_the_time(&cluster));
+
+        // Now nothing does, and each allows for both clocks.
+        reboot_without_edge_2(&mut cluster, &[0, 1]).await;
         for edge in [0, 1] {
             let (earliest, latest) = cluster.edge(edge).wall_clock().into_inner();
             let doubt = latest.duration_since(earliest).unwrap().as_secs();
@@ -132,7 +142,11 @@ struct Listener(WallClock, Time, Duration);
 impl Listener {
     fn new() -> Self {
         let config = Cluster::prepare(3).configs[&0].clone();
-        Self(WallClock::new(config), tidecast_net::now(), UNIX_EPOCH.elapsed().unwrap())
+        Self(
+            WallClock::new(config, Default::default()),
+            tidecast_net::now(),
+            UNIX_EPOCH.elapsed().unwrap(),
+        )
     }
 
     /// Hears an edge whose clock is so many days ahead, and gives the bounds in days ahead.
@@ -165,4 +179,12 @@ async fn a_wrong_clock_stays_outvoted_when_the_third_edge_is_removed() {
     listener.0.retain(|edge| edge != EdgeId(2));
     assert_eq!(listener.hear(1, 1, 0), [0, 0]);
     assert!(listener.0.reading(listener.1).settled.is_some(), "it tells one that restarts");
+}
+
+#[tokio::test]
+async fn a_memory_that_missed_a_pause_puts_the_time_behind_no_clock() {
+    let Listener(clock, now, right) = Listener::new();
+    let hour = Duration::from_hours(1);
+    clock.hear(EdgeId(1), WallReading { own: right + hour, settled: Some(right - hour) }, now);
+    assert!(clock.median(now) >= UNIX_EPOCH + right);
 }

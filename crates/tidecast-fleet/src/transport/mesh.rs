@@ -19,10 +19,8 @@ use super::gatekeeper::Gatekeeper;
 use super::peer::PeerConnections;
 use super::quic::{Dialer, Kind, bind};
 use super::service::{Service, open_stream};
-use crate::clock::Clock;
 use crate::error::Error;
 use crate::rpc;
-use crate::wall_clock::WallClock;
 
 /// How long closing waits for its goodbyes to go out.
 const GOODBYE: Duration = Duration::from_millis(50);
@@ -49,11 +47,10 @@ impl Mesh {
     pub fn bind(
         config: &EdgeConfig,
         application: Handle,
-        fleet_clock: Arc<Clock>,
+        clocks: Arc<Clocks>,
     ) -> Result<Self, Error> {
         let credentials = Credentials::open(config)?;
         let (server, client) = credentials.peer_tls();
-        let clocks = Arc::new(Clocks { wall: WallClock::new(config.clone()), fleet: fleet_clock });
         let listening = bind(config.peer_listen, Some(Kind::Control.server(server.clone())))?;
         let fetching = {
             let _driven_by = application.enter();

@@ -137,9 +137,13 @@ fn an_edge_that_is_not_current_passes_no_judgement_on_a_new_token() {
 }
 
 #[test]
-fn a_members_token_expires_by_the_later_clock_of_a_dispute_that_began_after_its_admission() {
+fn a_token_that_has_expired_by_one_clock_of_two_gets_nothing_but_is_not_refused_for_good() {
     let mut shard = member();
     shard.transcript.clock_doubt = 100;
-    assert_eq!(shard.say(0, Request::Join(0)), [Told::Refused(Refusal::TokenExpired)]);
+    assert_eq!(shard.say(0, Request::Join(0)), [Told::Refused(Refusal::ClocksDisagree)]);
     assert_gets_nothing_more(&mut shard);
+    assert_eq!(shard.hello(0, "0"), Told::Refused(Refusal::ClocksDisagree));
+    assert!(!Refusal::ClocksDisagree.is_final());
+    shard.transcript.wall_clock = 100;
+    assert_eq!(shard.hello(0, "0"), Told::Refused(Refusal::TokenExpired));
 }
