@@ -157,7 +157,7 @@ async fn serve(
     traffic::save(&config.data_dir, &stats).await;
     context.stop.store(true, Relaxed);
     let mut outcomes = threads.into_iter().map(|thread| thread.join().expect("a thread panicked"));
-    outcomes.try_for_each(|outcome| outcome.map_err(cannot("hear consoles")))
+    outcomes.try_for_each(|outcome| outcome.map_err(cannot("serve consoles")))
 }
 
 type Thread = JoinHandle<io::Result<()>>;
@@ -231,8 +231,8 @@ fn start_senders(
         let socket = ChannelSocket::new(sockets, config.key_log.as_deref().map(open).transpose()?);
         let (context, disk) = (context.clone(), disk.clone());
         spawn(format!("transmitter-{index}"), move || {
-            sender::run_transmitter(&context, transmitter, disk, socket);
-            Ok(())
+            sender::run_transmitter(&context, transmitter, disk, socket)
+                .map_err(|cause| io::Error::other(format!("no timer for a sender: {cause}")))
         })
     };
     let mut threads = transmitters.enumerate().map(start).collect::<Result<Vec<_>, _>>()?;

@@ -21,6 +21,8 @@ use crate::key_log::KeyLog;
 
 /// Packets that were sealed longer ago than this are dropped.
 const STALE: Duration = Duration::from_millis(500);
+/// The deadline that enforces that is moved only this often, as it takes system calls.
+const DEADLINE_STEP: Duration = Duration::from_millis(50);
 /// A port that keeps up has sent a transmitter's packets this long after it was given them.
 const PORT_DELAY: Duration = Duration::from_micros(300);
 /// One that has not, at every wake for this long, has a standing queue.
@@ -63,7 +65,7 @@ pub(crate) fn run_transmitter(
     mut transmitter: Transmitter,
     mut disk: Disk,
     mut socket: ChannelSocket,
-) {
+) -> io::Result<()> {
     let (mut view, mut last_ended, mut last_clear) = (View::new(&context.fleet), now(), now());
     while !context.is_stopping() {
         let moment = view.moment();
@@ -72,11 +74,12 @@ pub(crate) fn run_transmitter(
         } else if moment.now - last_clear >= STANDING_QUEUE {
             context.shared.note_port_queue();
         }
-        socket.lease_checked = moment.now;
+        socket.note_lease_checked(moment.now)?;
         let due = transmitter.run(moment, &mut disk, &mut socket);
         last_ended = now();
         sleep(Transmitter::wake_time(moment.now, due) - now());
     }
+    Ok(())
 }
 
 /// Where one transmitter's packets and keys go.
@@ -90,7 +93,15 @@ pub(crate) struct ChannelSocket {
 impl ChannelSocket {
     pub fn new(sockets: Vec<Socket>, key_log: Option<KeyLog>) -> Self {
         let sockets = sockets.into_iter().map(|socket| (socket, 0)).collect();
-        Self { sockets, key_log, lease_checked: now() }
+        Self { sockets, key_log, lease_checked: Time::default() }
+    }
+
+    fn note_lease_checked(&mut self, at: Time) -> io::Result<()> {
+        if at - self.lease_checked < DEADLINE_STEP {
+            return Ok(());
+        }
+        self.lease_checked = at;
+        self.sockets.iter_mut().try_for_each(|(socket, _)| socket.set_send_deadline(at + STALE))
     }
 
     fn is_queueing(&self) -> bool {

@@ -3,6 +3,7 @@
 //! Edges and consoles open a [`Socket`] through [`Sockets`], so that a lab can give them another
 //! [`Transport`] than the kernel's.
 
+mod deadline;
 mod kernel;
 mod socket;
 mod transport;

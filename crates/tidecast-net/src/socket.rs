@@ -5,11 +5,14 @@ use std::net::{IpAddr, SocketAddr};
 
 use tidecast_wire::time::Time;
 
+use crate::deadline::Deadline;
 use crate::wait::Waker;
 use crate::{Transport, now};
 
 /// A datagram socket that can join source-specific groups. It belongs to one thread.
 pub struct Socket {
+    /// It comes first, so that it is dropped before the descriptor is closed.
+    deadline: Option<Deadline>,
     transport: Box<dyn Transport>,
     waker: Waker,
     /// Whether the last receive reached its bound, and so may have left packets waiting.
@@ -64,7 +67,12 @@ impl SocketCounters {
 impl Socket {
     /// A socket on a transport.
     pub fn new(transport: impl Transport + 'static) -> io::Result<Self> {
-        Ok(Self { transport: Box::new(transport), waker: Waker::new()?, behind: false })
+        Ok(Self {
+            deadline: None,
+            transport: Box::new(transport),
+            waker: Waker::new()?,
+            behind: false,
+        })
     }
 
     /// The same socket, on a transport that is built around its own.
@@ -86,6 +94,15 @@ impl Socket {
     pub fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
         let segment_size = if segment_size == 0 { packets.len().max(1) } else { segment_size };
         self.transport.send(to, packets, segment_size)
+    }
+
+    /// Makes a sender's sends fail after `deadline`, even one that its thread was frozen in the middle of.
+    pub fn set_send_deadline(&mut self, deadline: Time) -> io::Result<()> {
+        if let Some(timer) = &self.deadline {
+            return timer.set(deadline);
+        }
+        let descriptor = self.transport.sending_descriptor().ok_or(io::ErrorKind::Unsupported)?;
+        self.deadline.insert(Deadline::new(descriptor)?).set(deadline)
     }
 
     /// Sends whatever is waiting.

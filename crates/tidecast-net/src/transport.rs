@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::BorrowedFd;
 
 use tidecast_wire::time::Time;
 
@@ -32,6 +33,10 @@ pub trait Transport: Send {
     fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize);
     /// See [`Socket::flush`].
     fn flush(&mut self) {}
+    /// The descriptor through which it sends to groups, for [`Socket::set_send_deadline`].
+    fn sending_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
     /// See [`Socket::is_queueing`].
     fn is_queueing(&self) -> bool {
         false

@@ -121,6 +121,24 @@ async fn an_edge_that_wakes_cut_off_drops_its_lease_when_its_hardware_clock_has_
     cluster.settle().await;
 }
 
+/// A known issue: nothing tells this edge from one that was only cut off, which must keep its channels.
+#[tokio::test]
+async fn an_edge_that_wakes_cut_off_with_every_clock_stopped_still_uses_an_old_key() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let paused = cluster.all_but(&[leader])[0];
+    let (edge, stopped) = (cluster.edge(paused), tidecast_net::now());
+    let last = cluster.catalogue(paused).epoch_at(edge.fleet_time(stopped).unwrap()).cloned();
+    let last = last.unwrap();
+    cluster.isolate(&[paused]);
+    until("it hears no one", || edge.status().reachable.is_empty()).await;
+    until("the key is old", || cluster.edge(leader).status().epoch > Some(last.sequence)).await;
+    let woken = tidecast_net::now();
+    edge.node.clock.lose(woken - stopped);
+    let time = edge.fleet_time(woken).expect("it has noticed, so the issue is fixed");
+    assert_eq!(cluster.catalogue(paused).epoch_at(time), Some(&last));
+}
+
 #[tokio::test]
 async fn a_leader_whose_clock_missed_a_pause_takes_the_time_from_the_others() {
     let cluster = Cluster::start(3).await;

@@ -8,7 +8,7 @@ mod reader;
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
 use tidecast_wire::time::Time;
@@ -222,6 +222,10 @@ impl Transport for KernelSocket {
             }
         }
         Ok(behind)
+    }
+
+    fn sending_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.unicast.as_fd())
     }
 
     fn is_queueing(&self) -> bool {
