@@ -1,9 +1,10 @@
 //! The time of day, for tokens and release times: the median of the edges' wall clocks.
 //!
-//! Each edge remembers the last time that was settled, and carries it forward. An edge that has gone
-//! silent counts for that time, whatever its own clock said, and that time also decides between two middle
-//! clocks that disagree. It lasts until the machine restarts, and is then taken from an edge that still has it.
-//! If no edge has it, the time is known only to lie between the middle clocks.
+//! Each edge remembers the last time that was settled, and carries it forward until its machine restarts.
+//! An edge that has gone silent counts for the median of those memories, whatever its own clock said, and that
+//! also decides between two middle clocks that disagree. An edge's own memory is not enough, since a pause or
+//! a slew moves it along with the wall clock. If the memories disagree too, or there are none,
+//! the time is known only to lie between the middle clocks.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -18,6 +19,8 @@ use tidecast_wire::time::Time;
 const OWN_READING_LASTS: Duration = Duration::from_millis(200);
 /// Two clocks that are closer than this agree.
 const AGREEMENT: Duration = Duration::from_secs(1);
+/// A memory is left alone while it is this close to the settled time, so that a slowing clock can't drag it along.
+const SLACK: Duration = Duration::from_millis(250);
 /// An edge is heard several times in this long, unless it is down or cut off.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
 /// The start of 2026. A late origin keeps the numbers that count from it small.
@@ -68,26 +71,26 @@ impl WallClock {
     pub fn bounds(&self, now: Time) -> RangeInclusive<SystemTime> {
         self.own(now);
         let settled = self.settled(now);
-        let clocks = self.sorted(now, |reading, age| match settled {
-            Some(_) if age > SILENT_AFTER => settled,
-            _ => Some(reading.own + age),
+        let mut memories = self.sorted(now, |reading, age| {
+            Some(reading.settled.filter(|_| age <= SILENT_AFTER)? + age)
         });
-        let (mut earlier, mut later) = middle(&clocks);
-        if later - earlier >= AGREEMENT {
-            let mut memories = self.sorted(now, |reading, age| {
-                Some(reading.settled.filter(|_| age <= SILENT_AFTER)? + age)
-            });
-            memories.extend(settled);
-            memories.sort_unstable();
-            if !memories.is_empty() {
-                // A memory only decides between the clocks, as it falls behind when its machine is paused.
-                let (first, second) = middle(&memories);
-                (earlier, later) = (first.clamp(earlier, later), second.clamp(earlier, later));
-            }
+        memories.extend(settled);
+        memories.sort_unstable();
+        let remembered = (!memories.is_empty()).then(|| middle(&memories));
+        let clocks = <[_; 2]>::from(remembered.unzip()).map(|memory| {
+            self.sorted(now, |reading, age| {
+                memory.filter(|_| age > SILENT_AFTER).or(Some(reading.own + age))
+            })
+        });
+        let (mut earlier, mut later) = (middle(&clocks[0]).0, middle(&clocks[1]).1);
+        if let Some((first, second)) = remembered.filter(|_| later - earlier >= AGREEMENT) {
+            (earlier, later) = (first.clamp(earlier, later), second.clamp(earlier, later));
         }
         // One clock alone settles nothing, or a wrong one would outvote the next that it hears.
-        if clocks.len() > 1 && later - earlier < AGREEMENT {
-            *self.booted.lock().unwrap() = earlier.checked_sub(now.0);
+        if clocks[0].len() > 1 && later - earlier < AGREEMENT {
+            let settled =
+                settled.unwrap_or(earlier).clamp(earlier.saturating_sub(SLACK), later + SLACK);
+            *self.booted.lock().unwrap() = settled.checked_sub(now.0);
         }
         UNIX_EPOCH + earlier..=UNIX_EPOCH + later
     }
@@ -105,10 +108,13 @@ impl WallClock {
         elapsed.min(Duration::from_secs(u32::MAX.into()))
     }
 
-    /// How far this edge's own clock is ahead of the median, in whole seconds.
+    /// How far this edge's own clock is ahead of the further bound, in whole seconds.
     pub fn seconds_ahead(&self, now: Time) -> i64 {
-        let median = self.median(now).duration_since(UNIX_EPOCH).unwrap_or_default();
-        (self.own(now).as_secs_f64() - median.as_secs_f64()) as i64
+        let [most, least] = <[_; 2]>::from(self.bounds(now).into_inner()).map(|bound| {
+            let bound = bound.duration_since(UNIX_EPOCH).unwrap_or_default();
+            (self.own(now).as_secs_f64() - bound.as_secs_f64()) as i64
+        });
+        if most >= -least { most } else { least }
     }
 
     fn settled(&self, now: Time) -> Option<Duration> {

@@ -206,3 +206,33 @@ async fn a_memory_that_missed_a_pause_puts_the_time_behind_no_clock() {
     clock.hear(EdgeId(1), WallReading { own: right + hour, settled: Some(right - hour) }, now);
     assert!(clock.median(now) >= UNIX_EPOCH + right);
 }
+
+/// A pause or a slew moves a machine's boot clock too, and so its memory of the time.
+#[tokio::test]
+async fn with_an_edge_down_a_paused_or_slewed_clock_settles_nothing() {
+    let gains: [fn(i64) -> i64; 3] = [|step| step * 80, |step| step * -80, |_| -20_000];
+    for gained_millis in gains {
+        let mut cluster = Cluster::prepare(3);
+        cluster.set_clocks(&[0, 1], 0);
+        let clocks =
+            [0, 1].map(|e| WallClock::new(cluster.configs[&e].clone(), Default::default()));
+        let (start, booted) = (Time(Duration::from_hours(1)), UNIX_EPOCH.elapsed().unwrap());
+        let reading = |time: Time| WallReading { own: booted + time.0, settled: None };
+        clocks.iter().for_each(|clock| clock.hear(EdgeId(2), reading(start), start));
+        for step in 0..100 {
+            let right = start + Duration::from_mins(step as u64);
+            let gained = if step == 0 { 0 } else { gained_millis(step) };
+            let wrong = Time(Duration::from_millis((right.0.as_millis() as i64 + gained) as u64));
+            let edges = [(EdgeId(0), &clocks[0], right), (EdgeId(1), &clocks[1], wrong)];
+            edges.iter().for_each(|(edge, clock, now)| clock.hear(*edge, reading(*now), *now));
+            for ((from, teller, told), (_, hearer, now)) in edges.iter().zip(edges.iter().rev()) {
+                hearer.hear(*from, teller.reading(*told), *now);
+            }
+            for (edge, clock, now) in edges {
+                let (earliest, latest) = clock.bounds(now).into_inner();
+                let (truth, second) = (UNIX_EPOCH + reading(right).own, Duration::from_secs(1));
+                assert!((earliest - second..latest + second).contains(&truth), "{edge}: {gained}");
+            }
+        }
+    }
+}
