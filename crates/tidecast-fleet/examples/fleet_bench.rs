@@ -63,6 +63,7 @@ async fn main() -> Result<()> {
 
 async fn edge(config: EdgeConfig) -> Result<()> {
     let (fleet, mut inbox) = Fleet::start(&config).await?;
+    fleet.hear_owner(&config.peers);
     let heard = Arc::new(Mutex::new(Heard::default()));
     let mut beat = tokio::time::interval(Duration::from_millis(100));
     loop {

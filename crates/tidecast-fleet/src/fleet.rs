@@ -244,6 +244,12 @@ impl Fleet {
         Ok(Members { edges: edges.collect(), removed: state.removed.clone() })
     }
 
+    /// Takes note of the edges in the fleet's own folder. Edges whose disks are all empty, or may all be old, wait for this.
+    pub fn hear_owner(&self, edges: &[Peer]) {
+        let edges = edges.iter().map(|edge| (edge.id, edge.peer_address));
+        *self.node.owners_edges.lock().unwrap() = Some(edges.collect());
+    }
+
     /// Lets an edge join. It enters the catalogue once it is up and has the log.
     ///
     /// It is refused if the fleet has an edge with that ID and other addresses.

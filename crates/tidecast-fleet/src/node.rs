@@ -21,6 +21,7 @@ use crate::log::store::LogStore;
 use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types};
 use crate::log::witness_file::WitnessFile;
 use crate::recovery::gate::Gate;
+use crate::recovery::survey::EdgeList;
 use crate::recovery::wait::Wait;
 use crate::transport::mesh::Mesh;
 
@@ -30,6 +31,8 @@ pub struct Node {
     pub configured: BTreeMap<EdgeId, Addresses>,
     /// Its config knows of no edge with this ID or a higher one, unless it lists that edge.
     pub next_edge_id: Option<EdgeId>,
+    /// The edges that the fleet's own folder listed when it last called, if it has since this edge started.
+    pub owners_edges: Mutex<Option<EdgeList>>,
     pub raft: Raft<Types, StateMachine>,
     pub store: LogStore,
     pub log_file: PathBuf,

@@ -116,6 +116,7 @@ async fn start(
         id,
         configured: config.peers.iter().map(|peer| (peer.id, peer.into())).collect(),
         next_edge_id: config.next_edge_id,
+        owners_edges: Mutex::default(),
         raft,
         store,
         log_file: config.data_dir.join(disk::FILE_NAME),

@@ -122,6 +122,10 @@ impl Init {
             );
         }
         say!("On each host, run `tidecast edge --config edge-N/edge.toml`.")?;
+        say!(
+            "Then start the fleet with `tidecast status --fleet {} --wait 1m`.",
+            self.dir.display()
+        )?;
         Ok(say!("Give each console console.toml, and a token from `tidecast token`.")?)
     }
 }

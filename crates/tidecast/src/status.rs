@@ -45,7 +45,14 @@ impl Status {
         };
         let ask = || if self.links { client.status_with_links() } else { client.status() };
         let mut status = ask();
-        while !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0) {
+        // Edges that expect a hold elect their leader only now that this command has called them.
+        let is_electing = |status: &admin::Status| {
+            let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
+            reports.any(|report| report.fleet.hold.is_some() && !report.fleet.caught_up)
+        };
+        while (is_electing(&status) && started.elapsed() < STARTING)
+            || !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0)
+        {
             sleep(Duration::from_millis(100));
             status = ask();
         }

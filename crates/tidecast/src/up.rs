@@ -190,7 +190,8 @@ fn move_to(mut fleet: FleetDir, network: Network) -> Result<FleetDir> {
 fn all_serve(client: &Client) -> bool {
     let edges = client.status().edges;
     edges.into_iter().all(|edge| {
-        edge.report
-            .is_some_and(|report| matches!(report.health, Health::Serving | Health::Restored))
+        edge.report.is_some_and(|report| {
+            report.fleet.caught_up && matches!(report.health, Health::Serving | Health::Restored)
+        })
     })
 }

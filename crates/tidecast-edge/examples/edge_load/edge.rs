@@ -68,9 +68,6 @@ impl Edge {
             tokens: Vec::new(),
             _scratch: scratch,
         };
-        // It prints a line once it serves.
-        edge.process.stdout.as_mut().expect("it is piped").read_exact(&mut [0])?;
-
         let (mut file, mut mebibyte) = (fs::File::create(&object)?, vec![0; 1 << 20]);
         let mut filler = blake3::Hasher::new().finalize_xof();
         for _ in 0..object_mib {
@@ -80,6 +77,8 @@ impl Edge {
         let client = Client::new(&edge.fleet)?;
         client.publish(&object, edge.title.clone(), PublishOptions::default(), &mut |_| {})?;
         fs::remove_file(object)?;
+        // It prints a line once it serves.
+        edge.process.stdout.as_mut().expect("it is piped").read_exact(&mut [0])?;
         // The edge offers a title from its next heartbeat on.
         thread::sleep(Duration::from_millis(500));
         Ok(edge)

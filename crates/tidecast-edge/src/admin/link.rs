@@ -34,8 +34,13 @@ pub(super) struct Link(AdminConnection);
 
 impl Link {
     pub async fn connect(fleet: &FleetDir, edge: EdgeId) -> Answer<Self> {
-        within(EDGE_WAIT, async { admin_connect(fleet, edge).await.map(Self).map_err(failure) })
-            .await
+        within(EDGE_WAIT, async {
+            let link = Self(admin_connect(fleet, edge).await.map_err(failure)?);
+            // Any command may be a new fleet's first. If this fails, so does the call that follows it.
+            link.start(&Request::Edges { edges: fleet.edges().to_vec() }).await.ok();
+            Ok(link)
+        })
+        .await
     }
 
     /// Sends a request, and leaves the stream open for whatever follows it.

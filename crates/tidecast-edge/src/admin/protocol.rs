@@ -27,6 +27,8 @@ use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
 pub(super) enum Request {
     /// [`Done`], if the edge is current, and in touch with a leader.
     Ready {},
+    /// [`Done`]. These are the edges in the caller's folder. Edges that can't tell from their disks wait for this.
+    Edges { edges: Vec<Peer> },
     /// [`Report`].
     Report {
         /// Whether to list the links too.
@@ -123,6 +125,7 @@ impl Request {
         !matches!(
             self,
             Self::Ready {}
+                | Self::Edges { .. }
                 | Self::Report { .. }
                 | Self::Titles {}
                 | Self::Network {}

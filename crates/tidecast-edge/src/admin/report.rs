@@ -121,6 +121,7 @@ impl EdgeReport {
             () if draining => Health::Draining,
             () if status.contradicted => Health::Contradicted,
             () if certificate.time_left(*fleet.wall_clock().end()).is_none() => Health::Expired,
+            () if !status.caught_up && status.hold.is_some() => Health::Restored,
             () if !status.caught_up => Health::CatchingUp,
             () if status.epoch.is_none() => Health::NoQuorum,
             () if !status.votes => Health::CatchingUp,

@@ -25,6 +25,14 @@ impl Applied {
         self.caught_up.send_if_modified(|caught_up| !std::mem::replace(caught_up, true))
     }
 
+    /// Shows whether the fleet is bound to be held, until this edge has caught up and its log says.
+    pub fn expect_hold(&self, held: bool) {
+        self.catalogue.send_if_modified(|shown| {
+            shown.edges.is_empty()
+                && std::mem::replace(&mut Arc::make_mut(shown).held, held) != held
+        });
+    }
+
     /// Stops the application from serving, for as long as this edge runs. It keeps its titles and revocations.
     pub fn end_lease(&self) {
         // Held so that an entry being applied can't show its epochs afterwards.

@@ -1,6 +1,7 @@
 //! Deciding whether a survey has found everything that a restarted edge can have forgotten.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -30,7 +31,12 @@ pub struct Report {
     pub membership: Membership,
     /// The fence of its floor, while it recovers.
     pub fence: Option<u64>,
+    /// What it has heard from the fleet's own folder.
+    pub owners_edges: Option<EdgeList>,
 }
+
+/// Edges, with their peer addresses.
+pub type EdgeList = BTreeMap<EdgeId, SocketAddr>;
 
 /// The highest vote and log that a survey found.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -143,6 +149,21 @@ pub fn reason_to_hold(reports: &[Report]) -> Option<HoldReason> {
     }
 }
 
+/// Whether these edges could elect a leader from logs that may all be from before the fleet grew.
+///
+/// Their configs may be as old, so only the fleet's own folder can say whom else they must ask.
+pub fn may_be_outgrown(reports: &[Report]) -> bool {
+    let with_logs = || own_fleet(reports).filter(|report| report.last.is_some());
+    newest(reports).last.is_some()
+        && with_logs().all(|report| !report.vouches)
+        && is_quorum(&newest(reports).membership, |voter| with_logs().any(|r| r.id == *voter))
+}
+
+/// The edges in the fleet's own folder, if it has called any of these.
+pub fn owners_edges(reports: &[Report]) -> Option<&EdgeList> {
+    reports.iter().find_map(|report| report.owners_edges.as_ref())
+}
+
 /// The members that vouch for their disks.
 pub fn vouchers(reports: &[Report]) -> Vec<NodeId> {
     own_fleet(reports).filter(|report| report.vouches).map(|report| report.id).collect()
@@ -238,6 +259,7 @@ mod tests {
                 committed: last,
                 membership: membership.clone(),
                 fence: None,
+                owners_edges: None,
             }
         };
         fleet.chars().enumerate().filter(|(_, kind)| *kind != '-').map(report).collect()

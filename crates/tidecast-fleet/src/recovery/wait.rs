@@ -7,10 +7,17 @@ use tidecast_wire::ids::EdgeId;
 
 use crate::error::edge_list;
 
+const OLD_CONFIG: &str =
+    "If the edges have changed since this edge.toml was installed, install the current one";
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Wait {
     /// No edge that answers has a log, and these configured edges do not answer.
     Founding(Vec<EdgeId>),
+    /// No configured edge has a log, and the fleet's own folder has not said that they are its edges.
+    Owner,
+    /// No edge vouches for its log, and the fleet's own folder has not said which edges there are now.
+    OwnersEdges,
     /// With these voters absent, the rest are no majority.
     Majority(Vec<EdgeId>),
     /// The edge will go on without these voters in a few seconds.
@@ -26,11 +33,15 @@ pub enum Wait {
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Founding(edges) => write!(
+            Self::Founding(edges) => {
+                write!(f, "{} to answer, to found the fleet. {OLD_CONFIG}", edge_list(edges))
+            }
+            Self::Owner => write!(
                 f,
-                "{} to answer, to found the fleet. If the edges have changed since this edge.toml \
-                 was installed, install the current one",
-                edge_list(edges)
+                "`tidecast status` to be run with the fleet's own folder, to found the fleet. {OLD_CONFIG}"
+            ),
+            Self::OwnersEdges => f.write_str(
+                "`tidecast status` to be run with the fleet's own folder, in case the fleet has edges that its disks don't know of",
             ),
             Self::Majority(edges) => {
                 write!(f, "{} to answer, to make a majority", edge_list(edges))

@@ -9,9 +9,9 @@ use tidecast_wire::ids::EdgeId;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::outgrown;
 use super::reads::lead_read;
 use super::reports::survey;
+use super::{founding, outgrown};
 use crate::error::{Error, edge_list};
 use crate::leader::{RETRY, ask_leader};
 use crate::log::state::State;
@@ -20,7 +20,9 @@ use crate::node::Node;
 use crate::protocol::{Request, poll};
 use crate::raft_config::VOTE_TIMEOUT;
 use crate::recovery::contradiction::replay;
-use crate::recovery::survey::{Floor, Verdict, absent, draw_fence, judge, lost_disk};
+use crate::recovery::survey::{
+    Floor, Verdict, absent, draw_fence, judge, lost_disk, may_be_outgrown, owners_edges,
+};
 use crate::recovery::wait::Wait;
 
 /// The pause between surveys.
@@ -38,23 +40,32 @@ const CONTINUE_TIMEOUT: Duration = Duration::from_secs(8);
 pub async fn rejoin(node: Arc<Node>) {
     // By then, any election in which this edge voted before it restarted is over, and shows in the survey.
     sleep(VOTE_TIMEOUT).await;
-    let (configured, ever_had) =
-        (Vec::from_iter(node.configured.keys().copied()), ever_had(&node).await);
+    let ever_had = ever_had(&node).await;
     let (mut likely_since, mut fence, mut may_campaign) = (None, None, true);
     // A survey that ends after this edge has caught up is out of date.
     while let Ok(reports) = survey(&node).await
         && !*node.applied.caught_up.borrow()
         && !node.gate.is_shut()
     {
-        let absent = absent(&reports, &configured, &ever_had);
+        let needs_owner = may_be_outgrown(&reports);
+        let listed = owners_edges(&reports).filter(|_| needs_owner).cloned();
+        let mut known = Vec::from_iter(node.configured.keys().copied());
+        for (&edge, &address) in listed.iter().flatten().filter(|(e, _)| !ever_had.contains(e)) {
+            known.push(edge);
+            if !node.mesh.includes(edge) {
+                node.mesh.include([(edge, address)]);
+            }
+        }
+        let absent = absent(&reports, &known, &ever_had);
         let given_up = node.given_up.lock().unwrap().clone();
         let verdict = judge(&reports, &absent);
         if !matches!(verdict, Verdict::Likely { .. }) {
             likely_since = None;
         }
+        let has_no_log = reports.iter().all(|report| report.last.is_none());
         let wait = match verdict {
             Verdict::Certain => None,
-            _ if reports.iter().all(|report| report.last.is_none()) => Some(Wait::Founding(absent)),
+            _ if has_no_log => Some(Wait::Founding(absent)),
             Verdict::NoMajority if outgrown::only_lacks_replaced(&node, &absent) => {
                 if absent.iter().all(|edge| given_up.contains(edge)) {
                     outgrown::take_over(&node, &reports, &ever_had).await;
@@ -69,6 +80,8 @@ pub async fn rejoin(node: Arc<Node>) {
                 (waited * (old_disks as u32) < PATIENCE).then_some(Wait::Briefly(absent))
             }
         };
+        node.applied.expect_hold(needs_owner && wait.is_none());
+        let wait = wait.or((needs_owner && listed.is_none()).then_some(Wait::OwnersEdges));
         if wait.is_none() {
             let since_2026 = node.mesh.clocks.wall.since_origin(tidecast_net::now());
             fence = fence.or_else(|| draw_fence(&reports, since_2026));
@@ -80,7 +93,8 @@ pub async fn rejoin(node: Arc<Node>) {
             may_campaign = rise_to(&node, floor).await;
             node.raft.runtime_config().elect(may_campaign && !node.gate.is_shut());
         }
-        node.set_wait(wait);
+        let is_unfounded = has_no_log && !founding::is_allowed(&node, &reports);
+        node.set_wait(wait.or(is_unfounded.then_some(Wait::Owner)));
         sleep(SURVEY_EVERY).await;
     }
     if !may_campaign {

@@ -40,5 +40,6 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
         committed: contents.committed.filter(|_| counts),
         membership,
         fence,
+        owners_edges: node.owners_edges.lock().unwrap().clone(),
     })
 }

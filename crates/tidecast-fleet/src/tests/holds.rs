@@ -10,6 +10,8 @@ use tidecast_wire::receipt::Receipt;
 use super::cluster::{Cluster, edge_spec, name, until};
 use super::contradictions::until_waiting_for;
 use crate::log::command::Command;
+use crate::log::contents::Write;
+use crate::log::types::DiskId;
 use crate::protocol::Change;
 use crate::tasks::changes::submit;
 use crate::{Edit, Error, HoldReason, Rejection};
@@ -252,9 +254,11 @@ async fn only_a_true_receipt_for_a_lost_change_holds_a_fleet_and_only_once() {
     assert_eq!(hold_after(lost).await, None);
 }
 
-#[tokio::test]
-async fn a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_calls() {
+/// A fleet that has grown from one edge to three. The first is stopped, with its first config, and a disk
+/// that is as old or is empty.
+async fn with_founder_put_back(has_old_disk: bool) -> Cluster {
     let mut cluster = Cluster::start(1).await;
+    let backup = cluster.back_up();
     cluster.publish(0).await.unwrap();
     for edge in [1, 2] {
         let (id, spec) = (EdgeId(edge), edge_spec());
@@ -265,9 +269,55 @@ async fn a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_c
         cluster.settle().await;
     }
     cluster.stop([0]).await;
-    cluster.wipe(&[0]);
+    match has_old_disk {
+        true => cluster.restore(&[0], &backup),
+        false => cluster.wipe(&[0]),
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn an_old_disk_with_a_config_as_old_does_not_go_on_alone() {
+    let mut cluster = with_founder_put_back(true).await;
+    let pauses = [cluster.pause(1).await, cluster.pause(2).await];
+    cluster.run_unattended([0]).await;
+    until_waiting_for(&cluster, 0, "the fleet's own folder").await;
+    assert_eq!(cluster.edge(0).status().hold, Some(HoldReason::LongOutage));
+    cluster.edge(0).hear_owner(cluster.dir.edges());
+    until_waiting_for(&cluster, 0, "continue-without 1 2").await;
+    drop(pauses);
+    cluster.settle().await;
+    assert_eq!(cluster.edge(0).status().hold, None);
+}
+
+#[tokio::test]
+async fn a_reinstalled_founder_that_is_cut_off_founds_nothing_and_joins_when_it_can() {
+    let mut cluster = with_founder_put_back(false).await;
     let pauses = [cluster.pause(1).await, cluster.pause(2).await];
     cluster.run([0]).await;
+    cluster.assert_held_back(&[0]).await;
+    until_waiting_for(&cluster, 0, "the fleet's own folder").await;
+    drop(pauses);
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_call_from_a_removed_edge_that_has_since_stopped_does_not_block_founding() {
+    let mut cluster = Cluster::prepare(2);
+    cluster.run([0]).await;
+    let called_by = Write::Fleet(DiskId(7));
+    cluster.edge(0).node.store.write(called_by).await.unwrap();
+    cluster.run([1]).await;
+    cluster.settle().await;
+}
+
+#[tokio::test]
+async fn a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_calls() {
+    let mut cluster = with_founder_put_back(false).await;
+    let pauses = [cluster.pause(1).await, cluster.pause(2).await];
+    cluster.run([0]).await;
+    // The operator's folder is as old as the config.
+    cluster.edge(0).hear_owner(&cluster.configs[&0].peers);
     until("it has founded a fleet", || cluster.edge(0).status().epoch.is_some()).await;
     cluster.revoke(0, &["thief"]).await.unwrap();
     cluster.edge(0).mark(vec![7]).await.unwrap();

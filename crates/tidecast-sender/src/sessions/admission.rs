@@ -28,9 +28,11 @@ pub(super) fn may_be_stale(fleet_view: &FleetView, connections: &dyn Connections
 }
 
 pub(super) fn keeps_members(moment: Moment<'_>, fleet_view: &FleetView) -> Result<(), Refusal> {
+    // An edge may know that the fleet is to be held before it has a leader, or any catalogue.
+    let awaits_hold = moment.catalogue.held && moment.catalogue.edges.is_empty();
     if fleet_view.draining || fleet_view.unfit {
         Err(Refusal::Draining)
-    } else if !fleet_view.keeps_members || moment.lease().is_none() {
+    } else if !awaits_hold && (!fleet_view.keeps_members || moment.lease().is_none()) {
         Err(Refusal::NoQuorum)
     } else if moment.catalogue.held {
         Err(Refusal::Restored)

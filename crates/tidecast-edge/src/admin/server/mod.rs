@@ -141,6 +141,13 @@ impl Server {
         }
         match request {
             Request::Ready {} => reply(send, self.ready()).await,
+            Request::Edges { edges } => {
+                // A named admin's folder is not told when others change the edges.
+                if is_owner(caller) {
+                    fleet.hear_owner(&edges);
+                }
+                reply(send, Ok(Done {})).await;
+            }
             Request::Report { links, revoked, detail } => {
                 fleet.learn_revocations(&revoked);
                 self.has_heard_owner.fetch_or(is_owner(caller), Relaxed);
