@@ -4,7 +4,7 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::StatVfs;
@@ -72,7 +72,7 @@ pub fn import(
 
 /// The file of a whole copy's precoded rows, in the store whose folder is `root`.
 pub fn precoded_path(root: &Path, layout: &Layout) -> PathBuf {
-    Folder { path: root.join(VERSION), precodes: true }.whole(layout).join(PRECODED)
+    Folder { path: root.join(VERSION), precodes: true, device: 0 }.whole(layout).join(PRECODED)
 }
 
 /// A folder of copies. Several processes may use one at once.
@@ -81,6 +81,8 @@ pub(crate) struct Folder {
     pub path: PathBuf,
     /// Whether a new copy gets room for precoded rows.
     pub precodes: bool,
+    /// The file system that it was opened on.
+    device: u64,
 }
 
 impl Folder {
@@ -91,7 +93,17 @@ impl Folder {
         for folder in root.ancestors().take(3).filter(|folder| folder.is_dir()) {
             sync_folder(folder).map_err(Error::at(folder))?;
         }
-        Ok(Self { path, precodes: true })
+        let device = fs::metadata(&path).map_err(Error::at(&path))?.dev();
+        Ok(Self { path, precodes: true, device })
+    }
+
+    /// Fails if the folder has gone with its file system. Its copies may then come back, unlike deleted ones.
+    fn check_mounted(&self) -> io::Result<()> {
+        let nearest = || self.path.ancestors().find_map(|folder| fs::metadata(folder).ok());
+        if self.path.exists() || nearest().is_none_or(|found| found.dev() == self.device) {
+            return Ok(());
+        }
+        Err(io::Error::other("its disk is not mounted: mount it again, or restart to use another"))
     }
 
     /// The copies found here, whole or partial.
@@ -107,6 +119,7 @@ impl Folder {
     pub fn open_copy(&self, layout: &Layout) -> Result<(Files, bool), Error> {
         let (whole, partial) = (self.whole(layout), self.partial(layout));
         let open = || {
+            self.check_mounted()?;
             if whole.try_exists()? {
                 if has_full_length(&whole, layout)? {
                     return Ok((open_files(&whole, layout, true)?, true));
@@ -131,6 +144,7 @@ impl Folder {
 
     /// Whether both files of a whole copy are here.
     pub fn has_whole(&self, layout: &Layout) -> io::Result<bool> {
+        self.check_mounted()?;
         has_full_length(&self.whole(layout), layout)
     }
 
@@ -141,6 +155,7 @@ impl Folder {
 
     /// Opens the files of a copy that has been open before.
     pub fn reopen(&self, layout: &Layout) -> io::Result<Files> {
+        self.check_mounted()?;
         let open = |folder: PathBuf| open_files(&folder, layout, false);
         // A copy only ever moves from the first name to the second, so this order can't miss it.
         match open(self.partial(layout)) {

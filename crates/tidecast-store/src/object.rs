@@ -295,7 +295,7 @@ impl StoredObject {
     }
 
     fn note_bad(&self, block: BlockIndex, error: &ReadError) {
-        if error.needs_mending() {
+        if error.needs_mending() && block < self.held_blocks() {
             self.damage.found_by_reader(block);
         }
     }

@@ -144,9 +144,9 @@ pub(crate) async fn serve(store: &Store, mut send: SendStream, mut receive: Recv
         let is_absent = blocking(move || matches!(disk.folder.has_whole(&layout), Ok(false))).await;
         return decline(if is_absent { Answer::Lacks } else { Answer::CantRead }, &mut send).await;
     };
-    if blocks.start >= object.held_blocks() {
-        return decline(Answer::Lacks, &mut send).await;
-    }
+    // A copy that was cut short, or left partial, may have blocks that it has not counted in yet.
+    let is_counted = blocks.start < object.held_blocks();
+    let blocks = if is_counted { blocks } else { blocks.start..blocks.start.saturating_add(1) };
     let Ok(_slot) = (blocks.len() > 1).then(|| store.0.fill_slots.try_acquire()).transpose() else {
         return decline(Answer::Busy, &mut send).await;
     };

@@ -1,4 +1,5 @@
 use std::fs;
+use std::os::unix::fs::symlink;
 
 use tidecast_edge::admin::Health;
 use tidecast_store::Wait;
@@ -136,6 +137,38 @@ fn a_title_is_not_lost_while_the_disks_that_have_it_fail_every_read() {
     assert_only_unavailable(&fleet, 0);
     asides.iter().for_each(|aside| fs::rename(aside, aside.with_extension("")).unwrap());
     eventually("it is sound", || fleet.edge(0).store.object(&layout).unwrap().is_sound());
+}
+
+#[test]
+fn a_title_is_not_lost_while_its_disk_is_not_mounted() {
+    let disk = tempfile::tempdir_in("/dev/shm").unwrap();
+    let fleet = TestFleet::start_with(1, |config| {
+        fs::create_dir_all(&config.data_dir).unwrap();
+        symlink(&disk, config.data_dir.join("objects")).unwrap();
+    });
+    let layout = fleet.publish_to_all("patch", &random(1_000_000, 48));
+    let mount = fleet.configs[0].data_dir.join("objects");
+    fs::remove_file(&mount).unwrap();
+    assert_only_unavailable(&fleet, 0);
+    symlink(&disk, mount).unwrap();
+    eventually("it is sound", || {
+        fleet.edge(0).store.object(&layout).is_some_and(|it| it.is_sound())
+    });
+}
+
+#[test]
+fn a_copy_that_was_cut_short_gives_blocks_that_its_check_has_not_reached() {
+    let mut fleet = TestFleet::start(2);
+    let layout = fleet.publish_to_all("patch", &random(1_000_000, 49));
+    fleet.stop(0);
+    let data = fs::File::options().write(true).open(fleet.copies(0)[0].join("data")).unwrap();
+    data.set_len(999_999).unwrap();
+    // This keeps the check at the first block.
+    (0..2).for_each(|edge| fleet.flip_bit(edge, "data", 0));
+    fleet.flip_bit(1, "data", layout.block_range(2).start);
+    fleet.restart(0);
+    let object = fleet.edge(1).store.object(&layout).unwrap();
+    eventually("it is mended", || object.read(2, Vec::new()).is_ok());
 }
 
 #[test]
