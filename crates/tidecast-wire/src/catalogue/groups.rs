@@ -19,6 +19,8 @@ const GROUPS_PER_CHANNEL: u128 = MAX_LAYERS as u128;
 const NUMBERED_RUN: u128 = 2048;
 /// IPv4 groups share an Ethernet address when their low 23 bits agree (RFC 1112, section 6.4).
 const ETHERNET_PERIOD: u128 = 1 << 23;
+/// The IPv6 groups that hosts may choose among. Each has an Ethernet address of its own.
+const IPV6_GROUPS: u128 = 1 << 31;
 /// The first of each period are those of 224.0.0.0/23, which switches may flood to every port.
 const FLOODED: u128 = 512;
 
@@ -127,7 +129,8 @@ pub fn channel_group(group: IpAddr) -> IpAddr {
 fn groups_of(title: &Title, family: IpAddr) -> Range<u128> {
     // A title that was given none in this family has a place by its number, clear of flooded groups.
     let by_number = || {
-        let place = 1 + u128::from(title.number) % (ETHERNET_PERIOD / NUMBERED_RUN - 1);
+        let groups = if family.is_ipv4() { ETHERNET_PERIOD } else { IPV6_GROUPS };
+        let place = 1 + u128::from(title.number) % (groups / NUMBERED_RUN - 1);
         bits(GroupRange::of_family(family).0.network()) + place * NUMBERED_RUN
     };
     let given = title.first_group.filter(|group| group.is_ipv4() == family.is_ipv4());
