@@ -113,13 +113,11 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
         let left = staying.len();
         return Some(format!("a majority takes {needed} edges, and {left} would be left{absent}"));
     }
-    // One of them must be able to lead the rest.
-    let following = |&&leader: &&EdgeId| {
-        staying.iter().filter(|&&&voter| status.are_in_touch(leader, voter)).count()
-    };
-    if staying.iter().all(|leader| following(leader) < needed) {
+    // An edge serves only while it is in touch with a majority itself.
+    let reach = |one| staying.iter().filter(|&&&other| status.are_in_touch(one, other)).count();
+    if let Some(stranded) = staying.iter().find(|&&&one| reach(one) < needed) {
         return Some(format!(
-            "a majority takes {needed} edges, and so many of the others can't reach each other"
+            "edge {stranded} would have no majority, as some of the others can't reach each other"
         ));
     }
     status.titles.iter().filter(|title| !title.withdrawn).find_map(|title| {
@@ -145,7 +143,7 @@ mod tests {
 
     #[test]
     fn the_edges_that_stay_must_reach_each_other_both_ways() {
-        let status = status::tests::three_edges(|id, report| {
+        let status = status::tests::serving(3, |id, report| {
             report.fleet.reachable.retain(|other| (id, other.0) != (1, 2));
         });
         assert_eq!(status.warnings, ["edges 1 and 2 both serve, but can't reach each other"]);
@@ -153,5 +151,17 @@ mod tests {
             let is_needed = [0, 1, 2].map(|edge| objection(&status, EdgeId(edge), step).is_some());
             assert_eq!(is_needed, [true, false, false]);
         }
+    }
+
+    #[test]
+    fn it_is_not_enough_that_one_edge_that_stays_reaches_a_majority() {
+        let mut status = status::tests::serving(5, |id, report| {
+            report.fleet.reachable.retain(|other| (id, other.0) != (1, 2));
+        });
+        assert_eq!(objection(&status, EdgeId(3), Step::Stop), None);
+        status.edges[4].report = None;
+        let cause = objection(&status, EdgeId(3), Step::Stop).unwrap();
+        assert!(cause.starts_with("edge 1 would have no majority"), "{cause}");
+        assert_eq!(objection(&status, EdgeId(1), Step::Stop), None);
     }
 }

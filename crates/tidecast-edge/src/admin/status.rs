@@ -324,12 +324,14 @@ pub(super) mod tests {
 
     use super::*;
 
-    /// A fleet of three that serve, with `adjust` applied to each one's report.
-    pub fn three_edges(adjust: impl Fn(u16, &mut EdgeReport)) -> Status {
-        let edges = (0..3).map(|id| {
+    /// A fleet of edges that serve, with `adjust` applied to each one's report.
+    pub fn serving(count: u16, adjust: impl Fn(u16, &mut EdgeReport)) -> Status {
+        let edges = (0..count).map(|id| {
+            let voters = Vec::from_iter(0..count);
+            let others = Vec::from_iter((0..count).filter(|other| *other != id));
             let fleet = json!({
-                "edge": id, "term": 1, "voters": [0, 1, 2], "votes": true, "joining": [],
-                "reachable": [(id + 1) % 3, (id + 2) % 3], "caught_up": true, "current": true,
+                "edge": id, "term": 1, "voters": voters, "votes": true, "joining": [],
+                "reachable": others, "caught_up": true, "current": true,
                 "applied": 10,
             });
             let report = json!({
@@ -346,7 +348,7 @@ pub(super) mod tests {
 
     #[test]
     fn an_edge_with_a_longer_log_that_no_majority_confirms_does_not_speak_for_the_fleet() {
-        let status = three_edges(|id, EdgeReport { health, fleet, .. }| {
+        let status = serving(3, |id, EdgeReport { health, fleet, .. }| {
             if id == 2 {
                 (*health, fleet.current, fleet.applied) = (Health::NoQuorum, false, 99);
                 (fleet.voters, fleet.hold) = (vec![EdgeId(2)], Some(HoldReason::LostChanges));
