@@ -13,3 +13,7 @@
 **Cost.** None measured. A fault in the moment before a drain may not show yet, which is no worse than one in the moment after.
 
 **Test.** The edge's `the_edges_that_stay_must_reach_each_other_both_ways`.
+
+**The rest.** A later tester had five edges, with one dead and the path between two others cut. `drain` let a fourth go, since the leader still reached two. But an edge serves only while it hears a majority itself, so only the leader served.
+Now every serving edge that stays must keep two-way links to a majority. That also refuses a step that would strand just one edge of many, which the operator can drain first.
+The test is `it_is_not_enough_that_one_edge_that_stays_reaches_a_majority`. Only the tester's script was seen to fail without the fix.

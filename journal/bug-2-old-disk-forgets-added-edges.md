@@ -10,7 +10,7 @@ without a call, and the gate checks only calls.
 **Fix.** Unless enough edges remember, edges in the config that the log has never had are absent too, and only the operator can give them up. So are edges that the log lists as joining,
 if the edge can't vouch for its disk. Edges that were removed don't count, or an outdated `edge.toml` would block every restart. A lone voter first takes its fence as a vote, and does not campaign while another edge has a newer log.
 
-If the edge's config is as old as its disk, it can't know of the others. It then goes on alone, above a fence of its own, and is held because it can't vouch ([bug 5](bug-5-rollback-of-whole-machines.md)).
+If the edge's config is as old as its disk, it can't know of the others. That became [bug 201](bug-201-old-disk-with-old-config.md).
 
 **Cost.** After a whole restart, an edge whose config lists an edge that was never added waits for it, or for `continue-without`.
 

@@ -7,9 +7,14 @@ revocation before that, and the first fleet never heard of it.
 
 It now does what a contradicted edge does. It shows the first fleet its marks, which holds that fleet if it has confirmed any recorded change, and passes on its revocations. Only then does it tell the operator to delete its log.
 
-**What stays.** The second fleet is still founded. A machine that is installed afresh from an old folder holds exactly what it held at the first founding, so no rule on that machine can tell the two apart. If only `data_dir` was emptied, the witness file holds it.
-Its catalogue is empty, so it serves nothing, but it tells consoles that their title is unknown until the first fleet calls. A founding that needs the operator's word would close this, at the price of `init` no longer making a fleet that starts by itself.
+**Founding it at all.** Until it was called, the second fleet told consoles that their titles were unknown. A machine that is installed afresh from an old folder holds exactly what it held at the first founding, so no rule on that machine can tell the two apart.
+The fleet's own folder can, since `add-edge` keeps it current. Every command now lists its folder's edges as it connects, and empty disks found a fleet only once the fleet's own folder has listed the same edges as the founder's config.
+The reinstalled edge waits, and joins by itself when the first fleet calls. On real edges, the old build founded two fleets and the new one only the first, though a named admin with an old folder ran `status` meanwhile.
+
+A time limit in the config was rejected, as it only narrows the window. So was a command of its own, since the documented set-up already ends with `status --wait`.
+
+**Cost.** A new fleet no longer starts with no command at all. An operator who also uses a copy of the fleet's folder from before it grew repeats the first founding in every input, and gets a second fleet that stands down as above.
 
 **A contradicted edge's titles.** These were left as they are. The edge's marks hold the fleet, and `restore` binds each lost name to its bytes and asks for it to be published again. Passing titles on unasked could bring back one that the other history withdrew.
 
-**Test.** `a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_calls`.
+**Tests.** `a_reinstalled_founder_that_is_cut_off_founds_nothing_and_joins_when_it_can`, which was not run without the fix, and `a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_calls`, which now needs the old folder too.

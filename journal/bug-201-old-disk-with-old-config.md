@@ -1,0 +1,17 @@
+# Bug 201: an old disk with a config as old went on alone
+
+**Found by** the tester of the core.
+
+**How it showed.** A fleet grew from one edge to three. The first edge came back with a backup from before that, a few seconds before it could reach the others. It led a held fleet of one for good, and confirmed a withdrawal that the other two never heard of.
+If all three had restarted, the two good disks never served again.
+
+**Cause.** The fix of [bug 2](bug-2-old-disk-forgets-added-edges.md) asked the edges in the config, but adding an edge installs nothing on the older hosts. We had thought that a hold made the rest safe. But a held fleet has a leader, which writes above a fence and takes commands.
+
+**Fix.** Edges of which none vouches for its log elect no leader until the fleet's own folder has listed the edges, as [founding](bug-84-second-fleet-and-lost-titles.md) now requires too. They then wait for those that their logs never had.
+Such a fleet needs that folder anyway, to end its hold. Meanwhile the edges show as held, and tell consoles so.
+
+**What was rejected.** Mending the two histories when they meet. Commands would have been confirmed by the wrong one until then, and it looks much like a fleet that the operator restored on purpose.
+
+**Cost.** After a power cut of every machine, the first command waits for an election, and a named admin can do nothing before the fleet's own folder has been used. With `max_outage` set, a machine that is rolled back by less than that still vouches, and does not wait.
+
+**Test.** `an_old_disk_with_a_config_as_old_does_not_go_on_alone`. Only the tester's two scripts were seen to fail without the fix.
