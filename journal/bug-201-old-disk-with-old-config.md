@@ -15,3 +15,7 @@ Such a fleet needs that folder anyway, to end its hold. Meanwhile the edges show
 **Cost.** After a power cut of every machine, the first command waits for an election, and a named admin can do nothing before the fleet's own folder has been used. With `max_outage` set, a machine that is rolled back by less than that still vouches, and does not wait.
 
 **Test.** `an_old_disk_with_a_config_as_old_does_not_go_on_alone`. Only the tester's two scripts were seen to fail without the fix.
+
+**What failed on the way.** Consoles' receipts were dropped during the wait, as nothing is applied without a leader. They are now checked against the stored log, and queued.
+And `a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_itself` waited for a named admin's `list` to be answered by such logs, which is the answer that can be wrong.
+It now waits for that admin's `status` to show three held edges, and runs `list` once the fleet's own folder has been used. Its assertions are the same.

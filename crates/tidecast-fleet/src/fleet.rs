@@ -217,7 +217,9 @@ impl Fleet {
 
     /// Holds the fleet if a console's receipt is for a change that the log has lost. It never blocks.
     pub fn check_receipt(&self, receipt: Receipt) {
-        if self.node.applied.state.borrow().series_if_lost(&receipt).is_some() {
+        let lacks = |state: &State| state.series_if_lost(&receipt).is_some();
+        let stored = self.node.stored.lock().unwrap().clone();
+        if stored.as_deref().is_some_and(lacks) || lacks(&self.node.applied.state.borrow()) {
             self.node.receipts.try_send(receipt).ok();
         }
     }

@@ -17,6 +17,7 @@ use crate::log::applied::Applied;
 use crate::log::command::{Outcome, Stamp};
 use crate::log::freshness::Freshness;
 use crate::log::machine::StateMachine;
+use crate::log::state::State;
 use crate::log::store::LogStore;
 use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types};
 use crate::log::witness_file::WitnessFile;
@@ -43,6 +44,8 @@ pub struct Node {
     pub clock: Arc<Clock>,
     pub disks: Arc<Mutex<BTreeMap<EdgeId, DiskId>>>,
     pub applied: Applied,
+    /// What its log held when it started, until it has caught up. Nothing is applied without a leader.
+    pub stored: Mutex<Option<Arc<State>>>,
     pub revocations: mpsc::Sender<PendingRevocation>,
     /// Each task that is getting revocations into the log holds a clone.
     pub revocations_under_way: Arc<()>,

@@ -126,6 +126,7 @@ async fn start(
         clock,
         disks,
         applied,
+        stored: Mutex::default(),
         revocations,
         revocations_under_way: Arc::default(),
         freshness: opened.freshness.clone(),

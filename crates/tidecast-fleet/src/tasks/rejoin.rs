@@ -40,7 +40,8 @@ const CONTINUE_TIMEOUT: Duration = Duration::from_secs(8);
 pub async fn rejoin(node: Arc<Node>) {
     // By then, any election in which this edge voted before it restarted is over, and shows in the survey.
     sleep(VOTE_TIMEOUT).await;
-    let ever_had = ever_had(&node).await;
+    let stored = stored(&node).await;
+    let ever_had = ever_had(node.stored.lock().unwrap().insert(stored));
     let (mut likely_since, mut fence, mut may_campaign) = (None, None, true);
     // A survey that ends after this edge has caught up is out of date.
     while let Ok(reports) = survey(&node).await
@@ -97,17 +98,21 @@ pub async fn rejoin(node: Arc<Node>) {
         node.set_wait(wait.or(is_unfounded.then_some(Wait::Owner)));
         sleep(SURVEY_EVERY).await;
     }
+    node.stored.lock().unwrap().take();
     if !may_campaign {
         node.raft.runtime_config().elect(!node.gate.is_shut());
     }
 }
 
 /// The edges that this one's log has or has had.
-async fn ever_had(node: &Node) -> BTreeSet<EdgeId> {
+fn ever_had(State { removed, membership, .. }: &State) -> BTreeSet<EdgeId> {
+    membership.nodes().map(|(member, _)| member.edge).chain(removed.iter().copied()).collect()
+}
+
+async fn stored(node: &Node) -> Arc<State> {
     let own = node.store.contents().clone();
     let state = spawn_blocking(move || replay(&own, u64::MAX).ok()).await;
-    let State { removed, membership, .. } = state.ok().flatten().unwrap_or_default();
-    membership.nodes().map(|(member, _)| member.edge).chain(removed).collect()
+    state.ok().flatten().unwrap_or_default().into()
 }
 
 /// Raises this edge's term to its fence, and returns whether it may campaign.

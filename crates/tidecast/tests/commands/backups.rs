@@ -178,10 +178,15 @@ fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_
 
     kill_edges(&up);
     let _edges = configs.map(|config| work.start(&format!("edge --config {config}")));
-    wait_for("the hold", || work.start("list --fleet ana").end().success());
+    wait_for("the hold", || {
+        let mut status = work.start("status --fleet ana");
+        status.end();
+        status.printed().matches("restored: the fleet is held").count() >= 3
+    });
     work.refuse("status --fleet ana", "down for longer than `max_outage`");
     work.refuse("restore --fleet ana --resume", "can't tell whether admin-ana has been revoked");
     (0..3).for_each(|edge| assert_eq!(work.health(edge), "restored"));
+    work.run("list --fleet ana");
     work.run("restore --fleet ana --resume");
     work.run("get --fleet fleet patch -o another");
 }

@@ -140,7 +140,7 @@ impl Server {
             return reply::<Done>(send, Err(failure)).await;
         }
         match request {
-            Request::Ready {} => reply(send, self.ready()).await,
+            Request::Ready {} => reply(send, self.ready(caller)).await,
             Request::Edges { edges } => {
                 // A named admin's folder is not told when others change the edges.
                 if is_owner(caller) {
@@ -294,13 +294,7 @@ impl Server {
             true => agreed(self.fleet.hold().boxed()).await?,
             false => self.fleet.status().hold,
         };
-        hold.map_or(Ok(()), |_| {
-            Err(refused(format_args!(
-                "the fleet is held, and can't tell whether {} has been revoked. First run `tidecast \
-                 status` with the fleet's own folder, whose certificate is that of `admin`",
-                caller.holder
-            )))
-        })
+        hold.map_or(Ok(()), |_| Err(refused(owner_first(caller))))
     }
 
     async fn log_end(&self, at_once: bool) -> Answer<LogEnd> {
@@ -335,10 +329,13 @@ impl Server {
         }
     }
 
-    fn ready(&self) -> Answer<Done> {
+    fn ready(&self, caller: &Certificate) -> Answer<Done> {
         let status = self.fleet.status();
         if status.current && status.leader.is_some() {
             return Ok(Done {});
+        }
+        if status.hold.is_some() && !is_owner(caller) && !self.has_heard_owner.load(Relaxed) {
+            return Err(Failure::NotNow(owner_first(caller)));
         }
         let waiting_for = status.waiting_for.unwrap_or_else(|| "a leader".into());
         Err(Failure::NotNow(format!("it is waiting for {waiting_for}")))
@@ -352,6 +349,14 @@ impl Server {
         reply(send, Ok(Locked { voters: self.fleet.status().voters })).await;
         let _ = timeout(LONGEST_LOCK, receive.read_to_end(0)).await;
     }
+}
+
+fn owner_first(caller: &Certificate) -> String {
+    format!(
+        "the fleet is held, and can't tell whether {} has been revoked. First run `tidecast \
+         status` with the fleet's own folder, whose certificate is that of `admin`",
+        caller.holder
+    )
 }
 
 fn is_owner(caller: &Certificate) -> bool {
