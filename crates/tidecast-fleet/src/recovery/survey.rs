@@ -24,6 +24,8 @@ pub struct Report {
     pub remembers: bool,
     /// Whether it has, or was down too briefly for its disk to be from a backup.
     pub vouches: bool,
+    /// How long ago it asked for the last quorum read that it has applied.
+    pub since_current: Option<Duration>,
     pub fleet: Option<FleetId>,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
@@ -253,6 +255,7 @@ mod tests {
                 id: NodeId { disk: DiskId(if kind == 'E' { 2 } else { 1 }), ..node(edge) },
                 remembers: matches!(kind, 'R' | 'E'),
                 vouches: kind != 'O',
+                since_current: None,
                 fleet: last.map(|_| DiskId(1)),
                 vote: last.map(|_| vote),
                 last,

@@ -18,6 +18,8 @@ use crate::recovery::survey::{Report, reason_to_hold, some_majority, vouchers};
 
 /// Edges that were rolled back along with the leader have seen their own clocks jump within this time.
 const OTHERS_WAKE: Duration = Duration::from_secs(3);
+/// In this time, other edges can't elect a leader, confirm a change, and have a machine restored with its memory.
+const NO_TIME_FOR_ROLLBACK: Duration = Duration::from_secs(7);
 
 /// Hears from a quorum whose disks this leader has judged, holds the fleet if it must, and applies everything
 /// committed so far. Returns the index that it reached.
@@ -67,10 +69,29 @@ fn may_have_been_a_step(node: &Node, surveyed: Time, reports: &[Report]) -> bool
     was_a_step
 }
 
+/// Lets the one running edge whose clock has jumped vouch, if another was current too lately for a rollback to fit in.
+fn excuse_lone_jump(node: &Node, reports: &mut [Report]) {
+    let knows_better = reports.iter().any(|report| {
+        report.vouches
+            && report.committed <= reports[0].last
+            && report.since_current.is_some_and(|since| since < NO_TIME_FOR_ROLLBACK)
+    });
+    let mut jumped = reports.iter_mut().filter(|report| report.remembers && !report.vouches);
+    if let (Some(only), None, true) = (jumped.next(), jumped.next(), knows_better) {
+        only.vouches = true;
+        if only.id == node.id {
+            node.freshness.vouch();
+        }
+    }
+}
+
 async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     let began = tidecast_net::now();
     let (term, sessions) = (node.metrics(|now| now.current_term), node.mesh.latest_sessions());
-    let (reachable, reports) = (node.mesh.reachable(), survey(node).await?);
+    let (reachable, mut reports) = (node.mesh.reachable(), survey(node).await?);
+    if !node.has_woken_since(began - OTHERS_WAKE) {
+        excuse_lone_jump(node, &mut reports);
+    }
     if let Some(reason) = reason_to_hold(&reports) {
         if may_have_been_a_step(node, began, &reports) {
             return Err(Unavailable::Recovering);

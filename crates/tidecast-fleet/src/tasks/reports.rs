@@ -34,6 +34,7 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
         id: node.id,
         remembers,
         vouches: counts && node.freshness.vouches(),
+        since_current: node.current_at.lock().unwrap().map(|at| tidecast_net::now() - at),
         fleet,
         vote: contents.vote,
         last: last.filter(|_| counts),

@@ -218,6 +218,25 @@ async fn one_clock_that_jumps_holds_no_fleet_even_with_an_edge_down() {
 }
 
 #[tokio::test]
+async fn one_clock_that_jumps_in_a_brief_stall_holds_no_fleet() {
+    async fn stall(of_leader: bool) {
+        let mut cluster = Cluster::prepare(3);
+        cluster.run(0..3).await;
+        let leader = cluster.settle().await;
+        let [follower, down] = cluster.all_but(&[leader])[..] else { unreachable!() };
+        cluster.stop([down]).await;
+        let (stalled, other) = if of_leader { (leader, follower) } else { (follower, leader) };
+        let pause = cluster.pause(stalled).await;
+        until("it is missed", || cluster.edge(other).status().reachable.is_empty()).await;
+        jump_clocks(&cluster, &[stalled]);
+        drop(pause);
+        until("it vouches again", || cluster.edge(stalled).node.freshness.vouches()).await;
+        assert_eq!(cluster.edge(other).hold().await.unwrap(), None);
+    }
+    tokio::join!(stall(false), stall(true));
+}
+
+#[tokio::test]
 async fn a_fleet_that_starts_again_from_empty_disks_repeats_no_epoch_number() {
     let mut cluster = Cluster::start(1).await;
     let highest = cluster.catalogue(0).epochs.last().unwrap().sequence;
