@@ -107,9 +107,7 @@ pub enum Refusal {
     #[n(30)]
     Restored,
     /// The token is good by some edges' clocks and not by others, and nothing shows which are right.
-    #[error(
-        "the edges' clocks disagree, so the fleet can't tell whether this console's token is good"
-    )]
+    #[error("the edges' clocks disagree about whether this console's token is good")]
     #[n(31)]
     ClocksDisagree,
 }
