@@ -12,8 +12,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use super::rejoin::SURVEY_EVERY;
-use super::reports::survey;
+use super::reports::{SURVEY_EVERY, survey};
 use crate::log::contents::Write;
 use crate::log::types::{Addresses, NodeId};
 use crate::node::Node;

@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::reads::lead_read;
-use super::reports::survey;
+use super::reports::{SURVEY_EVERY, survey};
 use super::{founding, outgrown};
 use crate::error::{Error, edge_list};
 use crate::leader::{RETRY, ask_leader};
@@ -25,8 +25,6 @@ use crate::recovery::survey::{
 };
 use crate::recovery::wait::Wait;
 
-/// The pause between surveys.
-pub const SURVEY_EVERY: Duration = Duration::from_millis(100);
 /// A survey that it would take n old disks to fool waits an nth of this for the absent edges.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// How long the operator's order to continue looks for a waiting edge. One that has just started takes

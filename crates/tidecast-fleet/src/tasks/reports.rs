@@ -1,9 +1,14 @@
 //! Asking every edge what its disk holds, and answering that.
 
+use std::time::Duration;
+
 use crate::log::types::peer_addresses;
 use crate::node::Node;
 use crate::protocol::{Request, Unavailable, poll, stopped};
 use crate::recovery::survey::{self, Report};
+
+/// The pause between surveys.
+pub const SURVEY_EVERY: Duration = Duration::from_millis(100);
 
 /// This edge's report, then those of the others that answer.
 pub async fn survey(node: &Node) -> Result<Vec<Report>, Unavailable> {
