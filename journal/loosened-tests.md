@@ -71,6 +71,7 @@ renamed call, add an assertion, or move a test to another file as it was. These 
 | `members_that_do_not_report_get_the_key_once_spread_over_seconds_and_5_s_early` | **No** | **No.** It was 6 s. Keys are committed 1 s later for [bug 18](bug-18-revoke-is-late-through-an-election.md), and unasked keys moved with them to keep `choked-edges` within its bound. A console has 1 s less to find another edge, and the product fails the old test |
 | `a_new_key_comes_with_the_first_report_after_its_commit_and_only_once` | Its commit was at 5 s, and is at 6 | Yes, to the same 10 ms |
 | The edge's `full_status` | It could return just after an election | It waits for more, and no assertion changed |
+| `restore_without_1_and_2` | No. It was widened to a fleet that only shrank | It was not: it asked the restored edge, where it had asked a new one. It now asks every edge |
 
 The simulation's old trials draw what they drew, since the new troubles have generators of their own. Its check of silence has one new excuse, for a title that waits for its turn and wants no range, which no old trial plays.
 The fault tests that were changed before this round are in [bug 94](bug-94-changed-fault-tests.md).

@@ -49,8 +49,13 @@ pub struct TokenKey {
 impl TokenKey {
     /// Its name in the fleet: its public key's fingerprint, unless another issuer's entry has that.
     pub fn id(&self) -> Fingerprint {
+        if self.is_shared { self.shared_id() } else { self.public.fingerprint() }
+    }
+
+    /// The name that it has if it is shared, as it may have been before a restore.
+    pub fn shared_id(&self) -> Fingerprint {
         let own = self.public.fingerprint();
-        match self.issuer.as_ref().filter(|_| self.is_shared) {
+        match &self.issuer {
             Some(issuer) => Fingerprint::of(&[&own.0, issuer.as_bytes()].concat()),
             None => own,
         }

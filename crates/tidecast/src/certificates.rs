@@ -13,7 +13,7 @@ use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, Role, Serial};
 use tidecast_wire::ids::EdgeId;
 
 use crate::record::{Change, Record};
-use crate::{FleetOption, plain_name, print_json, print_table, say};
+use crate::{FleetOption, note, plain_name, print_json, print_table, say};
 
 #[derive(Subcommand)]
 pub enum Certificates {
@@ -209,7 +209,7 @@ impl Renew {
             match client.install_certificate(id, new) {
                 Ok(()) => report_renewal(certificate)?,
                 Err(error) => {
-                    eprintln!("{error}");
+                    note!("{error}");
                     missed.push(Role::Edge(id).name());
                 }
             }
@@ -250,9 +250,9 @@ impl IssueAdmin {
             let record = self.fleet.record();
             match record.add(&theirs, &client, &Change::AdminAdded(holder)) {
                 Ok(()) => _ = record.warn_if_lost(&client),
-                Err(error) => eprintln!(
-                    "Warning: the folder is written, but that can't be recorded: {error:#}"
-                ),
+                Err(error) => {
+                    note!("Warning: the folder is written, but that can't be recorded: {error:#}")
+                }
             }
         }
         Ok(())
@@ -315,7 +315,7 @@ impl Revoke {
                 })
             };
             for edge in fleet.edges().iter().filter(|edge| current(edge.id).count() > 1) {
-                eprintln!(
+                note!(
                     "Edge {} does not answer and may still need its old certificate, so that stays good",
                     edge.id
                 );
@@ -340,9 +340,7 @@ pub fn revoke(
         "the folder has the revocation, but the fleet has not confirmed it. `status` passes it on too",
     )?;
     for edge in uninformed {
-        eprintln!(
-            "Edge {edge} has not confirmed this. It learns from the first edge that it reaches"
-        );
+        note!("Edge {edge} has not confirmed this. It learns from the first edge that it reaches");
     }
     Ok(())
 }

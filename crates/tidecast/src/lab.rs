@@ -10,6 +10,7 @@ use tidecast_lab::{HostList, Part, Place, Progress, RunOptions};
 use tidecast_report::{Record, Scenario};
 
 use crate::logging::LogOptions;
+use crate::note;
 use crate::output::say;
 
 /// The exit code of a wrong scenario or a void run.
@@ -89,7 +90,7 @@ impl Lab {
     /// Any error is a void run: exit code 1 is kept for a broken promise.
     pub fn run(self) -> ExitCode {
         ExitCode::from(self.exit_code().unwrap_or_else(|error| {
-            eprintln!("error: {error:#}");
+            note!("error: {error:#}");
             VOID
         }))
     }
@@ -102,7 +103,7 @@ impl Lab {
             Command::Report { folders, out } => {
                 // A lost host leaves no record, and spoils only its own rows.
                 let load = |folder: &PathBuf| {
-                    Record::load(folder).inspect_err(|error| eprintln!("warning: {error}")).ok()
+                    Record::load(folder).inspect_err(|error| note!("warning: {error}")).ok()
                 };
                 return report(
                     folders.iter().filter_map(load).collect(),

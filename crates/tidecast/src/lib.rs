@@ -44,7 +44,7 @@ use clap::{Args, CommandFactory, Parser};
 use tidecast_edge::admin::Client;
 use tidecast_trust::FleetDir;
 
-use crate::output::{print_json, print_table, say};
+use crate::output::{note, print_json, print_table, say};
 use crate::record::Record;
 
 /// Delivers large files to many consoles at once, over encrypted multicast with QUIC for repair.
@@ -125,7 +125,7 @@ pub fn main() -> ExitCode {
     command.run().unwrap_or_else(|error| {
         // `tidecast list | head` is no failure worth a message.
         if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
-            output::note!("error: {error:#}");
+            note!("error: {error:#}");
         }
         ExitCode::FAILURE
     })

@@ -9,7 +9,7 @@ use tidecast_wire::ids::EdgeId;
 
 use crate::init::Ports;
 use crate::record::{Change, Record};
-use crate::{FleetOption, certificates, say};
+use crate::{FleetOption, certificates, note, say};
 
 #[derive(Args)]
 pub struct NewHost {
@@ -200,7 +200,7 @@ fn remove(fleet: &mut FleetDir, id: EdgeId) -> Result<()> {
         .restore(facts.clone())
         .context("the edge is removed, but that is not recorded: run this again")?;
     if let Err(error) = record.add(&[], &client, &Change::Facts(facts)) {
-        eprintln!("Warning: the edge is removed, but that can't be recorded: {error:#}");
+        note!("Warning: the edge is removed, but that can't be recorded: {error:#}");
     }
     fleet.remove_edge(id)?;
     Ok(say!("Removed edge {id}. Stop it if it still runs.")?)

@@ -18,7 +18,7 @@ use tidecast_wire::relay::{RelayKey, RelayState};
 
 use crate::logging::LogOptions;
 use crate::output::counted;
-use crate::{FleetOption, print_table, say};
+use crate::{FleetOption, note, print_table, say};
 
 const NGINX: &str = include_str!("../../../packaging/nginx-cache.conf");
 
@@ -82,7 +82,7 @@ impl Place {
             origin,
             title_prefix: None,
         };
-        eprintln!("Wrote {}. Add this to the map, and run `tidecast network set`.", out.display());
+        note!("Wrote {}. Add this to the map, and run `tidecast network set`.", out.display());
         Ok(say!("\n{}", spell_relay(&relay, &link).trim_end())?)
     }
 }

@@ -18,7 +18,7 @@ use crate::advice::Wording;
 use crate::output::counted;
 use crate::record::{Change, Entry, Record, quieten_old_lifts};
 use crate::titles::{held_until, seconds};
-use crate::{FleetOption, say};
+use crate::{FleetOption, note, say};
 
 #[derive(Args)]
 pub struct Restore {
@@ -90,7 +90,7 @@ impl Restore {
         if resumes {
             client.resume()?;
             if !unshown.is_empty() {
-                eprintln!("Warning: any lost ban in the record of {unshown} is not in force");
+                note!("Warning: any lost ban in the record of {unshown} is not in force");
             }
             return Ok(say!("The fleet serves consoles")?);
         }
@@ -132,12 +132,12 @@ pub fn before_change(fleet: &FleetOption, client: &Client) -> Result<bool> {
     if lost.is_empty() && !(is_in_doubt && client.hold()?.is_some()) {
         return Ok(false);
     }
-    eprintln!(
+    note!(
         "The fleet may have lost changes, and serves no console until `tidecast restore --resume`"
     );
     let mut news = Vec::new();
     let made = make_good(&record, client, &lost, &mut news);
-    news.iter().for_each(|line| eprintln!("  {line}"));
+    news.iter().for_each(|line| note!("  {line}"));
     made.map(|()| true)
 }
 

@@ -14,7 +14,7 @@ use tidecast_wire::ids::ConsoleId;
 
 use crate::output::counted;
 use crate::record::{Intent, Recording};
-use crate::{FleetOption, console_list, print_json, say};
+use crate::{FleetOption, console_list, note, print_json, say};
 
 #[derive(Args)]
 pub struct Consoles {
@@ -52,7 +52,7 @@ impl Consoles {
             consoles.len() <= MAX_REVOKED,
             "that is {count}, and a fleet can hold {MAX_REVOKED}"
         );
-        eprintln!("Confirming this can take up to 15 s");
+        note!("Confirming this can take up to 15 s");
         let bans = |batch: &[ConsoleId], mark| {
             batch.iter().map(|id| Fact::ban(Subject::Console(id.clone()), mark)).collect()
         };
@@ -119,7 +119,7 @@ impl Consoles {
                 more => format!("{:?} and {more} more are not revoked", first.as_str()),
             };
             ensure!(!revocations.is_empty(), "{others}");
-            eprintln!("Warning: {others}");
+            note!("Warning: {others}");
         }
         let mut lifts = Vec::new();
         for batch in revocations.chunks(BATCH) {
@@ -205,6 +205,6 @@ fn check_platforms(client: &Client, consoles: &[ConsoleId]) -> Result<()> {
         keys.values().any(|key| key.platform.is_none()),
         "{doubt}. Add --literal for a platform whose key is not trusted yet"
     );
-    eprintln!("Warning: {doubt}");
+    note!("Warning: {doubt}");
     Ok(())
 }

@@ -16,7 +16,7 @@ use crate::meter::Meter;
 use crate::output::counted;
 use crate::record::{Intent, Recording};
 use crate::source::Source;
-use crate::{FleetOption, print_json, print_table, say};
+use crate::{FleetOption, note, print_json, print_table, say};
 
 /// A release time further back than this is taken for a slip, such as last year's date.
 const LONG_AGO: SignedDuration = SignedDuration::from_mins(10);
@@ -94,7 +94,7 @@ impl Publish {
             () if published.repeated => "Published before, and its copies are checked",
             () => "Published",
         };
-        eprintln!(
+        note!(
             "{news}: {} on {}, {}",
             DecimalBytes(title.bytes),
             counted(title.channels as u64, "multicast group"),

@@ -1,12 +1,13 @@
 //! `tidecast token-key`.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use jiff::Timestamp;
-use tidecast_edge::admin::{Advice, Fact, Lift, Subject};
+use tidecast_edge::admin::{Advice, Client, Fact, Lift, Subject};
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
 use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
@@ -14,7 +15,7 @@ use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
 use crate::record::Recording;
 use crate::titles::seconds;
 use crate::token_file::TokenFile;
-use crate::{FleetOption, plain_name, print_json, print_table, say};
+use crate::{FleetOption, note, plain_name, print_json, print_table, say};
 
 #[derive(Subcommand)]
 pub enum TokenKeys {
@@ -89,11 +90,11 @@ impl Add {
     fn run(self) -> Result<()> {
         let bytes = fs::read(&self.file).with_context(|| self.file.display().to_string())?;
         let found = parse_public_keys(&self.file, &bytes)?;
-        found.skipped.iter().for_each(|cause| eprintln!("Skipped: {cause}"));
+        found.skipped.iter().for_each(|cause| note!("Skipped: {cause}"));
         let platform = self.platform.map(Name::try_from).transpose()?;
         let recording = Recording::begin_lifting(&self.fleet)?;
         let trusted = recording.client.token_keys()?;
-        let keys = Vec::from_iter(found.usable.into_iter().map(|key| TokenKey {
+        let mut keys = Vec::from_iter(found.usable.into_iter().map(|key| TokenKey {
             platform: platform.clone(),
             audience: Some(self.audience.clone()).filter(|_| !self.no_audience),
             is_shared: is_shared(&key.public, self.issuer.as_ref(), trusted.values()),
@@ -101,6 +102,17 @@ impl Add {
             title_prefix: self.title_prefix.clone(),
             ..key
         }));
+        // A key that a restore has lost gets its old name, whichever issuer is added first.
+        let lost = lost_keys(&recording.client)?;
+        for key in keys.iter_mut().filter(|key| key.issuer.is_some()) {
+            let is_it = |it: &TokenKey| it.public == key.public && it.issuer == key.issuer;
+            if !trusted.values().any(is_it) {
+                let had_own = lost
+                    .get(&key.public.fingerprint())
+                    .is_some_and(|it| it.as_ref().is_some_and(is_it));
+                key.is_shared = lost.contains_key(&key.shared_id()) || key.is_shared && !had_own;
+            }
+        }
         let is_overlapped = |key: &&TokenKey| {
             key.issuer.is_none()
                 && trusted.values().any(|it| it.public == key.public && it.is_shared)
@@ -123,6 +135,16 @@ fn trust(recording: Recording, keys: Vec<TokenKey>) -> Result<()> {
         Fact::lift(Lift::AddTokenKey(key.id(), Some(key.clone().into())), &standing.bans)
     }));
     Ok(recording.make(|_| facts, |client| client.add_token_keys(keys))?)
+}
+
+/// The keys that `restore` advises adding. Records from before 0.4 have only their names.
+fn lost_keys(client: &Client) -> Result<BTreeMap<Fingerprint, Option<TokenKey>>> {
+    let key = |advice| match advice {
+        Advice::Redo { lift: Lift::AddTokenKey(id, key), .. }
+        | Advice::Check { lift: Lift::AddTokenKey(id, key), .. } => Some((id, key.map(|key| *key))),
+        _ => None,
+    };
+    Ok(client.advice()?.into_iter().filter_map(key).collect())
 }
 
 /// Whether a key for `issuer` needs a name of its own, beside the same key for another issuer.
@@ -162,24 +184,25 @@ fn remove(fleet: &FleetOption, key: Fingerprint) -> Result<()> {
     let recording = Recording::begin(fleet)?;
     let mut others = recording.client.token_keys()?;
     let removed = others.remove(&key);
+    if let Some(renamed) = others.values().find(|other| other.shared_id() == key) {
+        bail!("the key {key} has been added again as {}, so remove that", renamed.id());
+    }
     // To run an interrupted command again is no slip, however far it got.
     let is_repeat =
         || recording.interrupted_facts().any(|it| it.subject() == Subject::TokenKey(key));
     // Nor is it one to strike off a lost key that `restore` advises adding.
-    let is_advised = |it: &Advice| matches!(it, Advice::Redo { lift, .. } | Advice::Check { lift, .. } if lift.subject() == Subject::TokenKey(key));
-    ensure!(
-        removed.is_some() || is_repeat() || recording.client.advice()?.iter().any(is_advised),
-        "the fleet has no token key {key}"
-    );
+    let lost = if removed.is_none() { lost_keys(&recording.client)?.remove(&key) } else { None };
+    ensure!(removed.is_some() || is_repeat() || lost.is_some(), "the fleet has no token key {key}");
     recording.make(
         |mark| vec![Fact::ban(Subject::TokenKey(key), mark)],
         |client| client.remove_token_key(key),
     )?;
-    others
-        .retain(|_, other| removed.as_ref().is_some_and(|removed| other.public == removed.public));
+    let removed = removed.or(lost.flatten());
+    let public = removed.as_ref().map_or(key, |removed| removed.public.fingerprint());
+    others.retain(|_, other| other.public.fingerprint() == public);
     for (id, other) in &others {
         let issuer = other.issuer.as_deref().unwrap_or_default();
-        eprintln!(
+        note!(
             "Warning: the same key is still trusted for {issuer:?}. If it was stolen, remove {id} too"
         );
     }

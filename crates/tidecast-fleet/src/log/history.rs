@@ -16,7 +16,7 @@ pub const TERMS_A_SECOND: u64 = 1 << 24;
 const TERMS_KEPT: usize = 1024;
 
 /// Where a log's terms and holds began.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct History {
     terms: Arc<Vec<Place>>,
     holds: Arc<Vec<u64>>,

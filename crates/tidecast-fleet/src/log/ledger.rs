@@ -18,7 +18,7 @@ const MAX_BANS: usize = 16;
 /// Stands for the marks of the bans beyond that. No record's lift can cancel it.
 const MANY: u64 = u64::MAX;
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
     accounts: MapS<String, Account>,
     /// The edges that records say were removed.

@@ -16,7 +16,7 @@ impl State {
             let subject = fact.subject();
             let mut account = self.account(&subject);
             match fact {
-                Fact::Ban(_, ban) => self.reimpose(&subject, &mut account, ban, index)?,
+                Fact::Ban(_, ban) => self.reimpose(&subject, &mut account, ban, index),
                 Fact::Lift(lifted) => self.note_lost(&subject, &mut account, lifted, index)?,
             }
             self.ledger.put(&subject, account);
@@ -54,15 +54,12 @@ impl State {
         }
     }
 
-    fn reimpose(
-        &mut self,
-        subject: &Subject,
-        account: &mut Account,
-        ban: Ban,
-        index: u64,
-    ) -> Result<(), Rejection> {
+    fn reimpose(&mut self, subject: &Subject, account: &mut Account, ban: Ban, index: u64) {
         match subject {
-            Subject::Console(id) if account.reimpose(ban) => self.revoke(vec![id.clone()])?,
+            // Past the limit too, as the consoles that were let in to make room are still revoked here.
+            Subject::Console(id) if account.reimpose(ban) => {
+                self.edit().revoked.insert_cow(id.clone());
+            }
             // Of a title that is not listed, the account is all that is left.
             Subject::Title(name) | Subject::Release(name) if account.reimpose(ban) => {
                 if let Ok(title) = self.edit_title(name.clone()) {
@@ -73,7 +70,9 @@ impl State {
             // Even if it was added again, as the log may have it with looser settings. And even the last.
             Subject::TokenKey(key) if ban.mark == UNMARKED || !account.has(ban.mark) => {
                 account.add(ban);
-                self.edit().token_keys.as_mut().map(|keys| Arc::make_mut(keys).remove(key));
+                if let Some(keys) = &mut self.edit().token_keys {
+                    Arc::make_mut(keys).retain(|id, it| id != key && it.shared_id() != *key);
+                }
             }
             Subject::Network(Some(relay)) => self.drop_relay(*relay),
             Subject::Network(None) => {
@@ -86,10 +85,9 @@ impl State {
                     self.removed.insert(*edge);
                 }
             }
-            _ => return Ok(()),
+            _ => return,
         }
         self.guard.note(subject.to_string(), index);
-        Ok(())
     }
 
     fn drop_relay(&mut self, key: RelayKey) {
@@ -115,7 +113,7 @@ impl State {
             // The removals that it names took place, whether or not their records are left.
             Lift::AddTokenKey(..) => {
                 for &mark in lifted.undoes.iter().filter(|mark| **mark != UNMARKED) {
-                    self.reimpose(subject, account, Ban::new(mark, None), index)?;
+                    self.reimpose(subject, account, Ban::new(mark, None), index);
                 }
             }
             _ => {}

@@ -37,7 +37,7 @@ pub struct State {
     pub removed: BTreeSet<EdgeId>,
     pub era: Era,
     pub catalogue: Arc<Catalogue>,
-    #[serde(default, skip_serializing_if = "has_none")]
+    #[serde(default, skip_serializing_if = "is_unused")]
     pub undone: UndoCounts,
     /// The operators' recorded changes that this log has, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -45,12 +45,12 @@ pub struct State {
     #[serde(default)]
     pub receipt_key: Option<ReceiptKey>,
     /// Receipts of a lower series are void.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_unused")]
     pub(super) receipt_series: u64,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_unused")]
     pub history: History,
     /// The admins that are known in this hold, and whether each one's record has been shown.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_unused")]
     pub(super) records: Arc<BTreeMap<String, bool>>,
     #[serde(default)]
     pub guard: Guard,
@@ -60,15 +60,16 @@ pub struct State {
     /// It has a meaning only while the catalogue is held.
     #[serde(default)]
     pub hold_reason: HoldReason,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_unused")]
     pub(super) ledger: Ledger,
     /// The marks of the latest edits that were refused, or that are in no record, each with any refusal.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_unused")]
     pub(super) outcomes: Arc<Vec<(u64, Option<Rejection>)>>,
 }
 
-fn has_none(undone: &UndoCounts) -> bool {
-    undone.len() == 0
+/// An older build can read a snapshot for as long as the fields that it lacks are left out.
+fn is_unused<T: Default + PartialEq>(field: &T) -> bool {
+    *field == T::default()
 }
 
 impl State {
@@ -83,7 +84,10 @@ impl State {
             EntryPayload::Normal(command) => self.execute(command.decode()?, entry.log_id.index),
         };
         self.applied = Some(entry.log_id);
-        self.history.reach(self.place());
+        // Only once a command of 0.4 has shown that no edge runs 0.3.
+        if !is_unused(&self.ledger) || !is_unused(&self.history) {
+            self.history.reach(self.place());
+        }
         Ok(done.map(|()| self.position()))
     }
 

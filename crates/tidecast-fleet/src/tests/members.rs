@@ -163,8 +163,11 @@ async fn restore_without_1_and_2(added: &[u16]) {
     until_waiting_for(&cluster, 0, "continue-without 1 2").await;
     cluster.edge(0).continue_without(vec![EdgeId(1), EdgeId(2)]).await.unwrap();
     cluster.settle().await;
-    assert!(cluster.edge(0).status().voters.iter().map(|voter| voter.0).eq(edges));
-    assert!(cluster.catalogue(0).held && cluster.catalogue(0).revoked.contains(&name("thief")));
+    for &edge in &edges {
+        let (voters, catalogue) = (cluster.edge(edge).status().voters, cluster.catalogue(edge));
+        assert_eq!(Vec::from_iter(voters.iter().map(|voter| voter.0)), edges);
+        assert!(catalogue.held && catalogue.revoked.contains(&name("thief")));
+    }
 }
 
 #[tokio::test]

@@ -1,5 +1,9 @@
 //! An edit is made once and with its mark, or not at all.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::de::IgnoredAny;
 use tidecast_wire::catalogue::{Plan, Title};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::receipt::ReceiptKey;
@@ -10,7 +14,7 @@ use super::log::{Log, Wish, key};
 use crate::log::command::Command;
 use crate::log::history::TERMS_A_SECOND;
 use crate::log::snapshot;
-use crate::{Advice, Edit, Fact, Lift, MAX_REVOKED, Rejection, Revocation, Seen};
+use crate::{Advice, Edit, Fact, Lift, MAX_REVOKED, Rejection, Revocation, Seen, Subject, codec};
 
 #[test]
 fn a_refused_reschedule_leaves_the_release_time() {
@@ -225,6 +229,7 @@ fn a_second_restore_from_one_backup_voids_the_receipts_that_followed_the_first()
 #[test]
 fn a_log_vouches_for_what_followed_an_entry_only_if_it_has_that_entry_and_up_to_a_hold() {
     let mut log = Log::new();
+    log.run(Wish::Revoke(name("cheat"))).unwrap();
     let (start, mut backup) = (log.0.place(), log.clone());
     log.run(Wish::Revoke(name("thief"))).unwrap();
     assert_eq!(log.0.history.whole_until(start), Some(u64::MAX));
@@ -232,4 +237,23 @@ fn a_log_vouches_for_what_followed_an_entry_only_if_it_has_that_entry_and_up_to_
     let history = backup.restored().0.history;
     assert_eq!(history.whole_until(start), Some(start.index + 1));
     assert_eq!(history.whole_until(log.0.place()), None);
+}
+
+#[test]
+fn a_restore_makes_lost_revocations_past_the_limit() {
+    let mut log = Log::new();
+    let revoked = (0..MAX_REVOKED).map(|number| name(&number.to_string())).collect();
+    Arc::make_mut(&mut log.0.catalogue).revoked = revoked;
+    log.take_back(vec![Fact::ban(Subject::Console(name("thief")), 7)], usize::MAX);
+    assert!(log.0.catalogue.revoked.contains(&name("thief")));
+}
+
+#[test]
+fn a_snapshot_has_only_the_fields_of_0_3_until_a_command_of_0_4() {
+    let mut log = Log::new();
+    let edits = [Edit::Revoke(vec![name("thief")]), Edit::Publish(name("patch"), title_of(1))];
+    log.apply(Command::Edits(edits.map(|edit| (Seen(1), edit)).into())).unwrap();
+    let fields: BTreeMap<String, IgnoredAny> = codec::decode(&codec::encode(&log.0)).unwrap();
+    let old = ["catalogue", "era", "guard", "hold_reason", "receipt_key", "removed", "reserved"];
+    assert_eq!(Vec::from_iter(fields.keys()), old);
 }

@@ -24,6 +24,7 @@ use tidecast_trust::read_text;
 
 pub use self::change::{Change, quieten_old_lifts};
 pub use self::recording::{Intent, Recording};
+use crate::note;
 
 const FOLDER: &str = "changes";
 const CONFIRMED: &str = "json";
@@ -78,11 +79,11 @@ impl Record {
     pub fn warn_if_lost(&self, client: &Client) -> bool {
         match self.hold_if_lost(client) {
             Ok(lost) if lost.is_empty() => return true,
-            Ok(_) => eprintln!(
+            Ok(_) => note!(
                 "Warning: the fleet has lost changes that this folder records, so it serves no console \
                  until `tidecast restore`"
             ),
-            Err(error) => eprintln!("Warning: can't look for lost changes: {error:#}"),
+            Err(error) => note!("Warning: can't look for lost changes: {error:#}"),
         }
         false
     }

@@ -9,7 +9,7 @@ use tidecast_edge::admin::{self, Ban, Client, Fact, Place, Stamp, Subject};
 use tidecast_trust::write_private;
 
 use super::{CONFIRMED, Change, Entry, INTENT, Record};
-use crate::{FleetOption, restore};
+use crate::{FleetOption, note, restore};
 
 /// A command that changes the fleet.
 pub struct Recording {
@@ -143,9 +143,7 @@ impl Recording {
         });
         if let Err(error) = confirmed {
             let folder = self.record.folder.display();
-            eprintln!(
-                "Warning: the change is made, but it can't be recorded in {folder}: {error:#}"
-            );
+            note!("Warning: the change is made, but it can't be recorded in {folder}: {error:#}");
         }
     }
 
@@ -157,7 +155,11 @@ impl Recording {
         for intent in &self.interrupted {
             let Ok(mut facts) = intent.read() else { continue };
             let count = facts.len();
-            facts.retain(|fact| !self.changed.contains(&fact.subject()));
+            facts.retain(|fact| match fact.subject() {
+                // A map has its say on every relay.
+                Subject::Network(_) => !self.changed.contains(&Subject::Network(None)),
+                subject => !self.changed.contains(&subject),
+            });
             if facts.iter().all(|fact| is_passed_on(fact, intent.mark)) && facts.len() < count {
                 intent.discard();
             } else if facts.len() < count {

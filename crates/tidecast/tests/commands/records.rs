@@ -346,3 +346,42 @@ fn a_lost_map_of_0_3_takes_every_relay_out() {
     assert!(work.run("restore --fleet fleet").starts_with("Every change"));
     assert!(work.run("network show --fleet fleet").contains("stolen"));
 }
+
+#[test]
+fn an_interrupted_map_that_dropped_a_relay_can_be_set_again() {
+    let (work, _up) = Workdir::with_fleet();
+    fs::write(work.path("map"), format!("{LINKS}{}", relay())).unwrap();
+    work.run("network set --fleet fleet map");
+    fs::write(work.path("map"), LINKS).unwrap();
+    interrupt(&work, "network set --fleet fleet map");
+    assert!(warns_of_interruption(&work));
+    work.run("network set --fleet fleet map");
+    assert!(!warns_of_interruption(&work));
+}
+
+#[test]
+fn a_lost_key_of_two_issuers_gets_its_old_names_in_either_order() {
+    let (work, up) = Workdir::with_fleet();
+    work.tool("openssl", &["genpkey", "-algorithm", "ed25519", "-out", "login.key"]);
+    work.tool("openssl", &["pkey", "-in", "login.key", "-pubout", "-out", "login.pub"]);
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    let add = |admin: &str, issuer: &str| {
+        let told = work.run(&format!(
+            "token-key add --fleet {admin} login.pub --platform {issuer} --issuer {issuer}"
+        ));
+        told.split_whitespace().next_back().unwrap().to_owned()
+    };
+    let [red, blue] = ["red", "blue"].map(|issuer| add("fleet", issuer));
+    work.run(&format!("token-key remove --fleet ana {}", add("ana", "green")));
+
+    let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    assert_eq!(["blue", "red"].map(|issuer| add("fleet", issuer)), [blue, red.clone()]);
+    assert!(!work.run("restore --fleet fleet").contains("add the token key"));
+
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    // A lost removal also finds a key that has come back under another name.
+    assert_eq!(add("fleet", "green"), red);
+    work.refuse("status --fleet fleet", "it has lost changes");
+    work.run("restore --fleet ana");
+    assert!(!work.run("token-key list --fleet fleet").contains("green"));
+}

@@ -26,3 +26,14 @@ fn a_list_is_revoked_from_a_file_and_listed_and_undone() {
     assert_eq!(work.run("unrevoke --fleet fleet --file list"), "Let 110000 consoles back in\n");
     assert_eq!(work.run("revocations --fleet fleet --json"), "[]\n");
 }
+
+#[test]
+fn commands_do_their_work_when_their_remarks_go_to_a_full_disk() {
+    let (work, _up) = Workdir::with_fleet();
+    work.write("patch", 1000);
+    for command in ["publish --fleet fleet patch --name patch", "revoke --fleet fleet thief"] {
+        let full = fs::File::create("/dev/full").unwrap();
+        assert!(work.command(command).stderr(full).output().unwrap().status.success(), "{command}");
+    }
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
