@@ -14,7 +14,7 @@ use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::mtu::Mtu;
 
-use crate::say;
+use crate::{note, say};
 
 const METRICS_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9433);
 
@@ -110,14 +110,12 @@ impl Init {
             say!("  Copy edge-{} to {}", edge.id, edge.console_address.ip())?;
         }
         if fleet.edges().len() == 2 {
-            eprintln!(
-                "Warning: a fleet of 2 edges stops when either does. It takes 3 to outlast one."
-            );
+            note!("Warning: a fleet of 2 edges stops when either does. It takes 3 to outlast one.");
         }
         if spec.provider.narrowest_link_bps.min(spec.provider.backbone_bps)
             < spec.provider.fastest_line_bps
         {
-            eprintln!(
+            note!(
                 "Warning: a shared link is slower than the fastest line, so it will hold those lines back."
             );
         }

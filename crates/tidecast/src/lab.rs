@@ -1,6 +1,6 @@
 //! `tidecast lab`: rehearsals on real processes.
 
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, Write, stderr};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -141,7 +141,7 @@ impl Run {
         };
         let record = if stderr().is_terminal() {
             let record = tidecast_lab::run(&options, Some(&mut show));
-            eprint!("\r\x1b[K");
+            _ = write!(stderr(), "\r\x1b[K");
             record
         } else {
             tidecast_lab::run(&options, None)
@@ -173,7 +173,8 @@ fn report(records: Vec<Record>, out: &Path) -> Result<u8> {
 fn show(progress: Progress) {
     let Progress { consoles, started, members, complete, .. } = progress;
     let seconds = progress.elapsed.as_secs();
-    eprint!(
+    _ = write!(
+        stderr(),
         "\r\x1b[K{seconds} s: {started} of {consoles} started, {members} on channels, {complete} complete"
     );
 }

@@ -2,6 +2,9 @@
 //!
 //! Thousands of lab consoles run this program at once, so nothing is set up before a command asks.
 
+// `eprintln!` panics if its write fails. `note!` does not.
+#![warn(clippy::print_stderr)]
+
 mod advice;
 mod certificates;
 mod check;

@@ -19,7 +19,7 @@ use tidecast_wire::catalogue::Provider;
 use crate::children::{Children, this_program};
 use crate::interrupt::Interrupt;
 use crate::record::Record;
-use crate::say;
+use crate::{note, say};
 
 const TICK: Duration = Duration::from_millis(100);
 const DEFAULT_EDGES: u16 = 3;
@@ -94,7 +94,7 @@ impl Up {
         // An edge that ends stays down, so that failures can be tried out by hand.
         while !interrupt.happened() {
             match children.take_ended() {
-                Some(news) => eprintln!("{news}"),
+                Some(news) => note!("{news}"),
                 None => sleep(TICK),
             }
         }

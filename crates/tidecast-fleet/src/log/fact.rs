@@ -51,7 +51,7 @@ pub struct Ban {
     /// For a release, its time in seconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub until: Option<u64>,
-    /// Where its command began, if that was interrupted and may never have taken effect.
+    /// Where its command began, if that was interrupted and may never have taken effect. See also [`Self::old`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub began: Option<Place>,
 }
@@ -142,12 +142,26 @@ impl Ban {
     pub fn new(mark: u64, until: Option<u64>) -> Self {
         Self { mark, until, began: None }
     }
+
+    /// The ban in a file from before 0.4. A log that had it knew it as [`UNMARKED`], like any other of that time.
+    pub fn old(mark: u64, until: Option<u64>) -> Self {
+        Self { mark, until, began: Some(Place::default()) }
+    }
+
+    /// Whether it is from before 0.4.
+    pub fn is_old(&self) -> bool {
+        self.mark == UNMARKED || self.began == Some(Place::default())
+    }
 }
 
 impl Lifted {
-    /// Whether it names a ban, or began after an interrupted one, which the log would then have refused.
+    /// Whether it names a ban, may do so, or began after an interrupted one, which the log would then have refused.
     pub(super) fn may_follow(&self, ban: &Ban) -> bool {
-        self.undoes.contains(&ban.mark) || ban.began.is_some() && ban.began <= self.began
+        self.undoes.contains(&ban.mark)
+            || match ban.is_old() {
+                true => self.undoes.contains(&UNMARKED),
+                false => ban.began.is_some() && ban.began <= self.began,
+            }
     }
 }
 
@@ -191,7 +205,9 @@ impl Fact {
     /// The same fact, of an intent with this mark that began at `began`.
     pub fn interrupted(self, mark: u64, began: Option<Place>) -> Self {
         match self {
-            Self::Ban(subject, ban) if ban.mark == mark => Self::Ban(subject, Ban { began, ..ban }),
+            Self::Ban(subject, ban) if ban.mark == mark && !ban.is_old() => {
+                Self::Ban(subject, Ban { began, ..ban })
+            }
             other => other.unsure(),
         }
     }

@@ -40,7 +40,7 @@ pub fn quieten_old_lifts(facts: &mut [Fact]) {
         match fact {
             // A release time is the ban of its own reschedule.
             Fact::Ban(Subject::Release(_), _) => {}
-            Fact::Ban(_, Ban { mark: UNMARKED, .. }) => _ = touched_later.insert(subject),
+            Fact::Ban(_, ban) if ban.is_old() => _ = touched_later.insert(subject),
             Fact::Lift(lifted) if !lifted.is_sure && !touched_later.insert(subject) => {
                 lifted.undoes.remove(&UNMARKED);
             }
@@ -55,9 +55,9 @@ impl Change {
     }
 
     /// Nothing says which bans an old record's lift came after, so it cancels none.
-    pub(super) fn parse(text: &str) -> Result<Vec<Fact>> {
+    pub(super) fn parse(text: &str, mark: u64) -> Result<Vec<Fact>> {
         let any = [Ban::new(UNMARKED, None)];
-        let ban = |subject| Fact::ban(subject, UNMARKED);
+        let ban = |subject| Fact::Ban(subject, Ban::old(mark, None));
         let lift = |lift| Fact::lift(lift, &any).unsure();
         Ok(match serde_json::from_str(text)? {
             Self::Facts(facts) => facts,
@@ -65,13 +65,13 @@ impl Change {
             Self::Revoked(list) => list.into_iter().map(Subject::Console).map(ban).collect(),
             Self::Unrevoked(list) => list.into_iter().map(Lift::Unrevoke).map(lift).collect(),
             Self::Listed { name, object, release_at } => {
-                let release =
-                    release_at.map(|time| Fact::release(&name, Some(time), UNMARKED, &any));
-                let listing = lift(Lift::Publish(name, object.parse().map_err(Error::msg)?, None));
-                [listing]
-                    .into_iter()
-                    .chain(release.into_iter().flatten().map(Fact::unsure))
-                    .collect()
+                let object = object.parse().map_err(Error::msg)?;
+                let mut facts = vec![lift(Lift::Publish(name.clone(), object, None))];
+                if let Some(time) = release_at {
+                    facts.push(lift(Lift::Reschedule(name.clone(), time)));
+                    facts.push(Fact::Ban(Subject::Release(name), Ban::old(mark, release_at)));
+                }
+                facts
             }
             Self::Withdrawn(name) => vec![ban(Subject::Title(name))],
             Self::TokenKeysAdded(keys) => {

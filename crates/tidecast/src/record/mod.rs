@@ -70,7 +70,7 @@ impl Record {
         client.hold_unless_marked(&marks(&lost))?;
         for intent in interrupted.iter().filter(|it| !lacking.contains(&it.mark) && !it.is_made()) {
             // If this fails, it is still an intent.
-            self.confirm_what_stands(&intent.path, client).ok();
+            self.confirm_what_stands(&intent.path, intent.mark, client).ok();
         }
         Ok(lost)
     }
@@ -100,8 +100,8 @@ impl Record {
 
     /// Confirms a copy of an intent whose mark is in the log. A revocation takes its mark even if it leaves out
     /// consoles that were let back in after it began, so only those that are revoked now are kept.
-    fn confirm_what_stands(&self, intent: &Path, client: &Client) -> Result<()> {
-        let facts = Change::parse(&read_text(intent)?)?;
+    fn confirm_what_stands(&self, intent: &Path, mark: u64, client: &Client) -> Result<()> {
+        let facts = Change::parse(&read_text(intent)?, mark)?;
         let is_revocation = |fact: &Fact| matches!(fact, Fact::Ban(Subject::Console(_), _));
         let (revocations, mut facts): (Vec<_>, Vec<_>) = facts.into_iter().partition(is_revocation);
         let standings = client.standings(&Vec::from_iter(revocations.iter().map(Fact::subject)))?;
@@ -155,7 +155,7 @@ impl Record {
 
 impl Entry {
     pub fn read(&self) -> Result<Vec<Fact>> {
-        Change::parse(&read_text(&self.path)?)
+        Change::parse(&read_text(&self.path)?, self.mark)
             .with_context(|| format!("{} is not a recorded change", self.path.display()))
     }
 

@@ -135,7 +135,7 @@ impl Recording {
         self.changed.extend(intent.subjects);
         let confirmed = intent.file.and_then(|(path, _lock)| {
             if failure.is_some() {
-                self.record.confirm_what_stands(&path, &self.client)?;
+                self.record.confirm_what_stands(&path, intent.mark, &self.client)?;
                 return Ok(fs::remove_file(path)?);
             }
             fs::rename(&path, path.with_extension(CONFIRMED))?;

@@ -385,3 +385,21 @@ fn a_lost_key_of_two_issuers_gets_its_old_names_in_either_order() {
     work.run("restore --fleet ana");
     assert!(!work.run("token-key list --fleet fleet").contains("green"));
 }
+
+#[test]
+fn a_lift_cancels_no_ban_of_0_3_that_the_fleet_had_not_been_shown() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    let object = work.write("patch", 1000);
+    for (mark, admin, time) in [(1, "fleet", 1), (2, "ana", 32_472_144_000u64)] {
+        let name = format!("{admin}/changes/20260101T000000.000000Z-{mark:016x}.json");
+        let listed =
+            format!(r#"{{"listed":{{"name":"patch","object":"{object}","release_at":{time}}}}}"#);
+        fs::write(work.path(&name), listed).unwrap();
+    }
+    work.run("publish --fleet fleet patch --name patch --release-in 0s");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet --record ana --resume");
+    work.run("publish --fleet fleet patch --name patch");
+    work.refuse("get --fleet fleet patch -o no", "not released");
+}
