@@ -13,3 +13,6 @@ Before, it was set to the earlier bound at every look, so a clock that slowed gr
 **Cost.** In that state a release is late by the clocks' difference, and both edges show a clock fault. If the right edge's machine then restarts too, the only memory left is the wrong one, which looks just like a machine that has booted with a wrong clock.
 
 **Test.** `with_an_edge_down_a_paused_or_slewed_clock_settles_nothing`. Only the tester's two scripts were seen to fail without the fix.
+
+**What failed on the way.** The first fix took the two bounds from two looks at the readings. One that arrived in between could put the later bound first, which panicked in one of 400 runs of a test.
+`readings_that_arrive_meanwhile_never_cross_the_bounds` was written with that fix, and was not run without it.

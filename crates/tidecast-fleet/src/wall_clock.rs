@@ -71,16 +71,17 @@ impl WallClock {
     pub fn bounds(&self, now: Time) -> RangeInclusive<SystemTime> {
         self.own(now);
         let settled = self.settled(now);
-        let mut memories = self.sorted(now, |reading, age| {
-            Some(reading.settled.filter(|_| age <= SILENT_AFTER)? + age)
-        });
-        memories.extend(settled);
-        memories.sort_unstable();
+        // One lock for all of it, so that both bounds come from the same readings.
+        let readings = self.readings.lock().unwrap();
+        let aged = || readings.values().map(|(reading, taken)| (reading, now - *taken));
+        let heard = aged().filter(|(_, age)| *age <= SILENT_AFTER);
+        let memories = sorted(heard.filter_map(|(it, age)| Some(it.settled? + age)).chain(settled));
         let remembered = (!memories.is_empty()).then(|| middle(&memories));
         let clocks = <[_; 2]>::from(remembered.unzip()).map(|memory| {
-            self.sorted(now, |reading, age| {
-                memory.filter(|_| age > SILENT_AFTER).or(Some(reading.own + age))
-            })
+            sorted(
+                aged()
+                    .map(|(it, age)| memory.filter(|_| age > SILENT_AFTER).unwrap_or(it.own + age)),
+            )
         });
         let (mut earlier, mut later) = (middle(&clocks[0]).0, middle(&clocks[1]).1);
         if let Some((first, second)) = remembered.filter(|_| later - earlier >= AGREEMENT) {
@@ -130,19 +131,12 @@ impl WallClock {
         self.hear(self.config.id, WallReading { own, settled: None }, now);
         own
     }
+}
 
-    /// What `time` makes of each edge's reading and its age.
-    fn sorted(
-        &self,
-        now: Time,
-        time: impl Fn(&WallReading, Duration) -> Option<Duration>,
-    ) -> Vec<Duration> {
-        let mut times: Vec<_> = (self.readings.lock().unwrap().values())
-            .filter_map(|(reading, taken)| time(reading, now - *taken))
-            .collect();
-        times.sort_unstable();
-        times
-    }
+fn sorted(times: impl Iterator<Item = Duration>) -> Vec<Duration> {
+    let mut times = Vec::from_iter(times);
+    times.sort_unstable();
+    times
 }
 
 fn middle(sorted: &[Duration]) -> (Duration, Duration) {

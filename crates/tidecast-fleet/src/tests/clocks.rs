@@ -236,3 +236,17 @@ async fn with_an_edge_down_a_paused_or_slewed_clock_settles_nothing() {
         }
     }
 }
+
+#[tokio::test]
+async fn readings_that_arrive_meanwhile_never_cross_the_bounds() {
+    let listener = Listener::new();
+    listener.hear(2, 2, 0);
+    std::thread::scope(|threads| {
+        for days in [0, 1] {
+            let listener = &listener;
+            threads.spawn(move || {
+                assert!((0..100_000).all(|_| listener.hear(1, days, 0).is_sorted()))
+            });
+        }
+    });
+}
