@@ -27,6 +27,8 @@ use crate::lock;
 
 /// The field in which a cache gives its key when it asks about a ticket.
 pub(crate) const CACHE_FIELD: &str = "tidecast-cache";
+/// The field in which the relay's own request for the test chunk has its pass.
+pub(crate) const TEST_FIELD: &str = "tidecast-test";
 const REFUSAL: &[u8; 12] = b"HTTP/1.1 403";
 const SUCCESS: &[u8; 12] = b"HTTP/1.1 200";
 /// The test chunk is small for a cache that is up. For any other, and in one of so many rounds, it is
@@ -46,9 +48,12 @@ impl Caches {
         Self { up: Mutex::default(), passes: rand::random::<[u128; 2]>().map(|it| it.to_string()) }
     }
 
-    /// The test chunk's size, if a request for `layout` with this bearer token is one of its own.
-    pub fn test_bytes(&self, layout: Layout, bearer: &str) -> Option<usize> {
-        let size = self.passes.iter().position(|pass| layout == test_layout() && pass == bearer)?;
+    /// The test chunk's size, if a request for `layout` that has `shown` this is one of its own.
+    pub fn test_bytes(&self, layout: Layout, shown: &[u8]) -> Option<usize> {
+        let size = self
+            .passes
+            .iter()
+            .position(|pass| layout == test_layout() && pass.as_bytes() == shown)?;
         Some(TEST_BYTES[size])
     }
 
@@ -104,7 +109,7 @@ impl Caches {
                 "it answers {status}, so it does not reach this relay or check tickets"
             )));
         }
-        let pass = format!("Authorization: Bearer {}\r\n", self.passes[size]);
+        let pass = format!("{TEST_FIELD}: {}\r\n", self.passes[size]);
         match timeout_at(deadline, ask(&cache, &pass)).await {
             Ok(Ok((status, bytes))) if status == *SUCCESS && bytes >= TEST_BYTES[size] => Ok(()),
             Ok(_) => {

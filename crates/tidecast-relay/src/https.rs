@@ -20,7 +20,7 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::relay::Ticket;
 use tidecast_wire::time::Time;
 
-use crate::caches::{CACHE_FIELD, Caches};
+use crate::caches::{CACHE_FIELD, Caches, TEST_FIELD};
 
 /// What is read at once. It is still in the processor's cache when it is encrypted.
 const PIECE_BYTES: usize = 64 << 10;
@@ -49,13 +49,15 @@ impl Chunks {
         if request.method() != Method::GET {
             return Err(StatusCode::METHOD_NOT_ALLOWED);
         }
-        let bearer = request.headers().typed_get::<Authorization<Bearer>>();
-        let bearer = bearer.ok_or(StatusCode::FORBIDDEN)?;
         let (Resource::Check(layout) | Resource::Chunk(Chunk { layout, .. })) = resource;
-        if let Some(bytes) = self.caches.test_bytes(layout, bearer.token()) {
+        if let Some(pass) = request.headers().get(TEST_FIELD)
+            && let Some(bytes) = self.caches.test_bytes(layout, pass.as_bytes())
+        {
             return Ok(zeros(if matches!(resource, Resource::Chunk(_)) { bytes } else { 0 }));
         }
-        let ticket = Ticket::from_bearer(bearer.token()).ok_or(StatusCode::FORBIDDEN)?;
+        let bearer = request.headers().typed_get::<Authorization<Bearer>>();
+        let ticket =
+            bearer.and_then(|it| Ticket::from_bearer(it.token())).ok_or(StatusCode::FORBIDDEN)?;
         match resource {
             Resource::Check(layout) => {
                 let until = self.holders.check(now(), &ticket, &layout).map_err(status_of)?;
