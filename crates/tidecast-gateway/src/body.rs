@@ -117,6 +117,8 @@ pub(crate) struct Writer {
     began: Instant,
     /// When it may first ask for a block to drip.
     wanted_from: Instant,
+    /// If it is a slice, when that has waited long enough.
+    slice_due: Option<Instant>,
     last_sent: Instant,
 }
 
@@ -142,6 +144,8 @@ impl Writer {
         let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
         let wanted_from =
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
+        let most = SLICE_BYTES.min(object.layout.length() - 1);
+        let is_slice = matches!(&ranges[..], [one] if one.end - one.start <= most);
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
         let writer = Self {
             gateway,
@@ -157,6 +161,7 @@ impl Writer {
             is_scan,
             began: now,
             wanted_from,
+            slice_due: is_slice.then_some(asked + SLICE_WAIT),
             last_sent,
         };
         (writer, Body::Stream(body))
@@ -187,9 +192,6 @@ impl Writer {
     }
 
     pub async fn write(mut self, pieces: Vec<Piece>) -> Result<(), Cut> {
-        let length = self.layout.length();
-        let is_slice =
-            matches!(&pieces[..], [one] if one.len() <= SLICE_BYTES && one.len() < length);
         for piece in pieces {
             match piece {
                 Piece::Text(text) => {
@@ -197,15 +199,14 @@ impl Writer {
                     self.send(room, text.into());
                 }
                 Piece::Object(range) if range.is_empty() => {}
-                Piece::Object(_) => self.write_range(is_slice).await?,
+                Piece::Object(_) => self.write_range().await?,
             }
         }
         Ok(())
     }
 
     /// Writes the first range of `self.rest`.
-    async fn write_range(&mut self, is_slice: bool) -> Result<(), Cut> {
-        let began = Instant::now();
+    async fn write_range(&mut self) -> Result<(), Cut> {
         while let Some(rest) = self.rest.front().cloned().filter(|rest| !rest.is_empty()) {
             let room = self.room().await?;
             let State { reader, hindrance, failure, .. } =
@@ -213,10 +214,6 @@ impl Writer {
             let proven_to = proven_until(&reader, rest.start);
             let ahead = proven_to.min(rest.end) - rest.start;
             let (now, next_drip) = (Instant::now(), self.last_sent + DRIP_INTERVAL);
-            let is_overdue = is_slice && proven_to < rest.end && now - began >= SLICE_WAIT;
-            if is_overdue && !self.is_hurried {
-                self.is_hurried = self.lease.object().demand().may_hurry_slice(SLICE_WAIT);
-            }
             let held = self.state_need(reader.as_ref());
             let length = match () {
                 () if proven_to >= rest.end || failure.is_some() => ahead,
@@ -263,6 +260,13 @@ impl Writer {
             }
             return 0;
         };
+        if self.slice_due.is_some_and(|due| now >= due)
+            && !self.is_hurried
+            && self.lease.object().demand().may_hurry_slice(SLICE_WAIT)
+        {
+            tracing::debug!(start = first.start, "fetching a slice that has waited");
+            self.is_hurried = true;
+        }
         let lacking: u64 = gaps.iter().map(|gap| gap.end - gap.start).sum();
         let ahead = if gap(next).is_empty() { u64::MAX } else { first.start - next.start };
         let may_try = lacking >= SHORTEST_TRIED && ahead <= RESERVE && !self.is_hurried;

@@ -10,7 +10,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
 use serde_json::json;
 use tidecast_gateway::MAX_CONNECTIONS;
 
@@ -402,6 +402,17 @@ fn a_caches_slices_end_long_before_channels_would_bring_them() {
         assert!(slice.body == bytes[start..][..1 << 20]);
     }
     assert!(gateway.metric("multicast_bytes_total") < 50_000_000);
+}
+
+#[test]
+fn a_slices_wait_for_its_first_byte_counts_toward_its_wait_for_channels() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 60_000_000);
+    let mut gateway = Gateway::start(&work, "--max-rate 8Mbit --log tidecast_gateway=debug");
+    let _on_channels = gateway.begin("patch", &[]);
+    up.children()[1..].iter().for_each(|edge| kill_process(*edge, Signal::KILL).unwrap());
+    assert_ne!(gateway.request("patch", &["-r", "40000000-41000000"]).status, 206);
+    gateway.process.wait_to_print("fetching a slice that has waited");
 }
 
 #[test]
