@@ -60,10 +60,11 @@ impl Problem {
     /// What holds a download up, if the event tells of that.
     pub fn of_event(event: &Event) -> Option<Self> {
         match event {
-            // The download has another token to try.
-            Event::Refused { retry_after: Some(Duration::ZERO), .. } => None,
-            Event::Refused { reason, .. } => {
-                Some(Self::Refused(reason.unwrap_or(Refusal::Overloaded)))
+            Event::Refused { reason, retry_after } => {
+                let problem = Self::Refused(reason.unwrap_or(Refusal::Overloaded));
+                let has_another_token =
+                    problem.is_about_the_token() && *retry_after == Some(Duration::ZERO);
+                (!has_another_token).then_some(problem)
             }
             // These are the gateway's own doing, and pass.
             Event::Waiting(Wait::Turn | Wait::Storage) => None,
@@ -148,5 +149,19 @@ impl From<Error> for Problem {
             Error::Untrusted(_) | Error::Incompatible => Self::Fleet(error.to_string()),
             _ => Self::Local(error.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_full_edge_counts_even_if_it_names_no_time() {
+        let status = |reason| {
+            let event = Event::Refused { reason: Some(reason), retry_after: Some(Duration::ZERO) };
+            Problem::of_event(&event).map(|problem| problem.status().as_u16())
+        };
+        assert_eq!([Refusal::Overloaded, Refusal::BadToken].map(status), [Some(503), None]);
     }
 }

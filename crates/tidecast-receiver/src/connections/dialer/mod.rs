@@ -338,6 +338,10 @@ impl Dialer {
     /// only just ended its rest.
     pub fn finding(&self, now: Time) -> Option<Wait> {
         let search = self.search.as_ref().filter(|_| now >= self.resting_until + 2 * FIRST_GAP)?;
+        // By then a console that queues has asked again the edge that last said it was full.
+        if self.is_queueing && now < search.asks_from + PATIENCE {
+            return None;
+        }
         let foreign = self.edges.len() - self.usable().count();
         Some(if self.edges.is_empty() {
             Wait::NoAddress

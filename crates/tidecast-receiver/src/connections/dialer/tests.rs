@@ -186,6 +186,16 @@ fn a_named_retry_time_is_kept() {
 }
 
 #[test]
+fn a_full_edge_is_not_called_silent_while_its_console_rests() {
+    let (mut dialer, start) = (Dialer::new(&[address(1)], 1), Time::default());
+    dialer.crowded_out();
+    dialer.set_need(start, Some(Need::Connection));
+    let rest = dialer.answered(start, address(1), Availability::Full(Duration::ZERO)).unwrap();
+    let found = [rest, rest + PATIENCE].map(|after| dialer.finding(start + after));
+    assert_eq!(found, [None, Some(Wait::NoAnswer { foreign: 0 })]);
+}
+
+#[test]
 fn edges_are_not_called_silent_before_they_have_had_time_to_answer() {
     let (mut dialer, at) = (Dialer::new(&[address(1)], 1), |ms| Time(Duration::from_millis(ms)));
     dialer.rebuffed(at(0), Some(Duration::from_secs(5)));
