@@ -260,7 +260,7 @@ impl Client {
     /// Has a new client show these in place of its config's token, and take up each that is added.
     /// Until an edge has said how long one has left, it warns of expiry by `guess_life`.
     pub fn share_tokens(&mut self, tokens: Tokens, guess_life: GuessLife) {
-        (self.download.token.tokens, self.download.token.guess_life) = (tokens, guess_life);
+        self.download.share_tokens(tokens, guess_life);
     }
 
     /// Puts out [`Event::TokenExpiring`] if that is due, and returns when it will be. It is for a

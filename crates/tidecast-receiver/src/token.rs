@@ -7,6 +7,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use tidecast_wire::ids::Name;
 use tidecast_wire::message::{MAX_TOKEN_LEN, Message, Request};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -18,6 +19,7 @@ use crate::outbox::{Command, Outbox};
 /// How long a download whose token was refused waits for another, without dialling any edge.
 pub const RENEWAL_WAIT: Duration = Duration::from_secs(30);
 const KEPT: usize = 8;
+const KEPT_TITLES: usize = 1024;
 /// An edge refuses a console that renews more often.
 const RENEWAL_GAP: Duration = Duration::from_secs(1);
 /// Warnings are this far apart, or half of what the token has left, so that an application which
@@ -34,7 +36,11 @@ pub(crate) type GuessLife = fn(&str) -> Option<Duration>;
 
 /// The tokens that downloads may show. Clones are the same tokens.
 #[derive(Clone, Default)]
-pub struct Tokens(Arc<Mutex<Vec<Held>>>);
+pub struct Tokens {
+    latest: Arc<Mutex<Vec<Held>>>,
+    /// The last that was accepted for each title, oldest first. A newer one may be only for others.
+    by_title: Arc<Mutex<Vec<(Name, Held)>>>,
+}
 
 #[derive(Clone)]
 struct Held {
@@ -50,7 +56,9 @@ struct Held {
 /// One download's use of the [`Tokens`].
 pub(crate) struct Token {
     pub tokens: Tokens,
-    pub guess_life: GuessLife,
+    /// Its title, if it shares them with other downloads.
+    title: Option<Name>,
+    guess_life: GuessLife,
     /// The number of the last token that no edge had judged, from when its guess counts, and that expiry.
     guess: Option<(u64, Time, Option<Time>)>,
     /// The last that was accepted for this download. Another title's may not be for this one.
@@ -110,7 +118,11 @@ impl Tokens {
     }
 
     fn held(&self) -> MutexGuard<'_, Vec<Held>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.latest.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn by_title(&self) -> MutexGuard<'_, Vec<(Name, Held)>> {
+        self.by_title.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -122,6 +134,7 @@ impl Token {
             tokens: Tokens::new(text),
             guess_life: |_| None,
             guess: None,
+            title: None,
             accepted,
             refused,
             shown,
@@ -130,6 +143,13 @@ impl Token {
             warned,
             awaited,
         }
+    }
+
+    /// Goes on with `tokens`, and with the one that an earlier download of `title` had accepted.
+    pub fn share(&mut self, now: Time, title: &Name, tokens: Tokens, guess_life: GuessLife) {
+        let earlier = tokens.by_title().iter().find(|it| it.0 == *title).map(|it| it.1.clone());
+        self.accepted = earlier.filter(|held| held.expires > Some(now));
+        (self.tokens, self.title, self.guess_life) = (tokens, Some(title.clone()), guess_life);
     }
 
     pub fn for_hello(&mut self, now: Time) -> String {
@@ -217,6 +237,14 @@ impl Token {
         (shown.expires, shown.is_doubted, self.is_renewed) =
             (Some(now + left.min(LONGEST_LIFE)), false, false);
         self.tokens.note(shown);
+        if let Some(title) = &self.title {
+            let mut by_title = self.tokens.by_title();
+            by_title.retain(|(other, _)| other != title);
+            by_title.push((title.clone(), shown.clone()));
+            if by_title.len() > KEPT_TITLES {
+                by_title.remove(0);
+            }
+        }
         self.refused.retain(|(number, _)| *number > shown.number);
         self.accepted = Some(shown.clone());
     }
@@ -377,6 +405,24 @@ mod tests {
         assert_eq!(accept(&mut another_download(&token), 0, 3600), "other");
         assert_eq!(refuse(&mut token, NotEntitled), ("other".into(), AT_ONCE));
         assert_eq!(token.for_hello(at(0)), "both");
+    }
+
+    #[test]
+    fn a_titles_next_download_has_its_token_until_that_expires() {
+        let tokens = Tokens::default();
+        let download = |second, title: &str| {
+            let mut token = Token::new("");
+            token.share(at(second), &title.parse().unwrap(), tokens.clone(), |_| None);
+            token
+        };
+        for title in (0..20).map(|number| number.to_string()) {
+            tokens.renew(&title);
+            accept(&mut download(0, &title), 0, 100);
+        }
+        let mut again = download(99, "0");
+        assert_eq!(refuse(&mut again, NotEntitled), ("19".into(), AT_ONCE));
+        assert_eq!(again.for_hello(at(99)), "0");
+        assert_eq!(refuse(&mut download(100, "0"), NotEntitled).1, Some(RENEWAL_WAIT));
     }
 
     #[test]

@@ -6,12 +6,17 @@ use tidecast_wire::time::Time;
 
 use super::DownloadState;
 use crate::outbox::Failure;
+use crate::token::{GuessLife, Tokens};
 
 impl DownloadState {
     /// Replaces the token.
     pub fn renew_token(&mut self, now: Time, token: &str) {
         self.token.tokens.renew(token);
         self.follow_token(now);
+    }
+
+    pub(crate) fn share_tokens(&mut self, tokens: Tokens, guess_life: GuessLife) {
+        self.token.share(self.started, &self.settings.name, tokens, guess_life);
     }
 
     pub(super) fn follow_token(&mut self, now: Time) {

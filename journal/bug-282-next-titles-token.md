@@ -1,0 +1,13 @@
+# Bug 282: The next title's token cut a gateway's response
+
+Found by the third tester of the clients and connectors.
+
+**How it showed.** A launcher had a token for each title. It began one title, wrote the second's token and fetched that. The first response was then cut with 403, though its token had 30 days left.
+
+**Cause.** An accepted token replaces all before it. A download kept its own, but each of the gateway's questions is a new download, and began with none.
+
+**Fix.** The shared `Tokens` keep the last accepted token of each title, for up to 1,024 titles, and a new download begins with its title's. The case passes.
+
+**Cost.** Writing a narrower token to the file does not take away a title that the gateway has served. Its old token's expiry, a revocation or a restart does.
+
+**Test.** `a_titles_next_download_has_its_token_until_that_expires`. It uses a new function, so it was not run on the old code.
