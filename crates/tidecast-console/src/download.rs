@@ -46,6 +46,7 @@ pub struct Download {
     control: Control,
     line: Line,
     expected: Option<ObjectId>,
+    first_edge: Option<SocketAddr>,
     reveal_channel_keys: bool,
     sockets: &'static dyn Sockets,
     on_one_thread: bool,
@@ -117,6 +118,7 @@ impl Download {
             control,
             line: Line::of_process(),
             expected: None,
+            first_edge: None,
             reveal_channel_keys: false,
             sockets: &KernelSockets,
             on_one_thread: false,
@@ -128,6 +130,11 @@ impl Download {
     /// BLAKE3 hash. Without it, the console takes its edge's word for what the name stands for.
     pub fn expect_hash(self, hash: ObjectId) -> Self {
         Self { expected: Some(hash), ..self }
+    }
+
+    /// Dials `edge` before the profile's others, which it takes in a random order.
+    pub fn dialling_first(self, edge: Option<SocketAddr>) -> Self {
+        Self { first_edge: edge, ..self }
     }
 
     /// Takes turns with the downloads on `line`, instead of with all others of this process.
@@ -291,7 +298,7 @@ impl Download {
         Config {
             tls: profile.tls(),
             server_name: FLEET_SERVER_NAME.to_owned(),
-            edges: Vec::new(),
+            edges: Vec::from_iter(self.first_edge),
             token: token.clone(),
             name: name.clone(),
             multicast: self.settings.uses_channels,

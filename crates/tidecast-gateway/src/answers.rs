@@ -28,7 +28,7 @@ const SILENCE: Duration = Duration::from_secs(7);
 /// time may have ended meanwhile, so a silence after that is another outage.
 const UNWATCHED: (Duration, Duration) = (Duration::from_secs(2), SILENCE.saturating_add(FRESH));
 /// How long a question may wait to connect, after the answer before it has stopped being fresh.
-const QUEUEING: Duration = Duration::from_secs(4);
+pub(crate) const QUEUEING: Duration = Duration::from_secs(4);
 const MAX_NAMES: usize = 4096;
 
 #[derive(Default)]

@@ -13,7 +13,7 @@ const KEPT_EDGES: usize = 8;
 pub struct Fleet {
     profile: ConsoleProfile,
     /// The edges that it last reached, latest last, so that no download waits for a slow name server.
-    reached: Mutex<Vec<EdgeAddress>>,
+    reached: Mutex<Vec<SocketAddr>>,
     pub(crate) tokens: Tokens,
     sockets: &'static dyn Sockets,
 }
@@ -24,18 +24,25 @@ impl Fleet {
         Self { profile, reached: Mutex::default(), tokens: Tokens::new(&token), sockets }
     }
 
-    pub(crate) fn note_edge(&self, address: SocketAddr) {
-        let (edge, mut reached) = (EdgeAddress::Ip(address), lock(&self.reached));
+    pub(crate) fn note_edge(&self, edge: SocketAddr) {
+        let mut reached = lock(&self.reached);
         reached.retain(|other| *other != edge);
-        reached.extend((!self.profile.edges.contains(&edge)).then_some(edge));
+        reached.push(edge);
         if reached.len() > KEPT_EDGES {
             reached.remove(0);
         }
     }
 
+    /// Questions wait for each other, so they can't each spend time on finding that an edge is dead.
+    pub(crate) fn question(&self, name: &Name) -> Download {
+        let last = lock(&self.reached).last().copied();
+        self.download(name, true).on_one_thread().dialling_first(last)
+    }
+
     pub(crate) fn download(&self, name: &Name, multicast: bool) -> Download {
         let mut profile = self.profile.clone();
-        profile.edges.extend(lock(&self.reached).iter().cloned());
+        let reached = lock(&self.reached).clone().into_iter().map(EdgeAddress::Ip);
+        profile.edges.extend(reached.filter(|edge| !self.profile.edges.contains(edge)));
         let options = Options { profile, token: String::new(), name: name.clone(), multicast };
         Download::new(options).sharing_tokens(&self.tokens).with_sockets(self.sockets)
     }

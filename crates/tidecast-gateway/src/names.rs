@@ -2,7 +2,7 @@
 //!
 //! A name has at most one question, which runs in the background for as long as someone needs its
 //! answer. So no request cancels it, and the fleet is not asked about a name that nobody reads.
-//! A few are put at a time, and those that a running response depends on go first.
+//! A few are put at a time, and those that a running response depends on go first once they have waited.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -17,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use crate::answers::PATIENCE;
-use crate::answers::{Answers, Service, Standing};
+use crate::answers::{Answers, QUEUEING, Service, Standing};
 use crate::problem::Problem;
 use crate::{Fleet, lock};
 
@@ -158,14 +158,15 @@ impl Names {
         standing
     }
 
-    /// Puts the next question, if there is room. One whose request has given up goes last.
+    /// Puts the next question, if there is room.
     fn start_next(self: &Arc<Self>, questions: &mut HashMap<Name, Question>) {
         let now = now();
         questions.retain(|_, it| it.is_running || now - it.needed < UNNEEDED);
-        let rank = |it: &Question| (!it.is_urgent, now - it.needed > 4 * TICK, it.queued);
         if questions.values().filter(|it| it.is_running).count() < AT_ONCE
-            && let Some((name, next)) =
-                questions.iter_mut().filter(|(_, it)| !it.is_running).min_by_key(|(_, it)| rank(it))
+            && let Some((name, next)) = questions
+                .iter_mut()
+                .filter(|(_, it)| !it.is_running)
+                .min_by_key(|(_, it)| it.rank(now))
         {
             next.is_running = true;
             tokio::spawn(self.clone().ask(name.clone(), next.queued));
@@ -203,7 +204,7 @@ impl Names {
     /// `None` if it was given up.
     async fn look_up(self: &Arc<Self>, name: &Name) -> Option<Result<Layout, Problem>> {
         let is_needed = |question: &mut Question| now() - question.needed < UNNEEDED;
-        let download = self.fleet.download(name, true).on_one_thread();
+        let download = self.fleet.question(name);
         let (control, (done, mut outcome)) = (download.control(), oneshot::channel());
         control.set_priority(i32::MAX);
         self.question(name, |it| (it.asked, it.hindrance) = (now(), None));
@@ -275,6 +276,13 @@ impl Names {
 }
 
 impl Question {
+    /// The lowest goes first, and one whose request has given up goes last. A running response has
+    /// some seconds to spare, so it keeps new requests out only when there are too many.
+    fn rank(&self, now: Time) -> (bool, bool, Time) {
+        let is_pressed = self.is_urgent && now - self.queued >= QUEUEING;
+        (!is_pressed, !self.is_urgent && now - self.needed > 4 * TICK, self.queued)
+    }
+
     fn connected(&mut self) {
         self.asked = now();
         self.hindrance.take_if(|(problem, _)| matches!(problem, Problem::Unreachable(_)));

@@ -88,6 +88,19 @@ fn a_burst_of_unknown_names_cuts_no_running_response() {
 }
 
 #[test]
+fn questions_go_to_the_edge_that_last_answered_and_not_to_one_that_may_be_dead() {
+    let (work, _up) = Workdir::with_fleet();
+    let gateway = Gateway::start(&work, "--log tidecast_receiver=debug");
+    (0..20).for_each(|number| assert_eq!(gateway.status(&format!("absent-{number}")), 404));
+    let log = gateway.process.printed();
+    let edges = log.lines().filter_map(|line| Some(line.split_once("connected to an edge")?.1));
+    let edges = Vec::from_iter(edges);
+    // At random, two of three would differ from the one before.
+    let changes = edges.windows(2).filter(|pair| pair[0] != pair[1]).count();
+    assert!(edges.len() >= 20 && changes < edges.len() / 3, "{edges:?}");
+}
+
+#[test]
 fn a_request_after_an_outage_is_not_refused_for_it() {
     let (work, up) = Workdir::with_fleet();
     work.publish("patch", 100_000_000);
