@@ -7,3 +7,6 @@ The first fix was `restore --record DIR`, which takes another folder's record un
 The same tester's lead on `certificate revoke --superseded` was right by the code: a revoked or expired certificate counted as a newer one, so an admin's only good one could go. It no longer does.
 
 Test: `records::the_newest_bans_of_every_admin_stand_and_advice_is_repeated_until_it_is_followed`.
+
+The tester of the operator's tools read that `--superseded` copied nothing, though a named admin's new certificate may be in a new folder. It now copies the bans too.
+Test: `records::the_bans_of_a_folder_that_was_replaced_outlast_its_certificate`.

@@ -16,7 +16,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{AdminConnection, Fleet, FleetStatus, Service, admin_connect, rpc};
 use tidecast_net::{Network, now};
-use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Roster};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
@@ -63,7 +63,8 @@ async fn main() -> Result<()> {
 
 async fn edge(config: EdgeConfig) -> Result<()> {
     let (fleet, mut inbox) = Fleet::start(&config).await?;
-    fleet.hear_owner(&config.peers);
+    let next_edge_id = EdgeId(config.peers.len() as u16);
+    fleet.hear_owner(Roster { edges: config.peers.clone(), former: Vec::new(), next_edge_id });
     let heard = Arc::new(Mutex::new(Heard::default()));
     let mut beat = tokio::time::interval(Duration::from_millis(100));
     loop {

@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
-use tidecast_trust::{Certificate, Credentials, EdgeConfig, KeyAndCertificate, Peer, console_id};
+use tidecast_trust::{
+    Certificate, Credentials, EdgeConfig, KeyAndCertificate, Peer, Roster, console_id,
+};
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::network_map::NetworkMap;
@@ -247,9 +249,8 @@ impl Fleet {
     }
 
     /// Takes note of the edges in the fleet's own folder. Edges whose disks are all empty, or may all be old, wait for this.
-    pub fn hear_owner(&self, edges: &[Peer]) {
-        let edges = edges.iter().map(|edge| (edge.id, edge.peer_address));
-        *self.node.owners_edges.lock().unwrap() = Some(edges.collect());
+    pub fn hear_owner(&self, roster: Roster) {
+        *self.node.owners_edges.lock().unwrap() = Some(roster);
     }
 
     /// Lets an edge join. It enters the catalogue once it is up and has the log.

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use openraft::rt::WatchReceiver;
 use openraft::{Raft, RaftMetrics, ServerState};
 use tidecast_trust::Certificate;
+use tidecast_trust::Roster;
 use tidecast_wire::ids::{ConsoleId, EdgeId};
 use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::Time;
@@ -22,7 +23,6 @@ use crate::log::store::LogStore;
 use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types};
 use crate::log::witness_file::WitnessFile;
 use crate::recovery::gate::Gate;
-use crate::recovery::survey::EdgeList;
 use crate::recovery::wait::Wait;
 use crate::transport::mesh::Mesh;
 
@@ -33,7 +33,7 @@ pub struct Node {
     /// Its config knows of no edge with this ID or a higher one, unless it lists that edge.
     pub next_edge_id: Option<EdgeId>,
     /// The edges that the fleet's own folder listed when it last called, if it has since this edge started.
-    pub owners_edges: Mutex<Option<EdgeList>>,
+    pub owners_edges: Mutex<Option<Roster>>,
     pub raft: Raft<Types, StateMachine>,
     pub store: LogStore,
     pub log_file: PathBuf,

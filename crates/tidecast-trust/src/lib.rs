@@ -31,6 +31,7 @@ pub use credentials::Credentials;
 pub use edge_config::{EdgeConfig, Peer};
 pub use error::Error;
 pub use files::{parse_toml, read_text, read_toml, write_private};
+pub use fleet_dir::roster::Roster;
 pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec};
 pub use identity::console_id;
 pub use map_file::{parse_map, spell_map, spell_relay};

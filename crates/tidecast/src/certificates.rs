@@ -296,9 +296,12 @@ impl Revoke {
                 holder.map_or("a holder that this folder doesn't know", |l| &l.certificate.holder);
             say!("Revoked the certificate {serial} of {holder}")?;
         }
-        let is_admins_last =
-            |it: &Listed| edge_of(&it.certificate).is_none() && it.state != State::Superseded;
-        if chosen().any(is_admins_last)
+        // A named admin's newer certificate may be in another folder than the record.
+        let strands_a_record = |it: &Listed| {
+            edge_of(&it.certificate).is_none()
+                && (it.state != State::Superseded || it.certificate.holder != Role::Admin.name())
+        };
+        if chosen().any(strands_a_record)
             || serials.iter().any(|it| chosen().all(|known| known.certificate.serial != *it))
         {
             self.fleet.record().take_over(&client).context(

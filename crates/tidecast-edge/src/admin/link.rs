@@ -37,7 +37,7 @@ impl Link {
         within(EDGE_WAIT, async {
             let link = Self(admin_connect(fleet, edge).await.map_err(failure)?);
             // Any command may be a new fleet's first. If this fails, so does the call that follows it.
-            link.start(&Request::Edges { edges: fleet.edges().to_vec() }).await.ok();
+            link.start(&Request::Edges { roster: fleet.roster() }).await.ok();
             Ok(link)
         })
         .await

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_fleet::{
     Advice, Fact, HoldReason, Place, Position, Revocation, Stamp, Standing, Subject,
 };
-use tidecast_trust::{KeyAndCertificate, Peer};
+use tidecast_trust::{KeyAndCertificate, Peer, Roster};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
@@ -28,7 +28,7 @@ pub(super) enum Request {
     /// [`Done`], if the edge is current, and in touch with a leader.
     Ready {},
     /// [`Done`]. These are the edges in the caller's folder. Edges that can't tell from their disks wait for this.
-    Edges { edges: Vec<Peer> },
+    Edges { roster: Roster },
     /// [`Report`].
     Report {
         /// Whether to list the links too.

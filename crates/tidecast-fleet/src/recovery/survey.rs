@@ -1,10 +1,10 @@
 //! Deciding whether a survey has found everything that a restarted edge can have forgotten.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidecast_trust::Roster;
 use tidecast_wire::ids::EdgeId;
 
 use crate::log::command::HoldReason;
@@ -34,11 +34,8 @@ pub struct Report {
     /// The fence of its floor, while it recovers.
     pub fence: Option<u64>,
     /// What it has heard from the fleet's own folder.
-    pub owners_edges: Option<EdgeList>,
+    pub owners_edges: Option<Roster>,
 }
-
-/// Edges, with their peer addresses.
-pub type EdgeList = BTreeMap<EdgeId, SocketAddr>;
 
 /// The highest vote and log that a survey found.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -162,7 +159,7 @@ pub fn may_be_outgrown(reports: &[Report]) -> bool {
 }
 
 /// The edges in the fleet's own folder, if it has called any of these.
-pub fn owners_edges(reports: &[Report]) -> Option<&EdgeList> {
+pub fn owners_edges(reports: &[Report]) -> Option<&Roster> {
     reports.iter().find_map(|report| report.owners_edges.as_ref())
 }
 

@@ -27,7 +27,8 @@ const LISTEN_AT_LEAST: Duration = Duration::from_millis(500);
 
 /// Whether the fleet's own folder lists the same edges as the config.
 pub fn is_allowed(node: &Node, reports: &[Report]) -> bool {
-    owners_edges(reports).is_some_and(|edges| edges.keys().eq(node.configured.keys()))
+    owners_edges(reports)
+        .is_some_and(|roster| roster.edges.iter().map(|it| &it.id).eq(node.configured.keys()))
 }
 
 pub async fn found(node: Arc<Node>) -> Result<(), Unavailable> {
@@ -44,12 +45,15 @@ pub async fn found(node: Arc<Node>) -> Result<(), Unavailable> {
             .collect();
         // A call records the caller's fleet. If the caller is still there, a survey soon finds its log.
         let was_called = node.store.contents().fleet.is_some_and(|fleet| fleet != node.id.disk);
+        // So it does that of an edge that has left, once it has been dialled.
+        let may_find_log =
+            was_called || owners_edges(&reports).is_some_and(|it| !it.former.is_empty());
         if members.len() < node.configured.len()
             || reports.iter().any(|report| report.last.is_some())
             || !is_allowed(&node, &reports)
         {
             last_hindered = Instant::now();
-        } else if !was_called || last_hindered.elapsed() >= LISTEN_FIRST {
+        } else if !may_find_log || last_hindered.elapsed() >= LISTEN_FIRST {
             tracing::info!(edges = members.len(), "founding a new fleet");
             node.store.write(Write::Fleet(node.id.disk)).await.map_err(stopped)?;
             node.raft.initialize(members).await.map_err(stopped)?;

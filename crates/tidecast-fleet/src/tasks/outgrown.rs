@@ -10,16 +10,19 @@ use openraft::raft::AppendEntriesRequest;
 use tidecast_wire::ids::EdgeId;
 
 use crate::log::command::{Command, HoldReason};
-use crate::log::types::{DiskId, Entry, LogId, Membership, NOBODY, NodeId, Vote};
+use crate::log::types::{Addresses, DiskId, Entry, LogId, Membership, NOBODY, NodeId, Vote};
 use crate::node::Node;
-use crate::recovery::survey::{Report, draw_fence, newest};
+use crate::recovery::survey::{Report, draw_fence, newest, owners_edges};
 
-/// Whether the config shows that every absent edge has left the fleet, so that they can't be one of their own.
+/// Whether the config or the fleet's folder shows that every absent edge has left, so that they can't be a fleet of their own.
 ///
 /// IDs only rise. A config that lacks an edge and knows of no higher one may just be from before that was added.
-pub fn only_lacks_replaced(node: &Node, absent: &[EdgeId]) -> bool {
+pub fn only_lacks_replaced(node: &Node, reports: &[Report], absent: &[EdgeId]) -> bool {
     let highest = node.configured.keys().next_back().max(node.next_edge_id.as_ref());
-    absent.iter().all(|edge| !node.configured.contains_key(edge) && Some(edge) < highest)
+    absent.iter().all(|edge| {
+        !node.configured.contains_key(edge) && Some(edge) < highest
+            || owners_edges(reports).is_some_and(|roster| roster.has_left(*edge))
+    })
 }
 
 /// If this edge is the one to do it, holds the fleet and becomes its only voter, with the other edges joining.
@@ -29,7 +32,7 @@ pub async fn take_over(node: &Node, reports: &[Report], ever_had: &BTreeSet<Edge
     longest.map(|report| report.id).min().filter(|first| *first == node.id)?;
 
     let mut members = BTreeMap::new();
-    for (&edge, addresses) in &node.configured {
+    for (&edge, addresses) in &present_edges(node, reports) {
         let answered = reports.iter().map(|report| report.id).find(|id| id.edge == edge);
         let was_removed =
             ever_had.contains(&edge) && membership.nodes().all(|(member, _)| member.edge != edge);
@@ -51,4 +54,14 @@ pub async fn take_over(node: &Node, reports: &[Report], ever_had: &BTreeSet<Edge
     );
     let request = AppendEntriesRequest { vote, prev_log_id: *last, entries, leader_commit: None };
     node.raft.append_entries(request).await.ok().map(drop)
+}
+
+/// This edge and the fleet's others. The config of one that has left is as old as its log.
+fn present_edges(node: &Node, reports: &[Report]) -> BTreeMap<EdgeId, Addresses> {
+    let mut edges = node.configured.clone();
+    if let Some(roster) = owners_edges(reports) {
+        edges.retain(|edge, _| *edge == node.id.edge || !roster.has_left(*edge));
+        roster.edges.iter().for_each(|peer| _ = edges.entry(peer.id).or_insert(peer.into()));
+    }
+    edges
 }

@@ -49,7 +49,10 @@ pub async fn rejoin(node: Arc<Node>) {
         let needs_owner = may_be_outgrown(&reports);
         let listed = owners_edges(&reports).filter(|_| needs_owner).cloned();
         let mut known = Vec::from_iter(node.configured.keys().copied());
-        for (&edge, &address) in listed.iter().flatten().filter(|(e, _)| !ever_had.contains(e)) {
+        let peers = listed.iter().flat_map(|roster| &roster.edges);
+        for (edge, address) in
+            peers.map(|it| (it.id, it.peer_address)).filter(|(e, _)| !ever_had.contains(e))
+        {
             known.push(edge);
             if !node.mesh.includes(edge) {
                 node.mesh.include([(edge, address)]);
@@ -65,7 +68,7 @@ pub async fn rejoin(node: Arc<Node>) {
         let wait = match verdict {
             Verdict::Certain => None,
             _ if has_no_log => Some(Wait::Founding(absent)),
-            Verdict::NoMajority if outgrown::only_lacks_replaced(&node, &absent) => {
+            Verdict::NoMajority if outgrown::only_lacks_replaced(&node, &reports, &absent) => {
                 if absent.iter().all(|edge| given_up.contains(edge)) {
                     outgrown::take_over(&node, &reports, &ever_had).await;
                 }
@@ -144,6 +147,9 @@ pub async fn continue_without(node: &Node, edges: Vec<EdgeId>) -> Result<(), Err
     let has_leader = async {
         while ask_leader(node, Request::Read, lead_read(node)).await.is_err() {
             sleep(RETRY).await;
+            // An edge whose last survey missed someone has turned the order down.
+            give_up(node, &edges);
+            poll::<bool>(&node.mesh, &request).await;
         }
     };
     timeout(CONTINUE_TIMEOUT, has_leader).await.map_err(|_| Error::NoQuorum)

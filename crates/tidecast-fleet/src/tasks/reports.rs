@@ -20,9 +20,23 @@ pub async fn survey(node: &Node) -> Result<Vec<Report>, Unavailable> {
             .filter(|(edge, report, _)| report.id.edge == *edge)
             .map(|(_, report, _)| report),
     );
+    look_for_a_backup(node, &mut reports);
     // An old disk does not know of edges that were added since.
     node.mesh.include(peer_addresses(&survey::newest(&reports).membership));
     Ok(reports)
+}
+
+/// If none of the fleet's edges has a log, a backup may be on one that has left.
+///
+/// Such an edge counts only if it was started again from before it left, and not if it was just left running.
+fn look_for_a_backup(node: &Node, reports: &mut Vec<Report>) {
+    let Some(roster) = survey::owners_edges(reports).cloned() else { return };
+    let has_left = |it: &Report| it.id != node.id && roster.has_left(it.id.edge);
+    if reports.iter().all(|report| report.last.is_none() || has_left(report)) {
+        node.mesh.include(roster.former.iter().map(|peer| (peer.id, peer.peer_address)));
+        let votes = |it: &Report| it.membership.voter_ids().any(|voter| voter == it.id);
+        reports.retain(|report| !has_left(report) || !report.remembers && votes(report));
+    }
 }
 
 pub async fn report(node: &Node) -> Result<Report, Unavailable> {

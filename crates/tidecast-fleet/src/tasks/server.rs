@@ -17,6 +17,7 @@ use crate::log::snapshot;
 use crate::log::types::{DiskId, FleetId, Types};
 use crate::node::Node;
 use crate::protocol::{RaftCall, Request, Unavailable, stopped};
+use crate::recovery::wait::Wait;
 use crate::rpc;
 use crate::transport::listener::Call;
 
@@ -45,7 +46,17 @@ async fn answer(node: &Arc<Node>, call: Call) -> Result<(), Error> {
     receive.read_to_end(0).await.ok();
     let (send, now) = (&mut send, tidecast_net::now());
     match request {
-        Request::Report => reply(send, reports::report(node).await).await,
+        Request::Report => {
+            // An edge that was added later may be the only one to know that this log's voters have left.
+            let is_newer = node.configured.keys().all(|edge| *edge < from);
+            if is_newer
+                && matches!(node.wait(), Some(Wait::Majority(_)))
+                && !node.mesh.includes(from)
+            {
+                node.mesh.include([(from, address)]);
+            }
+            reply(send, reports::report(node).await).await
+        }
         Request::Clock => {
             reply(send, node.clock.reading(now, now).ok_or(Unavailable::NoTime)).await
         }

@@ -80,7 +80,7 @@ impl Cluster {
     /// Starts edges, and calls them with the fleet's own folder.
     pub async fn run(&mut self, edges: impl IntoIterator<Item = u16>) {
         self.run_unattended(edges).await;
-        self.running.values().for_each(|(fleet, _)| fleet.hear_owner(self.dir.edges()));
+        self.running.values().for_each(|(fleet, _)| fleet.hear_owner(self.dir.roster()));
     }
 
     pub async fn run_unattended(&mut self, edges: impl IntoIterator<Item = u16>) {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use tidecast_trust::EdgeConfig;
+use tidecast_trust::{EdgeConfig, Roster};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::receipt::Receipt;
 
@@ -302,7 +302,7 @@ async fn an_old_disk_with_a_config_as_old_does_not_go_on_alone() {
     cluster.run_unattended([0]).await;
     until_waiting_for(&cluster, 0, "the fleet's own folder").await;
     assert_eq!(cluster.edge(0).status().hold, Some(HoldReason::LongOutage));
-    cluster.edge(0).hear_owner(cluster.dir.edges());
+    cluster.edge(0).hear_owner(cluster.dir.roster());
     until_waiting_for(&cluster, 0, "continue-without 1 2").await;
     drop(pauses);
     cluster.settle().await;
@@ -336,7 +336,8 @@ async fn a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_c
     let pauses = [cluster.pause(1).await, cluster.pause(2).await];
     cluster.run([0]).await;
     // The operator's folder is as old as the config.
-    cluster.edge(0).hear_owner(&cluster.configs[&0].peers);
+    let edges = cluster.configs[&0].peers.clone();
+    cluster.edge(0).hear_owner(Roster { edges, former: Vec::new(), next_edge_id: EdgeId(1) });
     until("it has founded a fleet", || cluster.edge(0).status().epoch.is_some()).await;
     cluster.revoke(0, &["thief"]).await.unwrap();
     cluster.edge(0).mark(vec![7]).await.unwrap();

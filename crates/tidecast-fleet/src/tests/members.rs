@@ -138,15 +138,20 @@ async fn a_new_console_address_in_an_edges_config_reaches_the_catalogue() {
 
 #[tokio::test]
 async fn a_backup_from_before_most_edges_were_replaced_goes_on_at_the_operators_word() {
-    restore_without_1_and_2(&[3, 4]).await;
+    restore_without_1_and_2(&[3, 4], |_| {}).await;
 }
 
 #[tokio::test]
 async fn so_does_one_from_before_most_edges_were_removed() {
-    restore_without_1_and_2(&[]).await;
+    restore_without_1_and_2(&[], |_| {}).await;
 }
 
-async fn restore_without_1_and_2(added: &[u16]) {
+#[tokio::test]
+async fn so_does_one_from_before_0_3_removed_them() {
+    restore_without_1_and_2(&[], |config| config.next_edge_id = None).await;
+}
+
+async fn restore_without_1_and_2(added: &[u16], adjust: fn(&mut EdgeConfig)) {
     let mut cluster = Cluster::start(3).await;
     cluster.revoke(0, &["thief"]).await.unwrap();
     cluster.settle().await;
@@ -155,7 +160,8 @@ async fn restore_without_1_and_2(added: &[u16]) {
     added.iter().for_each(|new| cluster.dir.put_edge(EdgeId(*new), &edge_spec()).unwrap());
     (1..=2).for_each(|old| cluster.dir.remove_edge(EdgeId(old)).unwrap());
     for &edge in &edges {
-        let config = EdgeConfig::load(cluster.dir.edge_config_path(EdgeId(edge))).unwrap();
+        let mut config = EdgeConfig::load(cluster.dir.edge_config_path(EdgeId(edge))).unwrap();
+        adjust(&mut config);
         cluster.configs.insert(edge, config);
     }
     cluster.restore(&[0], &backup);
@@ -168,6 +174,56 @@ async fn restore_without_1_and_2(added: &[u16]) {
         assert_eq!(Vec::from_iter(voters.iter().map(|voter| voter.0)), edges);
         assert!(catalogue.held && catalogue.revoked.contains(&name("thief")));
     }
+}
+
+/// Replaces these edges with as many others, in the folder alone, and starts its edges with empty disks.
+async fn start_empty_without(cluster: &mut Cluster, left: &[u16]) -> Vec<u16> {
+    for &old in left {
+        cluster.dir.put_edge(cluster.dir.next_edge_id(), &edge_spec()).unwrap();
+        cluster.dir.remove_edge(EdgeId(old)).unwrap();
+    }
+    let edges = Vec::from_iter(cluster.dir.edges().iter().map(|edge| edge.id.0));
+    for &edge in &edges {
+        let config = EdgeConfig::load(cluster.dir.edge_config_path(EdgeId(edge))).unwrap();
+        if cluster.configs.insert(edge, config).is_some() {
+            cluster.wipe(&[edge]);
+        }
+    }
+    cluster.run_unattended(edges.clone()).await;
+    edges
+}
+
+#[tokio::test]
+async fn the_backup_of_an_edge_that_has_left_is_found_though_it_starts_last() {
+    async fn restore(gone: &[u16], order: &str) {
+        let mut cluster = Cluster::start(3).await;
+        cluster.revoke(0, &["thief"]).await.unwrap();
+        cluster.settle().await;
+        cluster.stop([0, 1, 2]).await;
+        let edges = start_empty_without(&mut cluster, &[gone, &[2]].concat()).await;
+        cluster.run_unattended([2]).await;
+        edges.iter().for_each(|edge| cluster.edge(*edge).hear_owner(cluster.dir.roster()));
+        for edge in [edges[0], 2] {
+            until_waiting_for(&cluster, edge, order).await;
+        }
+        let gone = gone.iter().copied().map(EdgeId).collect();
+        cluster.edge(edges[0]).continue_without(gone).await.unwrap();
+        until("the backup's log, held", || {
+            let catalogue = cluster.catalogue(edges[0]);
+            catalogue.held && catalogue.revoked.contains(&name("thief"))
+        })
+        .await;
+    }
+    tokio::join!(restore(&[1], "continue-without 1"), restore(&[0, 1], "continue-without 0 1"));
+}
+
+#[tokio::test]
+async fn an_edge_that_has_left_and_was_never_stopped_keeps_no_fleet_from_being_founded() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.stop([0, 1]).await;
+    let edges = start_empty_without(&mut cluster, &[0, 1, 2]).await;
+    cluster.run([]).await;
+    cluster.settle_among(&edges).await;
 }
 
 #[tokio::test]

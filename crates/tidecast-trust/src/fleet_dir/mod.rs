@@ -11,6 +11,7 @@
 //! | `edge-N/` | Edge N |
 
 mod certificates;
+pub mod roster;
 
 use std::fs::{self, DirBuilder};
 use std::net::SocketAddr;

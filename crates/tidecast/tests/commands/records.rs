@@ -403,3 +403,16 @@ fn a_lift_cancels_no_ban_of_0_3_that_the_fleet_had_not_been_shown() {
     work.run("publish --fleet fleet patch --name patch");
     work.refuse("get --fleet fleet patch -o no", "not released");
 }
+
+#[test]
+fn the_bans_of_a_folder_that_was_replaced_outlast_its_certificate() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir mislaid");
+    work.publish("recalled", 1000);
+    work.run("withdraw --fleet mislaid recalled");
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("certificate revoke --fleet fleet --superseded");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    let told = work.run("restore --fleet fleet --record ana");
+    assert!(told.contains("Withdrew recalled again"), "{told}");
+}

@@ -141,10 +141,10 @@ impl Server {
         }
         match request {
             Request::Ready {} => reply(send, self.ready(caller)).await,
-            Request::Edges { edges } => {
+            Request::Edges { roster } => {
                 // A named admin's folder is not told when others change the edges.
                 if is_owner(caller) {
-                    fleet.hear_owner(&edges);
+                    fleet.hear_owner(roster);
                 }
                 reply(send, Ok(Done {})).await;
             }
