@@ -235,6 +235,7 @@ impl Download {
             summary.layout = more.layout;
             summary.progress = Progress {
                 multicast_bytes: summary.progress.multicast_bytes + more.progress.multicast_bytes,
+                hash_bytes: summary.progress.hash_bytes + more.progress.hash_bytes,
                 unicast_bytes: summary.progress.unicast_bytes + more.progress.unicast_bytes,
                 ..more.progress
             };

@@ -19,7 +19,7 @@ use crate::intake::Intake;
 use crate::line::{Claim, Grant, Place, TINY_BYTES};
 use crate::resolver::Resolver;
 use crate::streams::Streams;
-use crate::{Control, Error, Event, Layout, ObjectId, Progress, Summary, Wait};
+use crate::{Control, Error, Event, Layout, ObjectId, Progress, Refusal, Summary, Wait};
 
 /// How often a download that waits for its sink looks whether it has caught up.
 const SINK_POLL: Duration = Duration::from_millis(20);
@@ -53,6 +53,8 @@ pub(crate) struct Driver<'a> {
     idle_since: Option<Time>,
     /// Whether it has no connection, and is making none.
     is_asleep: bool,
+    /// Whether an edge has ended its connection for a newer one, until its line has been told.
+    is_superseded: bool,
     backlog: Backlog,
     diagnosis: Diagnosis,
     stage: Stage,
@@ -103,6 +105,7 @@ impl<'a> Driver<'a> {
             wanted: Default::default(),
             idle_since: None,
             is_asleep: true,
+            is_superseded: false,
             backlog,
             diagnosis,
             stage,
@@ -217,20 +220,23 @@ impl<'a> Driver<'a> {
 
     /// Passes on what the application and the line allow.
     fn share_line(&mut self, control: &Control, wishes: &Wishes, waiting_for_sink: bool) -> Grant {
-        let Progress { received_bytes, total_bytes, unicast_bytes, channels, .. } =
+        let Progress { received_bytes, total_bytes, unicast_bytes, hash_bytes, channels, .. } =
             self.client.progress();
         let has_all = total_bytes > 0 && received_bytes == total_bytes;
         // The next title can have the line while this one is only decoding.
         let stands_aside = wishes.only_wanted || (has_all && channels == 0 && self.decodes > 0);
+        let line_use = if self.is_asleep { LineUse::default() } else { self.client.line_use() };
+        let lacks_wanted = self.client.line_use().lacks_wanted && total_bytes > 0 && !wishes.paused;
         let claim = Claim {
             is_ready: total_bytes > 0 && !wishes.paused && !stands_aside,
             stands_aside,
             is_waiting_for_sink: waiting_for_sink,
             is_dormant: self.is_asleep && self.idle_since.is_some(),
+            is_superseded: std::mem::take(&mut self.is_superseded),
             priority: wishes.priority,
             bytes_left: total_bytes.saturating_sub(received_bytes),
-            unicast_bytes,
-            line_use: if self.is_asleep { LineUse::default() } else { self.client.line_use() },
+            unicast_bytes: unicast_bytes + hash_bytes,
+            line_use: LineUse { lacks_wanted, ..line_use },
         };
         let grant = self.place.exchange(now(), claim);
         self.client.set_turn(grant.turn);
@@ -245,12 +251,16 @@ impl<'a> Driver<'a> {
             self.wanted = (wishes.wanted.clone(), wants_all);
             let all = wants_all.then_some(0..total_bytes);
             self.client.want(wishes.wanted.iter().cloned().chain(all).collect());
+            // Its share of a cap depends on what it wants.
+            return self.share_line(control, wishes, waiting_for_sink);
         }
-        let waits = (lacks_line && claim.is_ready) || (!grant.may_connect && total_bytes == 0);
+        let has_share = grant.cap_bps != Some(0);
+        let waits = (lacks_line && (claim.is_ready || lacks_wanted && !has_share))
+            || (!grant.may_connect && total_bytes == 0);
         if control.set_waiting_for_turn(waits) && waits {
             self.tell(Event::Waiting(Wait::Turn));
         }
-        let is_fetching = self.client.line_use().lacks_wanted && !wishes.paused;
+        let is_fetching = lacks_wanted && has_share;
         let is_idle = is_queued
             && total_bytes > 0
             && !is_fetching
@@ -337,6 +347,8 @@ impl<'a> Driver<'a> {
     }
 
     fn tell(&mut self, event: Event) {
+        self.is_superseded |=
+            matches!(event, Event::Refused { reason: Some(Refusal::Superseded), .. });
         self.held_up.take_if(|_| matches!(event, Event::Progress(_)));
         match event {
             Event::Progress(_) | Event::Refused { .. } if self.is_searching => {

@@ -6,6 +6,7 @@
 //!
 //! Each download has a connection of its own, and an edge ends a console's oldest when it opens a
 //! ninth. So those that don't have the line also queue to connect, by priority and then in order.
+//! Under a cap they queue for a *share* of it too, if it has too few to go round.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,6 +15,8 @@ use std::time::Duration;
 
 use tidecast_net::Waker;
 use tidecast_receiver::{LineUse, Turn};
+use tidecast_wire::message::{LEAST_ALLOWED_BPS, TRICKLE_BPS};
+use tidecast_wire::pacer::time_to_send;
 use tidecast_wire::time::Time;
 
 /// A download that has had the line this long with nothing coming lets the others go first, for as long again.
@@ -30,9 +33,16 @@ const CONNECTION_SLOTS: usize = 4;
 const SLOT_TIME: Duration = Duration::from_secs(3);
 /// On a line that no download holds, unicast's own congestion control finds the rate.
 const ANY_LINE_BPS: u64 = 10_000_000_000;
-/// Under a cap, each waiting download that lacks a wanted range gets this share of it besides any
-/// loan, and no less than the slowest rate at which an edge sends.
-const FLOOR: (f64, u64) = (0.005, 16_000);
+/// So many shares, the holder and the slots make the eight connections that an edge allows. Once an
+/// edge has ended a connection for a newer one, there are no more for this long.
+const FEW_SHARES: (u64, Duration) = (3, Duration::from_secs(60));
+/// A share is this much of the cap, besides any loan.
+const FLOOR: f64 = 0.005;
+/// About what comes down the line for each new connection: a handshake, an offer and a test of the path.
+const CONNECTION_BITS: u64 = 32_000;
+/// Those are paid for by halving the cap, once that would last this long, as each change of the cap
+/// can cost a change of layers. No waiting download connects while more than the second is owed.
+const REPAYMENT: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(2));
 /// How long the line is taken to have the rate that a download last found.
 const RATE_MEMORY: Duration = Duration::from_secs(30);
 
@@ -51,6 +61,10 @@ struct Shared {
     clear_at: Time,
     /// The rate that a holder last vouched for, and when.
     carried: (u64, Time),
+    /// What connections have taken beside the cap, and until when it is halved for earlier ones.
+    unpaid_bits: u64,
+    halved_until: Time,
+    few_shares_until: Time,
 }
 
 struct Member {
@@ -60,6 +74,9 @@ struct Member {
     advanced: Time,
     passed_over_until: Time,
     slot: Slot,
+    /// When it joined the queue for a share, and when it got one.
+    queued: Time,
+    sharing_since: Time,
 }
 
 /// A download's claim to a connection, and since when.
@@ -80,9 +97,11 @@ pub(crate) struct Claim {
     pub is_waiting_for_sink: bool,
     /// Whether it has hung up, and has nothing to fetch.
     pub is_dormant: bool,
+    /// Whether an edge has just ended its connection for a newer one.
+    pub is_superseded: bool,
     pub priority: i32,
     pub bytes_left: u64,
-    /// Pieces of blocks count too, as one block can take a minute.
+    /// Pieces of blocks and of the hash list count too, as one block can take a minute.
     pub unicast_bytes: u64,
     pub line_use: LineUse,
 }
@@ -120,7 +139,9 @@ impl Line {
     /// Limits all its downloads together, in bits a second of whole IP packets.
     pub fn set_cap(&self, cap_bps: Option<u64>) {
         let mut shared = self.shared();
-        shared.cap_bps = cap_bps;
+        if std::mem::replace(&mut shared.cap_bps, cap_bps) != cap_bps {
+            shared.halved_until = Time::default();
+        }
         shared.wake_all();
     }
 
@@ -129,9 +150,18 @@ impl Line {
         let id = shared.next_id;
         shared.next_id += 1;
         let (claim, slot) = (Claim::default(), Slot::Unneeded);
-        shared
-            .members
-            .insert(id, Member { claim, waker, advanced: now, passed_over_until: now, slot });
+        shared.members.insert(
+            id,
+            Member {
+                claim,
+                waker,
+                advanced: now,
+                passed_over_until: now,
+                slot,
+                queued: now,
+                sharing_since: now,
+            },
+        );
         Place { line: self.clone(), id }
     }
 
@@ -149,14 +179,31 @@ impl Place {
             shared.wake_all();
         }
         let is_holder = shared.holder == Some(self.id);
+        let sharers = shared.sharers(now);
+        let has_share = shared.cap_bps.is_some() && sharers.contains(&self.id);
         let member = shared.members.get_mut(&self.id).expect("a place is on its line");
         let old = std::mem::replace(&mut member.claim, claim);
-        let is_trying = is_holder && claim.is_ready && !claim.is_waiting_for_sink;
+        // A share passes on between blocks, so that little is thrown away.
+        let has_had_turn =
+            now - member.sharing_since > FRUITLESS && claim.bytes_left < old.bytes_left;
+        if !old.line_use.lacks_wanted || has_share && has_had_turn {
+            member.queued = now;
+        }
+        if !has_share || has_had_turn || old.is_dormant {
+            member.sharing_since = now;
+        }
+        let has_line = is_holder && claim.is_ready || has_share && !old.is_dormant;
+        let is_trying = has_line && !claim.is_waiting_for_sink;
         let bytes = |claim: Claim| (claim.bytes_left, claim.unicast_bytes);
         if bytes(claim) != bytes(old) || !is_trying {
             member.advanced = now;
         } else if now - member.advanced > FRUITLESS {
             (member.advanced, member.passed_over_until) = (now, now + FRUITLESS);
+            member.queued = now;
+        }
+        if claim.is_superseded {
+            shared.few_shares_until = now + FEW_SHARES.1;
+            shared.charge_connection(now);
         }
         if let Some(bps) = claim.line_use.carried_bps.filter(|_| is_holder) {
             shared.carried = (bps, now);
@@ -168,7 +215,7 @@ impl Place {
             let LineUse { lacks_wanted, wanted_bps, lent_bps, .. } = claim.line_use;
             (claim.is_ready, claim.priority, lacks_wanted, wanted_bps, lent_bps)
         };
-        let has_moved = shared.review_slot(now, self.id);
+        let has_moved = shared.review_slot(now, self.id) || shared.sharers(now) != sharers;
         if (has_moved || said(old) != said(claim)) && shared.members.len() > 1 {
             shared.wake_all();
         }
@@ -225,13 +272,26 @@ impl Shared {
             _ if claim.is_dormant => Slot::Unneeded,
             Slot::Taken(_) => old,
             _ if self.holder == Some(id) => Slot::Taken(now),
+            _ if self.halved_until > now + REPAYMENT.1 => Slot::Queued(since),
             _ if self.members.iter().filter(is_ahead).count() < CONNECTION_SLOTS => {
                 Slot::Taken(now)
             }
             _ => Slot::Queued(since),
         };
         self.members.entry(id).and_modify(|member| member.slot = new);
+        if new != old && matches!(new, Slot::Taken(_)) {
+            self.charge_connection(now);
+        }
         new != old
+    }
+
+    fn charge_connection(&mut self, now: Time) {
+        let Some(cap_bps) = self.cap_bps.filter(|cap| *cap >= LEAST_ALLOWED_BPS) else { return };
+        self.unpaid_bits += CONNECTION_BITS;
+        let time = time_to_send(self.unpaid_bits, cap_bps / 2);
+        if time >= REPAYMENT.0 {
+            (self.unpaid_bits, self.halved_until) = (0, self.halved_until.max(now) + time);
+        }
     }
 
     fn release(&mut self, now: Time) {
@@ -240,30 +300,53 @@ impl Shared {
         }
     }
 
+    /// The holder, if it is using the line.
+    fn active_holder(&self) -> Option<u64> {
+        self.holder.filter(|holder| self.members[holder].claim.is_ready)
+    }
+
+    /// The other downloads that may fetch their wanted ranges now.
+    fn sharers(&self, now: Time) -> Vec<u64> {
+        let mut ids =
+            Vec::from_iter(self.members.keys().copied().filter(|id| {
+                self.members[id].claim.line_use.lacks_wanted && Some(*id) != self.holder
+            }));
+        ids.sort_by_key(|id| {
+            let member = &self.members[id];
+            (now < member.passed_over_until, Reverse(member.claim.priority), member.queued)
+        });
+        let most = if now < self.few_shares_until { FEW_SHARES.0 } else { u64::MAX };
+        ids.truncate(self.cap_bps.map_or(usize::MAX, |cap| shares(cap).min(most) as usize));
+        ids
+    }
+
     fn grant(&self, now: Time, id: u64) -> Grant {
         let line_use = |id: u64| self.members[&id].claim.line_use;
-        let others = self.members.keys().filter(|other| Some(**other) != self.holder);
-        let others_want_bps = others.map(|other| line_use(*other).wanted_bps).sum();
+        let sharers = self.sharers(now);
+        let count = sharers.len() as u64;
+        let others_want_bps = sharers.iter().map(|other| line_use(*other).wanted_bps).sum();
         let is_holder = self.holder == Some(id);
         let begins = (is_holder && now < self.clear_at).then_some(self.clear_at);
-        let fetching = self.members.keys().filter(|other| line_use(**other).lacks_wanted);
+        let cap_bps = self.cap_bps.map(|cap| if now < self.halved_until { cap / 2 } else { cap });
         let (turn, cap_bps) = if is_holder && begins.is_none() {
             let (bps, at) = self.carried;
             let carried_bps = if now - at < RATE_MEMORY { bps } else { 0 };
-            let floors = fetching.filter(|other| **other != id).count() as u64;
-            let left = |cap: u64| cap - (floors * floor_bps(cap)).min(cap / 2);
-            (Turn::Own { others_want_bps, carried_bps }, self.cap_bps.map(left))
-        } else if self.holder.is_none_or(|holder| !self.members[&holder].claim.is_ready) {
-            let share = |bps: u64| bps / fetching.clone().count().max(1) as u64;
-            let borrowed_bps = share(self.cap_bps.unwrap_or(ANY_LINE_BPS));
-            (Turn::Waiting { borrowed_bps }, self.cap_bps.map(share))
+            let left = |cap: u64| cap - count * floor_bps(cap, count);
+            (Turn::Own { others_want_bps, carried_bps }, cap_bps.map(left))
+        } else if self.active_holder().is_none() {
+            let share = |bps: u64| bps / count.max(1);
+            let borrowed_bps = share(cap_bps.unwrap_or(ANY_LINE_BPS));
+            (Turn::Waiting { borrowed_bps }, cap_bps.map(share))
         } else {
             let lent_bps = self.holder.map_or(0, |holder| line_use(holder).lent_bps);
             let share = line_use(id).wanted_bps as f64 / others_want_bps.max(1) as f64;
             let borrowed_bps = (lent_bps as f64 * share.min(1.0)) as u64;
-            let cap_bps = self.cap_bps.map(|cap| cap.min(borrowed_bps + floor_bps(cap)));
+            let cap_bps = cap_bps.map(|cap| cap.min(borrowed_bps + floor_bps(cap, count)));
             (Turn::Waiting { borrowed_bps: cap_bps.unwrap_or(borrowed_bps) }, cap_bps)
         };
+        let has_part =
+            sharers.contains(&id) || begins.is_none() && self.active_holder() == Some(id);
+        let cap_bps = cap_bps.map(|cap| if has_part { cap } else { 0 });
         let may_connect = matches!(self.members[&id].slot, Slot::Taken(_));
         let is_crowded = self.members.values().any(|it| matches!(it.slot, Slot::Queued(_)));
         Grant { turn, cap_bps, begins, may_connect, is_crowded }
@@ -274,8 +357,13 @@ impl Shared {
     }
 }
 
-fn floor_bps(cap_bps: u64) -> u64 {
-    FLOOR.1.max((FLOOR.0 * cap_bps as f64) as u64)
+fn shares(cap_bps: u64) -> u64 {
+    (cap_bps / 2 / TRICKLE_BPS).max(FEW_SHARES.0).min(cap_bps / 2 / LEAST_ALLOWED_BPS)
+}
+
+/// All the shares together leave the holder half of the cap.
+fn floor_bps(cap_bps: u64, shares: u64) -> u64 {
+    TRICKLE_BPS.max((FLOOR * cap_bps as f64) as u64).min(cap_bps / 2 / shares.max(1))
 }
 
 #[cfg(test)]
@@ -306,16 +394,74 @@ mod tests {
 
     #[test]
     fn what_the_downloads_may_take_adds_up_to_the_cap() {
+        for (cap_bps, titles, lent_bps) in [
+            (1_000_000, 16, 300_000),
+            (1_000_000, 80, 310_000),
+            (20_000, 5, 6000),
+            (900_000_000, 151, 0),
+        ] {
+            let (line, now) = (Line::new(), Time::default());
+            line.set_cap(Some(cap_bps));
+            let places: Vec<_> =
+                (0..titles).map(|_| line.join(now, Waker::new().unwrap())).collect();
+            let line_use =
+                LineUse { lacks_wanted: true, wanted_bps: 1, lent_bps, ..LineUse::default() };
+            let claim =
+                Claim { is_ready: true, is_waiting_for_sink: true, line_use, ..Claim::default() };
+            let caps =
+                |now| places.iter().map(|it| it.exchange(now, claim).cap_bps.unwrap()).sum::<u64>();
+            // By then their connections are paid for.
+            let minutes = (0..200).map(|minute| caps(now + Duration::from_secs(60 * minute)));
+            assert_eq!(Vec::from_iter(minutes)[199] - lent_bps, cap_bps);
+        }
+    }
+
+    #[test]
+    fn few_downloads_fetch_at_once_after_an_edge_has_had_too_many() {
         let (line, now) = (Line::new(), Time::default());
         line.set_cap(Some(1_000_000));
-        let places: Vec<_> = (0..16).map(|_| line.join(now, Waker::new().unwrap())).collect();
-        let lent_bps = 300_000;
-        let line_use =
-            LineUse { lacks_wanted: true, wanted_bps: 1, lent_bps, ..LineUse::default() };
-        let claim = Claim { is_ready: true, line_use, ..Claim::default() };
-        let caps = || places.iter().map(|it| it.exchange(now, claim).cap_bps.unwrap()).sum::<u64>();
-        caps();
-        assert_eq!(caps() - lent_bps, 1_000_000);
+        let places = [(); 16].map(|()| line.join(now, Waker::new().unwrap()));
+        let line_use = LineUse { lacks_wanted: true, ..LineUse::default() };
+        let claim = Claim { line_use, ..Claim::default() };
+        let fetching =
+            || places.iter().filter(|it| it.exchange(now, claim).cap_bps > Some(0)).count();
+        assert_eq!(fetching(), 16);
+        places[0].exchange(now, Claim { is_superseded: true, ..claim });
+        assert_eq!(fetching(), 3);
+    }
+
+    #[test]
+    fn new_connections_count_against_the_cap() {
+        let (line, start) = (Line::new(), Time::default());
+        line.set_cap(Some(500_000));
+        let holder = line.join(start, Waker::new().unwrap());
+        let bits = (0..1000).map(|tenth| {
+            let now = start + Duration::from_millis(100 * tenth);
+            let held = holder.exchange(now, Claim { is_ready: true, ..Claim::default() });
+            let look_up = line.join(now, Waker::new().unwrap()).exchange(now, Claim::default());
+            held.cap_bps.unwrap() / 10 + u64::from(look_up.may_connect) * CONNECTION_BITS
+        });
+        let bps = bits.sum::<u64>() / 100;
+        assert!((495_000..510_000).contains(&bps), "{bps}");
+    }
+
+    #[test]
+    fn every_waiting_download_has_its_turn_at_a_share_whether_or_not_the_others_get_blocks() {
+        for block_bytes in [0, 1000] {
+            let line = Line::new();
+            line.set_cap(Some(100_000));
+            let places = [(); 12].map(|()| line.join(Time::default(), Waker::new().unwrap()));
+            let mut seconds = [0; 12];
+            for now in (0..100).map(|second| Time(Duration::from_secs(second))) {
+                for (place, seconds) in places.iter().zip(&mut seconds) {
+                    let line_use = LineUse { lacks_wanted: true, ..LineUse::default() };
+                    let bytes_left = 1_000_000 - *seconds * block_bytes;
+                    let claim = Claim { bytes_left, line_use, ..Claim::default() };
+                    *seconds += u64::from(place.exchange(now, claim).cap_bps > Some(0));
+                }
+            }
+            assert!(seconds.iter().all(|it| (15..50).contains(it)), "{seconds:?}");
+        }
     }
 
     #[test]

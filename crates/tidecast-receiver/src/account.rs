@@ -14,6 +14,7 @@ pub(super) struct Account {
     pub channel_packets: u64,
     pub lost: u64,
     pub unicast_bytes: u64,
+    pub hash_bytes: u64,
     /// Bytes that were held when the download began.
     pub resumed_bytes: u64,
     pub decoding: f64,

@@ -30,7 +30,7 @@ use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::frame;
 use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{Message, Notice, Offer, Request, ToConsole};
+use tidecast_wire::message::{LEAST_ALLOWED_BPS, Message, Notice, Offer, Request, ToConsole};
 use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::receipt::Receipt;
 use tidecast_wire::refusal::Refusal;
@@ -201,9 +201,11 @@ impl DownloadState {
         self.dropped_packets
     }
 
-    /// Limits channels and unicast together, and stops or restarts both.
+    /// Limits channels and unicast together, and stops or restarts both. A cap that is less than
+    /// an edge can keep to stops the hash list too.
     pub fn restrain(&mut self, cap_bps: Option<u64>, paused: bool) {
-        (self.cap_bps, self.paused) = (cap_bps, paused);
+        self.cap_bps = cap_bps.map(|bps| if bps < LEAST_ALLOWED_BPS { 0 } else { bps });
+        self.paused = paused;
     }
 
     /// Replaces the ranges of bytes to fetch before the rest.
@@ -478,8 +480,9 @@ impl DownloadState {
     fn is_owed_data(&self) -> bool {
         // Until an edge has made an offer, it waits for the fleet and not for its turn.
         let Some(transfer) = &self.transfer else { return !self.paused };
-        transfer.lacks_hashes(self.settings.hashes)
-            || !self.paused && transfer.lacks_blocks(&self.wanted)
+        let lacks_any = transfer.lacks_hashes(self.settings.hashes)
+            || !self.paused && transfer.lacks_blocks(&self.wanted);
+        lacks_any && self.cap_bps != Some(0)
     }
 
     /// How long it has been awake with no new block.
@@ -495,7 +498,7 @@ impl DownloadState {
             hashes: self.settings.hashes,
             hashes_from: HASHES_WITHIN * (self.settings.seed as f64 / u64::MAX as f64),
             cap_bps: self.cap_bps,
-            paused: self.paused,
+            paused: self.paused || self.cap_bps == Some(0),
             fetches: has_relay || self.outbox.connected,
         };
         let waited = self.waited(now);

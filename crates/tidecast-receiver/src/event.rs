@@ -186,6 +186,9 @@ pub struct Progress {
     pub multicast_bytes: u64,
     /// Bytes of blocks received by unicast since this download started.
     pub unicast_bytes: u64,
+    /// Bytes of the hash list received since this download started.
+    #[serde(default)]
+    pub hash_bytes: u64,
     /// Layers now joined that have brought something.
     pub channels: usize,
 }

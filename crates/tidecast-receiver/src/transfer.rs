@@ -6,7 +6,7 @@ use tidecast_wire::catalogue::Plan;
 use tidecast_wire::code::{ROW_BYTES, ReceivedRow};
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::layout::{IP_UDP_OVERHEAD, Layout};
-use tidecast_wire::message::{ChannelStatus, MAX_FETCHES, Measurements, Offer};
+use tidecast_wire::message::{ChannelStatus, MAX_FETCHES, Measurements, Offer, TRICKLE_BPS};
 use tidecast_wire::time::Time;
 
 use crate::account::Account;
@@ -21,7 +21,7 @@ use crate::policy::{
     Conditions, LineUse, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
 };
 use crate::stall::STALL;
-use crate::tuning::{FEWEST_PACKETS, MARGIN, SAMPLE, SILENCE};
+use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SAMPLE, SILENCE};
 
 /// Rows whose buffers are kept for later ones. A fast line's come some hundreds at a time.
 const SPARE_ROWS: usize = 512;
@@ -158,6 +158,7 @@ impl Transfer {
         piece: &[u8],
         outbox: &mut Outbox,
     ) -> Result<(), EdgeFault> {
+        self.account.hash_bytes += piece.len() as u64;
         if let Some(list) = self.fetches.hear_hashes(now, first, piece)? {
             outbox.push(Output::Hashes(list));
             self.hurry();
@@ -198,6 +199,7 @@ impl Transfer {
             if allowed.fetches {
                 self.fetch(now, (&blocks, waited), allowed, wanted, outbox);
             }
+            self.fetches.set_cap(allowed.cap_bps.map(|_| self.unicast_cap(allowed)), outbox);
             self.account_for(now, outbox);
         }
         // Where packets are handed over seldom, a look between two batches would learn nothing.
@@ -228,6 +230,7 @@ impl Transfer {
             total_bytes: self.layout.length(),
             multicast_bytes: self.account.channel_packets * self.layout.symbol_size() as u64,
             unicast_bytes: self.account.unicast_bytes,
+            hash_bytes: self.account.hash_bytes,
             channels: self.membership.granted().map_or(0, Channel::delivering),
         }
     }
@@ -308,7 +311,8 @@ impl Transfer {
     fn hand_over(&mut self, allowed: Allowed, outbox: &mut Outbox) {
         let from = (allowed.hashes_from * self.layout.length() as f64) as u64;
         let is_due = self.ledger.received_bytes() > self.ledger.proven_bytes().max(from);
-        if outbox.connected && (allowed.hashes || is_due || !self.ledger.ready.is_empty()) {
+        let is_needed = allowed.hashes || is_due || !self.ledger.ready.is_empty();
+        if outbox.connected && is_needed && allowed.cap_bps != Some(0) {
             let list = self.fetches.ask_for_hashes(outbox);
             list.into_iter().for_each(|list| outbox.push(Output::Hashes(list)));
         }
@@ -325,7 +329,10 @@ impl Transfer {
             && !allowed.paused
             && wanted.has_budget(&self.layout, self.status.spare_unicast);
         let bytes = if is_hurried { blocks.len() * self.layout.block_size() } else { 0 };
-        wanted.ask_for_room(now, bytes);
+        // A waiting title's blocks come after its hash list, and its cap is what it has borrowed.
+        let borrows = allowed.cap_bps.is_some() && !wanted.has_line() && wanted.lacks_any();
+        let hash_bytes = if borrows { self.fetches.awaited_hash_bytes() } else { 0 };
+        wanted.ask_for_room(now, bytes + hash_bytes);
         blocks
     }
 
@@ -350,7 +357,8 @@ impl Transfer {
         let (room_bps, _) = wanted.room(self.rate.available_bps().min(cap(allowed)));
         let room_bps = if makes_room { room_bps } else { 0.0 };
         let most_bps = if room_bps > 0.0 { self.rate.available_bps() } else { f64::MAX };
-        let menu = self.menu(now, most_bps.min(cap(allowed)) - room_bps);
+        let kept = if self.fetches.awaited_hash_bytes() > 0 { HASH_SHARE } else { MARGIN };
+        let menu = self.menu(now, most_bps.min((1.0 - kept) * cap(allowed)) - room_bps);
 
         let is_active = wanted.has_line() && !allowed.paused;
         let unproven = self.layout.length() - self.ledger.proven_bytes();
@@ -394,6 +402,12 @@ impl Transfer {
         // Only a rate that was measured has the layers in it.
         let free_bps = if is_measured { total_bps } else { cap(allowed) } - layers_bps;
         (total_bps, free_bps.clamp(0.0, total_bps))
+    }
+
+    /// What its layers and its loans leave of the application's cap.
+    fn unicast_cap(&self, allowed: Allowed) -> f64 {
+        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
+        (cap(allowed) - joined_bps - self.lent_bps).max(MARGIN * cap(allowed))
     }
 
     /// The channel that brings most of what is needed. It leaves a last trifle to unicast.
@@ -495,7 +509,8 @@ impl Transfer {
                 (free_bps.max(called_bps) - self.lent_bps).max(MARGIN * total_bps)
             }
         };
-        let allowance_bps = allowance_bps.min(cap(allowed));
+        let least_bps = self.unicast_cap(allowed).min(TRICKLE_BPS as f64);
+        let allowance_bps = allowance_bps.clamp(least_bps, cap(allowed));
         let goal =
             self.fetches.on_order() + self.fetches.room(now, allowance_bps.min(self.lines.0));
         for block in blocks {

@@ -97,5 +97,8 @@ pub const RETRY: Duration = millis(5000);
 /// To tell a cap on multicast from a policer, a console adds this share by unicast for a moment.
 pub const CAP_TEST: f64 = 0.3;
 
+/// Layers leave this share of the application's cap to the hash list, while that is coming.
+pub const HASH_SHARE: f64 = 0.03;
+
 /// The last of a title may go by unicast, up to this share, when few of a channel's packets bring it.
 pub const TOP_UP: f64 = 2e-4;

@@ -148,3 +148,14 @@ fn a_console_leaves_its_lowest_layer_once_its_application_lifts_a_cap() {
     let stretch = worst_stretch(&scenario);
     assert!(stretch < 2.0, "{stretch}");
 }
+
+#[test]
+fn homes_with_the_least_mtu_get_their_titles_by_unicast_at_once() {
+    let mut scenario = Scenario { length: 500_000, ..Scenario::steady(3, 8) };
+    for (millis, customer) in (15..).zip(&mut scenario.customers) {
+        (customer.line.mtu, customer.line.delay) = (1280, Duration::from_millis(millis));
+        customer.multicast = false;
+    }
+    let silence = run(&scenario, false).unwrap().longest_silence;
+    assert!(silence < Duration::from_secs(1), "{silence:?}");
+}

@@ -31,6 +31,10 @@ pub const MAX_TOKEN_LEN: usize = 8 << 10;
 pub const MAX_NOTICE_LEN: usize = 80 << 10;
 /// The most fetches that a console may have waiting at its edge.
 pub const MAX_FETCHES: usize = 512;
+/// The least rate that a console can ask for. Pieces then come 22 s apart, so it keeps its edge.
+pub const LEAST_ALLOWED_BPS: u64 = 1000;
+/// About a packet a second. Only an application's cap makes unicast slower.
+pub const TRICKLE_BPS: u64 = 16_000;
 /// The most channels whose keys a console may hold at once.
 pub const MAX_GRANTS: usize = MAX_CHANNELS;
 /// How many of a channel's sources a console joins for: the sender and one standby.
@@ -133,6 +137,9 @@ pub enum Request {
     /// Says about how far apart its reports will be from now on.
     #[n(11)]
     ReportInterval(#[n(0)] Duration),
+    /// Sets the most at which the edge may send the hash list, in bits a second.
+    #[n(12)]
+    CapHashes(#[n(0)] u64),
     /// Replaces the hello's token with another for the same identity.
     #[n(20)]
     RenewToken(#[n(0)] String),

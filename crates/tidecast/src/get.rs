@@ -203,7 +203,8 @@ impl Get {
             let Progress { received_bytes, proven_bytes, total_bytes, .. } = progress;
             let on_disk = started.is_none() || control.is_waiting_for_sink();
             // On a small share of a link, one block can take longer than the time limit.
-            let latest = (received_bytes, proven_bytes, progress.unicast_bytes);
+            let latest =
+                (received_bytes, proven_bytes, progress.unicast_bytes + progress.hash_bytes);
             if latest != bytes || on_disk || control.is_decoding() {
                 (bytes, advanced) = (latest, Instant::now());
                 (refusal, wait) = (None, None);

@@ -17,7 +17,7 @@ use super::ledger::Ledger;
 use super::sources::{Orders, Source, Sources};
 use crate::edge_fault::EdgeFault;
 use crate::outbox::Outbox;
-use crate::tuning::STEADY_SPAN;
+use crate::tuning::{MARGIN, STEADY_SPAN};
 
 const FEWEST_ON_ORDER: usize = 3;
 /// Once an edge can't read a block, it is asked for no more for this long.
@@ -45,6 +45,9 @@ pub(crate) struct Fetches {
     /// What that source has been told it may send.
     allowed_bps: Option<f64>,
     hashes: Hashes,
+    /// What the application's cap leaves for unicast, and the present edge's cap on the hash list.
+    cap_bps: f64,
+    hash_cap_bps: Option<f64>,
     last_piece: Option<Time>,
     /// When the block that is arriving from the present source began to.
     arriving_since: Option<Time>,
@@ -73,6 +76,8 @@ impl Fetches {
             recent: Default::default(),
             allowed_bps: None,
             hashes: Hashes::Partial(Vec::new(), false),
+            cap_bps: f64::MAX,
+            hash_cap_bps: None,
             last_piece: None,
             arriving_since: None,
         }
@@ -93,6 +98,25 @@ impl Fetches {
 
     pub fn has_hashes(&self) -> bool {
         matches!(self.hashes, Hashes::Whole)
+    }
+
+    /// The bytes of the hash list that it has asked for, and that are still to come.
+    pub fn awaited_hash_bytes(&self) -> usize {
+        let Hashes::Partial(bytes, true) = &self.hashes else { return 0 };
+        HashList::len_of(&self.layout) * size_of::<Node>() - bytes.len()
+    }
+
+    /// Keeps the hash list within what the application's cap leaves for unicast. An edge sends no
+    /// block before the list, but a relay does, and then each gets half.
+    pub fn set_cap(&mut self, unicast_cap_bps: Option<f64>, outbox: &mut Outbox) {
+        self.cap_bps = unicast_cap_bps.unwrap_or(f64::MAX);
+        let share = if self.is_relayed() && self.on_order() > 0 { 0.5 } else { 1.0 };
+        let cap_bps = unicast_cap_bps.map(|bps| share * bps);
+        let [told, new] = [self.hash_cap_bps, cap_bps].map(|bps| bps.unwrap_or(f64::MAX));
+        if self.awaited_hash_bytes() > 0 && has_moved(told, new, new) {
+            self.hash_cap_bps = cap_bps;
+            outbox.send(Request::CapHashes(new as u64));
+        }
     }
 
     /// How many more blocks to order now, on a line of at least `least_bps`. They go in batches.
@@ -149,6 +173,9 @@ impl Fetches {
 
     /// Sends the orders that have built up, and the pace at which to answer them.
     pub fn send(&mut self, now: Time, allowance_bps: f64, outbox: &mut Outbox) {
+        let is_halved = self.is_relayed() && self.awaited_hash_bytes() > 0;
+        let half_bps = self.hash_cap_bps.filter(|_| is_halved);
+        let allowance_bps = allowance_bps.min(half_bps.unwrap_or(f64::MAX));
         let is_coming = self.last_piece.is_some_and(|at| now - at < STEADY_SPAN);
         let arriving_since = self.arriving_since.filter(|_| is_coming);
         let orders = Orders { any: self.on_order() > 0, arriving_since, allowance_bps };
@@ -161,8 +188,9 @@ impl Fetches {
             (self.last_relayed, self.arriving_since) = (None, None);
         }
         let Some(source) = source else { return };
-        let has_moved = |told: f64| (allowance_bps - told).abs() > 0.05 * told;
-        if self.on_order() > 0 && self.allowed_bps.is_none_or(has_moved) {
+        if self.on_order() > 0
+            && self.allowed_bps.is_none_or(|told| has_moved(told, allowance_bps, self.cap_bps))
+        {
             self.allowed_bps = Some(allowance_bps);
             self.sources.send(source, Request::Allow(allowance_bps as u64), outbox);
         }
@@ -199,7 +227,7 @@ impl Fetches {
         self.sources.ask_again();
         if let Hashes::Partial(bytes, is_asked) = &mut self.hashes {
             bytes.truncate(bytes.len() - bytes.len() % size_of::<Node>());
-            *is_asked = false;
+            (*is_asked, self.hash_cap_bps) = (false, None);
         }
     }
 
@@ -288,6 +316,10 @@ impl Fetches {
         self.spare = block.into_buffer();
     }
 
+    fn is_relayed(&self) -> bool {
+        matches!(self.source, Some(Source::Relay(_)))
+    }
+
     fn recall(&mut self, outbox: &mut Outbox) {
         if let Some(source) = self.source.filter(|_| self.on_order() > self.unsent.len()) {
             self.sources.send(source, Request::CancelFetches, outbox);
@@ -328,4 +360,9 @@ impl Fetches {
         self.unsent.clear();
         self.ordered_rows.fill(0);
     }
+}
+
+/// Whether a rate has changed enough to be worth a message, or must be told to keep a cap.
+fn has_moved(told_bps: f64, bps: f64, cap_bps: f64) -> bool {
+    (bps - told_bps).abs() > 0.05 * told_bps || (1.0 - MARGIN) * told_bps > cap_bps.max(bps)
 }

@@ -181,3 +181,21 @@ fn a_download_by_unicast_lends_part_of_its_cap_to_waiting_titles() {
     assert_eq!(console.download.line_use().lent_bps, 300_000);
     assert!(console.first(|it| matches!(it, Request::Allow(500_000))).is_some());
 }
+
+#[test]
+fn the_hash_list_is_held_to_the_cap_as_that_changes() {
+    let mut console = Console::offered(Settings { multicast: false, hashes: true, ..settings() });
+    for (second, cap_bps) in (0..).zip([Some(0), Some(200_000), Some(8000), None]) {
+        console.download.restrain(cap_bps, false);
+        console.run(1000 * second..1000 * (second + 1), mute);
+    }
+    let caps = console.requests.iter().filter_map(|(millis, request)| match request {
+        Request::CapHashes(bps) => Some((*millis, *bps)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(caps), [(1000, 200_000), (2000, 8000), (3000, u64::MAX)]);
+    assert_eq!(
+        console.first(|it| matches!(it, Request::Hashes { .. } | Request::Fetch(_))),
+        Some(1000)
+    );
+}

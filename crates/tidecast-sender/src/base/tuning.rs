@@ -35,9 +35,8 @@ pub const EVEN_SHARE: f64 = 0.1;
 /// A console is sent this much of its rate at a time, and a queue saves up as much in a lull.
 /// Any home's buffer takes it.
 pub const QUANTUM: Duration = millis(10);
-/// About a packet a second. However little a console allows, this keeps its queue from hanging for
-/// ever, and a link starts from this after a jam.
-pub const LEAST_UNICAST_BPS: u64 = 16_000;
+/// A link starts from this after a jam, and a member's hash list goes no slower unless it is capped.
+pub const LEAST_UNICAST_BPS: u64 = tidecast_wire::message::TRICKLE_BPS;
 /// Hash lists and small fetches get this share of a queue ahead of bulk, which so never stops.
 pub const PROMPT_SHARE: f64 = 0.75;
 /// Fetches are small while this many blocks are waiting at most,

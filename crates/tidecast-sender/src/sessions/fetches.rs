@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidecast_wire::code::HashList;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{MAX_FETCHES, Notice, ToConsole};
+use tidecast_wire::message::{LEAST_ALLOWED_BPS, MAX_FETCHES, Notice, ToConsole};
 use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::proof::{Node, ProvenBlock};
 use tidecast_wire::refusal::Refusal;
@@ -40,9 +40,11 @@ pub(super) struct Fetches {
     /// Whether it shortens proofs, as a relay does, and if so the last block that has gone whole.
     pub shortens_proofs: bool,
     last: Option<BlockIndex>,
-    /// The rate that the console has asked for, and the least at which the hash list goes.
+    /// The rate that the console has asked for, and the least at which the hash list goes unless
+    /// the console has capped that.
     allowed_bps: u64,
     slowest_line_bps: u64,
+    hash_cap_bps: u64,
     /// The rate of the layers that it is on.
     pub channel_bps: u64,
     /// Bytes sent on this connection, and in about the last [`READ_AHEAD`], as of when.
@@ -93,6 +95,7 @@ impl Fetches {
             offset,
             allowed_bps,
             slowest_line_bps,
+            hash_cap_bps: u64::MAX,
             channel_bps,
             sent,
             recent,
@@ -127,9 +130,10 @@ impl Fetches {
         let rate_bps = match self.hashes {
             None => self.allowed_bps,
             Some(_) if self.channel_bps > 0 && self.blocks.is_empty() => {
-                ((self.channel_bps as f64 * HASHES_BESIDE_CHANNEL) as u64).max(LEAST_UNICAST_BPS)
+                let beside_bps = (self.channel_bps as f64 * HASHES_BESIDE_CHANNEL) as u64;
+                beside_bps.max(LEAST_UNICAST_BPS).min(self.hash_cap_bps)
             }
-            Some(_) => self.allowed_bps.max(self.slowest_line_bps),
+            Some(_) => self.allowed_bps.max(self.slowest_line_bps).min(self.hash_cap_bps),
         };
         let block = self.layout.proven_len(0);
         let trickle_bps = rate_bps.min(wire_bits(block) / MOST_COPIES.1.as_secs());
@@ -142,10 +146,19 @@ impl Fetches {
         }
     }
 
-    /// Sets the rate that the console asks for. A higher one also shortens the wait for its next turn.
+    /// Sets the rate that the console asks for.
     pub fn allow(&mut self, now: Time, bps: u64) {
+        self.change_rate(now, |it| it.allowed_bps = bps.max(LEAST_ALLOWED_BPS));
+    }
+
+    pub fn cap_hashes(&mut self, now: Time, bps: u64) {
+        self.change_rate(now, |it| it.hash_cap_bps = bps.max(LEAST_ALLOWED_BPS));
+    }
+
+    /// A higher rate also shortens the wait for its next turn.
+    fn change_rate(&mut self, now: Time, change: impl FnOnce(&mut Self)) {
         let before_bps = self.rate_bps();
-        self.allowed_bps = bps.max(LEAST_UNICAST_BPS);
+        change(self);
         if self.pacer.free_at() > now {
             let wait = std::mem::take(&mut self.pacer).free_at() - now;
             let share = before_bps as f64 / self.rate_bps().max(before_bps).max(1) as f64;
@@ -303,7 +316,22 @@ impl Fetches {
 
 #[cfg(test)]
 mod tests {
+    use tidecast_wire::ids::ObjectId;
+
     use super::*;
+
+    #[test]
+    fn neither_blocks_nor_the_hash_list_go_faster_than_a_console_asks() {
+        for channel_bps in [0, 50_000_000] {
+            let layout = Layout::new(ObjectId([0; 32]), 1 << 30, 18).unwrap();
+            let mut fetches = Fetches { channel_bps, ..Fetches::new(layout, 25_000_000) };
+            fetches.allow(Time::default(), 5000);
+            fetches.cap_hashes(Time::default(), 8000);
+            assert_eq!(fetches.rate_bps(), 5000);
+            fetches.push_hashes(0);
+            assert_eq!(fetches.rate_bps(), 8000);
+        }
+    }
 
     #[test]
     fn repeats_are_booked_with_the_next_turn() {

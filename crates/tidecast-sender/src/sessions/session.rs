@@ -213,6 +213,7 @@ impl Session {
                 self.contact.expect_reports(interval)
             }
             Message::Own(Request::Hashes { from }) => self.fetches.push_hashes(from),
+            Message::Own(Request::CapHashes(bps)) => self.fetches.cap_hashes(now, bps),
             Message::Own(Request::Fetch(blocks)) => self.fetches.push_all(blocks, tell)?,
             Message::Own(Request::Relay(RelayRequest::Name { current, https })) => {
                 let (who, title) =

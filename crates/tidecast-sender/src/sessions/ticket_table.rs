@@ -22,7 +22,9 @@ use crate::base::blocks::Blocks;
 use crate::base::lock::lock;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{HELLO_PATIENCE, NEWCOMER_COST, RECHECK, TURNS_AT_ONCE};
+use crate::base::tuning::{
+    HELLO_PATIENCE, LEAST_UNICAST_BPS, NEWCOMER_COST, RECHECK, TURNS_AT_ONCE,
+};
 use crate::channels::shared::SharedState;
 use crate::links::{self, Class};
 
@@ -200,7 +202,7 @@ impl Visit {
     }
 
     fn set_rate(&mut self, now: Time) {
-        self.fetches.allow(now, self.asked_bps.min(self.ticket_bps));
+        self.fetches.allow(now, self.asked_bps.min(self.ticket_bps.max(LEAST_UNICAST_BPS)));
     }
 
     /// Books a turn at the port, and takes it if it has come. Returns when to call again at the soonest.

@@ -77,6 +77,20 @@ fn wanted_ranges_come_first_while_channels_go_on() {
 }
 
 #[test]
+fn the_hash_list_comes_no_faster_than_the_cap() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 40_000_000);
+    let (line, began) = (Line::new(), Instant::now());
+    line.set_cap(Some(8000));
+    let patch = start(&work, download_of(&work, "patch").on_line(&line), "patch");
+    // The list has 4,896 bytes, and an edge sends 2,560 at a time.
+    wait_for("the hash list", || patch.control.progress().hash_bytes > 2560);
+    assert!(began.elapsed().as_secs_f64() > 2.5);
+    patch.control.cancel();
+    assert!(matches!(patch.thread.join().unwrap().0, Err(Error::Cancelled)));
+}
+
+#[test]
 fn titles_take_turns_under_one_cap() {
     let (work, _up) = Workdir::with_fleet();
     let hashes = [work.publish("first", 40_000_000), work.publish("second", 39_000_000)];
