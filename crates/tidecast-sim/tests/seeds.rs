@@ -96,6 +96,7 @@ fn seeds_that_once_broke_a_promise_keep_them_all() {
         (Trial::Hostile, 7100035),
         (Trial::Waits, 430),
         (Trial::Waits, 589),
+        (Trial::Waits, 9001486),
     ];
     let seeds = faults.map(|seed| (Trial::Faults, seed)).into_iter().chain(others);
     let failures = seeds.flat_map(|(trial, seed)| sweep(trial, seed..seed + 1, 1, false).1);

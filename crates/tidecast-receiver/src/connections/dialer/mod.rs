@@ -101,6 +101,8 @@ struct Search {
     asks_from: Time,
     /// When an edge first said since then that it is open.
     invited: Option<Time>,
+    /// The last edge to say so.
+    last_open: Option<SocketAddr>,
     any_answered: bool,
     began_pressed: bool,
     is_pressed: bool,
@@ -156,6 +158,7 @@ impl Dialer {
             last_handshake: start,
             asks_from: start,
             invited: None,
+            last_open: None,
             any_answered: false,
             began_pressed: false,
             is_pressed: false,
@@ -248,7 +251,9 @@ impl Dialer {
         };
         match overloaded {
             true => (search.asks_from, search.invited) = (now + grace, None),
-            false => _ = search.invited.get_or_insert(now),
+            false => {
+                (search.invited, search.last_open) = (search.invited.or(Some(now)), Some(address))
+            }
         }
         let edge = &mut self.edges[index];
         let is_being_dialled = edge.dialled.is_some_and(|at| now - at < 4 * FIRST_GAP);
@@ -265,7 +270,12 @@ impl Dialer {
     /// the console already `doubts_udp`.
     pub fn edges_to_tunnel_to(&self, now: Time, doubts_udp: bool) -> Vec<SocketAddr> {
         let is_due = self.search.as_ref().is_some_and(|it| doubts_udp && now >= it.asks_from);
+        // A frozen edge's system still takes connections, so one that has answered goes first.
+        let is_first =
+            |it: &&Search| it.invited.is_some_and(|at| now < at + PATIENCE + 2 * FIRST_GAP);
+        let first = self.search.as_ref().filter(is_first).and_then(|it| it.last_open);
         let edges = self.usable().map(|(_, edge)| edge.address);
+        let edges = edges.filter(|edge| doubts_udp || first.is_none_or(|first| first == *edge));
         if is_due || self.has_failed(now) { edges.collect() } else { Vec::new() }
     }
 
