@@ -8,7 +8,7 @@ use quinn_proto::{
     AckFrequencyConfig, ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
     ValidationTokenConfig,
 };
-use tidecast_wire::layout::{DEFAULT_UDP_PAYLOAD, MAX_UDP_PAYLOAD};
+use tidecast_wire::layout::MAX_UDP_PAYLOAD;
 use tidecast_wire::message::ALPN;
 
 use crate::congestion::SideChannel;
@@ -26,6 +26,9 @@ const DATAGRAM_BYTES: usize = 256;
 /// unless [`crate::acks`] holds that timer.
 const PACKETS_PER_ACK: u8 = 255;
 pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
+/// What fits an MTU of 1,280, which is the least that IPv6 allows. Larger packets may vanish
+/// with the acknowledgements and refusals in them, and the console would leave before QUIC saw why.
+const LEAST_UDP_PAYLOAD: u16 = 1232;
 const SUITE: &str = "the TLS provider has QUIC's initial cipher suite";
 
 /// A console's settings.
@@ -61,12 +64,12 @@ pub(crate) fn server(
     let mut sparing = AckFrequencyConfig::default();
     sparing.ack_eliciting_threshold(PACKETS_PER_ACK.into()).max_ack_delay(Some(MAX_ACK_DELAY));
     transport.ack_frequency_config(Some(sparing));
-    // A connection starts with packets that fit a tunnel, and tries once whether its path takes
+    // A connection starts with packets that fit any path, and tries once whether its path takes
     // Ethernet's. Each step of a search would cost every newcomer a full packet.
     let mut discovery = MtuDiscoveryConfig::default();
     discovery
         .upper_bound(MAX_UDP_PAYLOAD as u16)
-        .minimum_change((MAX_UDP_PAYLOAD - DEFAULT_UDP_PAYLOAD) as u16)
+        .minimum_change(MAX_UDP_PAYLOAD as u16 - LEAST_UDP_PAYLOAD)
         .black_hole_cooldown(Duration::from_secs(5));
     transport.mtu_discovery_config(Some(discovery));
     let crypto = QuicServerConfig::try_from(tls).expect(SUITE);
@@ -81,7 +84,7 @@ fn transport(window: u32, side_channel: Arc<SideChannel>) -> TransportConfig {
         .max_idle_timeout(Some(IDLE.try_into().expect("it is only seconds")))
         .congestion_controller_factory(side_channel)
         .initial_rtt(INITIAL_RTT)
-        .initial_mtu(DEFAULT_UDP_PAYLOAD as u16)
+        .initial_mtu(LEAST_UDP_PAYLOAD)
         .mtu_discovery_config(None)
         .stream_receive_window(window.into())
         .datagram_receive_buffer_size(Some(DATAGRAM_BYTES))

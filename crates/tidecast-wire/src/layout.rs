@@ -27,8 +27,6 @@ const SENT_ROW_BYTES: usize = ROW_BYTES + size_of::<ChainKey>();
 pub const IP_UDP_OVERHEAD: usize = 28;
 /// The largest UDP payload that fits an MTU of 1500 over IPv6.
 pub const MAX_UDP_PAYLOAD: usize = 1452;
-/// The largest that fits [`Mtu::DEFAULT`].
-pub const DEFAULT_UDP_PAYLOAD: usize = Mtu::DEFAULT.udp_payload();
 
 /// An object's identity and length, and the sizes of its blocks and symbols.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

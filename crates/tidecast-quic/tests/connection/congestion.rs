@@ -210,3 +210,19 @@ fn an_outage_costs_few_packets_and_little_time_after_it() {
     let share = transfer.run(ms(1000));
     assert!(share > 0.8, "{share}");
 }
+
+/// A known issue: probes for bandwidth gain little when acknowledgements come in batches.
+#[test]
+fn unicast_can_still_be_slow_to_refill_a_line_that_recovers() {
+    let share = |tenths: u64| {
+        let mut transfer = Transfer::new(0, 40, &LineKind { buffer: ms(250), ..line() });
+        transfer.run(ms(3000));
+        transfer.line.change(0, Some(Change::Rate { factor: 0.1 }));
+        transfer.run(ms(100 * tenths));
+        transfer.line.change(0, None);
+        transfer.run(ms(1500));
+        transfer.run(ms(1000))
+    };
+    let shares = Vec::from_iter((60..120).step_by(5).map(share));
+    assert!(shares.iter().any(|it| *it < 0.85) && shares.iter().all(|it| *it > 0.08), "{shares:?}");
+}
