@@ -11,7 +11,8 @@ It then has the fault `not_reaching`, with the link's name. In the run above tha
 
 **What was rejected.** Moving the channel to test the sender. A link with no multicast would then keep every channel moving round the fleet, and so could a few liars. Adding up all edges' counts would have put senders times links into the heartbeats.
 
-**What is left.** With one sender below a link there is nothing to compare, and only the link's own alert fires. A handful of consoles on one edge prove nothing. Liars who are a sender's only consoles below a link can raise the fault, though it moves nothing.
+**What is left.** With one sender below a link there is nothing to compare, and only the link's own alert fires. Every report is then the same as for a link with no multicast, so only moving the channel could tell.
+`the_only_sender_below_a_link_that_it_misses_is_still_not_blamed` shows it. A handful of consoles on one edge prove nothing. Liars who are a sender's only consoles below a link can raise the fault, though it moves nothing.
 
 **Cost.** Each console is counted once or twice in 8 s.
 

@@ -107,6 +107,13 @@ mod tests {
         assert_eq!(blames([(0, 40), (30, 10)]), 2);
     }
 
+    /// A known issue: this looks just like a link with no multicast.
+    #[test]
+    fn the_only_sender_below_a_link_that_it_misses_is_still_not_blamed() {
+        assert_eq!(blames([(0, 500), (6, 0)]), 2);
+        assert_eq!(blames([(0, 500), (0, 0)]), 0, "the issue is fixed");
+    }
+
     #[test]
     fn homes_and_links_with_no_multicast_blame_nobody() {
         assert_eq!(blames([(0, 500), (0, 500)]), 0, "a link with none");
