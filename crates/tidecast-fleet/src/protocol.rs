@@ -16,7 +16,7 @@ use crate::log::types::{Addresses, DiskId, FleetId, Types, Vote};
 use crate::transport::mesh::Mesh;
 
 /// How long a question to every edge waits for the slowest.
-const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+pub const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Each is answered with a `Result<T, Unavailable>`, whose `T` is named here.
 #[derive(Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
@@ -19,7 +20,8 @@ use crate::clock::{Era, TimedReading};
 use crate::leader::{RETRY, commit, prepare_to_append};
 use crate::log::command::Command;
 use crate::node::Node;
-use crate::protocol::{Request, Unavailable, poll};
+use crate::protocol::{POLL_TIMEOUT, Request, Unavailable, ask};
+use crate::recovery::survey::is_quorum;
 
 /// An epoch that is this late follows an outage, not just an election.
 const OUTAGE: Duration = Duration::from_secs(2);
@@ -60,10 +62,8 @@ fn until_due(node: &Node) -> Option<Duration> {
 async fn commit_next(node: &Node) -> Result<(), Unavailable> {
     hold::judge_disks(node).await?;
     prepare_to_append(node).await?;
+    let had_time = fleet_time(node).is_some() || fetch_time(node).await?;
     if let Some(end) = last_end(node) {
-        if fleet_time(node).is_none() {
-            fetch_time(node).await;
-        }
         if fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE) {
             sleep(REVOCATIONS_FIRST).await;
             timeout(ABSENT_AT_MOST, revocations::none_queued(node, true)).await.ok();
@@ -79,6 +79,8 @@ async fn commit_next(node: &Node) -> Result<(), Unavailable> {
     let (era, start) = match fleet_time(node) {
         Some(now) if now < end - EPOCH_LEAD => return Ok(()),
         Some(now) => (state.era, end.max(now)),
+        // This edge has only just dropped its anchor, and has not asked the others.
+        None if had_time => return Err(Unavailable::NoTime),
         None => {
             // Nothing bounds how long the fleet was down, so time resumes after every committed epoch.
             let era = Era(rand::random());
@@ -110,12 +112,24 @@ fn fresh_secret() -> Secret {
     Secret::new(OsRng.unwrap_err().random())
 }
 
-/// A leader that has only just restarted takes the time from edges that have not.
-async fn fetch_time(node: &Node) {
+/// A leader that has only just restarted takes the time from edges that have not. Returns false
+/// only if a quorum say that they have none, since a new era cuts short the keys that consoles hold.
+pub async fn fetch_time(node: &Node) -> Result<bool, Unavailable> {
+    let mut have_none = vec![node.id.edge];
     for _ in 0..FETCH_ROUNDS {
         let asked = tidecast_net::now();
-        for (_, reading, answered) in poll(&node.mesh, &Request::Clock).await {
-            node.clock.adjust(&TimedReading { asked, reading, answered });
+        let answers = node.mesh.reachable().into_iter().map(async |edge| {
+            (edge, ask(&node.mesh, edge, &Request::Clock, POLL_TIMEOUT).await, tidecast_net::now())
+        });
+        for (edge, answer, answered) in join_all(answers).await {
+            match answer {
+                Ok(reading) => node.clock.adjust(&TimedReading { asked, reading, answered }),
+                Err(Unavailable::NoTime) => have_none.push(edge),
+                Err(_) => {}
+            }
         }
     }
+    let is_sure = is_quorum(&node.membership(), |voter| have_none.contains(&voter.edge));
+    let has_time = fleet_time(node).is_some();
+    (is_sure || has_time).then_some(has_time).ok_or(Unavailable::NoTime)
 }

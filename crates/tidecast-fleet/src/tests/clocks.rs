@@ -7,6 +7,8 @@ use tidecast_wire::time::Time;
 
 use super::cluster::{Cluster, until};
 use super::contradictions::until_waiting_for;
+use crate::protocol::Unavailable;
+use crate::tasks::epochs::fetch_time;
 use crate::wall_clock::{WallClock, WallReading};
 
 const TWO_DAYS: i64 = 2 * 24 * 3600;
@@ -152,6 +154,17 @@ async fn a_leader_whose_clock_missed_a_pause_takes_the_time_from_the_others() {
         read.is_some_and(|read| read.0.abs_diff(before.0) < Duration::from_secs(1))
     };
     until("every clock is as it was", || (0..3).all(is_right)).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_gets_no_answer_about_the_time_starts_no_new_era() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let edge = cluster.edge(leader);
+    cluster.isolate(&[leader]);
+    until("it hears no one", || edge.status().reachable.is_empty()).await;
+    edge.node.clock.void();
+    assert_eq!(fetch_time(&edge.node).await, Err(Unavailable::NoTime));
 }
 
 /// What edge 0, whose clock is right, makes of the others' readings. Times are seconds from now.
