@@ -114,6 +114,11 @@ impl Freshness {
         self.standing.lock().unwrap().vouches
     }
 
+    /// Whether it vouches, and not perhaps by time alone.
+    pub fn is_sure(&self) -> bool {
+        self.vouches() && self.max_outage.is_none()
+    }
+
     /// For a machine whose clocks show that it was away for `gap`. It may have been rolled back with its
     /// memory, which is an outage that no process saw. Returns whether the edge stops vouching.
     pub fn doubt_after(&self, gap: Duration) -> bool {

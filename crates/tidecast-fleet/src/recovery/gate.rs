@@ -98,7 +98,8 @@ impl Gate {
         &self,
         request: &VoteRequest<Types>,
     ) -> Result<Option<VoteResponse<Types>>, Unavailable> {
-        if request.last_log_id < self.floor()?.last {
+        let floor = self.floor()?;
+        if request.last_log_id < floor.last || !floor.has_room_for(request.last_log_id) {
             return Err(Unavailable::Recovering);
         }
         Ok(self.check_leader(&request.vote)?.map(denial))

@@ -24,6 +24,8 @@ pub struct Report {
     pub remembers: bool,
     /// Whether it has, or was down too briefly for its disk to be from a backup.
     pub vouches: bool,
+    /// Whether it vouches by more than `max_outage`, which a rollback can fool.
+    pub is_sure: bool,
     /// How long ago it asked for the last quorum read that it has applied.
     pub since_current: Option<Duration>,
     pub fleet: Option<FleetId>,
@@ -44,6 +46,8 @@ pub struct Floor {
     pub last: Option<LogId>,
     /// A term above any that an absent edge or a lost disk can have reached, which `vote` is then no lower than.
     pub fence: Option<u64>,
+    /// A log that ends in this term or a later one lies across a fence that the fleet has confirmed nothing beyond.
+    pub ceiling: Option<u64>,
 }
 
 impl Floor {
@@ -57,9 +61,30 @@ impl Floor {
         // An edge that votes in no log is never elected, so only what it knows to be committed can be asked for.
         let votes =
             |id| own_fleet(reports).any(|r| r.membership.voter_ids().any(|voter| voter == id));
-        let last = own_fleet(reports).map(|r| if votes(r.id) { r.last } else { r.committed }).max();
-        Self { vote: vote.or(found), last: last.flatten(), fence }
+        let floor = Self { vote: vote.or(found), last: None, fence, ceiling: ceiling(reports) };
+        let logs = own_fleet(reports).map(|r| if votes(r.id) { r.last } else { r.committed });
+        Self { last: logs.filter(|last| floor.has_room_for(*last)).max().flatten(), ..floor }
     }
+
+    /// Whether a log that ends so is under the ceiling.
+    pub fn has_room_for(&self, last: Option<LogId>) -> bool {
+        self.ceiling.zip(last).is_none_or(|(ceiling, last)| last.leader_id.term < ceiling)
+    }
+}
+
+/// A quorum that is sure of its disks has every confirmed change. So no log need be elected that ends a fence
+/// above theirs, and none may: it can be that of an edge which was left out, and whose fence a fast clock drew.
+fn ceiling(reports: &[Report]) -> Option<u64> {
+    let sure = || own_fleet(reports).filter(|report| report.is_sure);
+    let tops_a_quorum = |top: &&Report| {
+        is_quorum(&top.membership, |voter| sure().any(|r| r.id == *voter && r.last <= top.last))
+    };
+    let lowest = sure().filter(tops_a_quorum).filter_map(|top| top.last).min()?;
+    let ceiling = lowest.leader_id.term + FENCE_GAP;
+    // If those above are a quorum too, they have other members, and it is the lower ones that were left out.
+    let is_above = |r: &Report| r.last.is_some_and(|last| last.leader_id.term >= ceiling);
+    let has_gone_on = |voter: &NodeId| own_fleet(reports).any(|r| r.id == *voter && is_above(r));
+    (!is_quorum(&newest(reports).membership, has_gone_on)).then_some(ceiling)
 }
 
 /// Draws a fence, if the disks that answered may all have forgotten some term.
@@ -252,6 +277,7 @@ mod tests {
                 id: NodeId { disk: DiskId(if kind == 'E' { 2 } else { 1 }), ..node(edge) },
                 remembers: matches!(kind, 'R' | 'E'),
                 vouches: kind != 'O',
+                is_sure: kind != 'O',
                 since_current: None,
                 fleet: last.map(|_| DiskId(1)),
                 vote: last.map(|_| vote),
@@ -274,7 +300,7 @@ mod tests {
     fn everyone_or_enough_that_remember_is_certain() {
         for fleet in ["L", "BLE", "BRR", "BRRR-", "BRR-", "BBLEE"] {
             assert_eq!(verdict(fleet), Verdict::Certain, "{fleet}");
-            let Floor { vote, last, fence } = Floor::of(&survey(fleet), None);
+            let Floor { vote, last, fence, .. } = Floor::of(&survey(fleet), None);
             assert_eq!(
                 (vote.unwrap().leader_id.term, last.unwrap().leader_id.term, fence),
                 (2, 2, None)

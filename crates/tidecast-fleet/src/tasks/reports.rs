@@ -53,6 +53,7 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
         id: node.id,
         remembers,
         vouches: counts && node.freshness.vouches(),
+        is_sure: counts && node.freshness.is_sure(),
         since_current: node.current_at.lock().unwrap().map(|at| tidecast_net::now() - at),
         fleet,
         vote: contents.vote,

@@ -34,31 +34,57 @@ async fn a_fleet_that_is_rolled_back_uses_no_term_again() {
     tokio::join!(roll_back(1), roll_back(3));
 }
 
+/// Edge 2 has gone on under clocks so far ahead. Edges 0 and 1 have since gone on without it, and know nothing of that.
+async fn with_edge_2_left_out(first_clock: i64, keeps_running: bool) -> Cluster {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(0..3).await;
+    let before = [(1, std::fs::read(cluster.log_file(1)).unwrap())].into();
+    cluster.set_clocks(&[0, 1, 2], first_clock);
+    cluster.run([1, 2]).await;
+    go_on_without(&cluster, 0).await;
+    cluster.edit(2, Edit::Publish(name("lost"), title_of(1))).await.unwrap();
+
+    cluster.isolate(&[2]);
+    cluster.kill(if keeps_running { 1..2 } else { 1..3 }).await;
+    cluster.restore(&[1], &before);
+    cluster.set_clocks(&[0, 1], 0);
+    cluster.run([0, 1]).await;
+    go_on_without(&cluster, 2).await;
+    cluster.publish(0).await.unwrap();
+    cluster.heal();
+    cluster
+}
+
 #[tokio::test]
 async fn an_edge_that_was_left_out_last_never_takes_over_whatever_the_clocks_said() {
     async fn leave_out(first_clock: i64, keeps_running: bool) {
-        let mut cluster = Cluster::start(3).await;
-        cluster.kill(0..3).await;
-        let before = [(1, std::fs::read(cluster.log_file(1)).unwrap())].into();
-        cluster.set_clocks(&[0, 1, 2], first_clock);
-        cluster.run([1, 2]).await;
-        go_on_without(&cluster, 0).await;
-        cluster.edit(2, Edit::Publish(name("lost"), title_of(1))).await.unwrap();
-
-        cluster.isolate(&[2]);
-        cluster.kill(if keeps_running { 1..2 } else { 1..3 }).await;
-        cluster.restore(&[1], &before);
-        cluster.set_clocks(&[0, 1], 0);
-        cluster.run([0, 1]).await;
-        go_on_without(&cluster, 2).await;
-        cluster.publish(0).await.unwrap();
-
-        cluster.heal();
+        let mut cluster = with_edge_2_left_out(first_clock, keeps_running).await;
         cluster.run((!keeps_running).then_some(2)).await;
         until_waiting_for(&cluster, 2, "The fleet now has its revocations").await;
         cluster.settle_among(&[0, 1]).await;
     }
     tokio::join!(leave_out(0, false), leave_out(3600, false), leave_out(3600, true));
+}
+
+#[tokio::test]
+async fn an_edge_that_was_left_out_does_not_take_over_when_every_edge_restarts() {
+    let mut cluster = with_edge_2_left_out(3600, false).await;
+    cluster.kill(0..2).await;
+    cluster.run(0..3).await;
+    until_waiting_for(&cluster, 2, "The fleet now has its revocations").await;
+    cluster.settle_among(&[0, 1]).await;
+}
+
+/// A known issue: this looks just like a rollback of the other two, after which edge 2 must lead.
+#[tokio::test]
+async fn an_edge_that_was_left_out_under_a_fast_clock_still_takes_over_after_a_power_cut() {
+    let mut cluster = with_edge_2_left_out(3600, false).await;
+    cluster.kill(0..2).await;
+    cluster.reboot(&[0, 1]);
+    cluster.run(0..3).await;
+    let is_contradicted = |edge| cluster.edge(edge).status().contradicted;
+    until("one side stands down", || (0..3).any(is_contradicted)).await;
+    assert!(!is_contradicted(2), "the issue is fixed");
 }
 
 #[tokio::test]
