@@ -1,9 +1,11 @@
-//! Two rules that raft's fixed timers lack, without which a connected majority can stay without a leader.
+//! Rules that raft's fixed timers lack, without which a connected majority can stay without a leader.
 
-use std::sync::Mutex;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
+use tidecast_wire::ids::EdgeId;
 use tokio::time::Instant;
 
 /// The rest after a first vote. It is over before raft's own timeout, so an ordinary election takes no longer.
@@ -14,6 +16,8 @@ const DOUBLINGS: u32 = 5;
 #[derive(Default)]
 pub struct Elections {
     rest: Mutex<Option<Rest>>,
+    /// The last call for each edge's vote.
+    asked: Mutex<BTreeMap<EdgeId, Weak<()>>>,
     is_silent: AtomicBool,
 }
 
@@ -42,6 +46,18 @@ impl Elections {
 
     pub fn is_resting(&self) -> bool {
         self.rest.lock().unwrap().as_ref().is_some_and(|rest| Instant::now() < rest.until)
+    }
+
+    /// Takes note that an edge has been asked for its vote, until the result is dropped.
+    pub fn await_vote(&self, edge: EdgeId) -> Arc<()> {
+        let call = Arc::new(());
+        self.asked.lock().unwrap().insert(edge, Arc::downgrade(&call));
+        call
+    }
+
+    /// Such an edge gets no pre-vote. A slow one would grant both at once, and the new term would waste its vote.
+    pub fn awaits_vote(&self, edge: EdgeId) -> bool {
+        self.asked.lock().unwrap().get(&edge).is_some_and(|call| call.strong_count() > 0)
     }
 
     /// A leader with no quorum must send nothing, since an edge that hears it votes for no other.

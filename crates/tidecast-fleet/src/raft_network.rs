@@ -132,6 +132,7 @@ impl RaftNetworkV2<Types> for Client {
         // Disks that it knew of in an earlier term may have been replaced since.
         disks.lock().unwrap().clear();
         let (asked, sessions) = (tidecast_net::now(), mesh.sessions());
+        let _awaited = self.network.store.elections.await_vote(self.to.edge);
         let answer = self.campaign(request, RaftCall::Vote, SLOW_VOTE_TIMEOUT).await?;
         if tidecast_net::now() - asked > VOTE_TIMEOUT && !are_still_up(mesh, &sessions).await {
             return Err(Unreachable::new(&Unavailable::Silent).into());
@@ -144,7 +145,8 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        if self.network.store.elections.is_resting() {
+        let elections = &self.network.store.elections;
+        if elections.is_resting() || elections.awaits_vote(self.to.edge) {
             return Err(Unreachable::new(&Unavailable::NotLeading).into());
         }
         self.campaign(request, RaftCall::PreVote, VOTE_TIMEOUT).await

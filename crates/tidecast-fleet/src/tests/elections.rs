@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, until};
 
 #[tokio::test]
 async fn a_leader_that_keeps_one_follower_lets_it_vote() {
@@ -29,4 +29,21 @@ async fn slow_disks_elect_a_leader() {
         cluster.settle().await;
     }
     tokio::join!(elect(3, 1, 600), elect(3, 2, 300), elect(3, 2, 1000), elect(5, 1, 1000));
+}
+
+#[tokio::test]
+async fn a_candidate_wastes_no_vote_that_a_slow_disk_has_synced() {
+    async fn elect() {
+        let mut cluster = Cluster::start(3).await;
+        let leader = cluster.settle().await;
+        let [slow, sound] = cluster.all_but(&[leader])[..] else { unreachable!() };
+        let node = cluster.edge(slow).node.clone();
+        node.raft.runtime_config().elect(false);
+        let term = cluster.edge(sound).status().term;
+        *node.store.delay.lock().unwrap() = Duration::from_secs(2);
+        cluster.kill([leader]).await;
+        until("it leads", || cluster.edge(sound).node.raft.is_leader()).await;
+        assert_eq!(cluster.edge(sound).status().term, term + 1);
+    }
+    tokio::join!(elect(), elect(), elect());
 }
