@@ -11,6 +11,8 @@ It now does what a contradicted edge does. It shows the first fleet its marks, w
 The fleet's own folder can, since `add-edge` keeps it current. Every command now lists its folder's edges as it connects, and empty disks found a fleet only once the fleet's own folder has listed the same edges as the founder's config.
 The reinstalled edge waits, and joins by itself when the first fleet calls. On real edges, the old build founded two fleets and the new one only the first, though a named admin with an old folder ran `status` meanwhile.
 
+At first, edges that had lost every disk then showed no hold until a command was run. They now show one at once if a witness file knows of a change.
+
 A time limit in the config was rejected, as it only narrows the window. So was a command of its own, since the documented set-up already ends with `status --wait`.
 
 **Cost.** A new fleet no longer starts with no command at all. An operator who also uses a copy of the fleet's folder from before it grew repeats the first founding in every input, and gets a second fleet that stands down as above.

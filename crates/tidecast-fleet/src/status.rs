@@ -83,10 +83,12 @@ impl FleetStatus {
         let hold = node.applied.state.borrow().hold().filter(|_| caught_up);
         let expects_hold =
             !caught_up && !node.gate.is_shut() && node.applied.catalogue.borrow().held;
+        let expected =
+            node.store.fleet().map_or(HoldReason::LostChanges, |_| HoldReason::LongOutage);
         Self {
             edge: node.id.edge,
             fleet_id: node.store.fleet().map(|fleet| format!("{:016x}", fleet.0)),
-            hold: hold.or(expects_hold.then_some(HoldReason::LongOutage)),
+            hold: hold.or(expects_hold.then_some(expected)),
             leader: leader
                 .map(|leader| leader.edge)
                 .filter(in_reach)

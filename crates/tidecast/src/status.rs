@@ -45,10 +45,15 @@ impl Status {
         };
         let ask = || if self.links { client.status_with_links() } else { client.status() };
         let mut status = ask();
-        // Edges that expect a hold elect their leader only now that this command has called them.
-        let is_electing = |status: &admin::Status| {
+        // Edges that are empty, or expect a hold, elect a leader only now that this command has called them.
+        let any_starts = |status: &admin::Status| {
             let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
-            reports.any(|report| report.fleet.hold.is_some() && !report.fleet.caught_up)
+            reports.any(|report| !report.fleet.caught_up && !report.fleet.contradicted)
+        };
+        let was_empty = status.voters.is_empty() && any_starts(&status);
+        let is_electing = |status: &admin::Status| match status.hold {
+            Some(_) => any_starts(status),
+            None => was_empty && !status.ready,
         };
         while (is_electing(&status) && started.elapsed() < STARTING)
             || !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0)

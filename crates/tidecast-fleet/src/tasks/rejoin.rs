@@ -82,7 +82,8 @@ pub async fn rejoin(node: Arc<Node>) {
                 (waited * (old_disks as u32) < PATIENCE).then_some(Wait::Briefly(absent))
             }
         };
-        node.applied.expect_hold(needs_owner && wait.is_none());
+        let has_lost_all = has_no_log && node.witness_file.read().is_some();
+        node.applied.expect_hold((needs_owner || has_lost_all) && wait.is_none());
         let wait = wait.or((needs_owner && listed.is_none()).then_some(Wait::OwnersEdges));
         if wait.is_none() {
             let since_2026 = node.mesh.clocks.wall.since_origin(tidecast_net::now());

@@ -321,6 +321,17 @@ async fn a_reinstalled_founder_that_is_cut_off_founds_nothing_and_joins_when_it_
 }
 
 #[tokio::test]
+async fn empty_disks_whose_witness_files_know_better_show_as_held_before_they_found() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.edge(0).mark(vec![7]).await.unwrap();
+    until("it is witnessed", || cluster.edge(0).node.witness_file.read().is_some()).await;
+    cluster.stop([0]).await;
+    cluster.wipe(&[0]);
+    cluster.run_unattended([0]).await;
+    until("the hold", || cluster.edge(0).status().hold == Some(HoldReason::LostChanges)).await;
+}
+
+#[tokio::test]
 async fn a_call_from_a_removed_edge_that_has_since_stopped_does_not_block_founding() {
     let mut cluster = Cluster::prepare(2);
     cluster.run([0]).await;
