@@ -36,5 +36,6 @@ pub use status::FleetStatus;
 pub use tasks::membership::Members;
 pub use transport::admin::{AdminConnection, admin_connect};
 pub use transport::datagram::MAX_DATAGRAM;
+pub use transport::gatekeeper::HAS_EXPIRED;
 pub use transport::listener::Inbox;
 pub use transport::service::Service;

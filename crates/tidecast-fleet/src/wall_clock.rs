@@ -101,6 +101,17 @@ impl WallClock {
         *self.bounds(now).start()
     }
 
+    /// The time by which certificates expire. An edge that hears no other goes by no later time than its own clock.
+    /// Otherwise a wrong memory would for ever shut out the edges that could correct it.
+    pub fn for_certificates(&self, now: Time) -> SystemTime {
+        let is_heard = |(edge, (_, at)): (&EdgeId, &(_, Time))| {
+            *edge != self.config.id && now - *at <= SILENT_AFTER
+        };
+        let hears_another = self.readings.lock().unwrap().iter().any(is_heard);
+        let median = self.median(now);
+        if hears_another { median } else { median.min(UNIX_EPOCH + self.own(now)) }
+    }
+
     /// The later bound since 2026, for numbers that must not recur after a rollback. It has a limit, so that a clock
     /// which is centuries ahead does not use them up.
     pub fn since_origin(&self, now: Time) -> Duration {

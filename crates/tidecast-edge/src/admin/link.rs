@@ -2,19 +2,20 @@
 //!
 //! Each command connects afresh: a handshake is cheap, and a kept connection may lead to a dead edge.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use quinn::{RecvStream, SendStream};
 use serde::de::DeserializeOwned;
-use tidecast_fleet::{AdminConnection, Service, admin_connect, rpc};
+use tidecast_fleet::{AdminConnection, HAS_EXPIRED, Service, admin_connect, rpc};
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::Error;
 use super::protocol::{Answer, Done, Failure, Request};
+use super::{Error, majority};
 
 /// How long an edge has to shake hands, or to answer a question about itself.
 pub(super) const EDGE_WAIT: Duration = Duration::from_secs(3);
@@ -96,6 +97,7 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
     let mut probes: FuturesUnordered<_> =
         fleet.edges().iter().map(|edge| probe(edge.id, Duration::ZERO)).collect();
     let (started, mut last_heard, mut incompatible) = (Instant::now(), None, None);
+    let mut refusals = Refusals::of(fleet);
     while let Some((edge, ready)) = probes.next().await {
         let was_ready = ready.is_ok();
         let outcome = match ready {
@@ -104,7 +106,9 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
         };
         match outcome {
             Ok(answer) => return Ok(answer),
-            Err(Failure::Refused(cause)) => return Err(Error::Refused(cause)),
+            Err(Failure::Refused(cause)) if refusals.is_final(edge, &cause) => {
+                return Err(Error::Refused(cause));
+            }
             Err(Failure::Overtaken(cause)) => return Err(Error::Overtaken(cause)),
             Err(Failure::NameTaken { name, object }) => {
                 return Err(Error::NameTaken { name, object: object.to_string() });
@@ -144,10 +148,13 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
     let edges = fleet.edges().iter().filter(|edge| !except.contains(&edge.id));
     let mut asked: FuturesUnordered<_> = edges.map(|edge| ask(edge.id, Duration::ZERO)).collect();
     let (deadline, mut cause) = (Instant::now() + OUTAGE_WAIT, String::new());
+    let mut refusals = Refusals::of(fleet);
     while let Ok(Some((edge, outcome))) = timeout_at(deadline, asked.next()).await {
         match outcome {
             Ok(answer) => return Ok(answer),
-            Err(Failure::Refused(cause)) => return Err(Error::Refused(cause)),
+            Err(Failure::Refused(cause)) if refusals.is_final(edge, &cause) => {
+                return Err(Error::Refused(cause));
+            }
             Err(Failure::Overtaken(cause)) => return Err(Error::Overtaken(cause)),
             Err(Failure::Incompatible(cause)) if asked.is_empty() => {
                 return Err(Error::Incompatible(format!("edge {edge}: {cause}")));
@@ -158,6 +165,23 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
         asked.push(ask(edge, RETRY));
     }
     Err(Error::NoQuorum { waited: OUTAGE_WAIT, cause })
+}
+
+/// Tells the fleet's refusal from that of one edge whose clock is wrong.
+struct Refusals {
+    majority: usize,
+    say_expired: BTreeSet<EdgeId>,
+}
+
+impl Refusals {
+    fn of(fleet: &FleetDir) -> Self {
+        Self { majority: majority(fleet.edges().len()), say_expired: BTreeSet::new() }
+    }
+
+    fn is_final(&mut self, edge: EdgeId, cause: &str) -> bool {
+        !cause.ends_with(HAS_EXPIRED)
+            || (self.say_expired.insert(edge) && self.say_expired.len() >= self.majority)
+    }
 }
 
 pub(super) async fn within<T>(wait: Duration, work: impl Future<Output = Answer<T>>) -> Answer<T> {

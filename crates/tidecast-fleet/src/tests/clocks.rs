@@ -263,3 +263,14 @@ async fn readings_that_arrive_meanwhile_never_cross_the_bounds() {
         }
     });
 }
+
+#[tokio::test]
+async fn a_wrong_memory_shuts_nobody_out_once_the_clocks_behind_it_are_silent() {
+    let listener = Listener::new();
+    listener.hear(1, 4000, 0);
+    listener.hear(2, 4000, 0);
+    let Listener(clock, now, right) = listener;
+    let tomorrow = UNIX_EPOCH + right + Duration::from_hours(24);
+    assert!(clock.for_certificates(now) > tomorrow);
+    assert!(clock.for_certificates(now + Duration::from_secs(4)) < tomorrow);
+}

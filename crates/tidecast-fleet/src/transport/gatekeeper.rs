@@ -18,6 +18,8 @@ use crate::error::Error;
 
 /// The code with which such a connection is closed. Its reason is in words.
 const SHUT_OUT: VarInt = VarInt::from_u32(1);
+/// How that reason ends, for a certificate that has expired.
+pub const HAS_EXPIRED: &str = "has expired";
 /// The fleet's time of day can jump, so even a certificate with long to run is looked at this often.
 const LONGEST_WAIT: Duration = Duration::from_secs(10);
 const SHORTEST_WAIT: Duration = Duration::from_millis(200);
@@ -55,7 +57,7 @@ impl Gatekeeper {
         if self.credentials.is_revoked(&certificate.serial) {
             shut_out("is revoked")
         } else if knows_time && certificate.time_left(self.time_of_day()).is_none() {
-            shut_out("has expired")
+            shut_out(HAS_EXPIRED)
         } else {
             Ok(())
         }
@@ -94,7 +96,7 @@ impl Gatekeeper {
     }
 
     fn time_of_day(&self) -> SystemTime {
-        self.clocks.wall.median(tidecast_net::now())
+        self.clocks.wall.for_certificates(tidecast_net::now())
     }
 }
 
