@@ -6,7 +6,7 @@
 
 **Cause.** Before an epoch, the leader asks the others for the time if it has none, and then waits for revocations. If it dropped its anchor during that wait, it concluded that no edge knew the time.
 
-**Fix.** It starts an era only if it has asked, and a quorum have said that they have no time.
+**Fix.** It starts an era only if it has asked, and a quorum have said that they have no time. The test then passed 600 such runs of 600.
 
 **A wrong guess.** We first blamed answers that came too late. Not taking silence for an answer was right, and is kept, but 5 runs of 400 still failed with only that.
 

@@ -38,6 +38,9 @@ async fn a_candidate_wastes_no_vote_that_a_slow_disk_has_synced() {
         let leader = cluster.settle().await;
         let [slow, sound] = cluster.all_but(&[leader])[..] else { unreachable!() };
         let node = cluster.edge(slow).node.clone();
+        // The slow edge is not to campaign, so it must not have the longer log.
+        let last = |edge| cluster.edge(edge).node.store.last_log_id();
+        until("the logs are level", || last(sound) == last(leader)).await;
         node.raft.runtime_config().elect(false);
         let term = cluster.edge(sound).status().term;
         *node.store.delay.lock().unwrap() = Duration::from_secs(2);
