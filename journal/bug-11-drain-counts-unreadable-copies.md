@@ -10,6 +10,7 @@
 Before it answers a `drain`, `replace-edge` or `remove-edge`, each edge opens its copies afresh and reads two blocks of each past the page cache, for up to a second. An edge whose read hangs does not answer, and so does not count.
 
 **A surprise.** The tester's form with short files still exits 1, because it insists on a refusal. Both copies are now mended within its wait of 15 s, so the drain is safe, and the title survives the new disk.
+A second reader ran it with no wait. Both copies had the right bytes when `drain` returned, and with their disks read-only it was refused.
 
 **Cost.** Up to a second more for each check. It is a sample: rot in a block that is not read shows only at the daily scrub, and thousands of copies are not all read.
 
