@@ -237,6 +237,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [92](bug-92-edge-misses-a-region.md) | An edge that reached only some regions read as healthy |
 | [93](bug-93-test-of-a-clients-limit.md) | The test of a client's limit failed now and then |
 | [94](bug-94-changed-fault-tests.md) | Fault tests were changed or removed after they failed |
+| [95](bug-95-documents-contradict-each-other.md) | The documents contradicted each other in sixteen places |
 | [100](bug-100-invited-console-loses-place.md) | At a full fleet, an admitted console was invited to a full edge and lost its place |
 | [101](bug-101-paused-machine-never-heard.md) | An edge whose clock stood still, or was slewed, was never heard again |
 | [102](bug-102-removed-edge-serves-withdrawn-title.md) | An edge that had just been removed served a withdrawn title |
@@ -270,3 +271,29 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [170](bug-170-gateway-at-a-full-fleet.md) | At a full fleet, a gateway served a withdrawn title |
 | [172](bug-172-questions-in-one-queue.md) | A burst of unknown names cut a running response |
 | [173](bug-173-look-ups-forgot-their-tunnel.md) | Stored titles failed in a home that blocks UDP |
+| [200](bug-200-paused-clock-had-two-votes.md) | With an edge down, a paused or slewed clock ruled its own edge |
+| [201](bug-201-old-disk-with-old-config.md) | An old disk with a config as old went on alone |
+| [202](bug-202-unchecked-or-unmounted-copy-is-lost.md) | A title was lost while its copy was unchecked or its disk was not mounted |
+| [203](bug-203-stray-call-blocks-founding.md) | One call from a removed edge blocked founding for good |
+| [204](bug-204-ipv6-groups-recur.md) | Titles shared IPv6 groups in a fleet with over 4,095 of them |
+| [205](bug-205-one-clock-step-holds-fleet.md) | One clock's step held a fleet that had an edge down |
+| [220](bug-220-receipts-after-a-resume.md) | A fleet that went back to before a `--resume` ignored later receipts |
+| [221](bug-221-interrupted-ban-in-a-held-fleet.md) | In a held fleet, `restore` made an interrupted ban that had been lifted since |
+| [222](bug-222-resume-without-a-folder.md) | `restore --resume` could not tell that an admin's folder was never shown |
+| [223](bug-223-paused-publish.md) | A paused `publish` confirmed a title that no edge had |
+| [224](bug-224-shared-key-changes-its-name.md) | After a restore, a shared key escaped its removal |
+| [225](bug-225-restore-stuck-at-the-limit.md) | A restore could not be finished past the limit on revocations |
+| [226](bug-226-remarks-on-a-full-disk.md) | `revoke` revoked nobody when its standard error was a full disk |
+| [227](bug-227-snapshot-stops-an-old-edge.md) | In an upgrade, a snapshot from 0.4 stopped an edge of 0.3 |
+| [228](bug-228-interrupted-map-warning.md) | The warning of an interrupted `network set` outlasted its repeat |
+| [229](bug-229-old-bans-shared-a-mark.md) | A second restore dropped an embargo that 0.3 had recorded |
+| [240](bug-240-rows-go-before-blocks-are-synced.md) | Rows went before their blocks were synced |
+| [241](bug-241-copies-of-blocks-fill-the-disk.md) | Copies of blocks filled a disk that the title fitted |
+| [242](bug-242-silent-while-decoding.md) | A console that was short of CPU went silent while it decoded |
+| [260](bug-260-queue-counted-probes.md) | A console that queued timed its haste by counting probes |
+| [261](bug-261-small-mtu.md) | A home with an MTU of 1,280 got nothing |
+| [262](bug-262-tunnels-to-frozen-edges.md) | A console tried tunnels to frozen edges before the one that had answered |
+| [280](bug-280-slice-waited-twice.md) | A cache's second client heard nothing for 10 s |
+| [281](bug-281-dead-edge-cut-stored-titles.md) | One dead edge made a busy gateway cut its responses |
+| [282](bug-282-next-titles-token.md) | The next title's token cut a gateway's response |
+| [283](bug-283-full-fleet-got-504.md) | A gateway called a full fleet unreachable |

@@ -35,3 +35,24 @@ On d1674e1, which is before the last changes to [rate control](rate-control.md),
 | `outage-recovery` | Longest silence | 4.3 to 4.8 s | 4.9 to 5.0 s |
 | `choked-edges` | Stretch: median; p99 | 1.122; 1.155 | 1.122; 1.155 |
 | `choked-edges` | Longest silence | 2.2 to 4.6 s | 4.2 to 5.8 s |
+
+## What they cost under overload and faults
+
+492cd5f and 1512ec6 were run in turn on seeds 7001 to 7003. The scenarios ran side by side on one machine of 32 cores: `implosion` on 14, `unlock` on 10, `overload` on 4, and the other two in turn on 4.
+No run broke a promise or left a console unfinished. All exited 0 but one `implosion` of 492cd5f, which exited 3 for a single refusal.
+
+| Scenario | Commit | Median stretch | p99 | Longest silence |
+|---|---|---|---|---|
+| `overload` | 492cd5f | 1.79 to 1.82 | 3.52 to 3.61 | 5.4 to 7.6 s |
+| | 1512ec6 | 1.81 to 1.87 | 3.49 to 3.56 | 5.5 to 5.8 s |
+| `implosion` | 492cd5f | 1.099 to 1.100 | 1.118 to 1.130 | 2.3 to 3.8 s |
+| | 1512ec6 | 1.097 to 1.100 | 1.114 to 1.123 | 1.8 to 4.3 s |
+| `unlock` | 492cd5f | 1.113 | 1.135 to 1.136 | 1.9 to 2.5 s |
+| | 1512ec6 | 1.112 to 1.115 | 1.135 to 1.138 | 1.9 to 2.3 s |
+| `failover` | 492cd5f | 1.097 to 1.099 | 1.113 to 1.116 | 1.1 to 1.2 s |
+| | 1512ec6 | 1.097 to 1.100 | 1.115 to 1.119 | 1.2 to 2.7 s |
+| `rotation` | 492cd5f | 1.100 to 1.101 | 1.373 to 1.381 | 0.9 to 1.4 s |
+| | 1512ec6 | 1.100 to 1.102 | 1.383 to 1.391 | 0.9 to 2.5 s |
+
+`rotation`'s longest lockout went from between 22.8 and 23.6 s to between 22.4 and 22.7 s. In two of the three runs of 1512ec6 the hypervisor withheld about 120 CPU seconds, and at most 41 in any other run.
+Those two hold its longest silences in `failover` and `rotation`.
