@@ -8,6 +8,9 @@
 
 **Fix.** The log keeps one for each hold, and starts it again if the disks come into doubt anew. The fleet's own folder names the admins, so it is always awaited. `--resume` refuses until each has been shown, or named with `--without`.
 
+The first fix went by the holders of good certificates. The tester of the fleet showed that it missed an admin's second folder, and an admin who was revoked during the hold, when the fleet had no bans to copy.
+The fleet's own folder now lists the others by their certificates (`a_folder_is_awaited_though_its_admin_has_another_or_is_revoked_in_the_hold`). The audit's drill now shows its admins' folders, as the manual says.
+
 **What is left.** A hold for a long outage only warns. It follows every power cut of most machines, after which the manual promises that one command is enough, and waiting for every admin would lengthen each such outage.
 A rollback of whole machines looks the same if it lost no change of the owner's, and no witness file or console shows it.
 

@@ -263,7 +263,8 @@ class SdkDrill:
         self.admin("status").verb = "status when held"
         self.ask_every_edge()
         self.healed = True
-        self.admin("restore")
+        revoked = {call.name for call in self.calls if call.verb == "revoked admin"}
+        self.admin("restore", *(f"--record={it}" for it in self.folder.glob("temp*") if it.name not in revoked))
         self.admin("restore", "--resume")
         self.admin("status", "--wait", "60s")
         self.ask_every_edge()

@@ -12,7 +12,7 @@ use tidecast_trust::units::Span;
 use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, Role, Serial};
 use tidecast_wire::ids::EdgeId;
 
-use crate::record::{Change, Record};
+use crate::record::{Admins, Change, Record, is_named_admin};
 use crate::{FleetOption, note, plain_name, print_json, print_table, say};
 
 #[derive(Subcommand)]
@@ -237,13 +237,18 @@ impl IssueAdmin {
         let is_empty = self.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
         // Another fleet's folder has a record of changes that this one never had, and would hold it.
         let folder = FleetDir::open(&self.dir).ok().filter(|it| it.is_of_same_fleet(&fleet));
-        let its_holder = || Some(folder?.admin_certificate().ok()?.holder);
+        let old = folder.and_then(|folder| folder.admin_certificate().ok());
         ensure!(
-            is_empty || its_holder().as_ref() == Some(&holder),
+            is_empty || old.as_ref().is_some_and(|old| old.holder == holder),
             "{} is neither empty nor the folder of {holder} in this fleet",
             self.dir.display()
         );
-        report_renewal(fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate())?;
+        let mut admins = Admins::of(&fleet)?;
+        let new = fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate();
+        admins.folders.retain(|it| Some(it) != old.as_ref());
+        admins.folders.extend(new.clone());
+        admins.save()?;
+        report_renewal(new)?;
         let client = Client::new(&fleet)?;
         if is_empty && client.status().can_serve {
             let theirs = [Record::of(&self.dir)];
@@ -280,7 +285,8 @@ impl Revoke {
         let mut shut_out = Vec::from_iter(in_use.filter_map(|listed| edge_of(&listed.certificate)));
         shut_out.dedup();
 
-        let client = Client::new(&fleet)?;
+        let (client, mut admins) = (Client::new(&fleet)?, Admins::of(&fleet)?);
+        admins.save()?;
         let work = || revoke(&fleet, &client, &serials, &shut_out);
         match shut_out[..] {
             _ if self.force => work(),
@@ -298,15 +304,19 @@ impl Revoke {
         }
         // A named admin's newer certificate may be in another folder than the record.
         let strands_a_record = |it: &Listed| {
-            edge_of(&it.certificate).is_none()
-                && (it.state != State::Superseded || it.certificate.holder != Role::Admin.name())
+            is_named_admin(&it.certificate)
+                || edge_of(&it.certificate).is_none() && it.state != State::Superseded
         };
         if chosen().any(strands_a_record)
             || serials.iter().any(|it| chosen().all(|known| known.certificate.serial != *it))
         {
+            // A held fleet may lack some of the bans.
+            let has_all = client.hold().is_ok_and(|hold| hold.is_none());
             self.fleet.record().take_over(&client).context(
                 "the certificate is revoked, but this folder has no copy of its holder's bans yet: run this again",
             )?;
+            admins.folders.retain(|it| !(has_all && serials.contains(&it.serial)));
+            admins.save()?;
         }
         if serials.is_empty() {
             say!("No certificate is superseded")?;

@@ -11,12 +11,12 @@ use clap::Args;
 use tidecast_edge::admin::{
     self, Advice, Client, Fact, HoldReason, Lift, MAX_ADVICE, Subject, TitleStatus,
 };
-use tidecast_trust::{FleetDir, Peer, Role};
+use tidecast_trust::{Certificate, FleetDir, Peer, Role};
 use tidecast_wire::ids::EdgeId;
 
 use crate::advice::Wording;
 use crate::output::counted;
-use crate::record::{Change, Entry, Record, quieten_old_lifts};
+use crate::record::{Admins, Change, Entry, Record, is_named_admin, quieten_old_lifts};
 use crate::titles::{held_until, seconds};
 use crate::{FleetOption, note, say};
 
@@ -64,8 +64,10 @@ impl Restore {
         let hold = client.hold()?;
         let unshown = if hold.is_some() { show(&folders, &client)? } else { Vec::new() };
         // After a long outage, only the operator knows whether any disk was touched.
-        let is_awaited =
-            |admin| hold != Some(HoldReason::LongOutage) && !self.without.contains(admin);
+        let is_awaited = |folder: &String| {
+            let is_given_up = self.without.iter().any(|it| folder.split(' ').next() == Some(it));
+            hold != Some(HoldReason::LongOutage) && !is_given_up
+        };
         let resumes = self.resume && !unshown.iter().any(is_awaited);
         let wording = Wording {
             now: seconds(client.time_of_day()?.earliest),
@@ -291,16 +293,16 @@ fn missing_edges(folder: &FleetDir, client: &Client) -> Result<Vec<String>> {
 }
 
 /// Tells a held fleet that it has these folders' records, and returns the admins whose records it lacks.
-///
-/// The fleet's own folder knows every admin, and has taken over the bans of those that it revoked.
 fn show(folders: &[FleetDir], client: &Client) -> Result<Vec<String>> {
-    let (mut shown, mut admins) = (Vec::new(), vec![Role::Admin.name()]);
+    let name = |it: Certificate| match is_named_admin(&it) {
+        true => format!("{} (certificate {})", it.holder, it.serial),
+        false => it.holder,
+    };
+    let (mut shown, mut admins) = (Vec::new(), Vec::new());
     for folder in folders {
         // A folder that has lost its key still has a record.
-        shown.extend(folder.admin_certificate().map(|it| it.holder));
-        let (mut known, revoked) = (folder.certificates(&[])?, folder.revocations()?);
-        known.retain(|it| it.role() == Some(Role::Admin) && !revoked.contains(&it.serial));
-        admins.extend(known.into_iter().map(|it| it.holder));
+        shown.extend(folder.admin_certificate().map(name));
+        admins.extend(Admins::of(folder)?.folders.into_iter().map(name));
     }
     Ok(client.show(shown, admins)?)
 }

@@ -275,7 +275,12 @@ fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
     titles.into_values().collect()
 }
 
-fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
+fn summarise(mut edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
+    // An edge of 0.3 does not say whether it is current.
+    for report in edges.iter_mut().filter_map(|edge| edge.report.as_mut()) {
+        report.fleet.current |=
+            report.version.starts_with("0.3.") && report.health.takes_consoles();
+    }
     let reports = || edges.iter().filter_map(|edge| edge.report.as_ref());
     let sum = |figure: fn(&StatsSnapshot) -> u64| reports().map(|r| figure(&r.stats)).sum::<u64>();
     let best = reports().map(|report| &report.fleet).max_by_key(|view| authority(view));
@@ -355,5 +360,15 @@ pub(super) mod tests {
             }
         });
         assert_eq!((status.can_serve, status.hold, status.voters.len()), (true, None, 3));
+    }
+
+    #[test]
+    fn a_fleet_can_serve_in_the_middle_of_its_upgrade() {
+        let status = serving(3, |id, report| {
+            if id != 0 {
+                (report.version, report.fleet.current) = ("0.3.0".into(), false);
+            }
+        });
+        assert!(status.can_serve);
     }
 }

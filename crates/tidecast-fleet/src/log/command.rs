@@ -114,9 +114,9 @@ pub enum Edit {
     Restore(Vec<Fact>),
     /// Tells a held fleet whose records it has been given.
     Show {
-        /// The holders of those admins' certificates.
+        /// The names of those admins' folders.
         shown: Vec<String>,
-        /// The admins that their folders know of.
+        /// The other folders that those know of.
         admins: Vec<String>,
     },
     /// Lets a fleet that is held serve consoles.

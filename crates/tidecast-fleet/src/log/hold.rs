@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidecast_trust::Role;
 use tidecast_wire::receipt::{Receipt, ReceiptKey};
 
 use super::command::HoldReason;
@@ -50,7 +51,13 @@ impl State {
     pub(super) fn note_shown(&mut self, shown: Vec<String>, admins: Vec<String>) {
         if self.catalogue.held {
             let records = Arc::make_mut(&mut self.records);
-            admins.into_iter().for_each(|admin| _ = records.entry(admin).or_default());
+            // The fleet's own folder has the whole list, which a renewal changes.
+            let owner = Role::Admin.name();
+            records.retain(|_, is_shown| *is_shown || !shown.contains(&owner));
+            admins
+                .into_iter()
+                .chain([owner])
+                .for_each(|admin| _ = records.entry(admin).or_default());
             records.extend(shown.into_iter().map(|admin| (admin, true)));
         }
     }

@@ -7,6 +7,7 @@
 //! A change is first written down as an intent, which is locked while its command runs. An intent that is
 //! left behind is from a command that was interrupted, and may have taken effect.
 
+mod admins;
 mod change;
 mod recording;
 mod takeover;
@@ -22,6 +23,7 @@ use tempfile::NamedTempFile;
 use tidecast_edge::admin::{Client, Fact, Place, Subject};
 use tidecast_trust::read_text;
 
+pub use self::admins::{Admins, is_named_admin};
 pub use self::change::{Change, quieten_old_lifts};
 pub use self::recording::{Intent, Recording};
 use crate::note;

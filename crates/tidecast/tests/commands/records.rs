@@ -305,8 +305,8 @@ fn a_fleet_that_has_lost_changes_resumes_only_once_every_record_is_shown_or_give
         up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
         work.refuse("status --fleet fleet", "it has lost changes");
         work.refuse("restore --fleet ana --resume", "the record of admin,");
-        work.refuse("restore --fleet fleet --resume", "the record of admin-bo,");
-        work.refuse("restore --fleet ana --resume --without admin-al", "the record of admin-bo,");
+        work.refuse("restore --fleet fleet --resume", "the record of admin-bo (");
+        work.refuse("restore --fleet ana --resume --without admin-al", "the record of admin-bo (");
         work.run("restore --fleet ana --resume --without admin-bo");
         work.run("status --fleet fleet --wait 60s");
     }
@@ -415,4 +415,17 @@ fn the_bans_of_a_folder_that_was_replaced_outlast_its_certificate() {
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
     let told = work.run("restore --fleet fleet --record ana");
     assert!(told.contains("Withdrew recalled again"), "{told}");
+}
+
+#[test]
+fn a_folder_is_awaited_though_its_admin_has_another_or_is_revoked_in_the_hold() {
+    let (work, up) = Workdir::with_fleet();
+    for folder in ["first", "second", "second"] {
+        work.run(&format!("certificate issue-admin --fleet fleet ana --dir {folder}"));
+    }
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.refuse("status --fleet fleet", "it has lost changes");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    work.refuse("restore --fleet fleet --record second --resume", "the record of admin-ana");
+    work.run("restore --fleet fleet --record first --resume");
 }
