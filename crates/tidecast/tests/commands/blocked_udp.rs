@@ -135,7 +135,7 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "1GB");
         let mut origin = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
-        let mut nginx = start_cache(bridge, &work);
+        let mut nginx = start_cache(bridge, &work, 1);
         let hash = work.publish("patch", OBJECT as usize + 1234);
         // The cache comes after both relays in the map.
         wait_to_hold(&work, 2, &["patch"]);
@@ -162,15 +162,8 @@ fn a_stock_nginx_carries_blocks_and_serves_no_revoked_console() {
         work.wait_for_partial("13", 100_000);
         let (asked, _revoke) = (Instant::now(), work.start("revoke --fleet fleet home-13"));
         assert!(!console.end().success() && console.printed().contains("revoked"));
-        let log = fs::read_to_string(work.path("requests")).unwrap();
-        let (path, ticket) =
-            log.lines().rfind(|it| it.contains("Bearer")).unwrap().split_once(' ').unwrap();
-        let status = |host: u8, ticket: &str| {
-            let url = format!("https://{}:4433{path}", bridge.address(host));
-            let field = format!("Authorization: {ticket}");
-            let options = ["-qsk", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}"];
-            work.tool("curl", &[&options[..], &["-H", &field, &url]].concat())
-        };
+        let (path, ticket) = &last_request(&work);
+        let status = |host: u8, ticket: &str| chunk_status(&work, host, path, ticket);
         let mut last_served = None;
         for host in [CACHE, RELAYS[0]] {
             assert_eq!(status(host, ticket), "200");
@@ -205,7 +198,7 @@ fn a_cache_is_down_for_as_long_as_its_disk_is_full() {
             let (disk, filler) = (work.path("disk"), work.path("disk/filler"));
             fs::create_dir(&disk).unwrap();
             system(&format!("mount -t tmpfs -o size=8m tmpfs {}", disk.display()));
-            let nginx = start_cache(bridge, &work);
+            let nginx = start_cache(bridge, &work, 1);
             work.publish("patch", 1000);
             wait_to_hold(&work, 2, &["patch"]);
 
@@ -220,6 +213,41 @@ fn a_cache_is_down_for_as_long_as_its_disk_is_full() {
     });
 }
 
+#[test]
+fn a_cache_asks_its_origin_again_after_an_answer_that_it_read_late() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let mut origin = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        // This stands for a pause, after which nginx reads the answer before it looks at its timers.
+        let _nginx = start_cache(bridge, &work, 30);
+        work.publish("patch", 1 << 20);
+        wait_to_hold(&work, 2, &["patch"]);
+        bridge.on_new_host(11, || get(&work, 11, "--unicast-only --max-rate 2Mbit")).succeed();
+        let ((path, ticket), before) = (last_request(&work), bridge.bytes(RELAYS[0], SENT));
+        origin.signal(Signal::STOP);
+        std::thread::scope(|scope| {
+            scope.spawn(|| assert_eq!(chunk_status(&work, CACHE, &path, &ticket), "200"));
+            std::thread::sleep(Duration::from_secs(3));
+            origin.signal(Signal::CONT);
+        });
+        assert!(bridge.bytes(RELAYS[0], SENT) - before > 1 << 20);
+    });
+}
+
+/// The path and the ticket of a console's last request to the cache.
+fn last_request(work: &Workdir) -> (String, String) {
+    let log = fs::read_to_string(work.path("requests")).unwrap();
+    let line = log.lines().rfind(|it| it.contains("Bearer")).unwrap();
+    line.split_once(' ').map(|(path, ticket)| (path.into(), ticket.into())).unwrap()
+}
+
+fn chunk_status(work: &Workdir, host: u8, path: &str, ticket: &str) -> String {
+    let url = format!("https://192.0.2.{host}:4433{path}");
+    let field = format!("Authorization: {ticket}");
+    let options = ["-qsk", "--noproxy", "*", "-o", "/dev/null", "-w", "%{http_code}"];
+    work.tool("curl", &[&options[..], &["-H", &field, &url]].concat())
+}
+
 fn wait_to_be_down(work: &Workdir) {
     wait_for("the cache to show as down", || {
         work.run("status --fleet fleet").contains("down, a cache of relay-5")
@@ -227,7 +255,8 @@ fn wait_to_be_down(work: &Workdir) {
 }
 
 /// Puts a cache of the first relay in the map, nearer to the homes, and runs nginx with its config.
-fn start_cache(bridge: &Bridge, work: &Workdir) -> Running {
+/// It waits so many seconds for its origin's word on a ticket.
+fn start_cache(bridge: &Bridge, work: &Workdir, patience: u32) -> Running {
     let root = work.path("").display().to_string();
     let place = format!("--link street --address 192.0.2.{CACHE}:4433 --rate 1Gbit --size 1GB");
     let folders = format!("--out nginx --install-dir {root}nginx --data-dir {root}disk");
@@ -241,6 +270,7 @@ fn start_cache(bridge: &Bridge, work: &Workdir) -> Running {
 
     let shipped = fs::read_to_string(work.path("nginx/nginx.conf")).unwrap();
     let logged = shipped.replace("access_log off", "access_log requests tickets");
+    let logged = logged.replace("read_timeout 1s", &format!("read_timeout {patience}s"));
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
         .map(|it| format!("{it}_temp_path tmp;"));
     let http =
