@@ -12,4 +12,4 @@ Found by the third tester of the clients and connectors.
 
 **Cost.** One gateway's questions all go to one edge. Different gateways still choose at random.
 
-**Test.** `questions_go_to_the_edge_that_last_answered_and_not_to_one_that_may_be_dead`. It was not run on the old code. The order of questions was checked only by the case.
+**Tests.** `questions_go_to_the_edge_that_last_answered_and_not_to_one_that_may_be_dead` and `a_running_response_overtakes_a_new_request_only_once_it_has_waited`. They were not run on the old code.

@@ -42,6 +42,7 @@ pub(crate) struct Names {
     news: watch::Sender<()>,
 }
 
+#[derive(Default)]
 struct Question {
     /// When it was first needed, and last.
     queued: Time,
@@ -53,6 +54,8 @@ struct Question {
     asked: Time,
     /// What holds it up, and since when.
     hindrance: Option<(Problem, Time)>,
+    /// When an edge first said that it lacks the title.
+    lacked: Option<Time>,
 }
 
 impl Names {
@@ -149,9 +152,7 @@ impl Names {
         if let Some(question) = questions.get_mut(name) {
             (question.needed, question.is_urgent) = (now, question.is_urgent || is_urgent);
         } else if is_urgent || questions.len() < MAX_QUESTIONS {
-            let (queued, needed, asked) = (now, now, now);
-            let question =
-                Question { queued, needed, is_urgent, is_running: false, asked, hindrance: None };
+            let question = Question { queued: now, needed: now, is_urgent, ..Question::default() };
             questions.insert(name.clone(), question);
             self.start_next(&mut questions);
         }
@@ -176,9 +177,9 @@ impl Names {
     /// What holds up the name's question, or else those that are ahead of it.
     fn hindrance(&self, name: &Name) -> Problem {
         let questions = lock(&self.questions);
-        let mut own_first = questions.get(name).into_iter().chain(questions.values());
-        let found = own_first.find_map(|question| question.hindrance.clone());
-        found.map_or(Problem::TooManyTitles, |(problem, _)| problem)
+        let of = |question: &Question| question.hindrance.clone().map(|(problem, _)| problem);
+        let shared = || questions.values().filter_map(of).find(|problem| !problem.is_verdict());
+        questions.get(name).and_then(of).or_else(shared).unwrap_or(Problem::TooManyTitles)
     }
 
     async fn ask(self: Arc<Self>, name: Name, queued: Time) {
@@ -203,7 +204,6 @@ impl Names {
 
     /// `None` if it was given up.
     async fn look_up(self: &Arc<Self>, name: &Name) -> Option<Result<Layout, Problem>> {
-        let is_needed = |question: &mut Question| now() - question.needed < UNNEEDED;
         let download = self.fleet.question(name);
         let (control, (done, mut outcome)) = (download.control(), oneshot::channel());
         control.set_priority(i32::MAX);
@@ -217,16 +217,12 @@ impl Names {
             if let Ok(outcome) = timeout(TICK, &mut outcome).await {
                 return outcome.ok()?;
             }
-            let (is_needed, hindrance) =
-                self.question(name, |it| (is_needed(it), it.hindrance.clone()))?;
+            let (may_go_on, hindrance) =
+                self.question(name, |it| (it.may_go_on(now()), it.hindrance.clone()))?;
             match hindrance {
-                _ if !is_needed => control.cancel(),
+                _ if !may_go_on => control.cancel(),
                 Some((problem, since)) if problem.is_silence() => {
                     lock(&self.answers).hear_nothing(now(), since - WORTH_TELLING);
-                }
-                // Any other hindrance would hold up the next name too.
-                Some((Problem::Refused(Refusal::Filling), since)) if now() - since > PATIENCE => {
-                    control.cancel()
                 }
                 _ => {}
             }
@@ -241,13 +237,16 @@ impl Names {
                 && Problem::Refused(why).is_about_the_token()
             {
                 tracing::warn!(reason = %why, "trying again with another token");
+                self.question(name, |question| question.tries_another_token(now(), why));
             }
             match (Problem::of_event(&event), event) {
                 (Some(problem), _) if problem.is_verdict() => {
                     verdict = Some(problem);
                     control.cancel();
                 }
-                (Some(problem), _) => _ = self.question(name, |question| question.hinder(problem)),
+                (Some(problem), _) => {
+                    _ = self.question(name, |question| question.hinder(now(), problem))
+                }
                 (None, Event::Connected(_)) => _ = self.question(name, Question::connected),
                 _ => {}
             }
@@ -288,10 +287,64 @@ impl Question {
         self.hindrance.take_if(|(problem, _)| matches!(problem, Problem::Unreachable(_)));
     }
 
-    fn hinder(&mut self, problem: Problem) {
+    /// A title that edges lack must make way for others. Any other hindrance would hold those up too.
+    fn may_go_on(&self, now: Time) -> bool {
+        now - self.needed < UNNEEDED && self.lacked.is_none_or(|since| now - since <= PATIENCE)
+    }
+
+    /// An older token seldom outlasts a newer one or allows more, but a bad one may well hide a good one.
+    fn tries_another_token(&mut self, now: Time, why: Refusal) {
+        let is_likely = matches!(why, Refusal::NotEntitled | Refusal::TokenExpired);
+        self.hinder(now, if is_likely { Problem::Refused(why) } else { Problem::TryingTokens });
+    }
+
+    fn hinder(&mut self, now: Time, problem: Problem) {
+        if problem == Problem::Refused(Refusal::Filling) {
+            self.lacked.get_or_insert(now);
+        }
         let is_same =
             |last: &Problem| *last == problem || (last.is_silence() && problem.is_silence());
         let since = self.hindrance.take().filter(|(last, _)| is_same(last)).map(|(_, since)| since);
-        self.hindrance = Some((problem, since.unwrap_or_else(now)));
+        self.hindrance = Some((problem, since.unwrap_or(now)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(seconds: u64) -> Time {
+        Time(Duration::from_secs(seconds))
+    }
+
+    #[test]
+    fn a_title_that_edges_lack_makes_way_whatever_else_holds_it_up() {
+        let mut question = Question::default();
+        for second in 0..9 {
+            question.hinder(at(second), Problem::Refused(Refusal::Overloaded));
+            question.hinder(at(second), Problem::Refused(Refusal::Filling));
+        }
+        assert_eq!([8, 9].map(|second| question.may_go_on(at(second))), [true, false]);
+    }
+
+    #[test]
+    fn a_request_that_ends_while_older_tokens_are_tried_is_told_of_the_token() {
+        let status = |why| {
+            let mut question = Question::default();
+            question.tries_another_token(at(0), why);
+            question.connected();
+            question.hindrance.map(|(problem, _)| problem.status().as_u16())
+        };
+        assert_eq!([Refusal::NotEntitled, Refusal::BadToken].map(status), [Some(403), Some(503)]);
+    }
+
+    #[test]
+    fn a_running_response_overtakes_a_new_request_only_once_it_has_waited() {
+        let is_first = |second| {
+            let new = Question { needed: at(second), ..Question::default() };
+            let running = Question { queued: at(1), is_urgent: true, ..Question::default() };
+            running.rank(at(second)) < new.rank(at(second))
+        };
+        assert_eq!([4, 5].map(is_first), [false, true]);
     }
 }

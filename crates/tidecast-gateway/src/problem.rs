@@ -50,6 +50,8 @@ pub(crate) enum Problem {
     Opening,
     #[error("the first bytes have not come yet, as the line is slow or busy with other titles")]
     NoFirstBlock,
+    #[error("the newest token was refused, and earlier ones are still being tried")]
+    TryingTokens,
     #[error("the download was stopped")]
     Stopped,
     #[error("{0}")]
@@ -92,6 +94,7 @@ impl Problem {
             | Self::TooManyClients
             | Self::Opening
             | Self::NoFirstBlock
+            | Self::TryingTokens
             | Self::Stopped => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unreachable(_) => StatusCode::GATEWAY_TIMEOUT,
             Self::TooLarge { .. } | Self::DiskFull { .. } => StatusCode::INSUFFICIENT_STORAGE,
