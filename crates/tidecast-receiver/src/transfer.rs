@@ -44,6 +44,8 @@ pub(crate) struct Transfer {
     is_by_unicast: bool,
     pub layers_in_reach: u8,
     lent_bps: f64,
+    /// The room for wanted blocks that comes on top of the layers, until the line has been measured.
+    extra_bps: f64,
     estimate: PathEstimate,
     next_turn: Time,
     pub started: Time,
@@ -87,6 +89,7 @@ impl Transfer {
             is_by_unicast: false,
             layers_in_reach: 0,
             lent_bps: 0.0,
+            extra_bps: 0.0,
             estimate: PathEstimate::default(),
             next_turn: now,
             started: now,
@@ -358,7 +361,11 @@ impl Transfer {
         let room_bps = if makes_room { room_bps } else { 0.0 };
         let most_bps = if room_bps > 0.0 { self.rate.available_bps() } else { f64::MAX };
         let kept = if self.fetches.awaited_hash_bytes() > 0 { HASH_SHARE } else { MARGIN };
-        let menu = self.menu(now, most_bps.min((1.0 - kept) * cap(allowed)) - room_bps);
+        let is_unmeasured = self.rate.line_bps().is_none() && !self.rate.leaves_line_to_unicast();
+        self.extra_bps =
+            if is_unmeasured { wanted.room(self.lines.0.min(cap(allowed))).0 } else { 0.0 };
+        let limit_bps = most_bps.min((1.0 - kept) * cap(allowed)) - room_bps - self.extra_bps;
+        let menu = self.menu(now, limit_bps);
 
         let is_active = wanted.has_line() && !allowed.paused;
         let unproven = self.layout.length() - self.ledger.proven_bytes();
@@ -395,6 +402,10 @@ impl Transfer {
         // Where unicast fills the line, its own congestion control finds what that takes.
         let is_measured = joined_bps > 0.0 && !self.rate.leaves_line_to_unicast();
         let line_bps = if is_measured { self.rate.available_bps() } else { self.lines.1 };
+        let line_bps = match self.extra_bps > 0.0 && is_measured {
+            true => joined_bps + self.extra_bps,
+            false => line_bps,
+        };
         let total_bps = line_bps.min(cap(allowed));
         // Layers that bring nothing may still load the line, but must not starve what does come.
         let layers_bps =

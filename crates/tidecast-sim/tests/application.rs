@@ -34,6 +34,23 @@ fn a_wanted_range_comes_long_before_the_rest_even_as_edges_die() {
 }
 
 #[test]
+fn a_range_that_is_wanted_during_the_first_climb_does_not_wait_for_its_end() {
+    for cap_bps in [1_000_000, u64::MAX] {
+        // Half of the slowest line needs 0.6 s for these two blocks.
+        let want =
+            Fault { at: Duration::from_millis(1800), ..fault(0, 60, Trouble::Want(0, 0..32_768)) };
+        let faults = vec![want, fault(0, 60, Trouble::CapDownload(0, cap_bps))];
+        let outcome = run(&Scenario { faults, ..Scenario::steady(3, 1) }, false).unwrap();
+        assert!(outcome.intake[0][1].channel_bytes > 0, "it had not joined");
+        assert!(
+            outcome.wants[0] < Duration::from_millis(1500),
+            "{:?} under {cap_bps}",
+            outcome.wants
+        );
+    }
+}
+
+#[test]
 fn a_token_that_is_renewed_in_time_costs_nothing() {
     let renewed = run(&with_tokens(Vec::new()), false).unwrap();
     let endless = run(&Scenario { token_life: None, ..with_tokens(Vec::new()) }, false).unwrap();
