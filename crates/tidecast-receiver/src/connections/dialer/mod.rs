@@ -28,6 +28,8 @@ const QUEUE_GAP: Duration = Duration::from_millis(1500);
 const QUEUE_HURRY: Duration = Duration::from_millis(2750);
 /// If another edge is overloaded, the console's own probably is too, and has this long to say so.
 pub(super) const OVERLOADED_GRACE: Duration = Duration::from_millis(2500);
+/// An edge's certificate may be renewed, or its version change, so it is tried again after this long.
+const REJECTION: Duration = Duration::from_secs(60);
 const MAX_EDGES: usize = 256;
 
 /// Why a console wants a new connection.
@@ -74,6 +76,8 @@ pub(crate) struct Dialer {
     /// The last edge to say that it was full.
     last_full: Option<usize>,
     probes_pass: bool,
+    /// When the edges that it has rejected get another chance.
+    rejections_end: Time,
     /// Whether the line may be what loses the probes, so that a few would not be enough.
     pub persists: bool,
     /// How long the application has had neither a block nor a refusal.
@@ -86,7 +90,7 @@ struct Edge {
     dialled: Option<Time>,
     /// When a handshake may follow its answer to a probe of this search.
     answered: Option<Time>,
-    /// What was wrong with its certificate or version. It gets no further turn.
+    /// What was wrong with its certificate or version. It gets no turn meanwhile.
     rejected: Option<Failure>,
 }
 
@@ -121,6 +125,7 @@ impl Dialer {
             is_queueing: false,
             was_crowded_out: false,
             last_full: None,
+            rejections_end: Time::default(),
             probes_pass,
             persists: false,
             silence: Duration::ZERO,
@@ -143,6 +148,12 @@ impl Dialer {
 
     /// Starts, goes on with or ends the search for an edge.
     pub fn set_need(&mut self, now: Time, need: Option<Need>) {
+        if now >= self.rejections_end {
+            self.edges.iter_mut().for_each(|edge| edge.rejected = None);
+        }
+        if self.edges.iter().all(|edge| edge.rejected.is_none()) {
+            self.rejections_end = now + REJECTION;
+        }
         if self.search.as_ref().map(|search| search.need) == need {
             return;
         }

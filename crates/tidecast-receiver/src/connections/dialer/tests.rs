@@ -254,3 +254,17 @@ fn a_console_that_queues_hurries_through_the_last_of_its_10_seconds_whenever_its
         assert!(probes[..6].iter().chain(&probes[11..]).all(|count| *count <= 1), "{probes:?}");
     }
 }
+
+#[test]
+fn an_edge_that_was_rejected_is_tried_again_after_a_minute() {
+    let mut dialer = Dialer::new(&[0, 1].map(address), 1);
+    dialer.set_need(Time::default(), Some(Need::Connection));
+    dialer.rejected(address(0), Failure::Incompatible);
+    let is_called = |second: &u64| {
+        let now = Time(Duration::from_secs(*second));
+        dialer.set_need(now, Some(Need::Connection));
+        std::iter::from_fn(|| dialer.dial(now, Pace::Steady))
+            .any(|it| it == Call::Probe(address(0)))
+    };
+    assert!(matches!((0..100).find(is_called), Some(60..65)));
+}
