@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_sim::{Disk, Fault, Firewall, Release, Scenario, Trouble, run};
+use tidecast_sim::{Disk, Fault, Firewall, Mode, Release, Scenario, Trouble, run};
 
 const CONSOLES: usize = 8;
 
@@ -77,4 +77,24 @@ fn a_console_whose_address_changes_keeps_its_place_at_a_full_edge() {
     scenario.limits.connections = CONSOLES as u64;
     let outcome = run(&scenario, false).unwrap();
     assert!(outcome.intake[0][15].needed_bytes > 0);
+}
+
+/// The longest silence after one edge has woken, of a fleet that has been frozen for 25 s.
+fn silence_among_frozen(edges: usize) -> Duration {
+    let frozen = |lasts, edges| fault(5, lasts, Trouble::FreezeEdges(Vec::from_iter(edges)));
+    let scenario = behind(Firewall::All, edges, vec![frozen(25, 0..1), frozen(60, 1..edges)]);
+    let mode = Mode::Measured { until: Duration::from_secs(60) };
+    run(&Scenario { mode, ..scenario }, false).unwrap().longest_silence
+}
+
+#[test]
+fn the_edge_that_wakes_first_of_five_is_found_in_time() {
+    let silence = silence_among_frozen(5);
+    assert!(silence < Duration::from_secs(10), "{silence:?}");
+}
+
+/// A known issue: only a TLS handshake tells a frozen edge from a live one, and those must be few.
+#[test]
+fn a_home_that_blocks_udp_is_still_slow_to_find_one_live_edge_among_many_frozen() {
+    assert!(silence_among_frozen(24) > Duration::from_secs(10));
 }

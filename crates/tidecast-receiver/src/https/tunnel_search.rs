@@ -22,8 +22,11 @@ const PATIENT_CONNECTS: (usize, Duration) = (3, Duration::from_secs(8));
 /// How long an edge that has taken a connection has to accept the tunnel.
 const ACCEPTANCE: Duration = Duration::from_secs(5);
 /// A frozen edge's system still takes connections, so this many handshakes in a row may follow each
-/// other closely. Later ones are a round apart.
+/// other closely. Later ones go round the fleet in the first of these times, which leaves the last
+/// edge time to answer, and are at least the second apart.
 const PROMPT_HANDSHAKES: u32 = 8;
+const LATER_HANDSHAKES: (Duration, Duration) =
+    (Duration::from_secs(6), Duration::from_millis(1200));
 const SWITCHING_PROTOCOLS: u16 = 101;
 
 pub(super) struct TunnelSearch {
@@ -80,6 +83,12 @@ impl TunnelSearch {
         self.openings.extract_if(.., |it| now >= it.end).for_each(|it| streams.close(it.stream));
         if let Some((_, place)) = self.next_handshake().filter(|(due, _)| now >= *due) {
             self.shake_hands(now, place, streams);
+            let later = LATER_HANDSHAKES.0 / edges.len().max(1) as u32;
+            let gap = match self.handshakes.1 {
+                ..PROMPT_HANDSHAKES => SHORT_PATIENCE,
+                _ => later.clamp(LATER_HANDSHAKES.1, ROUND),
+            };
+            self.handshakes = (now + gap, self.handshakes.1 + 1);
         }
         if self.next_handshake().is_none() && now >= self.next_connect(edges) {
             self.connect(now, edges, streams);
@@ -169,8 +178,6 @@ impl TunnelSearch {
         let fields = format!("Host: {edge}\r\nConnection: upgrade\r\nUpgrade: {protocol}");
         streams.send(*stream, format!("GET {path} HTTP/1.1\r\n{fields}\r\n\r\n"));
         (*end, *stage) = (now + ACCEPTANCE, Stage::Upgrading(HeadReader::default()));
-        let gap = if self.handshakes.1 < PROMPT_HANDSHAKES { SHORT_PATIENCE } else { ROUND };
-        self.handshakes = (now + gap, self.handshakes.1 + 1);
     }
 }
 
