@@ -12,11 +12,28 @@ fn a_console_gets_its_line_back_where_it_once_did_not() {
     assert_eq!(Trial::Recovery.run(2657, false).err(), None);
 }
 
-/// A known issue. This fails once both seeds pass, or if a promise breaks on either.
+/// Fails once all the seeds of a known issue pass, or if any has another kind of breach.
+fn assert_still_fails(trial: Trial, seeds: &[u64], is_known: fn(&Breach) -> bool) {
+    let breaches = Vec::from_iter(seeds.iter().filter_map(|seed| trial.run(*seed, false).err()));
+    assert!(!breaches.is_empty(), "every seed passed");
+    assert!(breaches.iter().all(is_known), "{breaches:?}");
+}
+
 #[test]
 fn a_line_can_still_stay_slow_after_trouble() {
-    let failure = |seed| Trial::Recovery.run(seed, false).err();
-    let breaches = Vec::from_iter([2024, 2128].into_iter().filter_map(failure));
-    assert!(!breaches.is_empty(), "both consoles recovered");
-    assert!(breaches.iter().all(|it| matches!(it, Breach::NoRecovery { .. })), "{breaches:?}");
+    assert_still_fails(Trial::Recovery, &[2024, 2128], |it| {
+        matches!(it, Breach::NoRecovery { .. })
+    });
+}
+
+#[test]
+fn a_link_that_collapses_can_still_break_promise_3_at_60_kbits_or_more() {
+    let seeds = [9000094, 9000104, 9000111];
+    assert_still_fails(Trial::Collapse, &seeds, |it| matches!(it, Breach::Silence { .. }));
+}
+
+#[test]
+fn hostile_members_can_still_slow_a_short_download_by_a_third() {
+    let seeds = [9000200, 9000222];
+    assert_still_fails(Trial::Hostile, &seeds, |it| matches!(it, Breach::HostileCost { .. }));
 }

@@ -1,8 +1,11 @@
-//! The seeds of `collapse` whose links fall below that trial's floor, played with no floor.
+//! Links and lines that are slower than the trials draw.
 
-use tidecast_sim::{Breach, Scenario, in_parallel, run};
+use std::time::Duration;
 
-/// Of the first 60. Their links keep 12 to 48 kbit/s, and at least 1 kbit/s for each console.
+use tidecast_fabric::Change;
+use tidecast_sim::{Breach, Cause, Fault, Mode, Scenario, Trouble, in_parallel, run};
+
+/// Of the first 60 seeds of `collapse`. Their links keep 12 to 48 kbit/s, and at least 1 kbit/s for each console.
 const SEEDS: [u64; 11] = [13, 24, 28, 31, 35, 43, 45, 50, 52, 57, 58];
 
 /// A known issue: full packets queue for seconds ahead of the refusals. This fails once that is
@@ -15,4 +18,53 @@ fn a_link_that_falls_under_60_kbits_still_breaks_promise_3() {
     breaches.retain(|breach| !matches!(breach, Breach::Incomplete { .. }));
     assert!(!breaches.is_empty(), "no console was silent, so the trial needs no floor");
     assert!(breaches.iter().all(|breach| matches!(breach, Breach::Silence { .. })), "{breaches:?}");
+}
+
+fn longest_silence(scenario: Scenario) -> Duration {
+    let mode = Mode::Measured { until: Duration::from_secs(35) };
+    run(&Scenario { mode, symmetric: true, ..scenario }, false).unwrap().longest_silence
+}
+
+/// A known issue: the crowd's own probes and complaints leave no room for the refusals.
+#[test]
+fn a_link_with_under_1_kbit_for_each_console_still_breaks_promise_3() {
+    let mut scenario = Scenario::steady(3, 300);
+    let factor = 300.0 * 250.0 / scenario.provider.backbone_bps as f64;
+    let [at, lasts] = [10, 25].map(Duration::from_secs);
+    scenario.customers.iter_mut().for_each(|customer| customer.arrives /= 4);
+    scenario.faults.push(Fault { at, lasts, trouble: Trouble::Backbone(Change::Rate { factor }) });
+    assert!(longest_silence(scenario) > Duration::from_secs(10));
+}
+
+/// A known issue: repeats of the first packet fill the uplink, which is a tenth as fast as the line,
+/// for longer than an edge waits for a hello.
+#[test]
+fn a_newcomer_with_an_uplink_of_4_kbits_still_gets_no_answer() {
+    let silence = |rate_bps| {
+        let mut scenario = Scenario::steady(3, 1);
+        scenario.customers[0].rate_bps = rate_bps;
+        longest_silence(scenario)
+    };
+    assert!(silence(150_000) < Duration::from_secs(10));
+    assert!(silence(40_000) > Duration::from_secs(30));
+}
+
+/// The first half is promise 5. The second is a known issue.
+#[test]
+fn members_below_a_jam_keep_their_places_and_keys_but_still_use_little_of_the_link() {
+    let mode = Mode::Measured { until: Duration::from_secs(75) };
+    let mut scenario =
+        Scenario { length: 40 << 20, mode, symmetric: true, ..Scenario::steady(3, 30) };
+    let (left_bps, [at, lasts]) = (300_000, [10, 40].map(Duration::from_secs));
+    let factor = left_bps as f64 / scenario.provider.backbone_bps as f64;
+    scenario.faults.push(Fault { at, lasts, trouble: Trouble::Backbone(Change::Rate { factor }) });
+    let outcome = run(&scenario, false).unwrap();
+    assert!(outcome.missed_a_key.is_empty() && outcome.longest_silence < Duration::from_secs(10));
+    assert!(outcome.traffic[10..].iter().all(|second| !second.up.contains_key(&Cause::Handshake)));
+    assert!(outcome.stats.iter().all(|stats| stats.joins_refused == 0));
+    for seconds in &outcome.intake {
+        assert!(seconds[73].channel_bytes > 0);
+        let bytes: u64 = seconds[20..50].iter().map(|second| second.needed_bytes).sum();
+        assert!(8 * bytes / 30 < left_bps / 2, "{bytes}");
+    }
 }
