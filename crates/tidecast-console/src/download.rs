@@ -243,7 +243,7 @@ impl Download {
         }
         sink.finish()?;
         // Until now, the rows may have been all that would survive a power cut.
-        drop(rows);
+        rows.inspect(|rows| rows.finish());
         remove_temporary(&summary.layout);
         self.control.exchange(summary.progress, false);
         Ok(summary)

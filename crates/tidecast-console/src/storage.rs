@@ -61,7 +61,7 @@ pub struct Storage {
     searching: Option<Generation>,
 }
 
-/// The rows of a whole object go when this is dropped, which should wait until the sink has finished.
+/// Scratch space that is to be told when the sink has finished.
 pub type KeptRows = Option<Arc<dyn Scratch>>;
 
 /// What a client has to know of a storage.
@@ -98,7 +98,7 @@ impl Storage {
         let (mut scratch, mut old_versions) = (None, Vec::new());
         if missing_bytes > 0 {
             old_versions = [sink.old_versions(), settings.old_versions.clone()].concat();
-            scratch = open_scratch(sink, &layout, settings.uses_channels)?;
+            scratch = open_scratch(sink, &layout, missing_bytes, settings.uses_channels)?;
         }
         let mut row_bytes = vec![0; missing.len()];
         if let Some(scratch) = &scratch {
@@ -454,12 +454,13 @@ impl Storage {
 fn open_scratch(
     sink: &mut dyn Sink,
     layout: &Layout,
+    missing_bytes: u64,
     uses_channels: bool,
 ) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
     match sink.scratch(layout) {
         Ok(Some(scratch)) => Ok(Some(scratch)),
         Ok(None) => {
-            let opened = open_temporary(layout, uses_channels)
+            let opened = open_temporary(layout, missing_bytes, uses_channels)
                 .inspect_err(|error| tracing::warn!(%error, "the temporary folder can't be used"));
             Ok(opened.ok().flatten().map(|file| Arc::new(file) as _))
         }

@@ -9,7 +9,9 @@ use std::sync::Arc;
 
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
+use tidecast_wire::pages::Pages;
 
+use crate::page_cache::PAGE;
 use crate::room;
 
 /// An open and locked file. Another program may take its name away at any time.
@@ -21,6 +23,11 @@ pub struct WorkFile {
 impl WorkFile {
     /// Opens or creates it. A link of either kind is refused, as writing would damage another file.
     pub fn lock(path: PathBuf) -> io::Result<Self> {
+        Self::lock_as(path, 0o666)
+    }
+
+    /// The same, where a new file gets this mode, less the umask.
+    pub fn lock_as(path: PathBuf, mode: u32) -> io::Result<Self> {
         if path.symlink_metadata().is_ok_and(|found| !found.is_file() || found.nlink() > 1) {
             let why = format!("{} is in the way: it is a link, or no regular file", path.display());
             return Err(io::Error::new(ErrorKind::AlreadyExists, why));
@@ -28,7 +35,7 @@ impl WorkFile {
         let mut options = File::options();
         options.read(true).write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
         // In a sticky folder, even root may not ask to create a file that another user owns.
-        let file = options.open(&path).or_else(|_| options.create(true).open(&path));
+        let file = options.open(&path).or_else(|_| options.create(true).mode(mode).open(&path));
         let file = file.map_err(naming("can't write", &path))?;
         match file.try_lock() {
             Ok(()) => Ok(Self { path, file: file.into() }),
@@ -63,10 +70,7 @@ impl WorkFile {
 
     /// Opens it again, for I/O that passes by the page cache, if its file system can do that.
     pub fn open_direct(&self, options: &mut OpenOptions) -> Option<File> {
-        let flags = OFlags::DIRECT | OFlags::NOFOLLOW | OFlags::NONBLOCK;
-        let file = options.custom_flags(flags.bits() as i32).open(&self.path).ok()?;
-        let identity = |file: &File| file.metadata().ok().map(|found| (found.dev(), found.ino()));
-        (identity(&file)? == identity(&self.file)?).then_some(file)
+        open_direct(&self.path, &self.file, options)
     }
 
     /// Gives the room of `range` back, and returns whether the file system can do that.
@@ -132,6 +136,20 @@ impl Drop for WorkFile {
         }
         let _ = self.file.unlock();
     }
+}
+
+fn open_direct(path: &Path, open: &File, options: &mut OpenOptions) -> Option<File> {
+    let flags = OFlags::DIRECT | OFlags::NOFOLLOW | OFlags::NONBLOCK;
+    let file = options.custom_flags(flags.bits() as i32).open(path).ok()?;
+    let identity = |file: &File| file.metadata().ok().map(|found| (found.dev(), found.ino()));
+    (identity(&file)? == identity(open)?).then_some(file)
+}
+
+/// Opens `file` again to read the disk itself, if that works. Pages that a program has mapped never
+/// leave the page cache.
+pub fn read_direct(path: &Path, file: &File) -> Option<File> {
+    let direct = open_direct(path, file, File::options().read(true));
+    direct.filter(|file| file.read_at(&mut Pages::new(PAGE), 0).is_ok())
 }
 
 /// The first offset of `file`, from `offset` on, that is in no hole.

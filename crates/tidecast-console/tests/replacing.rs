@@ -41,10 +41,11 @@ fn replace_as((user, group): (u32, u32), path: &Path) -> Result<(), String> {
         let mut sink = FileSink::new(path).unwrap();
         sink.open(&layout).map_err(|error| error.to_string())?;
         let _rows = sink.scratch(&layout).unwrap();
-        let meanwhile = ["partial", "partial-rows"].map(|it| permissions(&path.with_extension(it)));
+        let meanwhile =
+            ["partial", "partial-rows", "resume"].map(|it| permissions(&path.with_extension(it)));
         sink.write(0, &prove_all(&layout, b"new").unwrap()[0]).unwrap();
         sink.finish().unwrap();
-        assert_eq!(meanwhile, [permissions(path), permissions(path)]);
+        assert_eq!(meanwhile, [path; 3].map(permissions));
         Ok(())
     };
     let outcome = thread::scope(|scope| scope.spawn(replace).join().unwrap());
@@ -60,8 +61,13 @@ fn permissions(path: &Path) -> ((u32, u32), u32, Option<Vec<u8>>) {
 
 /// The owner may write, and user 77 may read, but the owner's group may not.
 fn set_acl(path: &Path, name: &str) {
+    set_acl_with(path, name, [0, 4, 0]);
+}
+
+fn set_acl_with(path: &Path, name: &str, [group, mask, others]: [u16; 3]) {
     let mut acl = 2u32.to_le_bytes().to_vec();
-    for (tag, rights, id) in [(1u16, 6u16, !0u32), (2, 4, 77), (4, 0, !0), (16, 4, !0), (32, 0, !0)]
+    for (tag, rights, id) in
+        [(1u16, 6u16, !0u32), (2, 4, 77), (4, group, !0), (16, mask, !0), (32, others, !0)]
     {
         acl.extend([&tag.to_le_bytes()[..], &rights.to_le_bytes(), &id.to_le_bytes()].concat());
     }
@@ -101,6 +107,31 @@ fn an_owner_or_group_that_cannot_be_passed_on_is_refused_if_it_decides_who_reads
             assert!(outcome.err().is_none_or(|why| why.contains("the old one's permissions")));
         });
     }
+}
+
+#[test]
+fn a_partial_file_is_private_while_it_waits_for_the_old_ones_permissions() {
+    with_old_file(PLAYER, 0o600, |path| {
+        let (mut sink, partial) = (FileSink::new(path).unwrap(), path.with_extension("partial"));
+        assert_eq!(permissions(&partial).1, 0o600);
+        // With no file left to replace, it gets the usual ones.
+        fs::remove_file(path).unwrap();
+        sink.open(&Layout::new(lone_block_hash(b"new"), 3, 14).unwrap()).unwrap();
+        fs::write(path, "usual").unwrap();
+        assert_eq!(permissions(&partial), permissions(path));
+    });
+}
+
+#[test]
+fn the_owner_may_change_under_an_acl_that_lets_everyone_read() {
+    with_old_file((999, 50), 0o664, |path| {
+        set_acl_with(path, ACL, [6, 6, 4]);
+        replace_as(PLAYER, path).unwrap();
+    });
+    with_old_file((999, 50), 0o660, |path| {
+        set_acl_with(path, ACL, [6, 6, 0]);
+        replace_as(PLAYER, path).unwrap_err();
+    });
 }
 
 #[test]

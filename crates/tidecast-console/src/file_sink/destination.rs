@@ -13,7 +13,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use super::permissions::Permissions;
-use crate::work_file::{WorkFile, naming, sync_folder_of};
+use crate::work_file::{WorkFile, naming, read_direct, sync_folder_of};
 
 /// An absolute path with no symbolic link in it, at which there is a regular file or nothing.
 #[derive(Clone)]
@@ -58,6 +58,17 @@ impl Destination {
     pub fn open(&self) -> Option<File> {
         self.occupant().ok()??;
         File::open(&self.0).ok()
+    }
+
+    pub fn read_direct(&self, file: &File) -> Option<File> {
+        read_direct(&self.0, file)
+    }
+
+    /// Opens a working file. A new one is private until it has the old file's permissions, since
+    /// whoever had opened it by then could go on reading.
+    pub fn lock(&self, extension: &str) -> io::Result<WorkFile> {
+        let mode = if self.stamp().is_some() { 0o600 } else { 0o666 };
+        WorkFile::lock_as(self.with_extension(extension), mode)
     }
 
     /// Of the file that is there now.

@@ -46,6 +46,8 @@ const MAX_REPAIRS: u32 = 3;
 /// Downloads to a file, and resumes from whatever an earlier download to that path left.
 pub struct FileSink {
     destination: Destination,
+    /// Whether a file was there when the working files were made.
+    replaces: bool,
     partial: Arc<WorkFile>,
     record: Arc<Record>,
     checkpoints: Checkpoints,
@@ -90,8 +92,8 @@ impl FileSink {
 
     fn lock(destination: Destination, held: ProvenReader, control: Control) -> io::Result<Self> {
         let is_afresh = !destination.with_extension("partial").exists();
-        let partial = Arc::new(WorkFile::lock(destination.with_extension("partial"))?);
-        let record = Arc::new(Record(WorkFile::lock(destination.with_extension("resume"))?));
+        let partial = Arc::new(destination.lock("partial")?);
+        let record = Arc::new(Record(destination.lock("resume")?));
         if partial.is_empty() && record.is_foreign() {
             let why =
                 format!("{} is in the way: it is no resume record", record.0.path().display());
@@ -111,6 +113,7 @@ impl FileSink {
             control,
             repairs: 0,
             state: State::Unchecked,
+            replaces: destination.stamp().is_some(),
             destination,
             partial,
             record,
@@ -133,7 +136,7 @@ impl FileSink {
         let file = self.partial.file();
         self.writer = None;
         let Survey { proven, checksums, written } =
-            Survey::read(layout, file, Some(&self.record), &self.control)?;
+            Survey::read(layout, (file, None), Some(&self.record), &self.control)?;
         self.held.reset(*layout, file.clone(), proven, checksums);
         (self.written, self.has_searched, self.state) = (written, false, State::Surveyed(*layout));
         Ok(())
@@ -171,14 +174,17 @@ impl FileSink {
         if found.len() != layout.length() || file.sync_all().is_err() {
             return Ok(false);
         }
-        let Survey { proven, checksums, .. } = Survey::read(layout, &file, None, &self.control)?;
+        let direct = self.destination.read_direct(&file);
+        let Survey { proven, checksums, .. } =
+            Survey::read(layout, (&file, direct), None, &self.control)?;
         if !proven.is_full() {
             return Ok(false);
         }
         self.held.reset(*layout, file.into(), proven, checksums);
         self.state = State::Adopted(found.into());
         // To check the version that is installed must not end the download of the next.
-        if self.record.layout().is_none_or(|pending| pending.object() == layout.object()) {
+        let pending = self.record.layout().map(|pending| pending.object());
+        if self.partial.is_empty() || pending == Some(layout.object()) {
             self.remove_rows();
             self.partial.remove();
             self.record.0.remove();
@@ -188,6 +194,10 @@ impl FileSink {
 
     fn prepare(&mut self, layout: &Layout) -> io::Result<()> {
         self.held.want(Some(layout.object()));
+        if self.partial.is_empty() && self.replaces != self.destination.stamp().is_some() {
+            // It was made with the wrong permissions.
+            self.partial.remove();
+        }
         if self.partial.check_in_place().is_err() {
             self.start_again()?;
         }
@@ -198,6 +208,7 @@ impl FileSink {
             return Ok(());
         }
         self.destination.prepare(&self.partial)?;
+        self.destination.pass_permissions_to(&self.record.0)?;
         room::check_length(self.partial.file(), layout.length())
             .map_err(naming("can't write", self.partial.path()))?;
         self.checkpoints.flush()?;
@@ -260,7 +271,7 @@ impl FileSink {
     fn open_rows(&mut self, layout: &Layout) -> io::Result<Arc<dyn Scratch>> {
         self.checkpoints.detach();
         self.rows = None;
-        let file = WorkFile::lock(self.rows_path())?;
+        let file = self.destination.lock(ROWS)?;
         self.destination.pass_permissions_to(&file)?;
         let rows = self.rows.insert(Arc::new(ScratchFile::in_file(file, layout)?));
         if page_cache::is_too_large(layout.length()) {

@@ -83,7 +83,9 @@ impl Permissions {
     /// All that decides who can read. An owner or a group that is treated like everyone is left out.
     fn readers(&self) -> impl PartialEq + use<> {
         let [owner, group, others] = [0o400, 0o040, 0o004].map(|bit| self.mode & bit != 0);
-        let group_matters = self.acl.is_some() || group != others;
+        // After its version, an ACL has entries of 8 bytes, with the rights in the third.
+        let denies = |acl: &Vec<u8>| acl.iter().skip(6).step_by(8).any(|rights| rights & 4 == 0);
+        let group_matters = self.acl.as_ref().is_some_and(denies) || group != others;
         let owner_matters = group_matters || owner != others;
         let (owner, group) =
             (owner_matters.then_some(self.owner), group_matters.then_some(self.group));

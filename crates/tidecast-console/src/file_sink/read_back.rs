@@ -15,8 +15,8 @@ use tidecast_wire::pages::Pages;
 use super::reader::ProvenReader;
 use super::survey::unless_cancelled;
 use crate::page_cache::{self, PAGE};
-use crate::work_file::WorkFile;
-use crate::{Control, Layout, lock};
+use crate::work_file::{WorkFile, read_direct};
+use crate::{BlockReader, Control, Layout, lock};
 
 /// The most in one read. It is a multiple of every block size.
 const RUN: usize = 1 << 20;
@@ -38,8 +38,7 @@ pub fn wrong_blocks(
 ) -> io::Result<Vec<BlockIndex>> {
     // For a file system that has no direct I/O, and for pages that were read before a direct write.
     page_cache::release(partial.file());
-    let direct = partial.open_direct(File::options().read(true));
-    let direct = direct.filter(|file| file.read_at(&mut Pages::new(PAGE), 0).is_ok());
+    let direct = read_direct(partial.path(), partial.file());
     let checker = Checker { layout, file: direct.as_ref().unwrap_or(partial.file()), held };
     let wrong = checker.wrong_blocks(control);
     unless_cancelled(control).map(|()| wrong)
@@ -77,5 +76,30 @@ impl Checker<'_> {
         let mut found = buffer[..read.unwrap_or(0).min(length)].chunks(self.layout.block_size());
         run.filter(|block| !found.next().is_some_and(|it| self.held.is_as_proven(*block, it)))
             .collect()
+    }
+}
+
+/// Reads blocks in rising order from a file that was opened for direct I/O.
+pub struct DirectReader {
+    file: File,
+    /// The run that was read last, and its bytes.
+    run: Mutex<(Range<u64>, Pages)>,
+}
+
+impl DirectReader {
+    pub fn new(file: File) -> Self {
+        Self { file, run: (0..0, Pages::new(RUN)).into() }
+    }
+}
+
+impl BlockReader for DirectReader {
+    fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
+        let (run, buffer) = &mut *lock(&self.run);
+        if !run.contains(&offset) {
+            let start = offset - offset % RUN as u64;
+            *run = start..start + self.file.read_at(buffer, start).unwrap_or(0) as u64;
+        }
+        bytes.copy_from_slice(&buffer[(offset - run.start) as usize..][..bytes.len()]);
+        offset + bytes.len() as u64 <= run.end
     }
 }

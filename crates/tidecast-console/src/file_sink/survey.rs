@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::{NO_SIBLING, Node, check_leaf, leaf_hash, level_above, root_hash};
 
+use super::read_back::DirectReader;
 use super::reader::{Checksum, checksum};
 use super::record::Record;
 use crate::work_file::next_data;
@@ -28,13 +29,15 @@ impl Survey {
     /// Syncs the whole file, and reads it from the disk. A block that can't be read counts as missing.
     pub fn read(
         layout: &Layout,
-        file: &File,
+        (file, direct): (&File, Option<File>),
         record: Option<&Record>,
         control: &Control,
     ) -> io::Result<Self> {
         // After a failed sync, the disk's bytes are read all the same, and only they count.
         let _ = file.sync_all();
         page_cache::release(file);
+        let direct = direct.map(DirectReader::new);
+        let disk = direct.as_ref().map_or(file as &dyn BlockReader, |direct| direct);
         let count = layout.blocks();
         let (mut leaves, mut checksums) =
             (vec![NO_SIBLING; count as usize], vec![0; count as usize]);
@@ -49,7 +52,7 @@ impl Survey {
             let proof = record.and_then(|record| record.proof(layout, block));
             let is_hole = data.is_none_or(|at| at >= range.end);
             let never_written = is_hole && record.is_some() && proof.is_none();
-            if never_written || !file.read_block(range.start, bytes) {
+            if never_written || !disk.read_block(range.start, bytes) {
                 continue;
             }
             let leaf = leaf_hash(layout, block, bytes);

@@ -26,7 +26,7 @@ const HEADROOM: u64 = 16;
 /// power cut costs only the last few seconds of them.
 ///
 /// It can't tell when a sink syncs its blocks. So the rows that those were decoded from stay until the
-/// download is over, or their disk runs short of room.
+/// sink has finished, or their disk runs short of room.
 pub struct ScratchFile {
     rows: Arc<Rows>,
     /// The generations whose rows it keeps for that reason alone, oldest first.
@@ -182,8 +182,7 @@ impl ScratchFile {
 impl Drop for ScratchFile {
     fn drop(&mut self) {
         *lock(&self.syncer) = None;
-        if self.rows.with_coded_rows().all(|generation| lock(&self.released).contains(&generation))
-        {
+        if !self.rows.has_coded_rows() {
             self.remove();
         } else if self.rows.file.check_in_place().is_ok() {
             let _costs_only_the_last_rows = self.sync();
@@ -197,7 +196,8 @@ impl Scratch for ScratchFile {
     }
 
     fn has_room_for(&self, missing_bytes: u64) -> bool {
-        self.has_room_beside(missing_bytes, 0)
+        // The blocks may go to the same disk.
+        self.has_room_beside(missing_bytes, missing_bytes)
     }
 
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
@@ -235,6 +235,10 @@ impl Scratch for ScratchFile {
         Self::sync(self)
     }
 
+    fn finish(&self) {
+        self.remove();
+    }
+
     fn has_old_rows(&self) -> bool {
         self.rows.has_old_rows()
     }
@@ -259,5 +263,25 @@ impl Scratch for ScratchFile {
             self.has_disk_to_itself.store(true, Relaxed);
         }
         if self.has_disk_to_itself.load(Relaxed) { Ok(false) } else { self.give_way(need) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_testing::{system, with_private_mounts};
+
+    use super::*;
+
+    #[test]
+    fn where_files_have_no_holes_any_sinks_blocks_need_room_besides_its_rows() {
+        let (folder, length) = (tempfile::tempdir().unwrap(), 10 << 20);
+        with_private_mounts(|| {
+            system(&format!("mount -t tmpfs -o size=23m tmpfs {}", folder.path().display()));
+            let layout = Layout::new(ObjectId([1; 32]), length, 16).unwrap();
+            let mut scratch = ScratchFile::open(folder.path().join("rows"), &layout).unwrap();
+            assert!(scratch.has_room_for(length));
+            scratch.can_punch = false;
+            assert!(!scratch.has_room_for(length));
+        });
     }
 }

@@ -99,6 +99,9 @@ pub trait Scratch: Send + Sync {
         Ok(())
     }
 
+    /// Says that the sink has finished, so that no row is needed any more.
+    fn finish(&self) {}
+
     /// Whether it has rows of a previous version, which [`Self::learn_hashes`] may find a use for.
     /// Until then, it is given no row.
     fn has_old_rows(&self) -> bool {

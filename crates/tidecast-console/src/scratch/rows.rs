@@ -150,9 +150,8 @@ impl Rows {
         used.min_by_key(|generation| self.bytes_of(*generation))
     }
 
-    pub fn with_coded_rows(&self) -> impl Iterator<Item = Generation> {
-        let generations = 0..self.coding.generations();
-        generations.filter(|it| lock(&self.regions[*it as usize]).tally.symbols != [0; 16])
+    pub fn has_coded_rows(&self) -> bool {
+        self.regions.iter().any(|region| lock(region).tally.symbols != [0; 16])
     }
 
     /// Keeps synced rows out of the page cache.

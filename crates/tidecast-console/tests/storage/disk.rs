@@ -41,6 +41,13 @@ impl Disk {
         self.sync();
     }
 
+    /// Damages these bytes behind the file system's back.
+    pub fn rot(&self, bytes: &[u8]) {
+        let image = self.0.path().join("image");
+        let offset = memchr::memmem::find(&fs::read(&image).unwrap(), bytes).unwrap();
+        crate::harness::overwrite(image, offset as u64, b"rot");
+    }
+
     pub fn sync(&self) {
         system(&format!("sync -f {}", self.root().display()));
     }

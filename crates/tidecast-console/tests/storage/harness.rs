@@ -204,9 +204,10 @@ impl<'a, S: Sink> Run<'a, S> {
                 };
             }
         }
-        drop(self.storage);
+        let rows = self.storage.close(&mut self.sink).unwrap();
         assert!(self.sink.confirm().unwrap());
         self.sink.finish().unwrap();
+        rows.inspect(|rows| rows.finish());
         (self.received, self.sink)
     }
 }

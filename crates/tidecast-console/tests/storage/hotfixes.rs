@@ -66,3 +66,14 @@ fn a_rollback_costs_no_more_than_a_second_hotfix() {
         assert!(extra <= SURPLUS, "{rows:?}: {extra} rows too many");
     }
 }
+
+#[test]
+fn a_check_of_the_installed_version_keeps_a_partial_download_whose_record_is_lost() {
+    let (installed, folder) = (Title::new(8 * SPAN), TempDir::new().unwrap());
+    let next = Title::new(9 * SPAN);
+    std::fs::write(folder.path().join("game"), &installed.bytes).unwrap();
+    Run::in_folder(&next, folder.path()).receive(0, 100);
+    std::fs::remove_file(folder.path().join("game.resume")).unwrap();
+    assert_eq!(Run::in_folder(&installed, folder.path()).complete().0, 0);
+    assert!(complete(&next, folder.path()) <= next.rows() - 100 + SURPLUS);
+}

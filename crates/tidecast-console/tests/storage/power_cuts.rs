@@ -1,7 +1,9 @@
 //! What is left on a real file system after its power has failed.
 
 use std::fs::{self, File};
+use std::io::Read;
 use std::os::unix::fs::FileExt;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use tidecast_console::{FileSink, ScratchFile, Sink};
@@ -83,6 +85,11 @@ fn rows_outlast_the_blocks_that_a_sink_had_yet_to_sync() {
         while run.step(0) {}
         disk.sync();
         disk.cut_power(run);
+        // Nor do they go with a download that ends after its last block and before `finish`.
+        let mut run = start();
+        while run.step(0) {}
+        assert_eq!(run.received, 0);
+        run.cancel().unwrap();
         let (fetched, sink) = start().finish();
         assert!(fetched == 0 && sink.bytes == title.bytes, "{fetched} rows");
         assert!(!path.exists());
@@ -98,4 +105,28 @@ fn only_the_finished_objects_leftover_rows_are_removed() {
         ScratchFile::remove_leftover(&path, finished.layout.object());
         assert_eq!(path.exists(), stays);
     }
+}
+
+#[test]
+fn a_copy_that_a_game_has_mapped_is_checked_on_the_disk_and_not_in_memory() {
+    let title = Title::new(8 * SPAN + 5);
+    with_private_mounts(|| {
+        let disk = Disk::new(64 << 20);
+        let path = disk.folder().join("game");
+        fs::write(&path, &title.bytes).unwrap();
+        disk.sync();
+        let script = "import mmap, os, sys
+game = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+print(len(game[:]), flush=True)
+sys.stdin.read()";
+        let mut game = Command::new("python3");
+        game.args(["-c", script]).arg(&path).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut game = game.spawn().unwrap();
+        game.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let is_adopted = || FileSink::new(&path).unwrap().open(&title.layout).unwrap().is_full();
+        assert!(is_adopted());
+        disk.rot(&title.bytes[SPAN..][..64]);
+        assert!(!is_adopted());
+        game.wait().unwrap();
+    });
 }
