@@ -61,6 +61,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn run(self) -> Result<()> {
         ensure!(self.max_rate != Some(Rate(0)), "--max-rate must be above 0");
+        crate::memory::fit_download()?;
         let _log = self.log.start_queued()?;
         let runtime =
             Builder::new_multi_thread().max_blocking_threads(READERS).enable_all().build()?;

@@ -81,7 +81,7 @@ impl Get {
             self.output != Path::new("-"),
             "blocks arrive in any order, so the output must be a file, and can't be standard output"
         );
-        if !memory::fit_to_limit()? && !mem::replace(&mut self.unicast_only, true) {
+        if !memory::fit_download()? && !mem::replace(&mut self.unicast_only, true) {
             note!(
                 "Channels need {} of memory, so this comes by unicast",
                 BinaryBytes(memory::FOR_CHANNELS)

@@ -1,4 +1,6 @@
-//! Fits a download into a limit on the process's memory, such as `ulimit -v`.
+//! Fits a process into a limit on its memory, such as `ulimit -v`. Call this before any thread starts.
+
+use std::thread;
 
 use anyhow::{Result, ensure};
 use indicatif::BinaryBytes;
@@ -8,27 +10,41 @@ use rustix::process::{Resource, getrlimit};
 const LEAST: u64 = 144 << 20;
 /// With channels, rows also gather in memory before they are written.
 pub const FOR_CHANNELS: u64 = 256 << 20;
+/// An edge with few consoles takes this much, and the second for each core, mostly to precode.
+const FOR_EDGE: (u64, u64) = (256 << 20, 32 << 20);
+/// The C library would reserve 64 MiB of addresses for each thread's heap, and leave none for a
+/// generation. It gets one heap for so much of the limit.
+const FOR_A_HEAP: u64 = 1 << 30;
 
-/// Returns whether there is enough for channels. It must be called before any thread starts.
-pub fn fit_to_limit() -> Result<bool> {
-    let limits = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
-    let Some(limit) = limits.into_iter().flatten().min() else { return Ok(true) };
-    ensure!(
-        limit >= LEAST,
-        "this process may use {} of memory, and a download needs {}",
-        BinaryBytes(limit),
-        BinaryBytes(LEAST)
-    );
-    share_one_heap();
-    Ok(limit >= FOR_CHANNELS)
+/// Returns whether a download has enough for channels.
+pub fn fit_download() -> Result<bool> {
+    Ok(fit("a download", LEAST)? >= FOR_CHANNELS)
 }
 
-/// The C library would reserve 64 MiB of addresses for each thread, and leave none for a decode.
+pub fn fit_edge() -> Result<()> {
+    let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+    fit("an edge with these cores", FOR_EDGE.0 + cores * FOR_EDGE.1).map(drop)
+}
+
+/// Returns the limit, unless that is under the `least` that this `user` needs.
+fn fit(user: &str, least: u64) -> Result<u64> {
+    let limits = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
+    let Some(limit) = limits.into_iter().flatten().min() else { return Ok(u64::MAX) };
+    ensure!(
+        limit >= least,
+        "this process may use {} of memory, and {user} needs {}",
+        BinaryBytes(limit),
+        BinaryBytes(least)
+    );
+    share_heaps((limit / FOR_A_HEAP).clamp(1, 1024) as i32);
+    Ok(limit)
+}
+
 #[allow(unsafe_code, reason = "no library wraps this call")]
-fn share_one_heap() {
+fn share_heaps(most: i32) {
     #[cfg(target_env = "gnu")]
     // SAFETY: it takes integers, and no other thread is allocating.
     unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
+        libc::mallopt(libc::M_ARENA_MAX, most);
     }
 }

@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use tidecast_testing::in_private_network;
 
 use crate::harness::{PATIENCE, Workdir};
 
@@ -82,6 +83,25 @@ fn a_limit_on_memory_or_on_files_or_a_full_standard_error_aborts_nothing() {
         assert_eq!(get.output().unwrap().status.code(), Some(code), "{limit}");
         assert!(code != 0 || work.hash("copy") == object);
     }
+}
+
+#[test]
+fn an_edge_under_a_limit_on_memory_precodes_or_does_not_start() {
+    in_private_network(|| {
+        let (work, core) = (Workdir::new(), rustix::thread::sched_getcpu().to_string());
+        let rates = "--backbone 1Gbit --slowest-line 8Mbit --fastest-line 16Mbit";
+        work.run(&format!("init --dir fleet {rates} --interface lo 127.0.0.2"));
+        let start = |limit| {
+            let mut edge = Command::new("taskset");
+            edge.args(["-c", &core, "prlimit", limit, env!("CARGO_BIN_EXE_tidecast")]);
+            edge.args(["edge", "--config", "fleet/edge-0/edge.toml"]);
+            work.spawn(edge.current_dir(work.path("")))
+        };
+        start("--data=200000000").wait_to_print("an edge with these cores needs 288.00 MiB");
+        let _edge = start("--as=302000000");
+        work.wait_until_serving(0);
+        work.publish("patch", 96_000_000);
+    });
 }
 
 /// The bytes that `get` says came by multicast and by unicast.
