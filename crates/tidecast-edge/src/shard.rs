@@ -28,6 +28,9 @@ const WAKE_INTERVAL: Duration = Duration::from_millis(2);
 /// Shards give way to an edge's other threads, so consoles can't crowd out channels, heartbeats
 /// or the log. This much niceness gives a shard a quarter of a core that it shares.
 const SHARD_NICENESS: i32 = 5;
+/// A turn reads up to this many batches while it sheds all that is in them. Shedding takes a tenth of
+/// the time that answering does, and a shard that never got past the stale ones would hear nobody.
+const SHED_BATCHES: usize = 16;
 /// Datagrams that may wait to be passed from one shard to another.
 const STRAYS: usize = 1024;
 
@@ -146,10 +149,18 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
             if began - std::mem::replace(&mut last_began, began) < 2 * WAKE_INTERVAL {
                 socket.gather(earliest);
             }
-            let deadline = self.server.poll_timeout().max(earliest);
-            socket.receive(deadline, &mut |datagram| {
-                self.route(&datagram, load.note_wait(now() - datagram.arrived));
-            })?;
+            let mut deadline = self.server.poll_timeout().max(earliest);
+            for _ in 0..SHED_BATCHES {
+                let mut has_fresh = false;
+                socket.receive(std::mem::take(&mut deadline), &mut |datagram| {
+                    let is_fresh = load.note_wait(now() - datagram.arrived);
+                    has_fresh |= is_fresh;
+                    self.route(&datagram, is_fresh);
+                })?;
+                if has_fresh || !socket.is_behind() {
+                    break;
+                }
+            }
             self.server.set_backlog(socket.is_behind());
         }
         Ok(())

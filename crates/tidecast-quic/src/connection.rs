@@ -36,6 +36,8 @@ const TURN_HEADERS: usize = 64;
 const DATA_BACKLOG: u64 = 64 << 10;
 /// While the peer holds off, its acknowledgements come this late, so nothing is repeated sooner.
 const HELD_RETRANSMIT: Duration = Duration::from_millis(2500);
+/// The same on a swamped edge. Its next message is sure to go sooner, and shows any loss as well.
+const SWAMPED_RETRANSMIT: Duration = Duration::from_secs(12);
 
 /// A connection to or from a console.
 pub struct Connection {
@@ -359,6 +361,7 @@ impl Connection {
         &mut self,
         now: Time,
         side_channel: &SideChannel,
+        is_swamped: bool,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
         self.write();
@@ -382,8 +385,9 @@ impl Connection {
             let timer = self.quic.poll_timeout().map(|timer| {
                 self.ack_wait.timer(clock::time(timer), self.quic.rtt()).max(self.ack_hold.until())
             });
-            let patient_until = self.last_sent + HELD_RETRANSMIT;
-            if now < self.held_until.min(patient_until) {
+            let patient_until =
+                self.last_sent + if is_swamped { SWAMPED_RETRANSMIT } else { HELD_RETRANSMIT };
+            if now < patient_until && (is_swamped || now < self.held_until) {
                 let timer = timer.map(|at| at.max(patient_until));
                 let deadline = timer.into_iter().chain(batch.err()).min();
                 (self.dirty, self.deadline, self.ping_at) = (false, deadline, None);

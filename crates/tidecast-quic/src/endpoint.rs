@@ -37,6 +37,7 @@ pub struct Endpoint {
     client: Option<(ClientConfig, String)>,
     side_channel: Arc<SideChannel>,
     rng: StdRng,
+    is_swamped: bool,
     arena: BytesMut,
     buffer: Vec<u8>,
     /// Datagrams that belong to no open connection.
@@ -140,7 +141,13 @@ impl Endpoint {
         config.cid_generator(move || Box::new(ids.clone())).rng_seed(Some(rng.random()));
         let quic = quinn_proto::Endpoint::new(config.into(), server.map(Arc::new), true, None);
         let (arena, buffer, queued) = Default::default();
-        Self { quic, client: None, side_channel, rng, arena, buffer, queued }
+        Self { quic, client: None, side_channel, rng, is_swamped: false, arena, buffer, queued }
+    }
+
+    /// Says whether an edge has too little time to read all that comes. A missing acknowledgement is
+    /// then its own doing, so it repeats next to nothing, and its own ride with its next message.
+    pub fn set_swamped(&mut self, is_swamped: bool) {
+        self.is_swamped = is_swamped;
     }
 
     /// Starts a console's handshake.
@@ -256,7 +263,7 @@ impl Endpoint {
                 connection.quic.handle_event(reply);
             }
         }
-        connection.poll_transmit(now, &self.side_channel, buffer)
+        connection.poll_transmit(now, &self.side_channel, self.is_swamped, buffer)
     }
 
     /// Tells the peer once that the connection is over, and forgets it.

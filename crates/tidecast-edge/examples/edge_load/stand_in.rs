@@ -13,7 +13,8 @@ use tidecast_wire::frame::{self, ChannelState, Frame};
 use tidecast_wire::ids::{ChannelId, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{
-    CALM_REPORTS, Measurements, Message, Notice, Offer, Request, ToEdge, WAITING_REPORTS,
+    CALM_REPORTS, Measurements, Message, Notice, Offer, PROMPT_REPORTS, Request, ToEdge,
+    WAITING_REPORTS,
 };
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::{FleetTime, Time};
@@ -131,7 +132,8 @@ impl StandIn {
             match self.channel.zip(self.title) {
                 Some((channel, title)) => self.report(now, channel, title, deeds),
                 None if self.is_waiting => self.send(Request::ReportInterval(WAITING_REPORTS)),
-                None => {}
+                // Its join may be answered late, and it must report soon after that.
+                None => self.next_report = now + PROMPT_REPORTS,
             }
         }
         Ok(self.next_report)

@@ -48,6 +48,25 @@ fn a_complaint_and_its_answer_overtake_lost_packets() {
 }
 
 #[test]
+fn a_swamped_edge_repeats_nothing_and_its_next_message_shows_what_was_lost() {
+    let (mut console, mut edge, start) = half_connected(Duration::from_millis(20));
+    console.tell(Request::Join(0));
+    edge.take::<Request>(start, console.send(start)).unwrap();
+    console.take::<Notice>(start, edge.send(start)).unwrap();
+
+    edge.endpoint.set_swamped(true);
+    edge.tell(Notice::Unavailable(1));
+    assert!(!edge.send(start).0.is_empty());
+    let at = |second| start + Duration::from_secs(second);
+    assert!((1..6).all(|second| edge.send(at(second)).0.is_empty()));
+    edge.tell(busy());
+    assert_eq!(console.take::<Notice>(at(6), edge.send(at(6))).unwrap(), [busy()]);
+    console.tell(COMPLAINT);
+    edge.take::<Request>(at(6), console.send(at(6))).unwrap();
+    assert_eq!(console.take::<Notice>(at(6), edge.send(at(6))).unwrap(), [Notice::Unavailable(1)]);
+}
+
+#[test]
 fn a_complaint_brings_the_lost_end_of_the_handshake_with_it() {
     // After so slow a start, QUIC's own timer is nearly a second away.
     let (mut console, mut edge, now) = half_connected(Duration::from_millis(300));

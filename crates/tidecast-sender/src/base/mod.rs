@@ -7,5 +7,6 @@ pub mod faults;
 pub mod lock;
 pub mod moment;
 pub mod places;
+pub mod ramp;
 pub mod tally;
 pub mod tuning;

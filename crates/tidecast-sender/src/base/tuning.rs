@@ -57,6 +57,9 @@ pub const ENOUGH_COPIES: (f64, f64) = (1.1, 0.25);
 pub const MOST_COPIES: (f64, Duration) = (2.0, millis(2000));
 /// A shard that is behind gives one turn of unicast this often. Each packet of blocks draws one back.
 pub const SWAMPED_TURN: Duration = millis(100);
+/// It also gives one for so many messages that it hears, and so a steady share of its time. Nobody
+/// finishes without some unicast, so a shard that its members fill would otherwise stay full.
+pub const MESSAGES_A_TURN: u32 = 128;
 
 // The edge's own port.
 
@@ -73,6 +76,10 @@ pub const PORT_STEPS: (f64, f64) = (0.85, 1.01);
 
 /// Every console is looked at this often. It is sent at most one channel status unasked in that time.
 pub const SWEEP: Duration = millis(500);
+/// While datagrams are unread, it looks at only this many before it reads 64 more. A sweep that kept
+/// its pace could take all the time that there is. A member sends a packet every 4 s or so, so each
+/// is still looked at every second while the shard keeps up.
+pub const SWEPT_AT_ONCE: usize = 256;
 /// A shard gives this many turns of unicast, or offers to consoles that have waited, before it reads
 /// its socket again.
 pub const TURNS_AT_ONCE: usize = 128;
@@ -88,6 +95,9 @@ pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(5500)..=millis(750
 /// They keep their connections while the edge has less than this share of all that it may have.
 /// The rest is for those who can be served now.
 pub const WAITING_FILL: f64 = 0.9;
+/// One that has had no offer is told to hold off this often after the release, which leaves it time
+/// between holds to ask other edges. The first is told again a sweep later, in case it is lost.
+pub const OFFER_OVERDUE: Duration = millis(7500);
 
 // Limits on one console.
 
@@ -97,8 +107,7 @@ pub const JOIN_COST: Duration = millis(100);
 pub const BURST: Duration = millis(2000);
 /// Each new token costs a signature check, so it may show one a second, and five at once.
 pub const RENEWAL_COST: (Duration, Duration) = (millis(1000), millis(4000));
-/// How long a console has to shake hands and say hello, and to read a refusal. One that has waited
-/// for a release is refused if it has had no offer this long after it.
+/// How long a console has to shake hands and say hello, and to read a refusal.
 pub const HELLO_PATIENCE: Duration = millis(8000);
 
 // Consoles that are not heard.

@@ -2,7 +2,6 @@
 
 mod connection_table;
 mod host;
-mod ramp;
 mod shard;
 mod waiting_list;
 

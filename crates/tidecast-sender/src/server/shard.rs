@@ -15,10 +15,10 @@ use tidecast_wire::time::Time;
 
 use super::connection_table::{ConnectionTable, Entry};
 use super::host::{Activity, Host, Hosted};
-use super::ramp::Ramp;
 use super::waiting_list::{TURN, WaitingList};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
+use crate::base::ramp::Ramp;
 use crate::base::tuning::BURST;
 use crate::channels::shared::SharedState;
 use crate::sessions::{Service, SessionId, SessionTable, Strain, in_service};
@@ -104,6 +104,7 @@ impl<S: Service> Server<S> {
 
     /// Says how short of CPU its thread is.
     pub fn set_strain(&mut self, strain: Strain) {
+        self.endpoint.set_swamped(strain == Strain::Swamped);
         self.sessions.set_strain(strain);
     }
 
@@ -168,7 +169,7 @@ impl<S: Service> Server<S> {
             return;
         }
         match self.endpoint.handle(arrived, from, datagram) {
-            Arrival::ForConnection(handle, _) => self.sessions.note_flood(handle.0),
+            Arrival::ForConnection(handle, _) => self.sessions.note_flood(arrived, handle.0),
             Arrival::Incoming(incoming) => self.endpoint.refuse(*incoming),
             Arrival::Probe => {
                 self.endpoint.answer_probe(from, self.waiting_list.turn_away(arrived))

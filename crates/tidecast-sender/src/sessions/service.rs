@@ -18,7 +18,7 @@ use crate::base::moment::Moment;
 pub trait Service {
     fn set_strain(&mut self, strain: Strain);
     fn set_backlog(&mut self, _has_backlog: bool) {}
-    fn note_flood(&mut self, _session_id: SessionId) {}
+    fn note_flood(&mut self, _arrived: Time, _session_id: SessionId) {}
     fn prefetch(&self, _session_id: SessionId) {}
     fn availability(&self, now: Time, address: IpAddr) -> Availability;
     fn is_strained(&self) -> bool;
@@ -64,8 +64,8 @@ impl Service for SessionTable {
         self.set_backlog(has_backlog);
     }
 
-    fn note_flood(&mut self, session_id: SessionId) {
-        self.note_flood(session_id);
+    fn note_flood(&mut self, arrived: Time, session_id: SessionId) {
+        self.note_flood(arrived, session_id);
     }
 
     fn prefetch(&self, session_id: SessionId) {

@@ -271,11 +271,13 @@ impl Session {
     }
 
     /// Sends the keys and sources that are due unasked. `turn` is its place among all, from 0 to 1.
-    pub fn review(&mut self, turn: f32, context: Context<'_>, tell: Tell<'_>) {
+    /// A shard that `is_swamped` sends keys early with a hold, since its next look may come late.
+    pub fn review(&mut self, turn: f32, is_swamped: bool, context: Context<'_>, tell: Tell<'_>) {
         let Context { moment, shared, fleet_view } = context;
         self.grants.count_lateness(moment, shared);
         let (latest, earliest) = UNASKED_KEY_LEAD.into_inner();
-        let lead = match self.contact.will_report_within(moment.now, 2 * SWEEP) {
+        let has_hold = is_swamped && self.contact.is_held_from(moment.now);
+        let lead = match has_hold || self.contact.will_report_within(moment.now, 2 * SWEEP) {
             true => EPOCH_LEAD,
             false => latest + (earliest - latest).mul_f32(turn),
         };

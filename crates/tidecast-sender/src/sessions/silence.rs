@@ -87,6 +87,11 @@ impl Contact {
         now < self.held_until
     }
 
+    /// Whether it is being told to hold off just now.
+    pub fn is_held_from(&self, now: Time) -> bool {
+        self.held_until == now + HOLD
+    }
+
     /// Whether it has been silent for so long that it says nothing about its links.
     pub fn may_be_gone(&self, now: Time) -> bool {
         now - self.heard > self.expected + PATIENCE
@@ -175,6 +180,11 @@ impl Silence {
         Verdict::Nothing
     }
 
+    /// An outage lingers so that stragglers can come back. Those that are heard hold off less long.
+    pub fn note_outage(&mut self, now: Time) {
+        self.outage_until = now + PATIENCE;
+    }
+
     pub fn end_sweep(&mut self, now: Time) {
         let (all, silent) = std::mem::take(&mut self.counted);
         let many_are_late = self.late.0 > FEW && self.late.0 * OUTAGE_ONE_IN >= all;
@@ -184,8 +194,7 @@ impl Silence {
         }
         self.late = (0, many_are_late);
         if silent >= 2 * FEW && silent * OUTAGE_ONE_IN >= all {
-            // It lingers so that stragglers can come back. Those that are heard hold off less long.
-            self.outage_until = now + PATIENCE;
+            self.note_outage(now);
             if 2 * silent >= all {
                 self.total_until = now + HOLD / 2;
             }

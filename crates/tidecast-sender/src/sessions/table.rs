@@ -14,7 +14,7 @@ use tidecast_wire::message::{Message, Notice, Request, ToConsole, ToEdge, WAITIN
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{Time, TimeOfDay};
 
 use super::admission::{edges, in_service, may_be_stale, released, standing};
 use super::connections::{Connections, SessionId, Tell};
@@ -29,7 +29,10 @@ use super::waiter::{Outlook, Rest, Waiter};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{HELLO_PATIENCE, HOLD, SWAMPED_TURN, SWEEP, TURNS_AT_ONCE};
+use crate::base::ramp::Ramp;
+use crate::base::tuning::{
+    HELLO_PATIENCE, HOLD, MESSAGES_A_TURN, SWAMPED_TURN, SWEEP, SWEPT_AT_ONCE, TURNS_AT_ONCE,
+};
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
 
@@ -47,6 +50,8 @@ pub struct SessionTable {
     turns: Turns,
     sweep_from: SessionId,
     last_sweep: Time,
+    /// How many consoles the sweep should have looked at by now, and has not.
+    unswept: usize,
     /// The last handover that it knows of, and how many consoles it has yet to check since.
     handover: (u64, usize),
     silence: Silence,
@@ -56,6 +61,7 @@ pub struct SessionTable {
     outlook: Outlook,
     /// How many more consoles that have waited may get their offers in this tick.
     offers: usize,
+    late_offers: Ramp,
     has_backlog: bool,
     rng: SmallRng,
 }
@@ -82,12 +88,14 @@ impl SessionTable {
             turns: Turns::default(),
             sweep_from: 0,
             last_sweep: Time::default(),
+            unswept: 0,
             handover: (0, 0),
             silence: Silence::default(),
             strain: Strain::None,
             swamped_turn: Time::default(),
             outlook: Outlook::default(),
             offers: 0,
+            late_offers: Ramp::default(),
             has_backlog: false,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -105,9 +113,10 @@ impl SessionTable {
     }
 
     /// Notes that a console sent something that the thread had no time for. It is told to hold off.
-    pub fn note_flood(&mut self, session_id: SessionId) {
+    pub fn note_flood(&mut self, arrived: Time, session_id: SessionId) {
         if let Some(Some(Entry::Admitted(session))) = self.entries.get_mut(session_id) {
             session.contact.sent_in_flood = true;
+            session.contact.heard = session.contact.heard.max(arrived);
         }
     }
 
@@ -177,8 +186,9 @@ impl SessionTable {
         connections: &mut dyn Connections,
     ) {
         if self.strain == Strain::Swamped {
-            self.note_flood(session_id);
+            self.note_flood(moment.now, session_id);
         }
+        self.swamped_turn = self.swamped_turn - SWAMPED_TURN / MESSAGES_A_TURN;
         let context = Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
         let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
@@ -303,8 +313,9 @@ impl SessionTable {
             self.fleet_view = self.shared.fleet_view();
             self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
             self.sweep_sources(moment.now - self.last_sweep, connections);
-            self.sweep(moment, blocks, connections);
+            self.plan_sweep(moment, connections.time_of_day());
         }
+        self.sweep(moment, blocks, connections);
         self.call_silent(moment.now, connections);
         let next_turn = match may_be_stale(&self.fleet_view, connections) {
             true => None,
@@ -421,20 +432,28 @@ impl SessionTable {
         }
     }
 
+    fn plan_sweep(&mut self, moment: Moment<'_>, time: TimeOfDay) {
+        let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
+        let share = elapsed.div_duration_f64(SWEEP).min(1.0);
+        self.unswept += (self.entries.len() as f64 * share).ceil() as usize;
+        self.unswept = self.unswept.min(self.entries.len());
+        if self.shared.stats.waiting.get() > 0 {
+            self.outlook = Outlook::new((moment, time), (&self.shared, &self.fleet_view));
+        }
+        self.late_offers.update(moment.now, self.is_strained());
+        self.offers = if self.has_backlog { 0 } else { TURNS_AT_ONCE };
+    }
+
     fn sweep(
         &mut self,
         moment: Moment<'_>,
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) {
-        let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
-        let share = elapsed.div_duration_f64(SWEEP).min(1.0);
+        let count = if self.has_backlog { self.unswept.min(SWEPT_AT_ONCE) } else { self.unswept };
+        self.unswept -= count;
         let time = connections.time_of_day();
-        if self.shared.stats.waiting.get() > 0 {
-            self.outlook = Outlook::new((moment, time), (&self.shared, &self.fleet_view));
-        }
-        self.offers = if self.has_backlog { 0 } else { TURNS_AT_ONCE };
-        for _ in 0..(self.entries.len() as f64 * share).ceil() as usize {
+        for _ in 0..count {
             let session_id = self.sweep_from % self.entries.len();
             self.sweep_from = session_id + 1;
             if session_id == 0 {
@@ -473,7 +492,14 @@ impl SessionTable {
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
                 if !waiter.review(at, (&self.shared, &self.fleet_view), tell)? {
                     *rest = waiter.rest(self.outlook);
-                } else if self.offers > 0 && self.afford_handshake(moment.now, address) {
+                    return Ok(());
+                }
+                // Those that it had no time for come in as newcomers do: slowly, and only if there is room.
+                if self.offers > 0
+                    && (!waiter.is_overdue()
+                        || (!self.is_strained() && self.late_offers.admit(moment.now)))
+                    && self.afford_handshake(moment.now, address)
+                {
                     self.offers -= 1;
                     return self.end_wait(moment, session_id, blocks, connections);
                 }
@@ -498,7 +524,7 @@ impl SessionTable {
                 session.identity.tell_news(moment.catalogue, time, tell);
                 // Multiples of the golden ratio spread evenly, however many there are.
                 let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
-                session.review(turn, context, tell);
+                session.review(turn, self.strain == Strain::Swamped, context, tell);
                 // Recounting a crowd that waits for unicast would keep a shard behind.
                 if !self.has_backlog {
                     session.review_links(address, context, tell);
@@ -520,8 +546,14 @@ impl SessionTable {
             // Its few packets may be bare acknowledgements.
             session.contact.heard = session.contact.heard.max(connections.last_heard(session_id));
         }
-        session.contact.is_deaf =
-            connections.is_deaf(session_id, now) && !session.contact.may_be_gone(now);
+        // A thread whose socket overflows knows nothing of its consoles' lines and links.
+        let is_swamped = self.strain == Strain::Swamped;
+        if is_swamped {
+            self.silence.note_outage(now);
+        }
+        session.contact.is_deaf = !is_swamped
+            && connections.is_deaf(session_id, now)
+            && !session.contact.may_be_gone(now);
         let verdict = self.silence.review(now, session_id, &mut session.contact);
         if now < session.contact.jammed_until {
             connections.expect_silence(session_id, session.contact.jammed_until);

@@ -14,9 +14,10 @@ use tidecast_wire::time::{Time, TimeOfDay};
 use super::admission::{keeps_members, released, standing};
 use super::connections::Tell;
 use super::identity::Identity;
+use super::silence::hold_off;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{HELLO_PATIENCE, WAITING_FILL};
+use crate::base::tuning::{OFFER_OVERDUE, WAITING_FILL};
 use crate::channels::shared::{FleetView, SharedState};
 
 pub(super) struct Waiter {
@@ -24,8 +25,8 @@ pub(super) struct Waiter {
     place: Arc<Place>,
     /// The release time that it was last told, which is `None` for a title that is unknown.
     told: Option<Option<u64>>,
-    /// Since when its title has been released.
-    due_since: Option<Time>,
+    /// Since when its title has been released, and how often it has been told to hold off.
+    due: Option<(Time, u32)>,
 }
 
 /// Spares a waiter its reviews, which would be most of its cost, while they could find nothing new.
@@ -66,7 +67,7 @@ impl Rest {
 impl Waiter {
     pub fn new(identity: Identity, place: Arc<Place>, shared: &SharedState) -> Self {
         shared.stats.waiting.add(1);
-        Self { identity, place, told: None, due_since: None }
+        Self { identity, place, told: None, due: None }
     }
 
     /// Starts to load what it keeps elsewhere in memory.
@@ -96,14 +97,27 @@ impl Waiter {
         let (reason, at) = match standing(moment, fleet_view, &self.identity) {
             Ok(title) if released(title, &self.identity, time.earliest).is_ok() => {
                 // It asks for nothing, so an edge that has no time for it must say so unasked.
-                let waited = moment.now - *self.due_since.get_or_insert(moment.now);
-                return if waited < HELLO_PATIENCE { Ok(true) } else { Err(Refusal::Overloaded) };
+                let (since, holds) = self.due.get_or_insert((moment.now, 0));
+                if moment.now - *since >= OFFER_OVERDUE * (*holds).max(1) {
+                    *holds += 1;
+                    if self.told.replace(title.release_at) != Some(title.release_at) {
+                        // It would otherwise sleep until the later time that it was told.
+                        let at = title.release_at.unwrap_or(time.earliest);
+                        tell(ToConsole::Own(Notice::Wait(Some(Release {
+                            at,
+                            left: Duration::ZERO,
+                        }))));
+                    }
+                    tell(ToConsole::Own(hold_off()));
+                    self.identity.tell_news(moment.catalogue, time, tell);
+                }
+                return Ok(true);
             }
             Ok(title) => (Refusal::NotReleased, title.release_at),
             Err(Refusal::UnknownTitle) => (Refusal::UnknownTitle, None),
             Err(reason) => return Err(reason),
         };
-        self.due_since = None;
+        self.due = None;
         if self.told.replace(at) != Some(at) {
             shared.stats.count_refusal(reason);
             let release = |at| Release { at, left: Duration::from_secs(at - time.earliest) };
@@ -111,6 +125,11 @@ impl Waiter {
         }
         self.identity.tell_news(moment.catalogue, time, tell);
         if has_room(shared) { Ok(false) } else { Err(reason) }
+    }
+
+    /// Whether it should have had its offer by now.
+    pub fn is_overdue(&self) -> bool {
+        self.due.is_some_and(|(_, holds)| holds > 0)
     }
 
     /// The console checks that its edge is there, which the acknowledgement shows. If its title is

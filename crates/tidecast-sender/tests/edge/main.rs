@@ -4,6 +4,7 @@ mod channel_sender;
 mod fleet;
 mod handover;
 mod links;
+mod out_of_cpu;
 mod pacing;
 mod reach;
 mod recorder;

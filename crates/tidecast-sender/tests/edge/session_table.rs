@@ -343,18 +343,6 @@ fn a_console_that_waits_is_warned_of_its_tokens_expiry_and_then_refused() {
 }
 
 #[test]
-fn a_shard_that_stays_behind_makes_no_offer_and_says_so_within_10_s_of_the_release() {
-    let mut shard = TestShard::new(room_for(10));
-    shard.title().release_at = Some(5);
-    (0..2).for_each(|id| assert_eq!(shard.hello(id, &id.to_string()), Told::Wait(Some(5))));
-    shard.session_tables[0].set_backlog(true);
-    shard.transcript.wall_clock = 5;
-    assert_eq!(shard.run_until(1000), [(1, Told::Offer)]);
-    assert_eq!(shard.run_until(7000), []);
-    assert_eq!(shard.run_until(9000), [(0, Told::Refused(Refusal::Overloaded))]);
-}
-
-#[test]
 fn unicast_all_but_stops_while_datagrams_are_unread_and_goes_on_at_once_afterwards() {
     let mut shard = TestShard::new(room_for(40));
     shard.session_tables[0].set_backlog(true);

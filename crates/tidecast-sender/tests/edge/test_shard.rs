@@ -48,6 +48,8 @@ pub struct Transcript {
     pub wall_clock: u64,
     pub clock_doubt: u64,
     pub is_stale: bool,
+    /// Whether no console's acknowledgements are seen.
+    pub is_deaf: bool,
     /// The channel that was last announced.
     pub channel: Option<ChannelId>,
     announced: Option<IpAddr>,
@@ -103,6 +105,10 @@ impl Connections for Transcript {
 
     fn last_heard(&mut self, _: SessionId) -> Time {
         Time::default()
+    }
+
+    fn is_deaf(&self, _: SessionId, _: Time) -> bool {
+        self.is_deaf
     }
 
     fn expect_silence(&mut self, _: SessionId, _: Time) {}

@@ -16,7 +16,7 @@ const RATES: std::ops::Range<f64> = 25.0..10_000.0;
 const BURST: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
-pub(super) struct Ramp {
+pub(crate) struct Ramp {
     limit: Option<f64>,
     step_began: Time,
     /// Handshakes that began in this step, and in the one before.

@@ -1,0 +1,145 @@
+//! What a shard that is out of CPU keeps up. The first session table, with the even IDs, is that shard.
+
+use std::time::Duration;
+
+use tidecast_sender::Strain;
+use tidecast_wire::message::Request;
+use tidecast_wire::refusal::Refusal;
+
+use crate::room_for;
+use crate::test_shard::{TestShard, Told};
+
+const HOLD: Told = Told::Refused(Refusal::Congested);
+
+#[test]
+fn a_waiting_console_is_told_within_10_s_of_the_release_and_keeps_its_place_until_there_is_time() {
+    let mut shard = TestShard::new(room_for(10));
+    shard.title().release_at = Some(5);
+    (0..2).for_each(|id| assert_eq!(shard.hello(id, &id.to_string()), Told::Wait(Some(5))));
+    shard.session_tables[0].set_backlog(true);
+    shard.transcript.wall_clock = 5;
+    assert_eq!(shard.run_until(1000), [(1, Told::Offer)]);
+    assert_eq!(shard.run_until(7000), []);
+    assert_eq!(shard.run_until(9000), [(0, HOLD); 2]);
+    shard.session_tables[0].set_backlog(false);
+    shard.session_tables[0].set_strain(Strain::Full);
+    assert_eq!(shard.run_until(24_000), [(0, HOLD); 2]);
+    shard.session_tables[0].set_strain(Strain::None);
+    assert_eq!(shard.run_until(25_000), [(0, Told::Offer)]);
+}
+
+#[test]
+fn a_waiting_console_that_is_held_off_learns_that_its_release_was_brought_forward() {
+    let mut shard = TestShard::new(room_for(10));
+    shard.title().release_at = Some(9000);
+    shard.hello(0, "early");
+    shard.session_tables[0].set_backlog(true);
+    shard.title().release_at = Some(0);
+    assert_eq!(shard.run_until(9000), [(0, Told::Wait(Some(0))), (0, HOLD), (0, HOLD)]);
+}
+
+#[test]
+fn a_member_whose_packets_are_all_shed_keeps_its_place_and_gets_its_keys_with_its_holds() {
+    let mut shard = TestShard::new(room_for(1));
+    shard.enrol(0);
+    shard.consoles = 0;
+    shard.session_tables[0].set_strain(Strain::Swamped);
+    let mut keys = 0;
+    for millis in (100..120_000).step_by(100) {
+        shard.session_tables[0].note_flood(shard.edge.now, 0);
+        let told = shard.run_until(millis);
+        keys += usize::from(matches!(told[..], [(0, HOLD), (0, Told::Key(_))]));
+    }
+    assert_eq!((shard.edge.stats.members.get(), keys), (1, 12));
+}
+
+#[test]
+fn a_member_whose_packets_overflow_the_socket_keeps_its_place_as_in_an_outage() {
+    let mut shard = TestShard::new(room_for(1));
+    shard.enrol(0);
+    shard.consoles = 0;
+    shard.session_tables[0].set_strain(Strain::Swamped);
+    for (millis, members) in [(75_000, 1), (85_000, 0)] {
+        shard.run_until(millis);
+        assert_eq!(shard.edge.stats.members.get(), members);
+    }
+}
+
+/// A known issue. This shard has time for one turn in 8 s.
+#[test]
+fn members_still_miss_keys_on_a_shard_that_has_no_time_to_send_them() {
+    let mut shard = TestShard::new(room_for(500));
+    (0..1000).step_by(2).for_each(|id| shard.enrol(id));
+    shard.consoles = 0;
+    shard.session_tables[0].set_strain(Strain::Swamped);
+    shard.session_tables[0].set_backlog(true);
+    for _ in 0..2 {
+        let turn = shard.edge.now + Duration::from_secs(8);
+        while shard.edge.now < turn {
+            shard.edge.tick();
+        }
+        shard.tick();
+    }
+    // The third key is in use from 20 s, which is before the next turn.
+    let keyed = shard.transcript.told.iter().filter(|(_, told)| *told == Told::Key(3)).count();
+    assert!((1..500).contains(&keyed), "{keyed}");
+}
+
+#[test]
+fn a_late_sweep_takes_turns_with_the_socket_and_leaves_nobody_out() {
+    let mut shard = TestShard::new(room_for(1000));
+    for id in (0..2000).step_by(2) {
+        shard.hello(id, &id.to_string());
+        shard.session_tables[0].note_flood(shard.edge.now, id);
+    }
+    shard.session_tables[0].set_backlog(true);
+    shard.edge.now = shard.edge.now + Duration::from_secs(1);
+    let held = [(); 8].map(|()| {
+        shard.tick();
+        shard.transcript.told.drain(..).count()
+    });
+    assert!(held[0] <= 256 && held.iter().sum::<usize>() == 1000, "{held:?}");
+}
+
+#[test]
+fn unicast_keeps_a_share_of_a_swamped_shards_time_so_that_members_finish() {
+    let turns = |messages: usize| {
+        let mut shard = TestShard::new(room_for(20));
+        shard.session_tables[0].set_strain(Strain::Swamped);
+        for id in (0..40).step_by(2) {
+            shard.hello(id, &id.to_string());
+            shard.say(id, Request::Fetch(vec![0; 500]));
+        }
+        let step = |millis| {
+            (0..messages).for_each(|_| drop(shard.say(0, Request::HasKeys(0))));
+            shard.run_until(millis).into_iter().filter(|(_, told)| *told == Told::Block)
+        };
+        (20..2000).step_by(20).flat_map(step).count()
+    };
+    let (starved, busy) = (turns(0), turns(200));
+    assert!(starved > 0 && busy > 4 * starved, "{starved} and {busy}");
+}
+
+#[test]
+fn acknowledgements_that_a_swamped_shard_leaves_unread_jam_no_link() {
+    let jams = |strain| {
+        let mut shard = TestShard::new(room_for(20));
+        (0..20).for_each(|id| shard.enrol(id));
+        shard.session_tables.iter_mut().for_each(|table| table.set_strain(strain));
+        shard.transcript.is_deaf = true;
+        shard.run_until(3000);
+        shard.transcript.statuses.values().any(|status| status.jammed)
+    };
+    assert_eq!([Strain::None, Strain::Swamped].map(jams), [true, false]);
+}
+
+/// A known issue. Promise 5 has joins refused first, but unicast would take far more CPU.
+#[test]
+fn an_edge_that_is_out_of_cpu_still_refuses_newcomers_before_joins() {
+    let mut shard = TestShard::new(room_for(10));
+    assert_eq!(shard.hello(0, "0"), Told::Offer);
+    assert!(!shard.session_tables[0].is_full());
+    shard.session_tables[0].set_strain(Strain::Full);
+    assert!(shard.session_tables[0].is_full());
+    assert_eq!(shard.say(0, Request::Join(0)), [Told::Key(1), Told::Key(2)]);
+}
