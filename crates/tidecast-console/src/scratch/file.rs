@@ -109,7 +109,7 @@ impl ScratchFile {
         let file = &self.rows.file;
         let demand =
             Demand { rows_taken: file.taken(), ..Self::demand(&self.layout, missing, blocks) };
-        let room = Room::of(file.file());
+        let room = file.free_bytes().map(|free| Room { free, can_punch: self.can_punch });
         !self.is_full.load(Relaxed) && room.is_ok_and(|room| room.plan(demand) == Plan::Channels)
     }
 
