@@ -93,7 +93,7 @@ fn a_late_sweep_takes_turns_with_the_socket_and_leaves_nobody_out() {
         shard.session_tables[0].note_flood(shard.edge.now, id);
     }
     shard.session_tables[0].set_backlog(true);
-    shard.edge.now = shard.edge.now + Duration::from_secs(1);
+    shard.edge.now += Duration::from_secs(1);
     let held = [(); 8].map(|()| {
         shard.tick();
         shard.transcript.told.drain(..).count()
