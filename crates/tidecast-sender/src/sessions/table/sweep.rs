@@ -1,0 +1,189 @@
+//! Looks at each console in turn, for whatever is due to it unasked.
+
+use std::time::Duration;
+
+use tidecast_wire::message::ToConsole;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::{Time, TimeOfDay};
+
+use super::{Entry, SessionTable, TICK, address_of};
+use crate::base::blocks::Blocks;
+use crate::base::moment::Moment;
+use crate::base::tuning::{HOLD, SWEEP, SWEPT_AT_ONCE, TURNS_AT_ONCE};
+use crate::channels::Urgency;
+use crate::sessions::admission::may_be_stale;
+use crate::sessions::connections::{Connections, SessionId, Tell};
+use crate::sessions::session::Context;
+use crate::sessions::silence::{Verdict, hold_off};
+use crate::sessions::strain::Strain;
+use crate::sessions::waiter::Outlook;
+
+impl SessionTable {
+    pub(super) fn sweep_sources(&mut self, elapsed: Duration, connections: &mut dyn Connections) {
+        let (handover, left) = &mut self.handover;
+        if std::mem::replace(handover, self.fleet_view.handovers) != *handover {
+            *left = self.entries.len();
+        }
+        let share = (self.entries.len() as f64 * elapsed.div_duration_f64(*TICK.end())).ceil();
+        let end = std::mem::replace(left, left.saturating_sub(share as usize));
+        for session_id in *left..end {
+            if let Some(Entry::Admitted(session)) = &mut self.entries[session_id] {
+                let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
+                session.follow_sources(&self.fleet_view, Urgency::AtOnce, tell);
+            }
+        }
+    }
+
+    pub(super) fn plan_sweep(&mut self, moment: Moment<'_>, time: TimeOfDay) {
+        let elapsed = moment.now - std::mem::replace(&mut self.last_sweep, moment.now);
+        let share = elapsed.div_duration_f64(SWEEP).min(1.0);
+        self.unswept += (self.entries.len() as f64 * share).ceil() as usize;
+        self.unswept = self.unswept.min(self.entries.len());
+        if self.shared.stats.waiting.get() > 0 {
+            self.outlook = Outlook::new((moment, time), (&self.shared, &self.fleet_view));
+        }
+        self.late_offers.update(moment.now, self.is_strained());
+        self.offers = if self.has_backlog { 0 } else { TURNS_AT_ONCE };
+    }
+
+    pub(super) fn sweep(
+        &mut self,
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) {
+        let count = if self.has_backlog { self.unswept.min(SWEPT_AT_ONCE) } else { self.unswept };
+        self.unswept -= count;
+        let time = connections.time_of_day();
+        for _ in 0..count {
+            let session_id = self.sweep_from % self.entries.len();
+            self.sweep_from = session_id + 1;
+            if session_id == 0 {
+                self.silence.end_sweep(moment.now);
+            }
+            if let Some(Entry::Waiting(_, rest)) = &self.entries[session_id]
+                && rest.lasts(self.outlook, time)
+            {
+                continue;
+            }
+            // Few sessions are in cache, so those that come next start to load.
+            self.prefetch(session_id + 8);
+            match self.entries.get(session_id + 4) {
+                Some(Some(Entry::Admitted(session))) => session.prefetch_parts(),
+                Some(Some(Entry::Waiting(waiter, _))) => waiter.prefetch_parts(),
+                _ => {}
+            }
+            self.review_contact(moment.now, session_id, connections);
+            if let Err(reason) = self.review(moment, session_id, blocks, connections) {
+                self.refuse(moment, session_id, reason, connections);
+            }
+        }
+    }
+
+    pub(super) fn review(
+        &mut self,
+        moment: Moment<'_>,
+        session_id: SessionId,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) -> Result<(), Refusal> {
+        match &mut self.entries[session_id] {
+            Some(Entry::Waiting(waiter, rest)) => {
+                let (at, address) =
+                    ((moment, connections.time_of_day()), address_of(session_id, connections));
+                let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
+                if !waiter.review(at, (&self.shared, &self.fleet_view), tell)? {
+                    *rest = waiter.rest(self.outlook);
+                    return Ok(());
+                }
+                // Those that it had no time for come in as newcomers do: slowly, and only if there is room.
+                if self.offers > 0
+                    && (!waiter.is_overdue()
+                        || (!self.is_strained() && self.late_offers.admit(moment.now)))
+                    && self.afford_handshake(moment.now, address)
+                {
+                    self.offers -= 1;
+                    return self.end_wait(moment, session_id, blocks, connections);
+                }
+            }
+            Some(Entry::Relay(relay)) if relay.is_silent(moment.now) => {
+                return Err(Refusal::Misbehaved);
+            }
+            Some(Entry::Unadmitted { until, .. }) if *until <= moment.now => {
+                self.disconnect(session_id);
+                connections.close(session_id);
+            }
+            Some(Entry::Admitted(session)) => {
+                let context =
+                    Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
+                let (address, time) =
+                    (address_of(session_id, connections), connections.time_of_day());
+                session.standing(context, time)?;
+                if may_be_stale(&self.fleet_view, connections) && !session.grants.is_member() {
+                    return Err(Refusal::NoQuorum);
+                }
+                let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
+                session.identity.tell_news(moment.catalogue, time, tell);
+                // Multiples of the golden ratio spread evenly, however many there are.
+                let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
+                session.review(turn, self.strain == Strain::Swamped, context, tell);
+                // Recounting a crowd that waits for unicast would keep a shard behind.
+                if !self.has_backlog {
+                    session.review_links(address, context, tell);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn review_contact(
+        &mut self,
+        now: Time,
+        session_id: SessionId,
+        connections: &mut dyn Connections,
+    ) {
+        let Some(Entry::Admitted(session)) = &mut self.entries[session_id] else { return };
+        if session.contact.is_held(now) {
+            // Its few packets may be bare acknowledgements.
+            session.contact.heard = session.contact.heard.max(connections.last_heard(session_id));
+        }
+        // A thread whose socket overflows knows nothing of its consoles' lines and links.
+        let is_swamped = self.strain == Strain::Swamped;
+        if is_swamped {
+            self.silence.note_outage(now);
+        }
+        session.contact.is_deaf = !is_swamped
+            && connections.is_deaf(session_id, now)
+            && !session.contact.may_be_gone(now);
+        let verdict = self.silence.review(now, session_id, &mut session.contact);
+        if now < session.contact.jammed_until {
+            connections.expect_silence(session_id, session.contact.jammed_until);
+            if session.drop_fetches() {
+                connections.drop_data(session_id);
+            }
+        }
+        match verdict {
+            Verdict::Nothing => {}
+            Verdict::Hold => {
+                connections.expect_silence(session_id, now + HOLD);
+                connections.tell(session_id, &ToConsole::Own(hold_off()));
+            }
+            Verdict::Tell(notice) => connections.tell(session_id, &ToConsole::Own(notice)),
+            Verdict::Close => {
+                self.disconnect(session_id);
+                connections.close(session_id);
+            }
+        }
+    }
+
+    pub(super) fn call_silent(&mut self, now: Time, connections: &mut dyn Connections) {
+        for session_id in self.silence.take_turns(now, self.entries.len()) {
+            if let Some(Entry::Admitted(session)) = &mut self.entries[session_id]
+                && let Some(notice) = self.silence.call(now, session_id, &mut session.contact)
+            {
+                connections.tell(session_id, &ToConsole::Own(notice));
+            }
+        }
+    }
+}
