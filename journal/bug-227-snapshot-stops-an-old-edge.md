@@ -6,6 +6,6 @@
 
 **Cause.** A snapshot had the fields of 0.4 even when they were empty.
 
-**Fix.** They are left out until they are used, which takes a command of 0.4, or a hold while a title is withdrawn.
+**Fix.** They are left out until they are used, which takes a command of 0.4, or a hold that has not ended while a title is withdrawn. The first fix missed a log that had been held under 0.3, which the tester of the fleet showed.
 
 **Test.** `stamps::a_snapshot_has_only_the_fields_of_0_3_until_a_command_of_0_4`. It was not run without the fix, but the tester's script failed without it.

@@ -23,6 +23,8 @@ An edge that was removed and never stopped would have kept an empty fleet from b
 
 The new test failed in 2 runs of 24 under load. `continue-without` gave its order once, and stopped when any edge took it, while the edge with the backup went on waiting. It now repeats the order until there is a leader.
 
+The tester of the fleet tried the backup of a fleet's only edge. That log needs no other voter, but no command reaches its edge, so it now takes the present edges in by itself (`so_is_that_of_a_fleets_only_edge`).
+
 The cost is that a start from empty disks takes 2.5 s longer if any edge has ever left.
 
 Tests, in `members`: `so_does_one_from_before_0_3_removed_them`, `the_backup_of_an_edge_that_has_left_is_found_though_it_starts_last` and `an_edge_that_has_left_and_was_never_stopped_keeps_no_fleet_from_being_founded`.

@@ -23,6 +23,7 @@ The first fix kept its mark in memory, so a copy whose title read as withdrawn w
 never makes the mark. Nor does one whose title `restore` withdraws for one admin, before another admin's record shows that it was published again.
 
 The log now keeps the titles that are in doubt, and the store's own memory can only add to what is kept. A title leaves that set when a command publishes or withdraws it.
+The tester of the fleet showed that a power cut then kept `withdraw` from freeing bytes that had once been withdrawn under another name. A command now settles those names too, unless a record has a lost publish of them.
 
 **Cost.** An edge that had not yet freed a withdrawn title when a hold began keeps it until `withdraw` is run again.
 

@@ -57,6 +57,8 @@ impl History {
     }
 
     pub(super) fn note_hold(&mut self, index: u64) {
-        Arc::make_mut(&mut self.holds).push(index);
+        if !self.terms.is_empty() {
+            Arc::make_mut(&mut self.holds).push(index);
+        }
     }
 }

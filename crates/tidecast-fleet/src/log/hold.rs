@@ -80,6 +80,7 @@ impl State {
     pub(super) fn resume_as_0_3(&mut self) {
         if self.catalogue.held {
             self.receipt_key = self.receipt_key.as_ref().map(ReceiptKey::successor);
+            self.ledger.titles_in_doubt = Default::default();
             self.end_hold();
         }
     }

@@ -54,6 +54,18 @@ impl State {
         }
     }
 
+    /// A command has the last word on its title, and on others of the same bytes that no record has published.
+    pub(super) fn settle_doubts(&mut self, name: &Name) {
+        let object = |name: &Name| self.binding(name).map(|(object, _)| object);
+        let is_settled = |other: &&Name| {
+            let is_lost = || self.account(&Subject::Title(Name::clone(other))).lost.is_some();
+            *other == name || object(other) == object(name) && !is_lost()
+        };
+        let settled =
+            Vec::from_iter(self.ledger.titles_in_doubt.into_iter().filter(is_settled).cloned());
+        settled.iter().for_each(|name| _ = self.ledger.titles_in_doubt.remove_cow(name));
+    }
+
     fn reimpose(&mut self, subject: &Subject, account: &mut Account, ban: Ban, index: u64) {
         match subject {
             // Past the limit too, as the consoles that were let in to make room are still revoked here.

@@ -203,7 +203,7 @@ impl State {
         let loss = account.loss_of_key().filter(|loss| stamp.undoes.contains(&loss.mark));
         (account.lost, account.rival) = (None, None);
         if let Subject::Title(name) = &subject {
-            self.ledger.titles_in_doubt.remove_cow(name);
+            self.settle_doubts(name);
         }
         match &subject {
             Subject::TokenKey(_) => ban.into_iter().chain(loss).for_each(|ban| account.add(ban)),

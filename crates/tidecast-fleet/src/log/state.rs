@@ -75,17 +75,22 @@ fn is_unused<T: Default + PartialEq>(field: &T) -> bool {
 impl State {
     /// Fails, with nothing changed, if the entry holds a command that only a later build can read.
     pub fn apply(&mut self, entry: Entry) -> Result<Outcome, Malformed> {
+        // Only once a command of 0.4 has shown that no edge runs 0.3.
+        let mut keeps_history = !is_unused(&self.history);
         let done = match entry.payload {
             EntryPayload::Blank => Ok(()),
             EntryPayload::Membership(membership) => {
                 self.set_members(entry.log_id, membership);
                 Ok(())
             }
-            EntryPayload::Normal(command) => self.execute(command.decode()?, entry.log_id.index),
+            EntryPayload::Normal(command) => {
+                let command = command.decode()?;
+                keeps_history |= matches!(command, Command::Stamped(_));
+                self.execute(command, entry.log_id.index)
+            }
         };
         self.applied = Some(entry.log_id);
-        // Only once a command of 0.4 has shown that no edge runs 0.3.
-        if !is_unused(&self.ledger) || !is_unused(&self.history) {
+        if keeps_history {
             self.history.reach(self.place());
         }
         Ok(done.map(|()| self.position()))

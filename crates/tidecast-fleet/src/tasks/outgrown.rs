@@ -25,6 +25,12 @@ pub fn only_lacks_replaced(node: &Node, reports: &[Report], absent: &[EdgeId]) -
     })
 }
 
+/// Whether every member of the newest log has left the fleet, so that no command would reach it.
+pub fn has_only_replaced(reports: &[Report]) -> bool {
+    let mut members = newest(reports).membership.nodes();
+    owners_edges(reports).is_some_and(|roster| members.all(|(it, _)| roster.has_left(it.edge)))
+}
+
 /// If this edge is the one to do it, holds the fleet and becomes its only voter, with the other edges joining.
 pub async fn take_over(node: &Node, reports: &[Report], ever_had: &BTreeSet<EdgeId>) -> Option<()> {
     let Report { last, membership, .. } = newest(reports);

@@ -66,6 +66,11 @@ pub async fn rejoin(node: Arc<Node>) {
         }
         let has_no_log = reports.iter().all(|report| report.last.is_none());
         let wait = match verdict {
+            Verdict::Certain if needs_owner && outgrown::has_only_replaced(&reports) => {
+                outgrown::take_over(&node, &reports, &ever_had).await;
+                sleep(SURVEY_EVERY).await;
+                continue;
+            }
             Verdict::Certain => None,
             _ if has_no_log => Some(Wait::Founding(absent)),
             Verdict::NoMajority if outgrown::only_lacks_replaced(&node, &reports, &absent) => {

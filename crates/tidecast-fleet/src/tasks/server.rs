@@ -50,7 +50,7 @@ async fn answer(node: &Arc<Node>, call: Call) -> Result<(), Error> {
             // An edge that was added later may be the only one to know that this log's voters have left.
             let is_newer = node.configured.keys().all(|edge| *edge < from);
             if is_newer
-                && matches!(node.wait(), Some(Wait::Majority(_)))
+                && matches!(node.wait(), Some(Wait::Majority(_) | Wait::OwnersEdges))
                 && !node.mesh.includes(from)
             {
                 node.mesh.include([(from, address)]);

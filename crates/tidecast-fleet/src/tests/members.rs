@@ -218,6 +218,19 @@ async fn the_backup_of_an_edge_that_has_left_is_found_though_it_starts_last() {
 }
 
 #[tokio::test]
+async fn so_is_that_of_a_fleets_only_edge() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.revoke(0, &["thief"]).await.unwrap();
+    cluster.stop([0]).await;
+    cluster.reboot(&[0]);
+    start_empty_without(&mut cluster, &[0]).await;
+    cluster.run_unattended([0]).await;
+    cluster.edge(1).hear_owner(cluster.dir.roster());
+    cluster.settle().await;
+    assert!(cluster.catalogue(1).held && cluster.catalogue(1).revoked.contains(&name("thief")));
+}
+
+#[tokio::test]
 async fn an_edge_that_has_left_and_was_never_stopped_keeps_no_fleet_from_being_founded() {
     let mut cluster = Cluster::start(3).await;
     cluster.stop([0, 1]).await;

@@ -253,7 +253,26 @@ fn a_snapshot_has_only_the_fields_of_0_3_until_a_command_of_0_4() {
     let mut log = Log::new();
     let edits = [Edit::Revoke(vec![name("thief")]), Edit::Publish(name("patch"), title_of(1))];
     log.apply(Command::Edits(edits.map(|edit| (Seen(1), edit)).into())).unwrap();
+    log.apply(Command::Edits(vec![(Seen(2), Edit::Withdraw(name("patch")))])).unwrap();
+    log = log.restored();
+    log.apply(Command::Edits(vec![(Seen(4), Edit::Resume)])).unwrap();
     let fields: BTreeMap<String, IgnoredAny> = codec::decode(&codec::encode(&log.0)).unwrap();
     let old = ["catalogue", "era", "guard", "hold_reason", "receipt_key", "removed", "reserved"];
     assert_eq!(Vec::from_iter(fields.keys()), old);
+}
+
+#[test]
+fn withdrawing_the_same_bytes_under_a_new_name_ends_a_doubt_that_no_record_bears_out() {
+    for was_lost in [false, true] {
+        let mut log = Log::new();
+        log.run(Wish::Publish(name("beta"), None)).unwrap();
+        log.run(Wish::Withdraw(name("beta"))).unwrap();
+        let mut restored = log.restored();
+        if was_lost {
+            restored.take_back(log.run(Wish::Publish(name("beta"), None)).unwrap(), usize::MAX);
+        }
+        restored.run(Wish::Publish(name("final"), None)).unwrap();
+        restored.run(Wish::Withdraw(name("final"))).unwrap();
+        assert_eq!(restored.0.objects_in_doubt().count(), usize::from(was_lost));
+    }
 }
