@@ -25,6 +25,7 @@ pub struct Report {
     /// Whether it has, or was down too briefly for its disk to be from a backup.
     pub vouches: bool,
     /// Whether it vouches by more than `max_outage`, which a rollback can fool.
+    #[serde(default)]
     pub is_sure: bool,
     /// How long ago it asked for the last quorum read that it has applied.
     pub since_current: Option<Duration>,

@@ -119,3 +119,21 @@ async fn a_peer_of_another_major_version_is_named_as_that() {
     };
     assert!(matches!(dialer.dial().await, Err(Error::Version(EdgeId(1)))));
 }
+
+#[test]
+fn the_report_of_an_edge_of_0_3_can_be_read() {
+    use crate::codec;
+    use crate::log::types::{DiskId, Membership, NodeId};
+
+    /// Without the fields that may be missing.
+    #[derive(serde::Serialize)]
+    struct Report {
+        id: NodeId,
+        remembers: bool,
+        vouches: bool,
+        membership: Membership,
+    }
+    let id = NodeId { edge: tidecast_wire::ids::EdgeId(0), disk: DiskId(1) };
+    let old = Report { id, remembers: true, vouches: true, membership: Membership::default() };
+    codec::decode::<crate::recovery::survey::Report>(&codec::encode(&old)).unwrap();
+}
