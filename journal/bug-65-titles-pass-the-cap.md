@@ -21,11 +21,16 @@ Four more things passed the cap. The review of the first fix named the first two
 
 `get` and the line now count pieces of the hash list as progress, since under a cap it can take over a minute.
 
-RESULTS
+These are one run each through a gateway, with Ethernet's headers, and a client that tries again after a 503.
+
+| Requests | Before | Now |
+|---|---|---|
+| 80 titles of 30 kB at once, under 0.5 Mbit/s | 0.71 Mbit/s for 37 s, and 116 answers of 503 | 0.37 Mbit/s for 100 s, and 356 |
+| 48 titles of 200 kB, 16 at a time, under 1 Mbit/s | 1.02 Mbit/s for 87 s, and none | 0.97 Mbit/s for 95 s, and 9 |
 
 **What failed.** The first version let only three waiting titles fetch under any cap below 8 Mbit/s, and the gateway's case with sixteen requests at once then had 503s. Three is now the limit only after an edge has ended a connection for a newer one.
 
-**Cost.** Under a cap, unicast blocks wait for a slower hash list: 12 s for 48 GB at 1 Mbit/s, by arithmetic. An edge of 0.3 skips `CapHashes`, and keeps its old floor.
+**Cost.** Many small titles under a low cap take longer, as the table shows. Under a cap, unicast blocks wait for a slower hash list: 12 s for 48 GB at 1 Mbit/s, by arithmetic. An edge of 0.3 skips `CapHashes`, and keeps its old floor.
 
 **Tests.** `the_hash_list_comes_no_faster_than_the_cap`, `the_hash_list_is_held_to_the_cap_as_that_changes`, `neither_blocks_nor_the_hash_list_go_faster_than_a_console_asks`, and four in `line.rs`.
 They were not run on the old code, which lacks what most of them use. The run of eighty titles failed there.
