@@ -97,6 +97,7 @@ fn seeds_that_once_broke_a_promise_keep_them_all() {
         (Trial::Waits, 430),
         (Trial::Waits, 589),
         (Trial::Waits, 9001486),
+        (Trial::Waits, 9100252),
     ];
     let seeds = faults.map(|seed| (Trial::Faults, seed)).into_iter().chain(others);
     let failures = seeds.flat_map(|(trial, seed)| sweep(trial, seed..seed + 1, 1, false).1);
