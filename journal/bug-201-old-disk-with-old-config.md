@@ -19,3 +19,13 @@ Such a fleet needs that folder anyway, to end its hold. Meanwhile the edges show
 **What failed on the way.** Consoles' receipts were dropped during the wait, as nothing is applied without a leader. They are now checked against the stored log, and queued.
 And `a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_itself` waited for a named admin's `list` to be answered by such logs, which is the answer that can be wrong.
 It now waits for that admin's `status` to show three held edges, and runs `list` once the fleet's own folder has been used. Its assertions are the same.
+It also restarts the edges of the held fleet, to reach the guard against named admins with a leader there.
+
+**What the tester of the fix found.**
+
+- With one old disk and its fellows empty, they still went on alone, as empty disks stand in for lost ones. They now count towards the quorum that must wait. The test is `edges_may_be_outgrown_if_they_could_elect_and_none_vouches_for_a_log`.
+- A queued receipt was lost if the edges restarted before the operator came. Its mark now goes in the witness file. The test is `a_receipt_that_is_shown_before_the_operator_comes_outlasts_a_restart`.
+- `add-edge`, as the first command, listed the edge that it was adding, and the fleet waited for that. It now calls the fleet before it changes the folder. Only the tester's script covers this.
+- The tests' fleet was called by its owner at every start, so no test showed that a restart needs no operator. It is now called only if a disk, a clock or the boot has changed.
+
+Only the scripts were seen to fail without these fixes.

@@ -81,14 +81,11 @@ impl FleetStatus {
         let votes = committed.get_joint_config().last().is_some_and(|all| all.contains(&node.id));
         let applied = node.applied.state.borrow().position().index;
         let hold = node.applied.state.borrow().hold().filter(|_| caught_up);
-        let expects_hold =
-            !caught_up && !node.gate.is_shut() && node.applied.catalogue.borrow().held;
-        let expected =
-            node.store.fleet().map_or(HoldReason::LostChanges, |_| HoldReason::LongOutage);
+        let expected = *node.applied.expected_hold.lock().unwrap();
         Self {
             edge: node.id.edge,
             fleet_id: node.store.fleet().map(|fleet| format!("{:016x}", fleet.0)),
-            hold: hold.or(expects_hold.then_some(expected)),
+            hold: hold.or(expected.filter(|_| !caught_up && !node.gate.is_shut())),
             leader: leader
                 .map(|leader| leader.edge)
                 .filter(in_reach)

@@ -178,6 +178,8 @@ fn add(fleet: &mut FleetDir, spec: &EdgeSpec) -> Result<()> {
         fleet.edges().iter().find(|edge| **edge == spec.peer(edge.id)).map(|edge| edge.id);
     let id = written.unwrap_or(fleet.next_edge_id());
     if written.is_none() {
+        // Edges that are waiting for this folder's list must get it without the new one.
+        Client::new(fleet)?.members().context("the edge was not added")?;
         write_folder(fleet, id, spec)?;
     }
     match Client::new(fleet)?.add_edge(spec.peer(id)) {

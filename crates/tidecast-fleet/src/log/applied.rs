@@ -1,10 +1,11 @@
 //! The applied log, and the part of it that the application may see.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use tidecast_wire::catalogue::Catalogue;
 use tokio::sync::watch;
 
+use super::command::HoldReason;
 use super::state::State;
 
 #[derive(Clone, Default)]
@@ -15,6 +16,8 @@ pub struct Applied {
     pub caught_up: watch::Sender<bool>,
     /// Empty until then, as it may be from an old disk. From then on, never behind `state`.
     pub catalogue: watch::Sender<Arc<Catalogue>>,
+    /// Why the fleet is bound to be held. It means nothing once this edge has caught up.
+    pub expected_hold: Arc<Mutex<Option<HoldReason>>>,
 }
 
 impl Applied {
@@ -26,7 +29,9 @@ impl Applied {
     }
 
     /// Shows whether the fleet is bound to be held, until this edge has caught up and its log says.
-    pub fn expect_hold(&self, held: bool) {
+    pub fn expect_hold(&self, reason: Option<HoldReason>) {
+        *self.expected_hold.lock().unwrap() = reason;
+        let held = reason.is_some();
         self.catalogue.send_if_modified(|shown| {
             shown.edges.is_empty()
                 && std::mem::replace(&mut Arc::make_mut(shown).held, held) != held

@@ -159,12 +159,12 @@ pub fn judge(reports: &[Report], absent: &[EdgeId]) -> Verdict {
     }
 }
 
-/// Why a leader must hold the fleet, if it must. The first report is its own.
+/// Why a leader must hold the fleet, if it must.
 ///
 /// A confirmed change was on a majority of the voters. It is safe if every majority has one that vouches
 /// for the disk with which it voted.
-pub fn reason_to_hold(reports: &[Report]) -> Option<HoldReason> {
-    let (membership, vouchers) = (&reports[0].membership, vouchers(reports));
+pub fn reason_to_hold(membership: &Membership, reports: &[Report]) -> Option<HoldReason> {
+    let vouchers = vouchers(reports);
     let is_lost =
         |voter: &NodeId| reports.iter().any(|r| r.id.edge == voter.edge && r.id != *voter);
     let is_doubtful = |voter: &NodeId| !vouchers.contains(voter);
@@ -174,14 +174,17 @@ pub fn reason_to_hold(reports: &[Report]) -> Option<HoldReason> {
     }
 }
 
-/// Whether these edges could elect a leader from logs that may all be from before the fleet grew.
+/// Whether these edges could elect a leader from logs that may all be from before the fleet grew. An empty
+/// disk counts, as it may stand in for a lost one.
 ///
 /// Their configs may be as old, so only the fleet's own folder can say whom else they must ask.
 pub fn may_be_outgrown(reports: &[Report]) -> bool {
     let with_logs = || own_fleet(reports).filter(|report| report.last.is_some());
     newest(reports).last.is_some()
         && with_logs().all(|report| !report.vouches)
-        && is_quorum(&newest(reports).membership, |voter| with_logs().any(|r| r.id == *voter))
+        && is_quorum(&newest(reports).membership, |voter| {
+            reports.iter().any(|r| r.id.edge == voter.edge)
+        })
 }
 
 /// The edges in the fleet's own folder, if it has called any of these.
@@ -337,7 +340,9 @@ mod tests {
             (Some(HoldReason::LostDisks), &["LEE", "REE", "OEE", "RREEE"]),
         ];
         for (reason, fleets) in cases {
-            fleets.iter().for_each(|f| assert_eq!(reason_to_hold(&survey(f)), reason, "{f}"));
+            fleets.iter().for_each(|f| {
+                assert_eq!(reason_to_hold(&survey(f)[0].membership, &survey(f)), reason, "{f}")
+            });
         }
     }
 
@@ -373,6 +378,15 @@ mod tests {
         assert_eq!((judge(&survey("LLL"), &missed), missed), (Verdict::Doubtful, vec![EdgeId(3)]));
         assert_eq!(absent(&survey("LLL"), &configured, &[EdgeId(3)].into()), [], "it was removed");
         assert_eq!(absent(&survey("LRR"), &configured, &none), []);
+    }
+
+    #[test]
+    fn edges_may_be_outgrown_if_they_could_elect_and_none_vouches_for_a_log() {
+        for (fleet, may_be) in
+            [("OOO", true), ("OEE", true), ("EO", true), ("LOO", false), ("O--", false)]
+        {
+            assert_eq!(may_be_outgrown(&survey(fleet)), may_be, "{fleet}");
+        }
     }
 
     #[test]

@@ -92,7 +92,7 @@ async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     if !node.has_woken_since(began - OTHERS_WAKE) {
         excuse_lone_jump(node, &mut reports);
     }
-    if let Some(reason) = reason_to_hold(&reports) {
+    if let Some(reason) = reason_to_hold(&reports[0].membership, &reports) {
         if may_have_been_a_step(node, began, &reports) {
             return Err(Unavailable::Recovering);
         }

@@ -14,6 +14,7 @@ use super::reports::{SURVEY_EVERY, survey};
 use super::{founding, outgrown};
 use crate::error::{Error, edge_list};
 use crate::leader::{RETRY, ask_leader};
+use crate::log::command::HoldReason;
 use crate::log::state::State;
 use crate::log::types::{NOBODY, Vote};
 use crate::node::Node;
@@ -21,7 +22,8 @@ use crate::protocol::{Request, poll};
 use crate::raft_config::VOTE_TIMEOUT;
 use crate::recovery::contradiction::replay;
 use crate::recovery::survey::{
-    Floor, Verdict, absent, draw_fence, judge, lost_disk, may_be_outgrown, owners_edges,
+    Floor, Verdict, absent, draw_fence, judge, lost_disk, may_be_outgrown, newest, owners_edges,
+    reason_to_hold,
 };
 use crate::recovery::wait::Wait;
 
@@ -87,8 +89,11 @@ pub async fn rejoin(node: Arc<Node>) {
                 (waited * (old_disks as u32) < PATIENCE).then_some(Wait::Briefly(absent))
             }
         };
-        let has_lost_all = has_no_log && node.witness_file.read().is_some();
-        node.applied.expect_hold((needs_owner || has_lost_all) && wait.is_none());
+        let hold = match has_no_log {
+            true => node.witness_file.read().map(|_| HoldReason::LostChanges),
+            false => reason_to_hold(&newest(&reports).membership, &reports).filter(|_| needs_owner),
+        };
+        node.applied.expect_hold(hold.filter(|_| wait.is_none()));
         let wait = wait.or((needs_owner && listed.is_none()).then_some(Wait::OwnersEdges));
         if wait.is_none() {
             let since_2026 = node.mesh.clocks.wall.since_origin(tidecast_net::now());

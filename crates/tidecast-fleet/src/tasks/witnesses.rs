@@ -43,8 +43,20 @@ pub async fn keep_file(node: Arc<Node>) -> Option<()> {
 /// be behind.
 pub async fn submit_receipts(node: Arc<Node>, mut receipts: mpsc::Receiver<Receipt>) {
     while let Some(receipt) = receipts.recv().await {
+        keep_while_leaderless(&node, receipt.mark).await;
         hold(&node, Command::HoldForReceipt(receipt)).await;
     }
+}
+
+/// Puts a receipt's mark in the witness file if the fleet has no leader until its operator comes, since the
+/// edge may restart before that. A file that already shows a loss is left alone.
+async fn keep_while_leaderless(node: &Node, mark: u64) -> Option<()> {
+    let mut shown = node.applied.catalogue.subscribe();
+    shown.wait_for(|shown| shown.held || !shown.edges.is_empty()).await.ok()?;
+    let stored = node.stored.lock().unwrap().clone().filter(|_| shown.borrow().edges.is_empty())?;
+    let file = node.witness_file.clone();
+    let keep = move || file.read().is_none_or(|own| stored.has_mark(own)).then(|| file.write(mark));
+    spawn_blocking(keep).await.ok()?
 }
 
 async fn hold(node: &Node, command: Command) {

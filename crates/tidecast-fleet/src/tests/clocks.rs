@@ -274,3 +274,32 @@ async fn a_wrong_memory_shuts_nobody_out_once_the_clocks_behind_it_are_silent() 
     assert!(clock.for_certificates(now) > tomorrow);
     assert!(clock.for_certificates(now + Duration::from_secs(4)) < tomorrow);
 }
+
+/// A known issue: to this edge, it looks just as if it had booted with a clock that is ahead.
+#[tokio::test]
+async fn a_machine_that_restarts_beside_one_paused_clock_still_takes_its_time() {
+    let Listener(clock, now, right) = Listener::new();
+    let paused = right - Duration::from_secs(20);
+    clock.hear(EdgeId(1), WallReading { own: paused, settled: Some(paused) }, now);
+    assert_eq!(*clock.bounds(now).end(), UNIX_EPOCH + paused, "the issue is fixed");
+}
+
+/// A known issue: neither the backup nor the clock says how far the numbers got.
+#[tokio::test]
+async fn a_restore_still_repeats_epoch_numbers_that_are_ahead_of_the_clock() {
+    let mut cluster = Cluster::prepare(1);
+    cluster.set_clocks(&[0], TWO_DAYS);
+    cluster.run([0]).await;
+    cluster.settle().await;
+    let backup = cluster.back_up();
+    let last = |cluster: &Cluster| cluster.catalogue(0).epochs.last().unwrap().sequence;
+    // The backup may hold one more than has been applied.
+    let used = last(&cluster) + 2;
+    until("there are later epochs", || last(&cluster) >= used).await;
+    cluster.stop([0]).await;
+    cluster.restore(&[0], &backup);
+    cluster.set_clocks(&[0], 0);
+    cluster.run([0]).await;
+    cluster.settle().await;
+    assert!(cluster.edge(0).status().epoch.unwrap() <= used, "the issue is fixed");
+}

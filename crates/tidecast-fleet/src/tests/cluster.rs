@@ -18,6 +18,7 @@ use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::relay::{Cuts, relay};
 use crate::log::boot_witness::BootWitness;
@@ -31,6 +32,8 @@ pub struct Cluster {
     pub dir: FleetDir,
     pub configs: BTreeMap<u16, EdgeConfig>,
     running: BTreeMap<u16, (Fleet, Inbox)>,
+    /// What each edge's machine held when the edge last stopped, if it then vouched for its log.
+    left: BTreeMap<u16, String>,
     cuts: Cuts,
     confirmed: Vec<Name>,
     _folder: TempDir,
@@ -71,15 +74,26 @@ impl Cluster {
             dir,
             configs,
             running: BTreeMap::new(),
+            left: BTreeMap::new(),
             cuts: Cuts::default(),
             confirmed: Vec::new(),
             _folder: folder,
         }
     }
 
-    /// Starts edges, and calls them with the fleet's own folder.
+    /// Starts edges. Unless that is a plain restart, it then calls them with the fleet's own folder.
     pub async fn run(&mut self, edges: impl IntoIterator<Item = u16>) {
+        let edges = Vec::from_iter(edges);
+        let is_plain =
+            |edge: &u16| self.left.get(edge).is_some_and(|it| *it == self.machine(*edge));
+        let is_restart = edges.iter().all(is_plain);
         self.run_unattended(edges).await;
+        if !is_restart {
+            self.call_as_owner();
+        }
+    }
+
+    pub fn call_as_owner(&self) {
         self.running.values().for_each(|(fleet, _)| fleet.hear_owner(self.dir.roster()));
     }
 
@@ -107,6 +121,22 @@ impl Cluster {
         let stopping: Vec<_> =
             edges.into_iter().map(|edge| self.running.remove(&edge).unwrap().0).collect();
         join_all(stopping.iter().map(Fleet::shutdown)).await;
+        for Fleet { node, .. } in &stopping {
+            let edge = node.id.edge.0;
+            match node.freshness.vouches() {
+                true => self.left.insert(edge, self.machine(edge)),
+                false => self.left.remove(&edge),
+            };
+        }
+    }
+
+    /// All that a test can change while an edge is stopped: its log, boot witness, clock and `max_outage`.
+    fn machine(&self, edge: u16) -> String {
+        let Some(config) = self.configs.get(&edge) else { return String::new() };
+        let files = [self.log_file(edge), BootWitness::of(config).path];
+        let files = files.iter().chain(&config.wall_clock_offset_file);
+        let sums = files.map(|file| fs::read(file).ok().map(|bytes| xxh3_64(&bytes)));
+        format!("{:?}", (Vec::from_iter(sums), config.max_outage))
     }
 
     /// Freezes an edge's log thread until the result is dropped.

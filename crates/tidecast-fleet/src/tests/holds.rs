@@ -273,6 +273,30 @@ async fn only_a_true_receipt_for_a_lost_change_holds_a_fleet_and_only_once() {
     assert_eq!(hold_after(lost).await, None);
 }
 
+#[tokio::test]
+async fn a_receipt_that_is_shown_before_the_operator_comes_outlasts_a_restart() {
+    let (mut cluster, lost) = rolled_back().await;
+    cluster.configs.values().for_each(|config| fs::remove_file(&config.witness_file).unwrap());
+    cluster.run_unattended(0..3).await;
+    until_waiting_for(&cluster, 1, "the fleet's own folder").await;
+    cluster.edge(1).check_receipt(lost);
+    until("it is kept", || cluster.configs[&1].witness_file.exists()).await;
+    cluster.kill(0..3).await;
+    cluster.run_unattended(0..3).await;
+    cluster.call_as_owner();
+    until("the hold", || cluster.edge(0).status().hold == Some(HoldReason::LostChanges)).await;
+}
+
+#[tokio::test]
+async fn a_power_cut_within_max_outage_needs_no_command() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.kill(0..3).await;
+    cluster.reboot(&[0, 1, 2]);
+    cluster.set_max_outage(Duration::from_secs(900));
+    cluster.run_unattended(0..3).await;
+    assert_eq!(cluster.edge(cluster.settle().await).hold().await.unwrap(), None);
+}
+
 /// A fleet that has grown from one edge to three. The first is stopped, with its first config, and a disk
 /// that is as old or is empty.
 async fn with_founder_put_back(has_old_disk: bool) -> Cluster {

@@ -235,7 +235,7 @@ async fn an_edge_that_has_left_and_was_never_stopped_keeps_no_fleet_from_being_f
     let mut cluster = Cluster::start(3).await;
     cluster.stop([0, 1]).await;
     let edges = start_empty_without(&mut cluster, &[0, 1, 2]).await;
-    cluster.run([]).await;
+    cluster.call_as_owner();
     cluster.settle_among(&edges).await;
 }
 

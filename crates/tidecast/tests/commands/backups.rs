@@ -177,7 +177,8 @@ fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_
     work.run("get --fleet fleet patch -o copy");
 
     kill_edges(&up);
-    let _edges = configs.map(|config| work.start(&format!("edge --config {config}")));
+    let start = || configs.each_ref().map(|config| work.start(&format!("edge --config {config}")));
+    let mut edges = start();
     wait_for("the hold", || {
         let mut status = work.start("status --fleet ana");
         status.end();
@@ -187,6 +188,16 @@ fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_
     work.refuse("restore --fleet ana --resume", "can't tell whether admin-ana has been revoked");
     (0..3).for_each(|edge| assert_eq!(work.health(edge), "restored"));
     work.run("list --fleet ana");
+
+    // Edges that vouch for their disks elect a leader by themselves, and still want the owner first.
+    for (edge, config) in edges.iter_mut().zip(&configs) {
+        assert!(edge.stop(Signal::TERM).success());
+        work.tool("sed", &["-i", "/^max_outage/d", config]);
+    }
+    let _edges = start();
+    wait_for("a leader", || work.start("list --fleet ana").end().success());
+    work.refuse("restore --fleet ana --resume", "can't tell whether admin-ana has been revoked");
+    (0..3).for_each(|edge| assert_eq!(work.health(edge), "restored"));
     work.run("restore --fleet ana --resume");
     work.run("get --fleet fleet patch -o another");
 }
