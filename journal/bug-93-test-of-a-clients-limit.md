@@ -10,3 +10,9 @@ kept the line to it. But it had done so with 5.9 MB sent, and the client went on
 **Fix.** The product was right, and the test did not do what its comment said. Its client now reads at the same rate for 15 s, against the same bound.
 
 **Test.** `a_clients_pause_and_its_limit_reach_the_line`.
+
+## A stopped fleet's ports
+
+`a_revoked_admin_stays_out_of_a_fleet_that_is_restored_from_before_that` failed one whole run: as `up` started the fleet again, its last edge exited 1. That edge's log was not kept, and 48 runs in network namespaces of their own passed.
+The likely cause, from reading, is that nothing held a stopped fleet's ports, so another test's new fleet could draw them. A claim is now made on a loopback address that nothing serves on, and a test holds it for as long as its folder lasts.
+The test is `a_claimed_port_can_be_served_on_but_not_claimed_again`.

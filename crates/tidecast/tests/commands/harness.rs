@@ -10,10 +10,13 @@ use std::time::{Duration, Instant};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
+use tidecast_fabric::FreePorts;
+use tidecast_trust::FleetDir;
 
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
-pub struct Workdir(TempDir);
+/// It keeps its fleet's ports, which another test could otherwise take while that is stopped.
+pub struct Workdir(TempDir, Option<FreePorts>);
 
 /// A command in the background, which is killed when this is dropped. A failing test shows its output.
 pub struct Running {
@@ -24,29 +27,30 @@ pub struct Running {
 
 impl Workdir {
     pub fn new() -> Self {
-        Self(TempDir::new().unwrap())
+        Self(TempDir::new().unwrap(), None)
     }
 
     /// A folder with a fleet of three in `fleet`.
     pub fn with_fleet() -> (Self, Running) {
-        let work = Self::new();
-        let up = work.up(choosing_ports());
+        let (mut work, _choosing) = (Self::new(), choosing_ports());
+        let up = work.start_fleet();
+        let first = FleetDir::open(work.path("fleet")).unwrap().edges()[0].peer_address.port();
+        // A search for free ports holds each run that it tries for a moment.
+        wait_for("the fleet's ports", || {
+            work.1 = FreePorts::keep(first, 3).ok();
+            work.1.is_some()
+        });
         (work, up)
     }
 
     /// Stops the fleet with Ctrl-C, and starts it on the same ports.
     pub fn restart(&self, mut up: Running) -> Running {
-        let ports = choosing_ports();
         assert!(up.stop(Signal::INT).success());
-        self.up(ports)
+        self.start_fleet()
     }
 
     /// Starts a fleet that has been stopped.
     pub fn start_fleet(&self) -> Running {
-        self.up(choosing_ports())
-    }
-
-    fn up(&self, _ports: MutexGuard<'_, ()>) -> Running {
         let mut up = self.start("up --edges 3 --dir fleet");
         up.wait_to_print("The fleet is up");
         up
