@@ -14,3 +14,5 @@ would be silenced before its first answer, which is [bug 15](bug-15-slow-disk-bl
 **Cost.** None was seen.
 
 **Test.** `a_leader_that_keeps_one_follower_lets_it_vote`.
+
+**A lead that was left alone.** An edge that reaches a majority, but not its leader, says `no quorum` until that path is back. By our reading that breaks no promise: it gets no entries, so it must not serve, and its refusal sends consoles to the majority that does.

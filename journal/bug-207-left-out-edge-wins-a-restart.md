@@ -13,6 +13,6 @@ The tester's script had already begun to pass with the fix of [bug 118](bug-118-
 **What is left.** It still happens if the last restart is a power cut, or `max_outage` is set. The survey then finds two disks that may be old and one with a later log, just as after a rollback of those two, when that log must win.
 It takes a second recovery before the true time has reached what the fast clock showed. The fleet then serves nobody, and has to be restored from one of the two contradicted disks.
 
-**Cost.** None.
+**Cost.** None. But the survey's new field at first had no default, which broke the rolling upgrade from 0.3.
 
 **Tests.** `an_edge_that_was_left_out_does_not_take_over_when_every_edge_restarts`, and `an_edge_that_was_left_out_under_a_fast_clock_still_takes_over_after_a_power_cut` for what is left.

@@ -19,4 +19,4 @@ A time limit in the config was rejected, as it only narrows the window. So was a
 
 **A contradicted edge's titles.** These were left as they are. The edge's marks hold the fleet, and `restore` binds each lost name to its bytes and asks for it to be published again. Passing titles on unasked could bring back one that the other history withdrew.
 
-**Tests.** `a_reinstalled_founder_that_is_cut_off_founds_nothing_and_joins_when_it_can`, which was not run without the fix, and `a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_calls`, which now needs the old folder too.
+**Tests.** `a_reinstalled_founder_that_is_cut_off_founds_nothing_and_joins_when_it_can` and `a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_calls`, which now needs the old folder too.
