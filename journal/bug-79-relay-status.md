@@ -18,9 +18,10 @@ Found by the tester of relays and caches.
 
 **Cause.** The origin's test was refused for want of a ticket before nginx touched its disk.
 
-**Fix.** The origin also asks for a test chunk, with a pass that only it knows. `X-Accel-Expires` has nginx keep that for a second, so each test writes to the disk, and no config has to change.
+**Fix.** The origin also asks for a test chunk, with a pass that only it knows. `X-Accel-Expires` has nginx store that as already expired, so each test writes to the disk, and no config has to change.
 The chunk has 16 KiB while the cache is up. After a failure, and every five minutes, it is larger than a real one. Both sizes have one name, or nginx would make room for the next test by evicting the large one.
 At first the pass went as a bearer token, and whatever reads tickets from a cache's log took it for one. It now has a field of its own.
+The chunk was also kept for a second at first. The tester of these fixes set a cache's clock back, and the small chunk then answered every large test, so a sound cache stayed down. That case passes now, and has no test in the project.
 
 **Cost.** A second handshake every 5 s, and about 56 kbit/s, for each cache. A cache that can store nothing is no longer used even for the chunks that it has.
 

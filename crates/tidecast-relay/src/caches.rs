@@ -2,7 +2,7 @@
 //!
 //! Each is asked for a chunk with no ticket. It passes that question to the relay, so a `403` shows
 //! that it listens, has its key, and reaches its origin. It is then asked for a test chunk, which it
-//! keeps for only a second. nginx fails any answer that it can't store, so that tests its disk.
+//! stores as already expired. nginx fails any answer that it can't store, so that tests its disk.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;

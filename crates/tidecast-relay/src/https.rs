@@ -10,6 +10,7 @@ use headers::authorization::{Authorization, Bearer};
 use headers::{AcceptRanges, CacheControl, ContentLength, ContentRange, HeaderMapExt};
 use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
+use hyper::header::HeaderValue;
 use hyper::{Method, Request, Response, StatusCode};
 use tidecast_console::{Layout, Refusal};
 use tidecast_edge::{BlockCache, Stats};
@@ -163,8 +164,8 @@ fn zeros(bytes: usize) -> Response<Body> {
         .map(move |start| Ok(Frame::data(Bytes::from(vec![0; PIECE_BYTES.min(bytes - start)]))));
     let mut response = response(StatusCode::OK, stream::iter(pieces).boxed());
     response.headers_mut().typed_insert(ContentLength(bytes as u64));
-    // This overrides the lifetime in nginx's config, so each test writes to its disk.
-    response.headers_mut().insert("x-accel-expires", 1.into());
+    // This overrides the lifetime in nginx's config with a time in 1970, so each test writes to its disk.
+    response.headers_mut().insert("x-accel-expires", HeaderValue::from_static("@1"));
     response
 }
 

@@ -202,7 +202,7 @@ fn a_cache_is_down_for_as_long_as_its_disk_is_full() {
             work.publish("patch", 1000);
             wait_to_hold(&work, 2, &["patch"]);
 
-            fs::write(&filler, vec![1; 8 << 20]).unwrap_err();
+            fs::write(&filler, vec![1; 9 << 20]).unwrap_err();
             origin.wait_to_print("its disk may be full");
             wait_to_be_down(&work);
             fs::remove_file(filler).unwrap();
