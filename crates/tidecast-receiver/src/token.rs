@@ -95,8 +95,7 @@ impl Tokens {
         let same = all.extract_if(.., |held| *held.text == *text).next();
         if all.len() == KEPT {
             // A login service's error text is no JWT, and must not push out a token that is only untried.
-            let worth =
-                |it: &Held| (it.expires.is_some(), !it.is_doubted, it.text.split('.').count() == 3);
+            let worth = |it: &Held| (it.expires.is_some(), !it.is_doubted, it.is_jwt());
             let least = (0..KEPT).min_by_key(|at| worth(&all[*at])).expect("there are some");
             all.remove(least);
         }
@@ -108,12 +107,16 @@ impl Tokens {
         });
     }
 
-    /// Takes in an edge's word on a token. One that it accepts replaces all before it.
+    /// Takes in an edge's word on a token. One that it accepts replaces all before it, except that where
+    /// there are several titles, one that is untried may be another's renewal.
     fn note(&self, judged: &Held) {
+        let is_for_several = self.by_title().len() > 1;
         let mut all = self.held();
         if let Some(at) = all.iter().position(|held| held.number == judged.number) {
             all[at] = judged.clone();
-            all.drain(..if judged.is_doubted { 0 } else { at });
+            let may_be_others =
+                |it: &Held| is_for_several && it.expires.is_none() && !it.is_doubted && it.is_jwt();
+            all.retain(|it| judged.is_doubted || it.number >= judged.number || may_be_others(it));
         }
     }
 
@@ -123,6 +126,12 @@ impl Tokens {
 
     fn by_title(&self) -> MutexGuard<'_, Vec<(Name, Held)>> {
         self.by_title.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Held {
+    fn is_jwt(&self) -> bool {
+        self.text.split('.').count() == 3
     }
 }
 
@@ -236,7 +245,6 @@ impl Token {
         };
         (shown.expires, shown.is_doubted, self.is_renewed) =
             (Some(now + left.min(LONGEST_LIFE)), false, false);
-        self.tokens.note(shown);
         if let Some(title) = &self.title {
             let mut by_title = self.tokens.by_title();
             by_title.retain(|(other, _)| other != title);
@@ -245,6 +253,7 @@ impl Token {
                 by_title.remove(0);
             }
         }
+        self.tokens.note(shown);
         self.refused.retain(|(number, _)| *number > shown.number);
         self.accepted = Some(shown.clone());
     }
@@ -357,6 +366,12 @@ mod tests {
         matches!(outbox.pop(), Some(Output::Event(Event::TokenExpiring { .. })))
     }
 
+    fn download_of(title: &str, tokens: &Tokens, second: u64) -> Token {
+        let mut token = Token::new("");
+        token.share(at(second), &title.parse().unwrap(), tokens.clone(), |_| None);
+        token
+    }
+
     fn another_download(token: &Token) -> Token {
         Token { tokens: token.tokens.clone(), ..Token::new("") }
     }
@@ -410,11 +425,7 @@ mod tests {
     #[test]
     fn a_titles_next_download_has_its_token_until_that_expires() {
         let tokens = Tokens::default();
-        let download = |second, title: &str| {
-            let mut token = Token::new("");
-            token.share(at(second), &title.parse().unwrap(), tokens.clone(), |_| None);
-            token
-        };
+        let download = |second, title: &str| download_of(title, &tokens, second);
         for title in (0..20).map(|number| number.to_string()) {
             tokens.renew(&title);
             accept(&mut download(0, &title), 0, 100);
@@ -423,6 +434,17 @@ mod tests {
         assert_eq!(refuse(&mut again, NotEntitled), ("19".into(), AT_ONCE));
         assert_eq!(again.for_hello(at(99)), "0");
         assert_eq!(refuse(&mut download(100, "0"), NotEntitled).1, Some(RENEWAL_WAIT));
+    }
+
+    #[test]
+    fn one_titles_token_does_not_replace_the_untried_renewal_of_another() {
+        let tokens = Tokens::new("first.for.a");
+        accept(&mut download_of("a", &tokens, 0), 0, 100);
+        ["second.for.a", "first.for.b"].into_iter().for_each(|text| tokens.renew(text));
+        accept(&mut download_of("b", &tokens, 0), 0, 100);
+        let mut again = download_of("a", &tokens, 0);
+        assert_eq!(refuse(&mut again, NotEntitled).0, "first.for.b");
+        assert_eq!(again.for_hello(at(0)), "second.for.a");
     }
 
     #[test]
