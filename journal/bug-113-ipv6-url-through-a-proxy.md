@@ -8,4 +8,6 @@
 
 **Why it is open.** The fix belongs in reqwest. Carrying a patched copy, or a second HTTP client, is out of proportion to a clear failure that a host name avoids.
 
+**A second look.** There is still no newer release. The same host goes into the `CONNECT` line, where it needs its brackets, and it fails to parse before any TLS setting is used. So neither another spelling of the URL nor a verifier of our own helps.
+
 **Test.** `tests/known-issues/clients/ipv6-url-fails-through-proxy.py`.

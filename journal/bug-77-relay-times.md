@@ -9,6 +9,7 @@ Found by the tester of relays and caches.
 **Fix.** The relay after a failed one has 1 s to send at half the slowest line's rate. If it does not, the edge takes over, and no relay is dialled for 5 s. No rest is longer than 48 s. A return to a relay that has failed, or to a better one, waits for the end of a block, so that slow lines still finish theirs.
 
 **On the way.** The first form took 13.5 s once, on busy cores. The log suggests that the edge was compared with the first relay's rate, part of which came from before the fault, so the line was blamed and all relays pardoned. It is now compared with the last. Of nine runs since then, eight took 2.6 to 2.8 s. One, beside a run with 900 clients on the same cores, moved its orders to the edge at 2.6 s and had its first megabyte only at 5.0 s. Why that edge began slowly was not found, and it may be the true cause of the first failure too.
+Sixteen later runs took 2.6 to 3.0 s to that first megabyte, and two of those had no idle core. So the slow start did not repeat, and nothing was changed for it.
 
 **Cost.** A console tries each relay that stays bad about every 32 s, and loses up to 1.5 s each time.
 
