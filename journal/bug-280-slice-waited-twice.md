@@ -11,3 +11,23 @@ Found by running the cases of earlier releases again. It came with the fix of [b
 **Cost.** None.
 
 **Test.** `a_slices_wait_for_its_first_byte_counts_toward_its_wait_for_channels`. It reads a new line of the log, so it was not run on the old code.
+
+## A slice got 503
+
+Found by the tester of the second fixes to the gateway. One client read 120 MiB through nginx on a line of 20 Mbit/s, and was cut off at 16 MiB.
+
+**Cause.** The download had used up its budget for hurried blocks, so a slice's first block got only what the channels left. That took over 9 s, which gives a 503 since bug 74, and nginx does not retry a slice.
+
+**Fix.** While a slice has had no first byte for 5 s, its title leaves its channels. The case passes, also with four clients, and on 10 Mbit/s.
+
+**Not done.** Wanting each slice's first block at once would fetch a title of small slices by unicast alone.
+
+**Cost.** The channels stop until that block has come.
+
+**Test.** `channels_stop_only_while_a_first_byte_is_late`. It uses a new field, so it was not run on the old code.
+
+## What is still open
+
+A slice can take far longer than 5 s, as it could in 0.3. With four clients at different offsets the slowest took 45 s, since only one slice of a title is fetched in 5 s. With one client on 10 Mbit/s one took 32 s, probably because the budget for hurried blocks was spent.
+Its own client gets drips meanwhile, and one that waits on the cache's lock gets nothing. Both limits keep a cache from taking a whole title by unicast, and no way to lift them safely was tried.
+`two_slices_that_have_waited_still_wait_for_each_other` shows the first.

@@ -12,4 +12,11 @@ Found by the third tester of the clients and connectors.
 
 **Cost.** One gateway's questions all go to one edge. Different gateways still choose at random.
 
-**Tests.** `questions_go_to_the_edge_that_last_answered_and_not_to_one_that_may_be_dead` and `a_running_response_overtakes_a_new_request_only_once_it_has_waited`. They were not run on the old code.
+**Tests.** `questions_go_to_the_edge_that_last_answered_and_not_to_one_that_may_be_dead` and `a_running_response_overtakes_a_new_request_only_once_it_has_waited`. The first fails on the old code, and the second uses a new function.
+
+## Another fleet at the last address
+
+Found by the tester of the second fixes to the gateway. With a host name in the profile, and another fleet's edge at the address that last answered, every request got 502.
+That edge was rejected before the name server had answered, so all known edges were foreign, and the next question began there again. A question that ends so now forgets the remembered addresses and is put again.
+
+The case passes. `another_fleet_at_the_address_that_last_answered_does_not_stop_a_gateway` fails on the old code.

@@ -21,4 +21,4 @@ Found by the tester of the gateway and tokens. The silence after a restart, whil
 A request still waited up to 60 s in silence for an early token, because each refusal began its wait again. With a token that was 20 s early, the first answer took 19.4 s.
 That wait now ends after 8 s like any other, and the same client got 503 twice and then the title. The cost is that a client which does not retry fails if its login service is over 8 s ahead.
 
-`an_early_token_is_waited_for_and_a_damaged_one_does_not_displace_a_good_one` had demanded a silence of 12 s. It now expects 503 for a token that is 50 s early, and the title for one that is 5 s early. It was not run on the old code.
+`an_early_token_is_waited_for_and_a_damaged_one_does_not_displace_a_good_one` had demanded a silence of 12 s. It now expects 503 for a token that is 50 s early, and the title for one that is 5 s early. It fails on the old code.

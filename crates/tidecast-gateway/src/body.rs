@@ -19,6 +19,7 @@ use bytes::Bytes;
 use hyper::body::Frame;
 use tidecast_console::{Layout, Name, ProvenReader};
 use tokio::sync::mpsc::{self, OwnedPermit};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Gateway;
@@ -58,8 +59,6 @@ const TRIAL_BEGINS: Duration = Duration::from_secs(2);
 const GIVE_UP: Duration = Duration::from_secs(60);
 /// A client that takes nothing for this long is cut off, so that its title can be evicted.
 pub(crate) const STUCK: Duration = Duration::from_secs(300);
-/// One that has taken nothing for this long is sent no more, so the fleet is not asked about its title.
-const UNREAD: Duration = Duration::from_secs(10);
 
 /// A piece of a response's body.
 pub(crate) enum Piece {
@@ -105,6 +104,8 @@ pub(crate) struct Writer {
     layout: Layout,
     lease: Lease,
     chunks: mpsc::Sender<Bytes>,
+    /// It is closed while no chunk is waiting to go into the socket.
+    pub unwritten: watch::Sender<()>,
     ends: Ends,
     client: ClientName,
     pace: Pace,
@@ -120,6 +121,18 @@ pub(crate) struct Writer {
     /// If it is a slice, when that has waited long enough.
     slice_due: Option<Instant>,
     last_sent: Instant,
+}
+
+/// A chunk, until the connection has written it or ended.
+struct Unwritten {
+    bytes: Bytes,
+    _open: watch::Receiver<()>,
+}
+
+impl AsRef<[u8]> for Unwritten {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 /// Why a body ended early.
@@ -142,10 +155,10 @@ impl Writer {
     ) -> (Self, Body) {
         let ((chunks, body), now, object) = (mpsc::channel(1), Instant::now(), lease.object());
         let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
-        let wanted_from =
-            asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let most = SLICE_BYTES.min(object.layout.length() - 1);
         let is_slice = matches!(&ranges[..], [one] if one.end - one.start <= most);
+        let wanted_from =
+            asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
         let writer = Self {
             gateway,
@@ -153,6 +166,7 @@ impl Writer {
             layout: object.layout,
             lease,
             chunks,
+            unwritten: watch::Sender::default(),
             ends,
             client,
             pace,
@@ -176,14 +190,16 @@ impl Writer {
             if let Some(problem) = failure.filter(|_| self.rest.iter().any(lacks)) {
                 return Err(problem);
             } else if proven_until(&reader, start) > start {
-                self.lease.set_beginning(false);
+                self.lease.set_beginning(false, false);
                 return Ok(());
             } else if Instant::now() >= deadline {
                 self.lease.object().demand().promise(start);
                 let own = if reader.is_some() { Problem::NoFirstBlock } else { Problem::Opening };
                 return Err(hindrance.unwrap_or(own));
             } else if reader.is_some() {
-                self.lease.set_beginning(true);
+                // A cache cuts its client off for one 503.
+                let is_late = self.slice_due.is_some_and(|due| Instant::now() >= due);
+                self.lease.set_beginning(true, is_late);
                 self.state_need(reader.as_ref());
             }
             let until = deadline.min(Instant::now() + DRIP_INTERVAL);
@@ -369,16 +385,11 @@ impl Writer {
             let (next_look, stalled_for) = (self.pace.next_look(), self.pace.stalled_for());
             if stalled_for >= STUCK {
                 return Err(Cut::Stuck);
-            } else if stalled_for >= UNREAD {
-                if timeout_at(next_look, self.chunks.closed()).await.is_ok() {
-                    return Err(Cut::ClientLeft);
-                }
-            } else {
-                let room = timeout_at(next_look, self.chunks.clone().reserve_owned()).await;
-                self.gateway.names.allow(&self.name, self.layout).await.map_err(Cut::Refused)?;
-                if let Ok(room) = room {
-                    return room.map_err(|_| Cut::ClientLeft);
-                }
+            }
+            let room = timeout_at(next_look, self.chunks.clone().reserve_owned()).await;
+            self.gateway.names.allow(&self.name, self.layout).await.map_err(Cut::Refused)?;
+            if let Ok(room) = room {
+                return room.map_err(|_| Cut::ClientLeft);
             }
             // A client that has stopped reading, or has begun again, must show meanwhile.
             self.state_need(self.lease.object().state().reader.as_ref());
@@ -387,7 +398,7 @@ impl Writer {
 
     fn send(&mut self, room: OwnedPermit<Bytes>, bytes: Bytes) {
         self.pace.note_sent(bytes.len() as u64);
-        room.send(bytes);
+        room.send(Bytes::from_owner(Unwritten { bytes, _open: self.unwritten.subscribe() }));
         self.last_sent = Instant::now();
     }
 }

@@ -33,6 +33,11 @@ impl Fleet {
         }
     }
 
+    /// Forgets the edges that it has reached, and returns whether there were any.
+    pub(crate) fn forget_edges(&self) -> bool {
+        lock(&self.reached).drain(..).count() > 0
+    }
+
     /// Questions wait for each other, so they can't each spend time on finding that an edge is dead.
     pub(crate) fn question(&self, name: &Name) -> Download {
         let last = lock(&self.reached).last().copied();

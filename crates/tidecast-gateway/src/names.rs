@@ -184,6 +184,10 @@ impl Names {
 
     async fn ask(self: Arc<Self>, name: Name, queued: Time) {
         let (is_early, mut outcome) = (now() - queued < NEWS_DELAY, self.look_up(&name).await);
+        // Another fleet may have taken a remembered address, and answer before the name server does.
+        if matches!(outcome, Some(Err(Problem::Fleet(_)))) && self.fleet.forget_edges() {
+            outcome = self.look_up(&name).await;
+        }
         if is_early && outcome == Some(Err(Problem::Refused(Refusal::UnknownTitle))) {
             sleep(queued + NEWS_DELAY - now()).await;
             outcome = self.look_up(&name).await;

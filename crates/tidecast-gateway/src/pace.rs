@@ -103,10 +103,11 @@ impl Pace {
     /// Takes in how many of the bytes sent are still `unread`, and whether the client `is_slow`.
     pub fn look(&mut self, now: Instant, unread: u64, is_slow: bool) -> Look {
         let taken = self.sent.saturating_sub(unread).saturating_sub(self.taken);
-        (self.taken, self.backlog, self.last_look) = (self.taken + taken, unread, now);
-        if taken > 0 || unread == 0 {
+        // Queued chunks refill the socket, so a slow client's reading may show only as a dip.
+        if taken > 0 || unread == 0 || unread < self.backlog {
             self.last_active = now;
         }
+        (self.taken, self.backlog, self.last_look) = (self.taken + taken, unread, now);
         self.pending.take_if(|(sent, _)| self.taken >= *sent);
         self.pending = self.pending.or((self.taken < self.sent).then_some((self.sent, now)));
         let is_behind = self.is_tested && self.pending.is_some_and(|(_, at)| now - at >= BEHIND);
@@ -125,6 +126,17 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slow_client_is_not_stalled_while_a_queued_chunk_refills_its_socket() {
+        let start = Instant::now();
+        let mut pace = Pace::new(start);
+        pace.note_sent(500_000);
+        for second in 1..=400 {
+            pace.look(start + Duration::from_secs(second), 60_000 - second % 20 * 1000, false);
+            assert!(pace.stalled_for().as_secs() < 2);
+        }
+    }
 
     #[test]
     fn a_client_is_stalled_though_its_socket_takes_every_drip() {

@@ -202,27 +202,50 @@ impl Gateway {
         );
         writer.begin(deadline).await.inspect_err(|problem| self.names.doubt(&name, problem))?;
         *response.body_mut() = body;
-        let (gateway, hang_up) = (self.clone(), hang_up.clone());
-        tokio::spawn(async move {
-            let why = match writer.write(pieces).await {
-                Ok(()) | Err(Cut::ClientLeft) => return,
-                Err(Cut::Problem(problem)) => {
-                    gateway.names.doubt(&name, &problem);
-                    problem.to_string()
-                }
-                Err(Cut::Refused(problem)) => {
-                    hang_up.notify_one();
-                    problem.to_string()
-                }
-                Err(Cut::Stuck) => {
-                    hang_up.notify_one();
-                    "its client has stopped reading".into()
-                }
-            };
-            tracing::warn!(title = name.as_str(), problem = %why, "a response was cut short");
-            gateway.metrics.cut_responses.inc();
-        });
+        tokio::spawn(self.clone().send((name, layout), writer, pieces, hang_up.clone()));
         Ok(response)
+    }
+
+    /// Writes a body, and watches for a ban until its last byte is in the socket.
+    async fn send(
+        self: Arc<Self>,
+        (name, layout): (Name, Layout),
+        writer: Writer,
+        pieces: Vec<Piece>,
+        hang_up: Arc<Notify>,
+    ) {
+        let (unwritten, mut outcome) = (writer.unwritten.clone(), writer.write(pieces).await);
+        if let Err(Cut::Problem(problem)) = &outcome {
+            self.names.doubt(&name, problem);
+        }
+        let ban = async {
+            loop {
+                sleep(REVIEW_INTERVAL / 2).await;
+                if let Err(problem) = self.names.allow(&name, layout).await {
+                    return problem;
+                }
+            }
+        };
+        if matches!(outcome, Ok(()) | Err(Cut::Problem(_))) {
+            tokio::select! {
+                () = unwritten.closed() => {}
+                problem = ban => outcome = Err(Cut::Refused(problem)),
+            }
+        }
+        let why = match outcome {
+            Ok(()) | Err(Cut::ClientLeft) => return,
+            Err(Cut::Problem(problem)) => problem.to_string(),
+            Err(Cut::Refused(problem)) => {
+                hang_up.notify_one();
+                problem.to_string()
+            }
+            Err(Cut::Stuck) => {
+                hang_up.notify_one();
+                "its client has stopped reading".into()
+            }
+        };
+        tracing::warn!(title = name.as_str(), problem = %why, "a response was cut short");
+        self.metrics.cut_responses.inc();
     }
 
     /// Small titles soon make way for others, so a burst of them is not turned away before `deadline`.

@@ -2,11 +2,12 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::UdpSocket;
 use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
-use tidecast_testing::in_private_network;
+use tidecast_testing::{in_private_network, system, with_private_mounts};
 
 use super::{Gateway, PARTIAL_FILE, issue_token};
 use crate::harness::{Workdir, wait_for};
@@ -57,6 +58,19 @@ fn a_ban_ends_a_response_of_a_stored_title() {
 }
 
 #[test]
+fn a_ban_ends_a_response_whose_client_is_far_behind() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 30_000_000);
+    let gateway = Gateway::start(&work, "");
+    gateway.fetch("patch");
+    let mut client = gateway.connect();
+    write!(client, "GET /patch HTTP/1.0\r\n\r\n").unwrap();
+    sleep(Duration::from_secs(12));
+    work.run("withdraw --fleet fleet patch");
+    wait_for("the response to be cut", || gateway.metric("cut_responses_total") == 1);
+}
+
+#[test]
 fn an_old_answer_does_not_stand_in_while_an_edge_says_that_it_cannot_serve() {
     let (work, up) = Workdir::with_fleet();
     work.publish("patch", 1000);
@@ -98,6 +112,46 @@ fn questions_go_to_the_edge_that_last_answered_and_not_to_one_that_may_be_dead()
     // At random, two of three would differ from the one before.
     let changes = edges.windows(2).filter(|pair| pair[0] != pair[1]).count();
     assert!(edges.len() >= 20 && changes < edges.len() / 3, "{edges:?}");
+}
+
+#[test]
+fn another_fleet_at_the_address_that_last_answered_does_not_stop_a_gateway() {
+    in_private_network(|| {
+        with_private_mounts(|| {
+            let work = Workdir::new();
+            work.run(
+                "init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2 127.0.0.3 127.0.0.4",
+            );
+            let mut edges = [0, 1, 2]
+                .map(|edge| work.start(&format!("edge --config fleet/edge-{edge}/edge.toml")));
+            work.run("status --fleet fleet --wait 1m");
+            work.publish("patch", 1000);
+            // While a name is being looked up, the profile's addresses wait a moment for it.
+            let _mute_name_server = UdpSocket::bind("127.0.0.1:53").unwrap();
+            fs::write(work.path("resolv.conf"), "nameserver 127.0.0.1\n").unwrap();
+            system(&format!(
+                "mount --bind {} /etc/resolv.conf",
+                work.path("resolv.conf").display()
+            ));
+            let profile = work.path("fleet/console.toml");
+            let named = fs::read_to_string(&profile)
+                .unwrap()
+                .replace("edges = [", "edges = ['slow.test:4433', ");
+            assert!(named.contains("slow.test"));
+            fs::write(profile, named).unwrap();
+
+            let gateway = Gateway::start(&work, "--log tidecast_receiver=debug");
+            assert_eq!(gateway.status("absent"), 404);
+            let log = gateway.process.printed();
+            let last =
+                log.rsplit_once("an edge edge=127.0.0.").unwrap().1[..1].parse::<usize>().unwrap();
+            edges[last - 2].stop(Signal::TERM);
+            work.run(&format!("init --dir other --backbone 1Gbit --interface lo 127.0.0.{last}"));
+            let _other = work.start("edge --config other/edge-0/edge.toml");
+            work.run("status --fleet other --wait 1m");
+            wait_for("the title", || gateway.status("patch") == 200);
+        })
+    });
 }
 
 #[test]
