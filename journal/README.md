@@ -230,6 +230,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [84](bug-84-second-fleet-and-lost-titles.md) | A second fleet's changes were lost, and a contradicted edge's titles are given up |
 | [85](bug-85-lab-blames-the-product.md) | The lab blamed the product for a starved host |
 | [86](bug-86-late-lockouts.md) | Lockouts of over 25 s, and packets under an old key |
+| [87](bug-87-full-edge-drops-members.md) | An edge that its members filled stayed full, and dropped them |
 | [89](bug-89-trickle-of-multicast.md) | A trickle of multicast kept a console from unicast |
 | [90](bug-90-hostile-seeds.md) | Hostile members seemed to slow an honest console up to four times |
 | [91](bug-91-get-aborts.md) | `get` aborted under a limit on memory, and when standard error was full |
@@ -277,6 +278,9 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [203](bug-203-stray-call-blocks-founding.md) | One call from a removed edge blocked founding for good |
 | [204](bug-204-ipv6-groups-recur.md) | Titles shared IPv6 groups in a fleet with over 4,095 of them |
 | [205](bug-205-one-clock-step-holds-fleet.md) | One clock's step held a fleet that had an edge down |
+| [206](bug-206-needless-era.md) | A leader that had just dropped its anchor started a needless era |
+| [207](bug-207-left-out-edge-wins-a-restart.md) | An edge that was left out under a fast clock took over when every edge restarted |
+| [208](bug-208-fast-clocks-expire-edges-for-good.md) | Two fast clocks of nine left edges expired until they restarted |
 | [220](bug-220-receipts-after-a-resume.md) | A fleet that went back to before a `--resume` ignored later receipts |
 | [221](bug-221-interrupted-ban-in-a-held-fleet.md) | In a held fleet, `restore` made an interrupted ban that had been lifted since |
 | [222](bug-222-resume-without-a-folder.md) | `restore --resume` could not tell that an admin's folder was never shown |
@@ -287,13 +291,25 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [227](bug-227-snapshot-stops-an-old-edge.md) | In an upgrade, a snapshot from 0.4 stopped an edge of 0.3 |
 | [228](bug-228-interrupted-map-warning.md) | The warning of an interrupted `network set` outlasted its repeat |
 | [229](bug-229-old-bans-shared-a-mark.md) | A second restore dropped an embargo that 0.3 had recorded |
+| [230](bug-230-status-during-an-upgrade.md) | `status` said that a fleet could not serve during its upgrade |
 | [240](bug-240-rows-go-before-blocks-are-synced.md) | Rows went before their blocks were synced |
 | [241](bug-241-copies-of-blocks-fill-the-disk.md) | Copies of blocks filled a disk that the title fitted |
 | [242](bug-242-silent-while-decoding.md) | A console that was short of CPU went silent while it decoded |
+| [243](bug-243-waiting-console-loses-its-place.md) | A console that had waited for a release lost its place |
+| [244](bug-244-edge-aborts-under-memory-limit.md) | An edge aborted under a limit on its memory |
+| [245](bug-245-mapped-copy-verified-from-memory.md) | A mapped file was verified from memory |
+| [246](bug-246-rows-go-though-sink-did-not-finish.md) | Rows went though the sink had not finished |
+| [247](bug-247-working-files-permissions.md) | The working files had the wrong permissions, in three ways |
+| [248](bug-248-own-storage-fills-its-disk.md) | An application's storage filled a disk that its title fitted, in two ways |
 | [260](bug-260-queue-counted-probes.md) | A console that queued timed its haste by counting probes |
 | [261](bug-261-small-mtu.md) | A home with an MTU of 1,280 got nothing |
 | [262](bug-262-tunnels-to-frozen-edges.md) | A console tried tunnels to frozen edges before the one that had answered |
+| [263](bug-263-rejected-edge-never-tried-again.md) | An edge whose certificate was once refused was never tried again |
+| [264](bug-264-ranges-wait-for-the-first-climb.md) | Wanted ranges waited for the first climb to end |
+| [265](bug-265-edge-dies-before-it-answers-a-check.md) | A waiting console missed an edge that died before it answered |
 | [280](bug-280-slice-waited-twice.md) | A cache's second client heard nothing for 10 s |
 | [281](bug-281-dead-edge-cut-stored-titles.md) | One dead edge made a busy gateway cut its responses |
 | [282](bug-282-next-titles-token.md) | The next title's token cut a gateway's response |
 | [283](bug-283-full-fleet-got-504.md) | A gateway called a full fleet unreachable |
+| [284](bug-284-old-tokens-hid-403.md) | Old tokens turned a gateway's 403 into "too many titles" |
+| [285](bug-285-ban-missed-queued-chunks.md) | A ban missed what a gateway had queued for a slow client |
