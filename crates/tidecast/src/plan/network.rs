@@ -9,6 +9,7 @@ use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Plan};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 
+use super::PORT_FILL;
 use super::flow::{Flow, fair_rate};
 use super::forecast::Release;
 
@@ -90,13 +91,13 @@ impl Network {
                 (std::mem::take(&mut children[usize::from(index)]), network.flows.len());
             let has_multicast = map.path(index).all(|above| map.link(above).multicast);
             let opening = [if has_multicast { network.cost.layers() } else { 0 }, 0, 0];
-            let relays_bps = map.relays_at(index).map(|relay| relay.rate_bps as f64).sum();
+            let ports_bps: f64 = map.relays_at(index).map(|relay| relay.rate_bps as f64).sum();
             network.links.push(Link {
                 index,
                 rate_bps: link.rate_bps,
                 has_multicast,
-                relays_bps,
-                relays_places: relays_bps / map.description().slowest_line_bps as f64,
+                relays_bps: PORT_FILL * ports_bps,
+                relays_places: ports_bps / map.description().slowest_line_bps as f64,
                 below: children.first().map_or(start, |at| network.links[*at].below.start)..end,
                 own: start..end,
                 children,

@@ -69,8 +69,8 @@ fn homes_without_multicast_wait_for_their_link_until_it_has_relays() {
         1
     );
     let answer = plan(&with_west(&format!("rate = '1Gbit'\nmulticast = false\n{relay}")), crowd);
-    assert_near(&answer["completion"]["stretch"]["max"], 2.2);
-    assert_near(&link(&answer, "west")["relayed_bps"], 2.4e9);
+    assert_near(&answer["completion"]["stretch"]["max"], 2.2 / 0.9);
+    assert_near(&link(&answer, "west")["relayed_bps"], 0.9 * 2.4e9);
 }
 
 #[test]
