@@ -51,6 +51,8 @@ pub(super) struct Fetches {
     sent: u64,
     recent: (f64, Time),
     pacer: Pacer,
+    /// How late its next turn may be. Turns grow to cover that, or its rate would fall.
+    pub delay: Duration,
 }
 
 /// What one turn sent.
@@ -100,6 +102,7 @@ impl Fetches {
             sent,
             recent,
             pacer,
+            delay: Duration::ZERO,
         }
     }
 
@@ -192,7 +195,8 @@ impl Fetches {
 
     /// The bytes that it is sent at once, if its links give each console no more than `fair_bps`.
     pub fn quantum(&self, fair_bps: u64) -> usize {
-        let bytes = self.rate_bps().min(fair_bps) as f64 * QUANTUM.as_secs_f64() / 8.0;
+        let bytes =
+            self.rate_bps().min(fair_bps) as f64 * (QUANTUM + self.delay).as_secs_f64() / 8.0;
         let spans = |(next, _): &(usize, _)| HashList::len_of(&self.layout) - next;
         let blocks = self.blocks.iter().take(TURN_BYTES.end() / self.layout.block_size() + 2);
         let waiting = self.hashes.as_ref().map_or(0, spans) * size_of::<Node>()
@@ -224,7 +228,9 @@ impl Fetches {
         self.recent.0 += sent as f64;
         // Word of an unreadable block is paced as a turn is, but brings the console no nearer a copy.
         let paced = if unavailable { bytes } else { sent };
-        self.pacer.spend(now, time_to_send(wire_bits(paced), rate_bps), QUANTUM);
+        // Both a turn and its booking can be late.
+        let burst = QUANTUM + 2 * self.delay;
+        self.pacer.spend(now, time_to_send(wire_bits(paced), rate_bps), burst);
         if self.blocks.is_empty() {
             self.blocks.shrink_to_fit();
         }

@@ -14,6 +14,7 @@ mod grants;
 mod holders;
 mod identity;
 mod keyring;
+mod lateness;
 mod progress;
 mod relay_session;
 mod service;

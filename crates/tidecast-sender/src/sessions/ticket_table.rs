@@ -15,6 +15,7 @@ use tidecast_wire::time::Time;
 
 use super::connections::{Connections, SessionId, Tell};
 use super::fetches::{Fetches, PaidBits};
+use super::lateness::Lateness;
 use super::service::Service;
 use super::strain::Strain;
 use super::turns::Turns;
@@ -32,6 +33,9 @@ use crate::links::{self, Class};
 const SWEEP: Duration = Duration::from_millis(250);
 /// How long a console has to read a refusal.
 const FAREWELL: Duration = Duration::from_secs(1);
+/// What takes the place of [`NEWCOMER_COST`] while a thread is behind with its own consoles.
+const COST_WHILE_BEHIND: (Duration, Duration) =
+    (Duration::from_millis(20), Duration::from_millis(400));
 
 /// A relay's latest lease. Clones share it.
 #[derive(Clone, Default)]
@@ -60,6 +64,7 @@ pub struct TicketTable {
     next_sweep: Time,
     strain: Strain,
     newcomers: Pacer,
+    lateness: Lateness,
 }
 
 struct Entry {
@@ -97,6 +102,7 @@ impl TicketTable {
             turns,
             next_sweep,
             newcomers,
+            lateness: Lateness::default(),
             strain: Strain::None,
         }
     }
@@ -255,7 +261,9 @@ impl Service for TicketTable {
 
     /// Even refusals would take a crowd seconds, and its own consoles would leave meanwhile.
     fn hear_newcomer(&mut self, now: Time) -> bool {
-        self.newcomers.try_spend(now, NEWCOMER_COST.0, NEWCOMER_COST.1)
+        let (cost, burst) =
+            if self.lateness.is_behind(now) { COST_WHILE_BEHIND } else { NEWCOMER_COST };
+        self.newcomers.try_spend(now, cost, burst)
     }
 
     fn availability(&self, _: Time, _: IpAddr) -> Availability {
@@ -341,11 +349,13 @@ impl Service for TicketTable {
             self.shared.port.review(now, 0);
         }
         let fair_bps = self.lease.port_bps / self.shared.stats.connections.get().max(1);
+        self.lateness.note_run(now, self.turns.next());
         for _ in 0..TURNS_AT_ONCE {
             let Some(session_id) = self.turns.pop(now) else { break };
             if let Some(Entry { visit: Some(visit), until, .. }) = &mut self.entries[session_id]
                 && now < *until
             {
+                visit.fetches.delay = self.lateness.delay();
                 let again =
                     visit.serve((now, session_id), (&self.shared, fair_bps), blocks, connections);
                 self.queue(again, session_id);

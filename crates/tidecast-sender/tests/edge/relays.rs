@@ -296,6 +296,52 @@ fn a_relay_spends_time_on_few_of_a_crowd_that_comes_at_once() {
     assert_eq!(heard.count(), 2100);
 }
 
+/// A relay with 50 consoles in its 50 places, whose thread runs only once in so many milliseconds.
+/// Returns the share of its port that blocks took in a second, and how many of a crowd it heard.
+fn full_relay_that_runs_every(millis: u64) -> (f64, usize) {
+    let (mut shard, mut serving) = (edge_with(vec![relay(0, 1, 50)]), Serving::new());
+    shard.run_until(1000);
+    serving.renew_lease(&mut shard);
+    let mut lease = (*serving.lease.get()).clone();
+    lease.fastest_line_bps = 10 * LINE_BPS;
+    serving.lease.set(lease);
+    for console in 0..50 {
+        shard.hello(console, &console.to_string());
+        let named = named(&mut shard, console)[0];
+        serving.table.connect(shard.edge.now, console);
+        assert_eq!(serving.show(&mut shard, console, named), []);
+        for request in [Request::Allow(10 * LINE_BPS), Request::Fetch(vec![0; 40])] {
+            let told = serving.say(&mut shard.edge, console, request);
+            assert!(told.iter().all(|told| *told == Told::Block), "{told:?}");
+        }
+    }
+    let (Serving { table, transcript, .. }, edge, mut heard) = (&mut serving, &mut shard.edge, 0);
+    transcript.data.clear();
+    for _ in 0..1000 / millis {
+        edge.now += Duration::from_millis(millis);
+        while table.run(moment(edge.now, &edge.catalogue), &mut edge.store, transcript) <= edge.now
+        {
+        }
+        let arrivals = (0..100 * millis).map(|it| edge.now + Duration::from_micros(10 * it));
+        heard += arrivals.filter(|at| table.hear_newcomer(*at)).count();
+    }
+    (8.0 * transcript.data.len() as f64 / (50 * LINE_BPS) as f64, heard)
+}
+
+#[test]
+fn a_full_relay_fills_its_port_however_seldom_its_thread_runs() {
+    for millis in [2, 20, 50, 100] {
+        let (share, _) = full_relay_that_runs_every(millis);
+        assert!((0.7..0.9).contains(&share), "{millis} ms: {share}");
+    }
+}
+
+#[test]
+fn a_relay_that_is_late_for_its_own_consoles_spends_less_time_on_a_crowd() {
+    let [on_time, late] = [2, 30].map(|millis| full_relay_that_runs_every(millis).1);
+    assert!(on_time >= 2000 && (50..500).contains(&late), "{on_time}, {late}");
+}
+
 #[test]
 fn other_edges_hear_at_once_that_a_relay_is_up_or_down_and_seldom_otherwise() {
     let (mut shard, mut other) = (edge_with(vec![relay(0, 1, 1)]), Edge::new(1, room_for(1)));
