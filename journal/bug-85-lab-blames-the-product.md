@@ -21,4 +21,4 @@ The record said that the lab does not time it. That did not reproduce: on 492cd5
 
 ## The plan that was five times too low
 
-This has not been traced or rerun, and is in the README's known issues. The mended rates of relays (bug 78) may bear on it.
+The fault was the relay's. See [bug 300](bug-300-late-relay-idles-its-port.md).

@@ -252,13 +252,18 @@ impl Sources {
             (self.visit, self.chosen) = (None, None);
         }
         // No source is to blame for a time with no orders, or one that the console slept through.
-        if !orders.any || rested > SILENCE.0 / 2 {
+        if !orders.any {
             self.visit.iter_mut().for_each(|visit| visit.heard = now);
             (self.waiting_since, self.failed_at) = (None, None);
             self.pace.restart(now);
-        }
-        if !orders.any {
             return self.chosen;
+        }
+        // Some of each sleep counts, or a console that is always late would never leave a dead relay.
+        if let Some(slept) = rested.checked_sub(SILENCE.0 / 2) {
+            let heard = self.visit.as_mut().map(|visit| &mut visit.heard);
+            let clocks = [heard, self.waiting_since.as_mut(), self.failed_at.as_mut()];
+            clocks.into_iter().flatten().for_each(|since| *since = now.min(*since + slept));
+            self.pace.restart(now);
         }
         self.last_wanted = now;
         self.judge(now, orders.allowance_bps);

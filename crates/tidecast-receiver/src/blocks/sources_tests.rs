@@ -13,7 +13,7 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::{NamedRelay, RelayKey, RelayNotice, RelayRequest, Ticket, relayed_len};
 use tidecast_wire::time::Time;
 
-use super::sources::{Orders, RelayFault, Sources};
+use super::sources::{Orders, RelayFault, Source, Sources};
 use crate::outbox::Outbox;
 use crate::{Command, DownloadState, Output, Settings};
 
@@ -260,6 +260,48 @@ fn a_relay_that_keeps_failing_in_any_way_is_still_tried_every_minute() {
             assert!(tenth - last_tried < 600, "{fault:?}");
         }
     }
+}
+
+/// A console that always has orders, and one relay that always accepts it. The slowest line has 1 Mbit/s.
+struct Console(Sources);
+
+fn at(millis: u64) -> Time {
+    Time(Duration::from_millis(100_000 + millis))
+}
+
+impl Console {
+    fn new() -> Self {
+        Self(Sources::new(Layout::new(lone_block_hash(&[0]), 1 << 20, 14).unwrap(), 1e6))
+    }
+
+    /// Chooses a source, which then sends so many bytes.
+    fn look(&mut self, millis: u64, bytes: usize) -> Option<Source> {
+        let (Self(sources), now, outbox) = (self, at(millis), &mut Outbox::default());
+        sources.name(now, vec![relay(0)]);
+        sources.accepted(now);
+        let orders = Orders { any: true, arriving_since: None, allowance_bps: 5e6 };
+        let source = sources.choose(now, orders, outbox)?;
+        if bytes > 0 {
+            sources.send(source, Request::Fetch(vec![0]), outbox);
+            assert!(sources.hear(now, source, bytes));
+        }
+        Some(source)
+    }
+}
+
+#[test]
+fn a_console_that_is_always_late_leaves_a_dead_relay() {
+    let mut console = Console::new();
+    assert!((0..6).any(|look| console.look(600 * look, 0) == Some(Source::Edge)));
+}
+
+#[test]
+fn a_slow_line_that_pauses_still_has_its_console_keep_changing_source() {
+    let mut console = Console::new();
+    let bytes = |tenth| if tenth % 15 == 14 { 16_000 } else { 0 };
+    let mut sources = Vec::from_iter((0..300).map(|tenth| console.look(100 * tenth, bytes(tenth))));
+    sources.dedup();
+    assert!(sources.len() > 10, "{sources:?}");
 }
 
 #[test]
