@@ -10,4 +10,4 @@
 
 **Cost.** Not measured. It reads 1 MiB at a time, with no read-ahead.
 
-**Tests.** `a_copy_that_a_game_has_mapped_is_checked_on_the_disk_and_not_in_memory`.
+**Tests.** `a_copy_that_a_game_has_mapped_is_checked_on_the_disk_and_not_in_memory`. Each test that is named fails without its fix.

@@ -10,4 +10,4 @@
 
 **Cost.** A download that fails at its very end leaves its rows, as any other does.
 
-**Tests.** `rows_outlast_the_blocks_that_a_sink_had_yet_to_sync` now also cancels after the last block.
+**Tests.** `rows_outlast_the_blocks_that_a_sink_had_yet_to_sync` now also cancels after the last block. Each test that is named fails without its fix.

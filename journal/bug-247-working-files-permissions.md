@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** In `tests/replacing.rs`: `a_partial_file_is_private_while_it_waits_for_the_old_ones_permissions`, `the_owner_may_change_under_an_acl_that_lets_everyone_read`, and every replacement now checks the record.
+**Tests.** In `tests/replacing.rs`: `a_partial_file_is_private_while_it_waits_for_the_old_ones_permissions`, `the_owner_may_change_under_an_acl_that_lets_everyone_read`, and every replacement now checks the record. Each test that is named fails without its fix.

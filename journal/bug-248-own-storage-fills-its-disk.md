@@ -10,4 +10,4 @@
 
 **Cost.** The library can't tell where an application's blocks go. If that is another disk, the first may drop a paused title's rows for nothing, and the second may choose unicast for nothing. A hotfix still can't use an older version's rows without a scratch path.
 
-**Tests.** `another_objects_rows_go_only_if_that_makes_this_one_fit`, and `where_files_have_no_holes_any_sinks_blocks_need_room_besides_its_rows`.
+**Tests.** `another_objects_rows_go_only_if_that_makes_this_one_fit`, and `where_files_have_no_holes_any_sinks_blocks_need_room_besides_its_rows`. Each test that is named fails without its fix.

@@ -22,6 +22,7 @@ and the sweep kept its pace whatever that took. A shed datagram did not count as
 | With a bound of 256, and unicast's share | 55 s | 0 | 0 |
 | The same | 90 s | 1 | 0 |
 | The same, with a twentieth of a core | 100 s | 62,767 | 1,955 |
+| With silence as an outage, and a tenth again | 90 s | 0 | 0 |
 
 Each row is one run, and the changes were not measured apart. Holds ended within seconds of the overload. Two real consoles that were downloading as it began finished at their full rate.
 
