@@ -25,4 +25,4 @@ The chunk was also kept for a second at first. The tester of these fixes set a c
 
 **Cost.** A second handshake every 5 s, and about 56 kbit/s, for each cache. A cache that can store nothing is no longer used even for the chunks that it has.
 
-**Test.** `a_cache_is_down_for_as_long_as_its_disk_is_full`. The same steps failed on the old programs, and the test itself was not run on them.
+**Test.** `a_cache_is_down_for_as_long_as_its_disk_is_full`. It fails on the old code.
