@@ -185,7 +185,10 @@ impl NearRelays {
         let epoch = moment.lease().and_then(|(now, _)| {
             moment.catalogue.epoch_at(now + TICKET_LEAD).or(moment.catalogue.epochs.last())
         });
-        let chosen = choose((identity, address), title, asking, relays);
+        let mut chosen = choose((identity, address), title, asking, relays);
+        // The table of relays follows a new map only at its next review.
+        let map = moment.catalogue.network.as_ref();
+        chosen.retain(|choice| map.is_some_and(|map| map.relay_or_cache(choice.key).is_some()));
         let current = chosen.iter().find(|choice| Some(choice.key) == asking.current);
         self.in_use = current.or(chosen.first()).map(|choice| (choice.link, moment.now));
         self.share_bps = self.link_in_use().map(|link| attachment.relay_share_bps(link));

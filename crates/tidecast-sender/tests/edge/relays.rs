@@ -166,6 +166,15 @@ fn a_relay_serves_a_console_for_under_30_s_once_its_edge_would_not() {
 }
 
 #[test]
+fn a_relay_is_not_named_from_the_moment_that_the_map_drops_it() {
+    let mut shard = edge_with(vec![relay(0, 1, 10)]);
+    shard.hello(0, "0");
+    assert_eq!(named(&mut shard, 0).len(), 1);
+    set_relays(&mut shard.edge, Vec::new());
+    assert!(named(&mut shard, 0).is_empty());
+}
+
+#[test]
 fn a_relay_refuses_a_console_with_no_ticket_or_another_relays_and_one_too_many() {
     let (mut shard, mut serving) =
         (edge_with(vec![relay(0, 1, 1), relay(1, 0, 1)]), Serving::new());
