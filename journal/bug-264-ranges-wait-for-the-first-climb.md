@@ -2,7 +2,7 @@
 
 The audit's `sdk-5` found it. Two capped downloads that kept asking for ranges got no block for 10.7 s, and many others for 3 to 6 s.
 
-**Cause.** Layers make room for wanted ranges out of the line's measured rate. From the first channel packet until the first climb ended there was no such rate, so ranges got only the margin of 0.5%. A sender that stops can make that climb last 10 s.
+**Cause.** Layers make room for wanted ranges out of the line's measured rate. From the first channel packet until the first climb ended there was no such rate, so ranges got only the margin of 0.5%. That fits the shorter waits. The longest came back after this fix, and were [bug 266](bug-266-ranges-wait-at-a-stale-edge.md).
 
 **Fix.** Until the line is measured, ranges get up to half of the slowest line on sale, on top of the layers. Under a cap, the layers leave them that much of it.
 

@@ -309,6 +309,13 @@ impl Session {
         (!self.fetches.is_empty()).then(|| self.fetches.due())
     }
 
+    /// Whether it should go elsewhere if this edge can send no unicast. A member's channel keeps it
+    /// from complaining, however long its wanted blocks wait.
+    pub fn needs_unicast(&self, now: Time) -> bool {
+        let has_waited = !self.fetches.is_empty() && now - self.turn.since > PROMPT_REPORTS;
+        has_waited || !self.grants.is_member()
+    }
+
     pub fn is_mid_block(&self) -> bool {
         self.fetches.is_mid_block()
     }

@@ -236,6 +236,19 @@ fn an_edge_that_may_have_missed_a_change_sends_no_unicast_and_keeps_only_members
 }
 
 #[test]
+fn an_edge_that_may_have_missed_a_change_sends_away_a_member_whose_blocks_have_waited() {
+    let mut shard = TestShard::new(room_for(2));
+    (0..2).for_each(|session_id| shard.enrol(session_id));
+    shard.transcript.is_stale = true;
+    // Members that get rows do not complain.
+    shard.consoles = 0;
+    shard.say(0, Request::Fetch(vec![0]));
+    let mut told = shard.run_until(3000);
+    told.retain(|(_, told)| matches!(told, Told::Refused(_)));
+    assert_eq!(told, [(0, Told::Refused(Refusal::NoQuorum))]);
+}
+
+#[test]
 fn session_tables_share_a_tight_unicast_budget_evenly() {
     let mut shard = TestShard::new(room_for(2));
     for session_id in 0..2 {

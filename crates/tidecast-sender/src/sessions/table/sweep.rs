@@ -119,7 +119,8 @@ impl SessionTable {
                 let (address, time) =
                     (address_of(session_id, connections), connections.time_of_day());
                 session.standing(context, time)?;
-                if may_be_stale(&self.fleet_view, connections) && !session.grants.is_member() {
+                if may_be_stale(&self.fleet_view, connections) && session.needs_unicast(moment.now)
+                {
                     return Err(Refusal::NoQuorum);
                 }
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
