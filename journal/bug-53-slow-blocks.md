@@ -15,4 +15,4 @@ Pieces do not stop the console's complaints, or its application would hear nothi
 
 **Tests.** `an_edge_is_kept_while_pieces_of_a_block_come_and_left_once_they_stop`, `a_cap_keeps_no_console_at_an_edge_that_is_only_ever_busy`, `a_download_keeps_the_line_while_pieces_of_a_block_come`, and the `thin` trial.
 
-That trial has no line of 40 kbit/s. Its uplink takes 2.4 s for each packet of a handshake, and a newcomer's repeats kept it silent for over 10 s in 3 of the first 30 seeds. That is not mended.
+That trial has no line of 40 kbit/s. Its uplink takes 2.4 s for each packet of a handshake, and a newcomer's repeats kept it silent for over 10 s in 3 of the first 30 seeds. That is [not mended](bug-88-silences-and-sweeps.md).
