@@ -6,7 +6,7 @@ Found by the tester of relays and caches.
 
 **Fix.** A failure counts only while its copy lacks something. A cache's list is filtered. A relay is down once its edge has been silent for 3.5 s. Telling other edges more often would have done too, at three times the traffic, which a test rightly forbids. An edge that restarts within those 3.5 s still leaves a dead relay up for 12 s.
 
-**Faults seen once, and leads.** A relay with two wildcard addresses now starts. It fills from the edges that it has learned, turns to those first when its edge fails, and deletes copies that it once could not open or delete. The cache's config keeps 100 MB of its disk free. A relay with no room for rows fills by unicast, through the console library. An origin tests only a cache's first address.
+**Faults seen once, and leads.** A relay with two wildcard addresses now starts. It fills from the edges that it has learned, turns to those first when its edge fails, and deletes copies that it once could not open or delete. The cache's config keeps 100 MB of its disk free. A relay with no room for rows fills by unicast, through the console library. An origin tests only a cache's first address. A console on channels whose UDP to the edges was blocked had a tunnel after 9.4 and 9.6 s, and not 23 s, and completed with no want of a key.
 
 **Cost.** None measured.
 
