@@ -7,7 +7,7 @@ Found when [a crowd that loses its relay](relays.md#a-crowd-that-loses-its-relay
 **Cause.** A thread began 2,000 handshakes a second whether or not it had the time.
 
 **Fix.** A thread whose lateness costs its consoles 60 ms in a quarter of a second begins only 50 a second, until it has kept up for a second.
-In one run the relay then fell to 103 Mbit/s for one second, was back at 197 two seconds later, and the edge sent no blocks.
+In one run, with no delay on the lines, the relay then fell to 103 Mbit/s for one second, was back at 197 two seconds later, and the edge sent no blocks.
 
 **On the way.** Scaling a handshake's cost by the last run's lateness did little, and the edge still sent 37 MB.
 

@@ -34,3 +34,26 @@ impl Pacing {
         self.0.spend(now, cost.min(LONGEST_PAUSE), CATCH_UP);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The share of 1 Mbit/s that is sent by a thread that runs once in so many milliseconds.
+    fn share_sent(gap: usize) -> f64 {
+        let (mut pacing, mut bytes) = (Pacing::default(), 0);
+        for now in (1000..11_000).step_by(gap).map(|it| Time(Duration::from_millis(it))) {
+            while let Ok(datagrams) = pacing.batch(now, 1_000_000, 1200) {
+                pacing.on_sent(now, 1_000_000, 1200 * datagrams);
+                bytes += 1200 * datagrams;
+            }
+        }
+        8.0 * bytes as f64 / 10e6
+    }
+
+    #[test]
+    fn a_thread_that_runs_every_70_ms_still_sends_under_half_of_its_rate() {
+        let [on_time, late] = [2, 70].map(share_sent);
+        assert!(on_time > 0.99 && (0.1..0.5).contains(&late), "{on_time}, {late}");
+    }
+}
