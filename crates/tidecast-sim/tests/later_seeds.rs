@@ -37,3 +37,8 @@ fn hostile_members_can_still_slow_a_short_download_by_a_third() {
     let seeds = [9000200, 9000222];
     assert_still_fails(Trial::Hostile, &seeds, |it| matches!(it, Breach::HostileCost { .. }));
 }
+
+#[test]
+fn a_lasting_flood_of_forgeries_can_still_make_a_console_miss_the_deadline() {
+    assert_still_fails(Trial::Faults, &[9101003], |it| matches!(it, Breach::Incomplete { .. }));
+}
