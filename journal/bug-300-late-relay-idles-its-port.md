@@ -1,6 +1,6 @@
 # Bug 300: A relay that ran late left its port idle, and the plan was five times too low
 
-Found when `tidecast plan` was [checked against the lab](planning.md). It was part of bug 85. **One cause is fixed, and the bug is still open.**
+Found when `tidecast plan` was [checked against the lab](planning.md). It was part of bug 85. **Two causes are fixed, and the bug is still open.**
 
 **How it showed.** In some runs of `plan-relays`, homes left their relays and filled the backbone. The places were blamed, but a relay's 54 homes fit in its 55. On seed 7 the backbone's peak was 5.6 Mbit/s when the lab had CPU,
 and 26 when it shared two cores with another lab and a build. All who left had judged their relay slow.
@@ -15,9 +15,12 @@ The plan also took a relay to send its whole `rate`, and not 90%. Its p99 stretc
 
 **On the way.** We first blamed consoles that were short of CPU, and had them discount their own lateness. Consoles that were stopped for 300 or 450 ms at a time lost nothing even without that, so it was dropped.
 
-**What is left.** With a round trip of 10 ms, the same relay sent 5.6 MB before and 7.5 after, and the edge 12.3 and 13.5. In `plan-relays`, with only the relays stopped for 60 ms in every 68, the backbone's peak was 29.7 Mbit/s before and 29.5 after.
-The likely cause is that a connection's own pacing makes up for only 5 ms of lateness. Letting it make up for the relay's measured delay has not been tried. Edges share that code.
-`a_thread_that_runs_every_70_ms_still_sends_under_half_of_its_rate` asserts that limit, and not the backbone's load.
+**The second cause.** With a round trip of 10 ms, that fix alone did little: the relay sent 7.5 MB and the edge 13.5. A connection's own pacing made up for only 5 ms of lateness.
+A relay's now makes up for its measured delay too, and the same run gave 15.9 and 0.01 MB. Edges pace as before. `a_thread_that_runs_every_70_ms_keeps_its_rate` covers it, and its steps gave under half on the old code.
+
+**What is left.** In `plan-relays`, with only the relays stopped for 60 ms in every 68 for a minute, consoles left a relay 132 times before. With both fixes they did so 28 times, in a run that was cut off at 88 s.
+That is enough to fill the backbone, whose peak was 29.7 Mbit/s in both. Why those left was not traced. One that leaves stays away for long, which
+`a_relay_that_is_slow_for_3_s_still_loses_its_console_to_the_edge_for_long` asserts.
 
 **Cost.** A relay that runs late sends larger bursts. One that lacks the CPU for its consoles' bytes loses them to the edges, as before.
 

@@ -317,6 +317,11 @@ impl Connection {
         self.data_next.reserve_exact(bytes + TURN_HEADERS);
     }
 
+    /// Says how late its thread may run, so that its pacing makes up for that.
+    pub fn expect_delay(&mut self, delay: Duration) {
+        self.pacing.delay = delay;
+    }
+
     /// Queues a message on the data stream.
     pub fn send_data<Own: Addition>(&mut self, message: &Message<'_, Own>) {
         self.dirty = true;

@@ -16,22 +16,26 @@ const CATCH_UP: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(crate) struct Pacing(Pacer);
+pub(crate) struct Pacing {
+    pacer: Pacer,
+    /// How much more is made up, for a thread that is known to run late.
+    pub delay: Duration,
+}
 
 impl Pacing {
     /// How many datagrams of `mtu` bytes may go now, or else when some may.
     pub fn batch(&self, now: Time, rate_bps: u64, mtu: u16) -> Result<usize, Time> {
-        if self.0.free_at() > now {
-            return Err(self.0.free_at());
+        if self.pacer.free_at() > now {
+            return Err(self.pacer.free_at());
         }
-        let credit = (now - self.0.free_at()).min(CATCH_UP) + AHEAD;
+        let credit = (now - self.pacer.free_at()).min(CATCH_UP + self.delay) + AHEAD;
         let bytes = credit.as_secs_f64() * rate_bps as f64 / 8.0;
         Ok((bytes as usize / usize::from(mtu)).clamp(2, MAX_BATCH))
     }
 
     pub fn on_sent(&mut self, now: Time, rate_bps: u64, bytes: usize) {
         let cost = time_to_send(8 * bytes as u64, rate_bps);
-        self.0.spend(now, cost.min(LONGEST_PAUSE), CATCH_UP);
+        self.pacer.spend(now, cost.min(LONGEST_PAUSE), CATCH_UP + self.delay);
     }
 }
 
@@ -42,6 +46,7 @@ mod tests {
     /// The share of 1 Mbit/s that is sent by a thread that runs once in so many milliseconds.
     fn share_sent(gap: usize) -> f64 {
         let (mut pacing, mut bytes) = (Pacing::default(), 0);
+        pacing.delay = Duration::from_millis(gap as u64);
         for now in (1000..11_000).step_by(gap).map(|it| Time(Duration::from_millis(it))) {
             while let Ok(datagrams) = pacing.batch(now, 1_000_000, 1200) {
                 pacing.on_sent(now, 1_000_000, 1200 * datagrams);
@@ -52,8 +57,8 @@ mod tests {
     }
 
     #[test]
-    fn a_thread_that_runs_every_70_ms_still_sends_under_half_of_its_rate() {
-        let [on_time, late] = [2, 70].map(share_sent);
-        assert!(on_time > 0.99 && (0.1..0.5).contains(&late), "{on_time}, {late}");
+    fn a_thread_that_runs_every_70_ms_keeps_its_rate() {
+        let shares = [2, 70].map(share_sent);
+        assert!(shares.iter().all(|share| (0.98..1.02).contains(share)), "{shares:?}");
     }
 }

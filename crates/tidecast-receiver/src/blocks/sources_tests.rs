@@ -328,6 +328,11 @@ fn a_relay_that_was_slow_for_a_moment_comes_before_the_edge() {
 }
 
 #[test]
+fn a_relay_that_is_slow_for_3_s_still_loses_its_console_to_the_edge_for_long() {
+    assert!(download(&[Kind::Falters], 1).from_edge > BLOCKS / 2);
+}
+
+#[test]
 fn a_pause_sends_a_console_to_its_edge_for_no_longer_than_a_death_would() {
     for ticks in [30, 40, 50] {
         assert_eq!(download(&[Kind::Pauses(ticks)], 1).from_edge, 0, "{ticks}");

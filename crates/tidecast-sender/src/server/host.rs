@@ -2,6 +2,7 @@
 //! their connections.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::message::{ToConsole, ToEdge};
@@ -62,6 +63,12 @@ impl Connections for Hosted<'_> {
 
     fn has_room(&mut self, session_id: SessionId) -> bool {
         self.table.mark_unsent(session_id).is_some_and(|entry| entry.connection.has_room())
+    }
+
+    fn expect_delay(&mut self, session_id: SessionId, delay: Duration) {
+        if let Some(entry) = self.table.get_mut(session_id) {
+            entry.connection.expect_delay(delay);
+        }
     }
 
     fn expect_data(&mut self, session_id: SessionId, bytes: usize) {

@@ -1,6 +1,7 @@
 //! How sessions reach their consoles.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::message::ToConsole;
@@ -22,6 +23,9 @@ pub trait Connections {
     fn has_room(&mut self, session_id: SessionId) -> bool;
     /// Says that up to so many bytes are about to be sent on the data stream.
     fn expect_data(&mut self, _session_id: SessionId, _bytes: usize) {}
+
+    /// Says how late the console's next turn may be.
+    fn expect_delay(&mut self, _session_id: SessionId, _delay: Duration) {}
     /// Sends a message on the data stream.
     fn send_data(&mut self, session_id: SessionId, message: &ToConsole<'_>);
     /// The bits of all the IP packets that the console has been sent.

@@ -356,6 +356,7 @@ impl Service for TicketTable {
                 && now < *until
             {
                 visit.fetches.delay = self.lateness.delay();
+                connections.expect_delay(session_id, visit.fetches.delay);
                 let again =
                     visit.serve((now, session_id), (&self.shared, fair_bps), blocks, connections);
                 self.queue(again, session_id);
