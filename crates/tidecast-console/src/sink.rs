@@ -18,7 +18,8 @@ pub trait Sink {
         let _ = (expected, control);
     }
 
-    /// Called once the object is known. Returns the blocks that need not be fetched.
+    /// Called once the object is known. Returns the blocks that need not be fetched. If it finds
+    /// the disk full, it may be called once more, after temporary rows have made way.
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError>;
 
     /// Takes `block.data()`, which belongs at `offset`.

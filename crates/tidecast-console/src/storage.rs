@@ -14,7 +14,7 @@ use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 
 use crate::room::{is_disk_full, is_out_of_room};
-use crate::scratch::open_temporary;
+use crate::scratch::{clear_temporary, open_temporary, temporary_room};
 use crate::worker::{Inputs, Order, Task, Wake, Worker, Yield};
 use crate::{
     BlockReader, BlockSet, Generation, Layout, Need, ProvenBlock, ReceivedRow, Scratch, Sink,
@@ -89,8 +89,8 @@ impl Storage {
         settings: &Settings,
         wake: Wake,
     ) -> Result<Self, SinkError> {
-        let (held, coding) = (sink.open(&layout.stored())?, Coding::new(&layout));
-        let (mut missing, mut missing_bytes) = (vec![0; coding.generations() as usize], 0);
+        let ((held, room), coding) = (open_sink(sink, &layout.stored())?, Coding::new(&layout));
+        let (mut missing, mut missing_bytes) = (vec![0; coding.generations() as usize], 0u64);
         for block in (0..layout.blocks()).filter(|block| !held.contains(*block)) {
             missing[coding.generation_of(block) as usize] += 1;
             missing_bytes += layout.block_len(block) as u64;
@@ -98,7 +98,8 @@ impl Storage {
         let (mut scratch, mut old_versions) = (None, Vec::new());
         if missing_bytes > 0 {
             old_versions = [sink.old_versions(), settings.old_versions.clone()].concat();
-            scratch = open_scratch(sink, &layout, missing_bytes, settings.uses_channels)?;
+            let shortfall = missing_bytes.saturating_sub(room);
+            scratch = open_scratch(sink, &layout, shortfall, settings.uses_channels)?;
         }
         let mut row_bytes = vec![0; missing.len()];
         if let Some(scratch) = &scratch {
@@ -449,18 +450,34 @@ impl Storage {
     }
 }
 
+/// Opens the sink, and once more if it found no room and temporary rows have made way. Returns its
+/// blocks, and the room that those rows' disk had before, since a sink may reserve some as it opens.
+fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<(BlockSet, u64), SinkError> {
+    let mut open = || {
+        let room = temporary_room();
+        sink.open(layout).map(|held| (held, room))
+    };
+    let opened = open();
+    let needed = match &opened {
+        Err(SinkError::DiskFull { needed }) => *needed,
+        Err(SinkError::Io(error)) if is_disk_full(error) => layout.length(),
+        _ => return opened,
+    };
+    if clear_temporary(needed) { open() } else { opened }
+}
+
 /// The sink's scratch space, or else a temporary file. A download that uses no channels opens it too,
 /// for the rows of earlier ones.
 fn open_scratch(
     sink: &mut dyn Sink,
     layout: &Layout,
-    missing_bytes: u64,
+    shortfall: u64,
     uses_channels: bool,
 ) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
     match sink.scratch(layout) {
         Ok(Some(scratch)) => Ok(Some(scratch)),
         Ok(None) => {
-            let opened = open_temporary(layout, missing_bytes, uses_channels)
+            let opened = open_temporary(layout, shortfall, uses_channels)
                 .inspect_err(|error| tracing::warn!(%error, "the temporary folder can't be used"));
             Ok(opened.ok().flatten().map(|file| Arc::new(file) as _))
         }

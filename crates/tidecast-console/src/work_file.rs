@@ -46,6 +46,20 @@ impl WorkFile {
         }
     }
 
+    /// Removes an empty file, unless it is seen to be in use. The lock of another user's private file
+    /// can't be seen, but a download that waits with it looks for its files again when it starts.
+    pub fn remove_if_empty(path: &Path) {
+        if path.symlink_metadata().is_ok_and(|it| it.is_file() && it.nlink() == 1 && it.len() == 0)
+        {
+            match Self::lock_as(path.to_owned(), 0o600) {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                    _ = fs::remove_file(path)
+                }
+                goes_if_unused => drop(goes_if_unused),
+            }
+        }
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

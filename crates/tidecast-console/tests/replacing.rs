@@ -135,6 +135,37 @@ fn the_owner_may_change_under_an_acl_that_lets_everyone_read() {
 }
 
 #[test]
+fn an_acl_that_lets_everyone_read_gives_another_group_only_what_everyone_has() {
+    with_old_file((1234, 999), 0o664, |path| {
+        set_acl_with(path, ACL, [4, 6, 4]);
+        let expected = permissions(path).2;
+        set_acl_with(path, ACL, [6, 6, 4]);
+        replace_as(PLAYER, path).unwrap();
+        assert_eq!(permissions(path).2, expected);
+    });
+}
+
+#[test]
+fn the_empty_files_of_a_killed_wait_decide_nothing() {
+    let leave = |path: &Path| {
+        for left in ["partial", "resume"].map(|it| path.with_extension(it)) {
+            fs::write(&left, "").unwrap();
+            fs::set_permissions(left, Permissions::from_mode(0o600)).unwrap();
+        }
+    };
+    with_old_file(PLAYER, 0o664, |path| {
+        leave(path);
+        replace_as(PLAYER, path).unwrap();
+        leave(path);
+        fs::remove_file(path).unwrap();
+        replace_as(ROOT, path).unwrap();
+        let usual = path.with_extension("usual");
+        fs::write(&usual, "").unwrap();
+        assert_eq!(permissions(path), permissions(&usual));
+    });
+}
+
+#[test]
 fn a_file_that_cannot_be_replaced_is_refused_before_the_download() {
     for (command, user, cause) in [
         ("chattr +i FILE", ROOT, "immutable"),

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidecast_console::{
-    BlockReader, BlockSet, Layout, ProvenBlock, Scratch, ScratchFile, Sink, SinkError,
+    BlockReader, BlockSet, Layout, ObjectId, ProvenBlock, Scratch, ScratchFile, Sink, SinkError,
 };
 
 use super::optional_path;
@@ -73,6 +73,7 @@ pub(crate) struct OwnStorage {
     calls: Storage,
     scratch_path: Option<PathBuf>,
     scratch: Option<Arc<ScratchFile>>,
+    object: Option<ObjectId>,
 }
 
 struct Reader(unsafe extern "C-unwind" fn(*mut c_void, u64, *mut u8, usize) -> c_int, *mut c_void);
@@ -95,7 +96,7 @@ impl OwnStorage {
         required(calls.write, "write")?;
         // SAFETY: the header's rules.
         let scratch_path = unsafe { optional_path(calls.scratch_path) };
-        Ok(Self { calls, scratch_path, scratch: None })
+        Ok(Self { calls, scratch_path, scratch: None, object: None })
     }
 }
 
@@ -109,9 +110,7 @@ impl Sink for OwnStorage {
         for block in (0..layout.blocks()).filter(|block| held[*block as usize] != 0) {
             blocks.insert(block);
         }
-        if let Some(path) = self.scratch_path.as_ref().filter(|_| blocks.is_full()) {
-            ScratchFile::remove_leftover(path, layout.object());
-        }
+        self.object = Some(layout.object());
         Ok(blocks)
     }
 
@@ -135,6 +134,9 @@ impl Sink for OwnStorage {
             self.calls.finish.map_or(0, |finish| unsafe { finish(self.calls.context) }),
         )?;
         self.scratch.take().inspect(|scratch| scratch.remove());
+        if let Some((path, object)) = self.scratch_path.as_ref().zip(self.object) {
+            ScratchFile::remove_leftover(path, object);
+        }
         Ok(())
     }
 
@@ -161,4 +163,40 @@ fn outcome(callback: &str, code: c_int) -> Result<(), SinkError> {
         format!("the storage's `{callback}` failed: {cause}"),
     )
     .into())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_console::ReceivedRow;
+
+    use super::*;
+
+    unsafe extern "C-unwind" fn hold_all(_: *mut c_void, _: *const Title, held: *mut u8) -> c_int {
+        // SAFETY: the title has one block.
+        unsafe { held.write(1) };
+        0
+    }
+
+    #[test]
+    fn the_rows_of_a_storage_that_holds_every_block_stay_until_it_has_finished() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("rows");
+        let layout = Layout::new(ObjectId([1; 32]), 1 << 14, 14).unwrap();
+        let bytes = vec![1; layout.symbol_size()];
+        let row = ReceivedRow {
+            generation: 0,
+            id: 1 << 20,
+            symbol_size: bytes.len() as u16,
+            columns: 1,
+            bytes,
+        };
+        ScratchFile::open(&path, &layout).unwrap().keep(&row).unwrap();
+        // SAFETY: a size and nullable pointers.
+        let calls = Storage { open: Some(hold_all), ..unsafe { std::mem::zeroed() } };
+        let mut sink =
+            OwnStorage { calls, scratch_path: Some(path.clone()), scratch: None, object: None };
+        assert!(sink.open(&layout).unwrap().is_full() && path.exists());
+        sink.finish().unwrap();
+        assert!(!path.exists());
+    }
 }

@@ -67,8 +67,11 @@ impl Destination {
     /// Opens a working file. A new one is private until it has the old file's permissions, since
     /// whoever had opened it by then could go on reading.
     pub fn lock(&self, extension: &str) -> io::Result<WorkFile> {
+        let path = self.with_extension(extension);
+        // Its owner and mode were chosen for another run.
+        WorkFile::remove_if_empty(&path);
         let mode = if self.stamp().is_some() { 0o600 } else { 0o666 };
-        WorkFile::lock_as(self.with_extension(extension), mode)
+        WorkFile::lock_as(path, mode)
     }
 
     /// Of the file that is there now.

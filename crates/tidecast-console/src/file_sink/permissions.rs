@@ -16,6 +16,8 @@ const ACL: &str = "system.posix_acl_access";
 const NFS_ACL: &str = "system.nfs4_acl";
 /// The longest value that Linux lets an attribute have.
 const LONGEST_ACL: usize = 64 << 10;
+/// The tag of an ACL's entry for the file's group.
+const OWNING_GROUP: u8 = 4;
 
 #[derive(PartialEq)]
 pub struct Permissions {
@@ -59,7 +61,10 @@ impl Permissions {
         let _ = fremovexattr(open, ACL);
         let _ = match &self.acl {
             Some(acl) if has_group => fsetxattr(open, ACL, acl, XattrFlags::empty()),
-            Some(_) => Ok(()),
+            Some(acl) if denies_reading(acl) => Ok(()),
+            Some(acl) => {
+                fsetxattr(open, ACL, &for_another_group(acl, self.mode), XattrFlags::empty())
+            }
             None if has_group => fchmod(open, Mode::from_raw_mode(self.mode)),
             // Another group gets only what everyone has.
             None => fchmod(open, Mode::from_raw_mode(self.mode & 0o707 | (self.mode & 0o7) << 3)),
@@ -83,12 +88,25 @@ impl Permissions {
     /// All that decides who can read. An owner or a group that is treated like everyone is left out.
     fn readers(&self) -> impl PartialEq + use<> {
         let [owner, group, others] = [0o400, 0o040, 0o004].map(|bit| self.mode & bit != 0);
-        // After its version, an ACL has entries of 8 bytes, with the rights in the third.
-        let denies = |acl: &Vec<u8>| acl.iter().skip(6).step_by(8).any(|rights| rights & 4 == 0);
-        let group_matters = self.acl.as_ref().is_some_and(denies) || group != others;
+        let acl = self.acl.clone().filter(|acl| denies_reading(acl));
+        let group_matters = acl.is_some() || group != others;
         let owner_matters = group_matters || owner != others;
         let (owner, group) =
             (owner_matters.then_some(self.owner), group_matters.then_some(self.group));
-        (owner, group, self.mode & 0o444, self.acl.clone(), self.nfs_acl.clone())
+        (owner, group, self.mode & 0o444, acl, self.nfs_acl.clone())
     }
+}
+
+/// After its version, an ACL has entries of 8 bytes, with a tag in the first and the rights in the third.
+fn denies_reading(acl: &[u8]) -> bool {
+    acl.iter().skip(6).step_by(8).any(|rights| rights & 4 == 0)
+}
+
+/// The same ACL, where the file's group has only what `mode` gives everyone.
+fn for_another_group(acl: &[u8], mode: u32) -> Vec<u8> {
+    let mut acl = acl.to_vec();
+    for entry in acl[4..].chunks_mut(8).filter(|entry| entry[0] == OWNING_GROUP) {
+        entry[2] = mode as u8 & 0o7;
+    }
+    acl
 }

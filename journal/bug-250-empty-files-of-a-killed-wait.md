@@ -1,0 +1,13 @@
+# Bug 250: the empty files of a killed wait kept their private mode
+
+**Found by** the tester of the fixes to the console's files.
+
+**How it showed.** After one user's `get --wait` was killed, every run of the file's owner failed with "Permission denied". If the old file was deleted after such a kill, the new one got mode 600.
+
+**Cause.** The fix of bug 247 made working files private until the title is known, and a later run used them as they were.
+
+**Fix.** A working file that is empty and not seen to be locked is deleted and made afresh.
+
+**Cost.** The lock on another user's private file can't be seen. So a second user's download now takes the place of one that is still waiting, which looks for its files again at the release, and fails if they are in use.
+
+**Tests.** `the_empty_files_of_a_killed_wait_decide_nothing`. It fails without the fix.
