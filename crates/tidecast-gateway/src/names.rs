@@ -241,7 +241,7 @@ impl Names {
                 && Problem::Refused(why).is_about_the_token()
             {
                 tracing::warn!(reason = %why, "trying again with another token");
-                self.question(name, |question| question.tries_another_token(now(), why));
+                self.question(name, |question| question.tries_another_token(now()));
             }
             match (Problem::of_event(&event), event) {
                 (Some(problem), _) if problem.is_verdict() => {
@@ -296,10 +296,9 @@ impl Question {
         now - self.needed < UNNEEDED && self.lacked.is_none_or(|since| now - since <= PATIENCE)
     }
 
-    /// An older token seldom outlasts a newer one or allows more, but a bad one may well hide a good one.
-    fn tries_another_token(&mut self, now: Time, why: Refusal) {
-        let is_likely = matches!(why, Refusal::NotEntitled | Refusal::TokenExpired);
-        self.hinder(now, if is_likely { Problem::Refused(why) } else { Problem::TryingTokens });
+    /// One token's refusal is no verdict while another may yet be accepted.
+    fn tries_another_token(&mut self, now: Time) {
+        self.hinder(now, Problem::TryingTokens);
     }
 
     fn hinder(&mut self, now: Time, problem: Problem) {
@@ -333,13 +332,11 @@ mod tests {
 
     #[test]
     fn a_request_that_ends_while_older_tokens_are_tried_is_told_of_the_token() {
-        let status = |why| {
-            let mut question = Question::default();
-            question.tries_another_token(at(0), why);
-            question.connected();
-            question.hindrance.map(|(problem, _)| problem.status().as_u16())
-        };
-        assert_eq!([Refusal::NotEntitled, Refusal::BadToken].map(status), [Some(403), Some(503)]);
+        let mut question = Question::default();
+        question.tries_another_token(at(0));
+        question.connected();
+        let (problem, _) = question.hindrance.unwrap();
+        assert_eq!((problem.status().as_u16(), problem), (503, Problem::TryingTokens));
     }
 
     #[test]

@@ -22,6 +22,7 @@ mod release;
 mod reporter;
 mod stall;
 mod token;
+mod token_titles;
 mod transfer;
 mod tuning;
 

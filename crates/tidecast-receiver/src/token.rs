@@ -15,9 +15,11 @@ use tidecast_wire::token::{EXPIRY_WARNING, LONGEST_LIFE, token_mark};
 
 use crate::event::Event;
 use crate::outbox::{Command, Outbox};
+use crate::token_titles::titles_of;
 
 /// How long a download whose token was refused waits for another, without dialling any edge.
 pub const RENEWAL_WAIT: Duration = Duration::from_secs(30);
+/// How many tokens are kept, beside the renewals that name a title which has been served.
 const KEPT: usize = 8;
 const KEPT_TITLES: usize = 1024;
 /// An edge refuses a console that renews more often.
@@ -47,6 +49,8 @@ struct Held {
     /// Rises with each token that the application gives.
     number: u64,
     text: Arc<str>,
+    /// The only titles that it can allow, if it says.
+    titles: Option<Arc<[String]>>,
     /// Once an edge has accepted it.
     expires: Option<Time>,
     /// Whether an edge has last called it bad or expired. It is then tried after the others.
@@ -86,6 +90,7 @@ impl Tokens {
 
     /// Adds a token, to be tried before the others. The newest one again changes nothing.
     pub fn renew(&self, text: &str) {
+        let by_title = self.by_title();
         // One that was read from a file may still have the file's line end and byte order mark.
         let (text, mut all) = (text.trim_start_matches('\u{feff}').trim(), self.held());
         if all.last().is_some_and(|newest| *newest.text == *text) {
@@ -93,30 +98,47 @@ impl Tokens {
         }
         let number = all.last().map_or(0, |newest| newest.number + 1);
         let same = all.extract_if(.., |held| *held.text == *text).next();
-        if all.len() == KEPT {
+        let renewals = Vec::from_iter(by_title.iter().filter_map(|(title, last)| {
+            all.iter()
+                .rfind(|it| it.titles.is_some() && it.may_renew(title, last))
+                .map(|it| it.number)
+        }));
+        while all.iter().filter(|it| !renewals.contains(&it.number)).count() >= KEPT {
             // A login service's error text is no JWT, and must not push out a token that is only untried.
             let worth = |it: &Held| (it.expires.is_some(), !it.is_doubted, it.is_jwt());
-            let least = (0..KEPT).min_by_key(|at| worth(&all[*at])).expect("there are some");
+            let others = (0..all.len()).filter(|at| !renewals.contains(&all[*at].number));
+            let least = others.min_by_key(|at| worth(&all[*at])).expect("there are some");
             all.remove(least);
         }
         all.push(Held {
             number,
             text: text.into(),
+            titles: titles_of(text),
             expires: same.and_then(|it| it.expires),
             is_doubted: false,
         });
     }
 
     /// Takes in an edge's word on a token. One that it accepts replaces all before it, except that where
-    /// there are several titles, one that is untried may be another's renewal.
+    /// there are several titles, one that is untried may be another's renewal. So may one for a title
+    /// that the accepted one leaves out.
     fn note(&self, judged: &Held) {
-        let is_for_several = self.by_title().len() > 1;
+        let by_title = self.by_title();
+        let is_for_several = by_title.len() > 1;
         let mut all = self.held();
         if let Some(at) = all.iter().position(|held| held.number == judged.number) {
             all[at] = judged.clone();
             let may_be_others =
                 |it: &Held| is_for_several && it.expires.is_none() && !it.is_doubted && it.is_jwt();
-            all.retain(|it| judged.is_doubted || it.number >= judged.number || may_be_others(it));
+            let left_out = Vec::from_iter(by_title.iter().filter(|it| !judged.may_allow(&it.0)));
+            let is_needed =
+                |it: &Held| left_out.iter().any(|(title, last)| it.may_renew(title, last));
+            all.retain(|it| {
+                judged.is_doubted
+                    || it.number >= judged.number
+                    || may_be_others(it)
+                    || is_needed(it)
+            });
         }
     }
 
@@ -124,12 +146,22 @@ impl Tokens {
         self.latest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Whoever needs both locks takes this one first.
     fn by_title(&self) -> MutexGuard<'_, Vec<(Name, Held)>> {
         self.by_title.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Held {
+    fn may_allow(&self, title: &Name) -> bool {
+        self.titles.as_ref().is_none_or(|titles| titles.iter().any(|it| it == title.as_str()))
+    }
+
+    /// Whether it may take over from the `last` that was accepted for `title`.
+    fn may_renew(&self, title: &Name, last: &Held) -> bool {
+        self.number > last.number && !self.is_doubted && self.may_allow(title) && self.is_jwt()
+    }
+
     fn is_jwt(&self) -> bool {
         self.text.split('.').count() == 3
     }
@@ -318,7 +350,12 @@ impl Token {
                 .any(|(it, again)| *it == held.number && again.is_none_or(|at| now < at))
         };
         let all = self.tokens.held();
-        let usable = self.accepted.iter().chain(all.iter()).filter(|held| !is_out(held));
+        // The newest is shown whatever it says, so that the application hears of a wrong one.
+        let likely = all.iter().filter(|held| {
+            all.last().is_some_and(|newest| newest.number == held.number)
+                || self.title.as_ref().is_none_or(|title| held.may_allow(title))
+        });
+        let usable = self.accepted.iter().chain(likely).filter(|held| !is_out(held));
         usable.max_by_key(|held| (!held.is_doubted, held.number)).cloned()
     }
 
@@ -335,6 +372,7 @@ mod tests {
 
     use super::*;
     use crate::outbox::Output;
+    use crate::token_titles::tests::jwt;
 
     const AT_ONCE: Option<Duration> = Some(Duration::ZERO);
 
@@ -445,6 +483,49 @@ mod tests {
         let mut again = download_of("a", &tokens, 0);
         assert_eq!(refuse(&mut again, NotEntitled).0, "first.for.b");
         assert_eq!(again.for_hello(at(0)), "second.for.a");
+    }
+
+    /// Gives a token for these titles, which differs from every one before it.
+    fn give(tokens: &Tokens, titles: &[&str]) -> String {
+        let serial = tokens.held().last().map_or(0, |newest| newest.number + 1);
+        let text = jwt(&format!(r#"{{"jti":{serial},"titles":{titles:?}}}"#));
+        tokens.renew(&text);
+        text
+    }
+
+    /// Tokens that have served the title `game`, and the one that did.
+    fn with_game_served() -> (Tokens, String) {
+        let tokens = Tokens::default();
+        give(&tokens, &["game"]);
+        let first = accept(&mut download_of("game", &tokens, 0), 0, 100);
+        (tokens, first)
+    }
+
+    fn games_second_choice(tokens: &Tokens) -> String {
+        let mut download = download_of("game", tokens, 0);
+        refuse(&mut download, NotEntitled);
+        download.for_hello(at(0))
+    }
+
+    #[test]
+    fn a_titles_token_or_its_renewal_comes_second_after_any_number_for_other_titles() {
+        for is_renewed in [false, true] {
+            let (tokens, first) = with_game_served();
+            let own = if is_renewed { give(&tokens, &["game"]) } else { first };
+            (0..20).for_each(|number| _ = give(&tokens, &[&format!("other{number}")]));
+            assert_eq!(games_second_choice(&tokens), own);
+            assert_eq!(tokens.held().len(), KEPT + usize::from(is_renewed));
+        }
+    }
+
+    #[test]
+    fn a_renewal_that_one_title_has_used_stays_for_its_other_title() {
+        let (tokens, _) = with_game_served();
+        let renewal = give(&tokens, &["game", "patch"]);
+        accept(&mut download_of("patch", &tokens, 0), 0, 100);
+        give(&tokens, &["other"]);
+        accept(&mut download_of("other", &tokens, 0), 0, 100);
+        assert_eq!(games_second_choice(&tokens), renewal);
     }
 
     #[test]
