@@ -15,7 +15,7 @@ A renewal for a title that has been served is not replaced by a token that leave
 
 **Cost.** A request that no token allows can get 503 before it gets 403, if many tokens must be tried on a slow line.
 
-**Not done.** Tokens with no plain list of titles, such as those that only their key's prefix limits, are still found by trial, and count among the eight.
+**Not done.** Tokens with no plain list of titles, such as those that only their key's prefix limits, are still found by trial, and count among the eight. `a_renewal_that_lists_no_titles_is_still_pushed_out_by_tokens_for_others` shows it.
 
 **Tests.** `a_titles_token_or_its_renewal_comes_second_after_any_number_for_other_titles` and `a_renewal_that_one_title_has_used_stays_for_its_other_title`. They were not run on the old code, where the tester's three cases failed.
 `a_request_that_ends_while_older_tokens_are_tried_is_told_of_the_token` had asserted the false 403, and now asserts 503.

@@ -529,6 +529,16 @@ mod tests {
     }
 
     #[test]
+    fn a_renewal_that_lists_no_titles_is_still_pushed_out_by_tokens_for_others() {
+        let (tokens, first) = with_game_served();
+        tokens.renew(&jwt("{}"));
+        give(&tokens, &["other"]);
+        assert_eq!(games_second_choice(&tokens), jwt("{}"));
+        (0..KEPT).for_each(|_| _ = give(&tokens, &["other"]));
+        assert_eq!(games_second_choice(&tokens), first);
+    }
+
+    #[test]
     fn an_early_renewal_is_shown_again_before_the_old_token_ends_with_no_second_warning() {
         let mut token = renewed(&["old"]);
         accept(&mut token, 0, 60);
