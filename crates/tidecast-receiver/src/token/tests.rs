@@ -1,0 +1,232 @@
+//! Which token a download shows, and when it warns of expiry.
+
+use Refusal::{BadToken, NotEntitled, TokenExpired, TokenNotYetValid};
+
+use super::*;
+use crate::outbox::Output;
+use crate::token_titles::tests::jwt;
+
+const AT_ONCE: Option<Duration> = Some(Duration::ZERO);
+
+fn at(seconds: u64) -> Time {
+    Time(Duration::from_secs(seconds))
+}
+
+fn renewed(texts: &[&str]) -> Token {
+    let token = Token::new(texts[0]);
+    texts[1..].iter().for_each(|text| token.tokens.renew(text));
+    token
+}
+
+/// The token that the next hello shows, and the wait after an edge refuses that.
+fn refuse(token: &mut Token, reason: Refusal) -> (String, Option<Duration>) {
+    (token.for_hello(at(0)), token.refused(at(0), reason, true))
+}
+
+/// The token that a hello shows at this second, which an edge accepts for so many.
+fn accept(token: &mut Token, second: u64, life: u64) -> String {
+    let shown = token.for_hello(at(second));
+    token.accept(at(second), token_mark(&shown), Duration::from_secs(life));
+    shown
+}
+
+fn warns(token: &mut Token, second: u64) -> bool {
+    let mut outbox = Outbox::default();
+    token.warn(at(second), &mut outbox);
+    matches!(outbox.pop(), Some(Output::Event(Event::TokenExpiring { .. })))
+}
+
+fn download_of(title: &str, tokens: &Tokens, second: u64) -> Token {
+    let mut token = Token::new("");
+    token.share(at(second), &title.parse().unwrap(), tokens.clone(), |_| None);
+    token
+}
+
+fn another_download(token: &Token) -> Token {
+    Token { tokens: token.tokens.clone(), ..Token::new("") }
+}
+
+#[test]
+fn a_refused_renewal_gives_way_to_the_newest_token_before_it() {
+    let mut token = renewed(&["first", "\u{feff}good\r\n", "cut", "damaged"]);
+    assert_eq!(refuse(&mut token, BadToken), ("damaged".into(), AT_ONCE));
+    assert_eq!(refuse(&mut token, BadToken), ("cut".into(), AT_ONCE));
+    assert_eq!(token.for_hello(at(0)), "good");
+    for text in ["a", "b", "c", "d", "e", "f", "g", "h", "i"] {
+        token.tokens.renew(text);
+        assert_eq!(refuse(&mut token, BadToken), (text.into(), AT_ONCE));
+    }
+    assert_eq!(refuse(&mut token, TokenExpired), ("good".into(), AT_ONCE));
+    assert_eq!(refuse(&mut token, TokenExpired), ("first".into(), Some(RENEWAL_WAIT)));
+    assert!(token.is_awaited());
+}
+
+#[test]
+fn an_early_renewal_is_kept_until_the_old_token_ends() {
+    let mut token = renewed(&["old", "early"]);
+    assert_eq!(refuse(&mut token, TokenNotYetValid), ("early".into(), AT_ONCE));
+    assert_eq!(refuse(&mut token, TokenExpired), ("old".into(), AT_ONCE));
+    // The edge's own time to retry applies, so the console does not spin.
+    assert_eq!(refuse(&mut token, TokenNotYetValid), ("early".into(), None));
+    assert_eq!((token.for_hello(at(0)).as_str(), token.is_awaited()), ("early", false));
+}
+
+#[test]
+fn no_run_of_untried_renewals_pushes_out_the_accepted_token_or_a_likely_one() {
+    let mut token = renewed(&["accepted"]);
+    accept(&mut token, 0, 3600);
+    token.tokens.renew("a.likely.one");
+    (0..100).for_each(|number| token.tokens.renew(&format!("error {number}")));
+    let mut later = another_download(&token);
+    let shown = Vec::from_iter((0..KEPT).map(|_| refuse(&mut later, BadToken).0));
+    assert_eq!(shown[KEPT - 2..], ["a.likely.one", "accepted"]);
+}
+
+#[test]
+fn a_download_keeps_its_own_token_when_a_newer_one_is_for_other_titles() {
+    let mut token = renewed(&["both"]);
+    accept(&mut token, 0, 3600);
+    token.tokens.renew("other");
+    assert_eq!(accept(&mut another_download(&token), 0, 3600), "other");
+    assert_eq!(refuse(&mut token, NotEntitled), ("other".into(), AT_ONCE));
+    assert_eq!(token.for_hello(at(0)), "both");
+}
+
+#[test]
+fn a_titles_next_download_has_its_token_until_that_expires() {
+    let tokens = Tokens::default();
+    let download = |second, title: &str| download_of(title, &tokens, second);
+    for title in (0..20).map(|number| number.to_string()) {
+        tokens.renew(&title);
+        accept(&mut download(0, &title), 0, 100);
+    }
+    let mut again = download(99, "0");
+    assert_eq!(refuse(&mut again, NotEntitled), ("19".into(), AT_ONCE));
+    assert_eq!(again.for_hello(at(99)), "0");
+    assert_eq!(refuse(&mut download(100, "0"), NotEntitled).1, Some(RENEWAL_WAIT));
+}
+
+#[test]
+fn one_titles_token_does_not_replace_the_untried_renewal_of_another() {
+    let tokens = Tokens::new("first.for.a");
+    accept(&mut download_of("a", &tokens, 0), 0, 100);
+    ["second.for.a", "first.for.b"].into_iter().for_each(|text| tokens.renew(text));
+    accept(&mut download_of("b", &tokens, 0), 0, 100);
+    let mut again = download_of("a", &tokens, 0);
+    assert_eq!(refuse(&mut again, NotEntitled).0, "first.for.b");
+    assert_eq!(again.for_hello(at(0)), "second.for.a");
+}
+
+/// Gives a token for these titles, which differs from every one before it.
+fn give(tokens: &Tokens, titles: &[&str]) -> String {
+    let serial = tokens.held().last().map_or(0, |newest| newest.number + 1);
+    let text = jwt(&format!(r#"{{"jti":{serial},"titles":{titles:?}}}"#));
+    tokens.renew(&text);
+    text
+}
+
+/// Tokens that have served the title `game`, and the one that did.
+fn with_game_served() -> (Tokens, String) {
+    let tokens = Tokens::default();
+    give(&tokens, &["game"]);
+    let first = accept(&mut download_of("game", &tokens, 0), 0, 100);
+    (tokens, first)
+}
+
+fn games_second_choice(tokens: &Tokens) -> String {
+    let mut download = download_of("game", tokens, 0);
+    refuse(&mut download, NotEntitled);
+    download.for_hello(at(0))
+}
+
+#[test]
+fn a_titles_token_or_its_renewal_comes_second_after_any_number_for_other_titles() {
+    for is_renewed in [false, true] {
+        let (tokens, first) = with_game_served();
+        let own = if is_renewed { give(&tokens, &["game"]) } else { first };
+        (0..20).for_each(|number| _ = give(&tokens, &[&format!("other{number}")]));
+        assert_eq!(games_second_choice(&tokens), own);
+        assert_eq!(tokens.held().len(), KEPT + usize::from(is_renewed));
+    }
+}
+
+#[test]
+fn a_renewal_that_one_title_has_used_stays_for_its_other_title() {
+    let (tokens, _) = with_game_served();
+    let renewal = give(&tokens, &["game", "patch"]);
+    accept(&mut download_of("patch", &tokens, 0), 0, 100);
+    give(&tokens, &["other"]);
+    accept(&mut download_of("other", &tokens, 0), 0, 100);
+    assert_eq!(games_second_choice(&tokens), renewal);
+}
+
+#[test]
+fn a_renewal_that_lists_no_titles_is_still_pushed_out_by_tokens_for_others() {
+    let (tokens, first) = with_game_served();
+    tokens.renew(&jwt("{}"));
+    give(&tokens, &["other"]);
+    assert_eq!(games_second_choice(&tokens), jwt("{}"));
+    (0..KEPT).for_each(|_| _ = give(&tokens, &["other"]));
+    assert_eq!(games_second_choice(&tokens), first);
+}
+
+#[test]
+fn an_early_renewal_is_shown_again_before_the_old_token_ends_with_no_second_warning() {
+    let mut token = renewed(&["old"]);
+    accept(&mut token, 0, 60);
+    assert!(warns(&mut token, 0));
+    token.tokens.renew("early");
+    assert_eq!(refuse(&mut token, TokenNotYetValid), ("early".into(), AT_ONCE));
+    assert_eq!(accept(&mut token, 1, 59), "old");
+    assert!(!warns(&mut token, 1));
+    assert_eq!((1..60).find(|second| token.has_untried(at(*second))), Some(30));
+}
+
+#[test]
+fn a_warning_comes_a_minute_ahead_with_no_edge_and_short_tokens_cannot_spin() {
+    for (life, expected) in [(100, &[40, 80][..]), (60, &[0, 15, 30, 45, 60, 75, 90])] {
+        let mut token = renewed(&["first"]);
+        accept(&mut token, 0, life);
+        let renews = |second: &u64| {
+            let is_warned = warns(&mut token, *second);
+            if is_warned {
+                token.tokens.renew(&second.to_string());
+                accept(&mut token, *second, life);
+            }
+            is_warned
+        };
+        assert_eq!(Vec::from_iter((0..100).filter(renews)), expected);
+    }
+}
+
+#[test]
+fn tokens_that_no_edge_has_judged_are_warned_of_by_their_own_word() {
+    for is_first_accepted in [false, true] {
+        let guess_life: GuessLife = |_| Some(Duration::from_secs(99));
+        let mut token = Token { guess_life, ..Token::new("first") };
+        is_first_accepted.then(|| accept(&mut token, 0, 99));
+        let renews = |second: &u64| {
+            warns(&mut token, *second).then(|| token.tokens.renew(&second.to_string())).is_some()
+        };
+        let warned = Vec::from_iter((0..1000).filter(renews));
+        assert_eq!(warned, Vec::from_iter((39..1000).step_by(40)));
+    }
+}
+
+#[test]
+fn a_wrong_clock_warns_of_no_token_that_an_edge_has_judged() {
+    let mut token = Token { guess_life: |_| Some(Duration::from_secs(9)), ..Token::new("good") };
+    assert!(!warns(&mut token, 0));
+    accept(&mut token, 1, 3600);
+    assert!((1..100).all(|second| !warns(&mut token, second)));
+}
+
+#[test]
+fn a_token_that_is_first_judged_as_expired_is_warned_of_and_cannot_spin() {
+    let mut token = Token::new("first");
+    let renews = |second: &u64| {
+        refuse(&mut token, TokenExpired);
+        warns(&mut token, *second).then(|| token.tokens.renew(&second.to_string())).is_some()
+    };
+    assert_eq!(Vec::from_iter((0..40).filter(renews)), [0, 15, 30]);
+}
