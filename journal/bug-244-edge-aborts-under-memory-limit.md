@@ -14,3 +14,10 @@ as it did for `get` in bug 91, and nothing checked the limit.
 **What is left.** A crowd's memory comes on top, and only `max_connections` bounds that. A control group's limit is not read.
 
 **Tests.** `an_edge_under_a_limit_on_memory_precodes_or_does_not_start`. It was not run without the fix, but the same steps were, by hand.
+
+## Two more ways
+
+The tester of this fix found both.
+
+- An edge with `threads = 12` on one core passed the check, and aborted at its first `publish`. The check now counts cores or threads, whichever are more. The tester's script failed before and passes now, and the test above has that case.
+- 48 titles that are published at once abort an edge at its least limit, and the same titles in turn do not. The limit probably allows nothing for uploads, but that was not traced, and no fix was tried. It is a known issue.

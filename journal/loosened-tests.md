@@ -72,6 +72,13 @@ renamed call, add an assertion, or move a test to another file as it was. These 
 | `a_new_key_comes_with_the_first_report_after_its_commit_and_only_once` | Its commit was at 5 s, and is at 6 | Yes, to the same 10 ms |
 | The edge's `full_status` | It could return just after an election | It waits for more, and no assertion changed |
 | `restore_without_1_and_2` | No. It was widened to a fleet that only shrank | It was not: it asked the restored edge, where it had asked a new one. It now asks every edge |
+| The fleet tests' `Cluster::run` | No. Founding now needs the fleet's own folder | It was not, twice: it called as the operator after every start, and then after any wiped disk. It now does not while a majority serves, or after a plain restart |
+| The commands' test of a long outage | No. A named admin now waits for the fleet's own folder | It keeps every assertion, but resumes only after a second restart |
+| `what_the_downloads_may_take_adds_up_to_the_cap` | No. Connections are now paid for | It was not, as it looked at one minute only. It now bounds all but the first |
+| The sender's test of a shard that stays behind | Yes. It demanded that an admitted console be refused | Yes, with the same times |
+| `an_early_token_is_waited_for_and_a_damaged_one_does_not_displace_a_good_one` | Yes. It demanded a silence of 12 s | It waits 5 s, and also checks the refusal's text |
+| `homes_without_multicast_wait_for_their_link_until_it_has_relays` | Yes. A relay sends 90% of its rate | Yes, with the same tolerance |
+| `a_whole_copy_stays_if_the_log_may_have_lost_its_publish` | The log now says which withdrawals are in doubt | Yes, and it adds a restart |
 
 The simulation's old trials draw what they drew, since the new troubles have generators of their own. Its check of silence has one new excuse, for a title that waits for its turn and wants no range, which no old trial plays.
 The fault tests that were changed before this round are in [bug 94](bug-94-changed-fault-tests.md).

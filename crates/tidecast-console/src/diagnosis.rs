@@ -13,8 +13,8 @@ use crate::{Event, NoMulticast, Wait};
 
 /// Longer than a slow gateway takes to join, or a standby to take over.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// Multicast comes back later than unicast after a cut, so unicast must have worked for this long.
-const UNICAST_LEAD: Duration = Duration::from_millis(2500);
+/// Multicast comes back later than unicast after a cut, so unicast must have worked for as long as a join may take.
+const UNICAST_LEAD: Duration = PATIENCE;
 /// More multicast than a home's own chatter, and more unicast than could all be in small packets.
 const EVIDENCE_BYTES: u64 = 30_000;
 /// Sends that have all failed for this long are why no edge answers. It is time to try both families.

@@ -410,9 +410,11 @@ mod tests {
                 Claim { is_ready: true, is_waiting_for_sink: true, line_use, ..Claim::default() };
             let caps =
                 |now| places.iter().map(|it| it.exchange(now, claim).cap_bps.unwrap()).sum::<u64>();
-            // By then their connections are paid for.
             let minutes = (0..200).map(|minute| caps(now + Duration::from_secs(60 * minute)));
-            assert_eq!(Vec::from_iter(minutes)[199] - lent_bps, cap_bps);
+            let sums = Vec::from_iter(minutes);
+            assert!(sums[1..].iter().all(|sum| *sum <= cap_bps + lent_bps), "{sums:?}");
+            // By then their connections are paid for.
+            assert_eq!(sums[199] - lent_bps, cap_bps);
         }
     }
 

@@ -27,7 +27,7 @@ impl Edge {
     pub fn run(self) -> Result<()> {
         let mut config = EdgeConfig::load(&self.config)?;
         config.witness_file = self.witness.unwrap_or(config.witness_file);
-        crate::memory::fit_edge()?;
+        crate::memory::fit_edge(config.threads)?;
         let _log = self.log.start_queued()?;
         Ok(tidecast_edge::run(config, &FabricSockets, || {
             if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {

@@ -21,9 +21,12 @@ pub fn fit_download() -> Result<bool> {
     Ok(fit("a download", LEAST)? >= FOR_CHANNELS)
 }
 
-pub fn fit_edge() -> Result<()> {
-    let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
-    fit("an edge with these cores", FOR_EDGE.0 + cores * FOR_EDGE.1).map(drop)
+/// Each of its serving `threads` counts as a core.
+pub fn fit_edge(threads: Option<usize>) -> Result<()> {
+    let cores = thread::available_parallelism().map_or(1, |cores| cores.get());
+    let cores = cores.max(threads.unwrap_or(0)) as u64;
+    fit("an edge with these cores", cores.saturating_mul(FOR_EDGE.1).saturating_add(FOR_EDGE.0))
+        .map(drop)
 }
 
 /// Returns the limit, unless that is under the `least` that this `user` needs.

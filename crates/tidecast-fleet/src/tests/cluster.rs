@@ -81,14 +81,16 @@ impl Cluster {
         }
     }
 
-    /// Starts edges. Unless that is a plain restart, it then calls them with the fleet's own folder.
+    /// Starts edges. Unless that is a plain restart, or a majority is serving, it then calls them with the fleet's own folder.
     pub async fn run(&mut self, edges: impl IntoIterator<Item = u16>) {
         let edges = Vec::from_iter(edges);
         let is_plain =
             |edge: &u16| self.left.get(edge).is_some_and(|it| *it == self.machine(*edge));
         let is_restart = edges.iter().all(is_plain);
+        let serving = self.running.values().filter(|(fleet, _)| fleet.status().epoch.is_some());
+        let has_majority = 2 * serving.count() > self.configs.len();
         self.run_unattended(edges).await;
-        if !is_restart {
+        if !is_restart && !has_majority {
             self.call_as_owner();
         }
     }

@@ -101,6 +101,8 @@ fn an_edge_under_a_limit_on_memory_precodes_or_does_not_start() {
         let _edge = start("--as=302000000");
         work.wait_until_serving(0);
         work.publish("patch", 96_000_000);
+        work.tool("sed", &["-i", "1i threads = 12", "fleet/edge-0/edge.toml"]);
+        start("--as=302000000").wait_to_print("needs 640.00 MiB");
     });
 }
 
