@@ -231,6 +231,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [85](bug-85-lab-blames-the-product.md) | The lab blamed the product for a starved host |
 | [86](bug-86-late-lockouts.md) | Lockouts of over 25 s, and packets under an old key |
 | [87](bug-87-full-edge-drops-members.md) | An edge that its members filled stayed full, and dropped them |
+| [88](bug-88-silences-and-sweeps.md) | The remaining silences, and 20,000 fresh seeds |
 | [89](bug-89-trickle-of-multicast.md) | A trickle of multicast kept a console from unicast |
 | [90](bug-90-hostile-seeds.md) | Hostile members seemed to slow an honest console up to four times |
 | [91](bug-91-get-aborts.md) | `get` aborted under a limit on memory, and when standard error was full |
@@ -301,15 +302,28 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [246](bug-246-rows-go-though-sink-did-not-finish.md) | Rows went though the sink had not finished |
 | [247](bug-247-working-files-permissions.md) | The working files had the wrong permissions, in three ways |
 | [248](bug-248-own-storage-fills-its-disk.md) | An application's storage filled a disk that its title fitted, in two ways |
+| [249](bug-249-dropped-relay-still-named.md) | A relay was named just after the map had dropped it |
+| [250](bug-250-empty-files-of-a-killed-wait.md) | The empty files of a killed wait kept their private mode |
+| [251](bug-251-storage-that-reserves-its-room.md) | Temporary rows went, or stayed, wrongly for a storage that reserves its room |
+| [252](bug-252-rows-go-before-a-retried-finish.md) | Rows went before a retried `finish` |
+| [253](bug-253-public-acl-outside-the-group.md) | A public file with an ACL was refused to a user outside its group |
 | [260](bug-260-queue-counted-probes.md) | A console that queued timed its haste by counting probes |
 | [261](bug-261-small-mtu.md) | A home with an MTU of 1,280 got nothing |
 | [262](bug-262-tunnels-to-frozen-edges.md) | A console tried tunnels to frozen edges before the one that had answered |
 | [263](bug-263-rejected-edge-never-tried-again.md) | An edge whose certificate was once refused was never tried again |
 | [264](bug-264-ranges-wait-for-the-first-climb.md) | Wanted ranges waited for the first climb to end |
 | [265](bug-265-edge-dies-before-it-answers-a-check.md) | A waiting console missed an edge that died before it answered |
+| [266](bug-266-ranges-wait-at-a-stale-edge.md) | A member's wanted ranges waited at an edge that was cut off |
+| [267](bug-267-one-downloads-cap-slows-the-others.md) | One download's own cap slows the others |
 | [280](bug-280-slice-waited-twice.md) | A cache's second client heard nothing for 10 s |
 | [281](bug-281-dead-edge-cut-stored-titles.md) | One dead edge made a busy gateway cut its responses |
 | [282](bug-282-next-titles-token.md) | The next title's token cut a gateway's response |
 | [283](bug-283-full-fleet-got-504.md) | A gateway called a full fleet unreachable |
 | [284](bug-284-old-tokens-hid-403.md) | Old tokens turned a gateway's 403 into "too many titles" |
 | [285](bug-285-ban-missed-queued-chunks.md) | A ban missed what a gateway had queued for a slow client |
+| [286](bug-286-tokens-were-matched-to-titles-by-trial.md) | A gateway found each title's token by trial |
+| [287](bug-287-slice-beside-another-title-gets-503.md) | A slice gets 503 while another title downloads |
+| [300](bug-300-late-relay-idles-its-port.md) | A relay that ran late left its port idle, and the plan was five times too low |
+| [301](bug-301-crowd-starves-relays-consoles.md) | A crowd that dialled a busy relay starved its consoles |
+| [302](bug-302-late-console-keeps-dead-relay.md) | A console that was always late never left a dead relay |
+| [303](bug-303-slow-line-keeps-changing-source.md) | A console on a very slow line keeps changing source |
