@@ -56,3 +56,23 @@ No run broke a promise or left a console unfinished. All exited 0 but one `implo
 
 `rotation`'s longest lockout went from between 22.8 and 23.6 s to between 22.4 and 22.7 s. In two of the three runs of 1512ec6 the hypervisor withheld about 120 CPU seconds, and at most 41 in any other run.
 Those two hold its longest silences in `failover` and `rotation`.
+
+## What the later fixes cost
+
+492cd5f and 256e5ec were run in turn on one machine of 32 cores, from seed 7101. The three seeds of `changing-morning` ran side by side on 10 cores each. The other three scenarios ran side by side, on two seeds. Every run exited 0.
+
+| Scenario | Commit | Median stretch | p99 | Longest silence | Peak packets a second upstream |
+|---|---|---|---|---|---|
+| `changing-morning` | 492cd5f | 1.087 to 1.088 | 1.146 to 1.164 | 2.2 to 2.6 s | 411 to 568 |
+| | 256e5ec | 1.087 to 1.088 | 1.146 to 1.157 | 2.1 to 2.6 s | 393 to 515 |
+| `outage-recovery` | 492cd5f | 1.239 | 1.293, 1.298 | 4.3, 4.7 s | 4,470, 5,097 |
+| | 256e5ec | 1.260, 1.267 | 1.311, 1.328 | 4.9, 5.0 s | 4,460, 4,639 |
+| `choked-edges` | 492cd5f | 1.122 | 1.154 | 1.9 s | 3,003, 3,280 |
+| | 256e5ec | 1.122 | 1.155, 1.156 | 1.9, 5.4 s | 2,460, 2,642 |
+| `relay-morning` | 492cd5f | 1.084, 1.085 | 1.104, 1.109 | 1.7, 1.8 s | 258, 277 |
+| | 256e5ec | 1.084 | 1.103, 1.108 | 1.7, 2.4 s | 265, 271 |
+
+Unicast in `outage-recovery` rose from 0.14% of all bytes to 0.16 and 0.25%.
+
+Retries and overload changed again after that, so 539ea72 had one run of three scenarios, on seed 7104, in the `dev` profile beside a build. All exited 0 with every console complete.
+`outage-recovery` had stretches of 1.266 and 1.326 and 4.9 s of silence, `choked-edges` 1.122, 1.156 and 5.8 s, and `overload` 1.76, 3.36 and 4.9 s.
