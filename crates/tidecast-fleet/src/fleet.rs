@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use crate::error::Error;
 use crate::log::command::{Command, Edit, HoldReason, Position, Revocation, Stamp};
 use crate::log::fact::{Advice, Place, Standing, Subject};
+use crate::log::records::{Records, Showing};
 use crate::log::state::State;
 use crate::node::Node;
 use crate::protocol::Change;
@@ -122,7 +123,7 @@ impl Fleet {
     /// If an edge has missed it, this waits until that edge has stopped answering consoles.
     pub async fn edit(&self, stamp: impl Into<Stamp>, edit: Edit) -> Result<(), Error> {
         // A restore is many edits, and the marks that follow them wait for all.
-        let waits = !matches!(edit, Edit::Restore(_) | Edit::Show { .. });
+        let waits = !matches!(edit, Edit::Restore(_) | Edit::Show(_));
         let position = self.command(Command::Stamped(vec![(stamp.into(), edit)])).await?;
         if waits {
             sleep(currency::time_to_stop(position)).await;
@@ -231,14 +232,10 @@ impl Fleet {
         Ok(self.current().await?.hold())
     }
 
-    /// Tells a held fleet whose records it has been given, and returns the admins whose records it still lacks.
-    pub async fn show(
-        &self,
-        shown: Vec<String>,
-        admins: Vec<String>,
-    ) -> Result<Vec<String>, Error> {
-        self.edit(Stamp::default(), Edit::Show { shown, admins }).await?;
-        Ok(self.current().await?.unshown())
+    /// Tells a held fleet whose records it has been given, and returns all that it has been told.
+    pub async fn show(&self, showing: Showing) -> Result<Records, Error> {
+        self.edit(Stamp::default(), Edit::Show(showing)).await?;
+        Ok(Records::clone(&self.current().await?.records))
     }
 
     /// The edges that the log has, by every change that was confirmed before the call.

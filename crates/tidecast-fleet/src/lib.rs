@@ -32,6 +32,7 @@ pub use fleet::Fleet;
 pub use limits::MAX_REVOKED;
 pub use log::command::{Edit, HoldReason, Position, Revocation, Seen, Stamp};
 pub use log::fact::{Advice, Ban, Fact, Lift, Lifted, Place, Standing, Subject, UNMARKED};
+pub use log::records::{Records, Showing};
 pub use status::FleetStatus;
 pub use tasks::membership::Members;
 pub use transport::admin::{AdminConnection, admin_connect};

@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tidecast_edge::admin::{
-    self, Advice, Client, Fact, HoldReason, Lift, MAX_ADVICE, Subject, TitleStatus,
+    self, Advice, Client, Fact, Lift, MAX_ADVICE, Showing, Subject, TitleStatus,
 };
 use tidecast_trust::{Certificate, FleetDir, Peer, Role};
 use tidecast_wire::ids::EdgeId;
@@ -27,13 +27,16 @@ pub struct Restore {
     /// Also take the record in this other admin's folder, as for one whose certificate is revoked
     #[arg(long = "record", value_name = "DIR")]
     records: Vec<PathBuf>,
-    /// Then let the fleet serve consoles. Every change that is in no record is given up
+    /// Let the fleet serve consoles once every admin's folder has been shown. Every change that is in no record is given up
     #[arg(long)]
     resume: bool,
     /// Resume though this admin's folder has not been shown, as in admin-ana. Its lost bans are given up
     #[arg(long, value_name = "ADMIN", requires = "resume")]
     without: Vec<String>,
 }
+
+/// If the fleet is to resume, the admins whose records are given up.
+type ResumeWithout = Option<Vec<String>>;
 
 impl Restore {
     pub fn run(self) -> Result<()> {
@@ -62,13 +65,15 @@ impl Restore {
         // What follows undoes nothing that another admin's restore brings back meanwhile, nor its hold.
         let client = client.stamped(client.seen()?.into());
         let hold = client.hold()?;
-        let unshown = if hold.is_some() { show(&folders, &client)? } else { Vec::new() };
-        // After a long outage, only the operator knows whether any disk was touched.
-        let is_awaited = |folder: &String| {
-            let is_given_up = self.without.iter().any(|it| folder.split(' ').next() == Some(it));
-            hold != Some(HoldReason::LongOutage) && !is_given_up
+        let asked = self.resume.then_some(self.without);
+        let (unshown, resume_without) = match hold {
+            Some(_) => show(&folders, asked, &client)?,
+            None => (Vec::new(), asked),
         };
-        let resumes = self.resume && !unshown.iter().any(is_awaited);
+        let awaited = Vec::from_iter(
+            unshown.iter().map(String::as_str).filter(|it| !gives_up(&resume_without, it)),
+        );
+        let resumes = resume_without.is_some() && awaited.is_empty();
         let wording = Wording {
             now: seconds(client.time_of_day()?.earliest),
             may_be_reversed: !resumes && !unshown.is_empty(),
@@ -96,11 +101,16 @@ impl Restore {
             }
             return Ok(say!("The fleet serves consoles")?);
         }
-        ensure!(
-            !self.resume,
-            "the fleet stays held, as it has not been shown the record of {unshown}, which may have \
-             lost bans. Run `tidecast restore` with each such folder. If one is gone, name its admin with --without"
-        );
+        if resume_without.is_some() {
+            let waits = format!(
+                "stays held until it has been shown the record of {}, which may have lost bans. Run \
+                 `tidecast restore` with each such folder, and the last will resume the fleet unless one has \
+                 a lost change. To give up a folder's lost bans, add --without and its admin to --resume",
+                awaited.join(" and ")
+            );
+            ensure!(!self.resume, "the fleet {waits}");
+            return Ok(say!("The fleet {waits}")?);
+        }
         if !unshown.is_empty() {
             say!(
                 "The fleet has not been shown the record of {unshown}. Run this with each such folder."
@@ -292,8 +302,13 @@ fn missing_edges(folder: &FleetDir, client: &Client) -> Result<Vec<String>> {
     Ok(missing.map(line).collect())
 }
 
-/// Tells a held fleet that it has these folders' records, and returns the admins whose records it lacks.
-fn show(folders: &[FleetDir], client: &Client) -> Result<Vec<String>> {
+/// Tells a held fleet that it has these folders' records. Returns the folders that it lacks, and the resume
+/// that waits for them, which may be another command's.
+fn show(
+    folders: &[FleetDir],
+    resume_without: ResumeWithout,
+    client: &Client,
+) -> Result<(Vec<String>, ResumeWithout)> {
     let name = |it: Certificate| match is_named_admin(&it) {
         true => format!("{} (certificate {})", it.holder, it.serial),
         false => it.holder,
@@ -304,5 +319,15 @@ fn show(folders: &[FleetDir], client: &Client) -> Result<Vec<String>> {
         shown.extend(folder.admin_certificate().map(name));
         admins.extend(Admins::of(folder)?.folders.into_iter().map(name));
     }
-    Ok(client.show(shown, admins)?)
+    let records = client.show(Showing { shown, admins, resume_without })?;
+    let (mut unshown, owner) =
+        (Vec::from_iter(records.unshown().map(String::from)), Role::Admin.name());
+    if unshown.contains(&owner) && gives_up(&records.resume_without, &owner) {
+        unshown.push("others (any admin whom only the fleet's own folder lists)".into());
+    }
+    Ok((unshown, records.resume_without))
+}
+
+fn gives_up(resume_without: &ResumeWithout, folder: &str) -> bool {
+    resume_without.iter().flatten().any(|admin| folder.split(' ').next() == Some(admin))
 }

@@ -18,7 +18,7 @@ use tidecast_wire::catalogue::Provider;
 
 use crate::children::{Children, this_program};
 use crate::interrupt::Interrupt;
-use crate::record::Record;
+use crate::record::{Admins, Record};
 use crate::{note, say};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -79,8 +79,9 @@ impl Up {
             }
             sleep(TICK);
         }
-        // The folder has both the disks and the record, so the record can speak for a long outage.
-        let has_lost_nothing = Record::of(&self.dir).hold_if_lost(&client)?.is_empty();
+        // The folder has both the disks and the record, so a lone admin's record can speak for a long outage.
+        let has_lost_nothing = Record::of(&self.dir).hold_if_lost(&client)?.is_empty()
+            && Admins::of(&fleet)?.folders.is_empty();
         if has_lost_nothing && client.status().hold == Some(HoldReason::LongOutage) {
             client.resume()?;
         }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use futures_util::future::select_ok;
 use serde::de::DeserializeOwned;
 use tidecast_fleet::{
-    Advice, Fact, HoldReason, Members, Place, Position, Revocation, Stamp, Standing, Subject,
+    Advice, Fact, HoldReason, Members, Place, Position, Records, Revocation, Showing, Stamp,
+    Standing, Subject,
 };
 use tidecast_trust::{FleetDir, KeyAndCertificate, Peer};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
@@ -20,7 +21,7 @@ use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
 use super::maintenance::Locks;
 use super::protocol::{
     Detail, Done, Failure, Held, Lockout, LogEnd, Network, Report, Request, Revocations, Standings,
-    Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked, Unshown, Whole,
+    Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked, Whole,
 };
 use super::{
     Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, certificates,
@@ -149,10 +150,9 @@ impl Client {
         self.ask(Request::WholeSince { place }).map(|Whole { until }| until)
     }
 
-    /// Tells a held fleet whose records it has been given, and which `admins` their folders know of.
-    /// Returns those whose records it still lacks.
-    pub fn show(&self, shown: Vec<String>, admins: Vec<String>) -> Result<Vec<String>, Error> {
-        self.ask(Request::Show { shown, admins }).map(|Unshown { admins }| admins)
+    /// Tells a held fleet whose records it has been given, and returns all that it has been told.
+    pub fn show(&self, showing: Showing) -> Result<Records, Error> {
+        self.ask(Request::Show { showing })
     }
 
     /// What restores have left to the operator, up to [`MAX_ADVICE`](super::MAX_ADVICE) things.

@@ -23,8 +23,8 @@ pub use report::{EdgeReport, Health, TitleStatus};
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
 pub use tidecast_fleet::{
-    Advice, Ban, Fact, HoldReason, Lift, Lifted, MAX_REVOKED, Members, Place, Position, Revocation,
-    Seen, Stamp, Standing, Subject, UNMARKED,
+    Advice, Ban, Fact, HoldReason, Lift, Lifted, MAX_REVOKED, Members, Place, Position, Records,
+    Revocation, Seen, Showing, Stamp, Standing, Subject, UNMARKED,
 };
 pub use tidecast_sender::links::{LinkStatus, RelayStatus};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};

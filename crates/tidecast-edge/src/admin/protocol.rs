@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{
-    Advice, Fact, HoldReason, Place, Position, Revocation, Stamp, Standing, Subject,
+    Advice, Fact, HoldReason, Place, Position, Revocation, Showing, Stamp, Standing, Subject,
 };
 use tidecast_trust::{KeyAndCertificate, Peer, Roster};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
@@ -78,8 +78,8 @@ pub(super) enum Request {
     Restore { stamp: Stamp, facts: Vec<Fact> },
     /// [`Whole`].
     WholeSince { place: Place },
-    /// [`Unshown`].
-    Show { shown: Vec<String>, admins: Vec<String> },
+    /// [`Records`](super::Records).
+    Show { showing: Showing },
     /// [`ToDo`].
     ToDo {},
     /// [`TimeOfDay`], by the edges' clocks.
@@ -281,11 +281,6 @@ pub(super) struct Held {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Whole {
     pub until: Option<u64>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Unshown {
-    pub admins: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

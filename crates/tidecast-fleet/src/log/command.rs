@@ -20,6 +20,7 @@ use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use super::fact::Fact;
+use super::records::Showing;
 use crate::clock::Era;
 use crate::codec::{self, Malformed};
 use crate::error::Rejection;
@@ -113,12 +114,7 @@ pub enum Edit {
     /// Takes back what a record says of changes that the log has lost. No other edit overtakes it.
     Restore(Vec<Fact>),
     /// Tells a held fleet whose records it has been given.
-    Show {
-        /// The names of those admins' folders.
-        shown: Vec<String>,
-        /// The other folders that those know of.
-        admins: Vec<String>,
-    },
+    Show(Showing),
     /// Lets a fleet that is held serve consoles.
     Resume,
 }

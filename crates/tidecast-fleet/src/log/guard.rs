@@ -37,7 +37,7 @@ fn subjects(edit: &Edit) -> Vec<String> {
         Edit::AddTokenKeys(keys) => keys.iter().map(|key| token_key(key.id())).collect(),
         Edit::RemoveTokenKey(key) => vec![token_key(*key)],
         Edit::SetNetwork(_) => vec![Subject::Network(None).to_string()],
-        Edit::Restore(_) | Edit::Show { .. } => Vec::new(),
+        Edit::Restore(_) | Edit::Show(_) => Vec::new(),
         Edit::Resume => vec![HOLD.into()],
     }
 }

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use tidecast_trust::Role;
 use tidecast_wire::receipt::{Receipt, ReceiptKey};
 
 use super::command::HoldReason;
 use super::guard;
+use super::records::Showing;
 use super::state::State;
 
 impl State {
@@ -21,6 +21,8 @@ impl State {
         }
         self.hold_reason = self.hold().map_or(reason, |earlier| earlier.max(reason));
         self.edit().held = true;
+        // Whoever asked to resume did not know of this.
+        Arc::make_mut(&mut self.records).resume_without = None;
         self.guard.note(guard::HOLD.into(), index);
         self.history.note_hold(index);
     }
@@ -48,23 +50,10 @@ impl State {
             .then_some(series)
     }
 
-    pub(super) fn note_shown(&mut self, shown: Vec<String>, admins: Vec<String>) {
+    pub(super) fn note_shown(&mut self, showing: Showing) {
         if self.catalogue.held {
-            let records = Arc::make_mut(&mut self.records);
-            // The fleet's own folder has the whole list, which a renewal changes.
-            let owner = Role::Admin.name();
-            records.retain(|_, is_shown| *is_shown || !shown.contains(&owner));
-            admins
-                .into_iter()
-                .chain([owner])
-                .for_each(|admin| _ = records.entry(admin).or_default());
-            records.extend(shown.into_iter().map(|admin| (admin, true)));
+            Arc::make_mut(&mut self.records).note(showing);
         }
-    }
-
-    /// The admins whose records have not been shown in this hold.
-    pub fn unshown(&self) -> Vec<String> {
-        self.records.iter().filter(|(_, shown)| !**shown).map(|(admin, _)| admin.clone()).collect()
     }
 
     /// The operator gives up whatever is still lost, so no receipt from before may hold the fleet again.

@@ -13,6 +13,7 @@ pub mod history;
 mod hold;
 mod ledger;
 pub mod machine;
+pub mod records;
 mod restore;
 mod rows;
 pub mod snapshot;

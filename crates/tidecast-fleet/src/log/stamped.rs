@@ -259,6 +259,6 @@ fn effects(edit: &Edit) -> Vec<Effect> {
         }
         Edit::RemoveTokenKey(key) => vec![ban(Subject::TokenKey(*key))],
         Edit::SetNetwork(_) => vec![lift(Subject::Network(None))],
-        Edit::Reserve(..) | Edit::Restore(_) | Edit::Show { .. } | Edit::Resume => Vec::new(),
+        Edit::Reserve(..) | Edit::Restore(_) | Edit::Show(_) | Edit::Resume => Vec::new(),
     }
 }

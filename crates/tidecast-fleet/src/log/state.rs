@@ -16,6 +16,7 @@ use super::fact::{Place, Subject};
 use super::guard::Guard;
 use super::history::History;
 use super::ledger::{Account, Ledger};
+use super::records::Records;
 use super::types::{Entry, LogId, Membership, Types};
 use crate::clock::Era;
 use crate::codec::Malformed;
@@ -49,9 +50,8 @@ pub struct State {
     pub(super) receipt_series: u64,
     #[serde(default, skip_serializing_if = "is_unused")]
     pub history: History,
-    /// The admins that are known in this hold, and whether each one's record has been shown.
     #[serde(default, skip_serializing_if = "is_unused")]
-    pub(super) records: Arc<BTreeMap<String, bool>>,
+    pub records: Arc<Records>,
     #[serde(default)]
     pub guard: Guard,
     /// The object and release time of each title that a restore has lost, until it is published again.
@@ -162,7 +162,7 @@ impl State {
             Edit::AddTokenKeys(keys) => self.add_token_keys(keys)?,
             Edit::RemoveTokenKey(key) => self.remove_token_key(key)?,
             Edit::Restore(facts) => self.restore(facts, self.position().index + 1)?,
-            Edit::Show { shown, admins } => self.note_shown(shown, admins),
+            Edit::Show(showing) => self.note_shown(showing),
             Edit::Resume => self.resume_as_0_3(),
         }
         Ok(())

@@ -167,7 +167,6 @@ fn one_restored_disk_needs_no_operator_and_a_fleet_founded_again_waits_for_every
 fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_itself() {
     let (work, mut up) = Workdir::with_fleet();
     work.publish("patch", 1000);
-    work.run("certificate issue-admin --fleet fleet ana --dir ana");
     assert!(up.stop(Signal::INT).success());
     let configs = [0, 1, 2].map(|edge| format!("fleet/edge-{edge}/edge.toml"));
     for config in &configs {
@@ -176,6 +175,7 @@ fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_
     let up = work.start_fleet();
     work.run("get --fleet fleet patch -o copy");
 
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
     kill_edges(&up);
     let start = || configs.each_ref().map(|config| work.start(&format!("edge --config {config}")));
     let mut edges = start();
@@ -198,7 +198,8 @@ fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_
     wait_for("a leader", || work.start("list --fleet ana").end().success());
     work.refuse("restore --fleet ana --resume", "can't tell whether admin-ana has been revoked");
     (0..3).for_each(|edge| assert_eq!(work.health(edge), "restored"));
-    work.run("restore --fleet ana --resume");
+    work.refuse("restore --fleet ana --resume", "the record of admin,");
+    work.run("restore --fleet fleet");
     work.run("get --fleet fleet patch -o another");
 }
 

@@ -176,7 +176,9 @@ fn spawn_edges(work: &Workdir) -> [Running; 3] {
 fn restore_edges(work: &Workdir) -> [Running; 3] {
     let edges = spawn_edges(work);
     wait_for("the fleet to be held", || work.status()["hold"] == "long_outage");
-    let redone = work.run("restore --fleet fleet --resume");
+    let admins = ["ana", "ben"].into_iter().filter(|admin| work.path(admin).exists());
+    let records = String::from_iter(admins.map(|admin| format!(" --record {admin}")));
+    let redone = work.run(&format!("restore --fleet fleet --resume{records}"));
     assert!(!redone.contains("again"), "the log lacked a change: {redone}");
     (0..3).for_each(|edge| work.wait_until_serving(edge));
     edges

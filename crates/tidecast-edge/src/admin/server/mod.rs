@@ -20,8 +20,7 @@ use tokio::time::timeout;
 
 use super::protocol::{
     Answer, Detail, Done, Failure, Held, Locked, Lockout, LogEnd, Network, Report, Request,
-    Revocations, Standings, Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked, Unshown,
-    Whole,
+    Revocations, Standings, Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked, Whole,
 };
 use super::{EdgeReport, MAX_ADVICE, TitleStatus, VERSION};
 use crate::Stats;
@@ -236,9 +235,8 @@ impl Server {
                 let until = agreed(fleet.whole_until(place).boxed()).await;
                 reply(send, until.map(|until| Whole { until })).await
             }
-            Request::Show { shown, admins } => {
-                let admins = agreed(fleet.show(shown, admins).boxed()).await;
-                reply(send, admins.map(|admins| Unshown { admins })).await
+            Request::Show { showing } => {
+                reply(send, agreed(fleet.show(showing).boxed()).await).await
             }
             Request::ToDo {} => {
                 let advice = agreed(fleet.advice(MAX_ADVICE).boxed()).await;

@@ -1,0 +1,45 @@
+//! Whose records a held fleet has been shown, and the resume that waits for the rest.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidecast_trust::Role;
+
+/// What one `restore` tells a held fleet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Showing {
+    /// The admins' folders whose records it has given the fleet.
+    pub shown: Vec<String>,
+    /// The other folders that those know of.
+    pub admins: Vec<String>,
+    /// If it asks the fleet to resume, the admins whose records it gives up.
+    pub resume_without: Option<Vec<String>>,
+}
+
+/// What a fleet has been told since it was held.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Records {
+    /// The folders that are known, and whether each has been shown.
+    folders: BTreeMap<String, bool>,
+    /// The latest [`Showing::resume_without`], unless a loss has come to light since.
+    pub resume_without: Option<Vec<String>>,
+}
+
+impl Records {
+    pub(super) fn note(&mut self, Showing { shown, admins, resume_without }: Showing) {
+        // The fleet's own folder has the whole list, which a renewal changes.
+        let owner = Role::Admin.name();
+        self.folders.retain(|_, is_shown| *is_shown || !shown.contains(&owner));
+        for admin in admins.into_iter().chain([owner]) {
+            self.folders.entry(admin).or_default();
+        }
+        self.folders.extend(shown.into_iter().map(|admin| (admin, true)));
+        self.resume_without = resume_without.or(self.resume_without.take());
+    }
+
+    /// The folders that have not been shown.
+    pub fn unshown(&self) -> impl Iterator<Item = &str> {
+        self.folders.iter().filter(|(_, is_shown)| !**is_shown).map(|(folder, _)| folder.as_str())
+    }
+}
