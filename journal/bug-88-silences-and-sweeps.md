@@ -19,8 +19,7 @@ The first sweep ran on 1512ec6, from seed 9000000. The second ran from seed 9100
 | `collapse` | 180 | 5 | 1 | A known issue, as below |
 | All | 10,000 | 23 | 19 | |
 
-In seed 9101003, the title's one layer fills the line, and forgeries add half as much again for the whole run. One console was still 15 blocks short at the deadline. The seed passes on 1512ec6, and what changed that was not traced.
-A flood that fills a link is outside the threat model, but since this seed once passed it is a known issue.
+In seed 9101003, the title's one layer fills the line, and forgeries add half as much again for the whole run. One console was still 15 blocks short at the deadline. That was [bug 380](bug-380-breaker-trips-for-ever.md).
 
 The simulation draws release times, lost titles, tunnels and changes of address in `waits`, and large blocks on small shares in `thin`. Every run matches each refusal that has a reason to an edge's message.
 Only `thin` compares bytes kept with bytes sent. No trial draws a small MTU, which is how bug 261 escaped.

@@ -7,7 +7,8 @@
 //! It *trips* when little multicast gets through and the edge does not answer either. A home that
 //! only caps multicast is thus left to rate control. The breaker is then *open*: the console holds
 //! no layer and fetches nothing, until its edge says that no link is jammed. After that it limits
-//! the layers for a while, as slow start does.
+//! the layers for a while, as slow start does. If even the least of them trips it again, and no link
+//! is to blame, it *rests*: the console holds no layer for a while, and uses unicast.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub(crate) struct Breaker {
     is_link_jammed: bool,
     /// How much longer the trip is put down to a link, as the edge has confirmed it.
     blame: Duration,
+    /// How much longer it rests, once it is no longer open.
+    rest: Duration,
     /// Since when the edge has owed an acknowledgement.
     pub unanswered_since: Option<Time>,
 }
@@ -85,12 +88,16 @@ impl Breaker {
     /// may start again, which can have been long on its way.
     pub fn blame_link(&mut self) {
         if let State::Open { limit } | State::Limiting { limit, .. } = self.state {
-            (self.state, self.blame) = (State::Open { limit }, DOUBT);
+            (self.state, self.blame, self.rest) = (State::Open { limit }, DOUBT, Duration::ZERO);
         }
     }
 
     pub fn is_open(&self) -> bool {
         matches!(self.state, State::Open { .. })
+    }
+
+    pub fn is_resting(&self) -> bool {
+        !self.is_open() && !self.rest.is_zero()
     }
 
     /// Whether the edge has confirmed that the fault is a link's, and not the console's own line's.
@@ -110,9 +117,14 @@ impl Breaker {
     /// Every packet up to `until` has been counted, and the console has held layers of this `rate`.
     /// Returns whether to ping the edge, to find out if that still gets through.
     pub fn review(&mut self, until: Time, rate: f64, least: f64) -> bool {
-        let (is_open, interval) = (self.is_open(), &mut self.interval);
+        let (is_resting, is_open, interval) =
+            (self.is_resting(), self.is_open(), &mut self.interval);
         // A console that was asleep has missed packets through no fault of the path's.
         let step = (until - std::mem::replace(&mut interval.until, until)).min(INTERVAL);
+        if is_resting {
+            self.rest = self.rest.saturating_sub(step);
+            return false;
+        }
         interval.length += step;
         interval.due += rate * step.as_secs_f64();
         if is_open
@@ -154,6 +166,9 @@ impl Breaker {
             _ if trips => {
                 tracing::debug!(came, due, has_queue, "the circuit breaker tripped");
                 self.heat = 0.0;
+                if self.limit(least) == least && !self.blames_link() {
+                    self.rest = DOUBT;
+                }
                 State::Open { limit: cut }
             }
             State::Limiting { limit, age }
@@ -254,6 +269,19 @@ mod tests {
             play(&mut breaker, tenths, 0.2, |rate| rate / 2.0);
             assert!(breaker.is_open());
         }
+    }
+
+    #[test]
+    fn it_rests_if_the_least_that_it_can_hold_trips_it_again() {
+        let mut breaker = calm();
+        for is_again in [false, true] {
+            play(&mut breaker, 30, 0.5, |rate| rate.min(4.0));
+            assert!(breaker.is_open());
+            breaker.hear_edge(false);
+            assert_eq!(breaker.is_resting(), is_again);
+        }
+        play(&mut breaker, 150, 0.0, |_| 0.0);
+        assert!(!breaker.is_resting() && breaker.limit(8.0) == 8.0);
     }
 
     #[test]

@@ -380,6 +380,7 @@ impl Transfer {
         let was_by_unicast = self.is_by_unicast;
         // Asking for a channel is no reason to give up the block that is arriving.
         let lacks_channel = index.is_none()
+            || self.breaker.is_resting()
             || now < self.membership.refused_until
             || was_by_unicast && self.membership.granted().is_none();
         if let Some(menu) = self.pass_breaker(now, menu, outbox) {
@@ -460,7 +461,7 @@ impl Transfer {
         if self.breaker.review(heard_until, joined_bps / packet_bits, least / packet_bits) {
             outbox.commands.push_back(Command::Ping);
         }
-        if self.breaker.is_open() {
+        if self.breaker.is_open() || self.breaker.is_resting() {
             if self.breaker.blames_link() {
                 self.rate = RateController::new(now, self.lines.0, packet_bits);
             }

@@ -12,6 +12,11 @@ fn a_console_gets_its_line_back_where_it_once_did_not() {
     assert_eq!(Trial::Recovery.run(2657, false).err(), None);
 }
 
+#[test]
+fn a_console_whose_line_cannot_carry_the_one_layer_finishes_by_unicast() {
+    assert_eq!(Trial::Faults.run(9101003, false).err(), None);
+}
+
 /// Fails once all the seeds of a known issue pass, or if any has another kind of breach.
 fn assert_still_fails(trial: Trial, seeds: &[u64], is_known: fn(&Breach) -> bool) {
     let breaches = Vec::from_iter(seeds.iter().filter_map(|seed| trial.run(*seed, false).err()));
@@ -36,9 +41,4 @@ fn a_link_that_collapses_can_still_break_promise_3_at_60_kbits_or_more() {
 fn hostile_members_can_still_slow_a_short_download_by_a_third() {
     let seeds = [9000200, 9000222];
     assert_still_fails(Trial::Hostile, &seeds, |it| matches!(it, Breach::HostileCost { .. }));
-}
-
-#[test]
-fn a_lasting_flood_of_forgeries_can_still_make_a_console_miss_the_deadline() {
-    assert_still_fails(Trial::Faults, &[9101003], |it| matches!(it, Breach::Incomplete { .. }));
 }

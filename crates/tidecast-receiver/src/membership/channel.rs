@@ -364,7 +364,7 @@ impl Channel {
             give_key(&mut layer, key.for_layer(&self.plan, index), *epoch, outbox);
         }
         if self.joined().next().is_none() {
-            self.silent_since = now;
+            (self.silent_since, self.proven) = (now, now);
         }
         outbox.push(Output::Join(layer.group, self.sources.joined().to_vec()));
         let sources = self.sources.all().to_vec();
