@@ -16,4 +16,17 @@ The tester of clients found a second form. Five edges froze for 25 s and one wok
 
 They now go round the fleet in 6 s, and are at least 1.2 s apart. So while every edge is frozen, a console sends up to 3.3 times as many TLS hellos. `the_edge_that_wakes_first_of_five_is_found_in_time` had 18.9 s of silence before.
 
-**What is left.** With more than about seven frozen edges, a round takes too long. Going faster would have a whole crowd shake hands with a fleet that is only overloaded. It is a known issue.
+## Among many frozen edges
+
+With more than about seven frozen edges, that round took too long: 29 s with 24. We had feared that going faster would have a whole crowd shake hands with a fleet that is only overloaded.
+
+That fear was misplaced. A hello goes only on a connection that the edge's system has taken. An edge accepts connections no faster than its ration of handshakes, and its system queues only 512 for each thread. So the edge bounds the load, whatever consoles do.
+
+**Fix.** A search's first handshake has 0.7 s to itself, as before. If that gets no answer, the rest follow their connects, which go round the fleet in 4 s. An edge that wakes drops, unread, the connections whose consoles have left.
+
+**Measured.** On the real programs, 16 edges froze and one woke. All 24 consoles had been silent for 10.7 to 16.1 s, and now the longest is 6.8 s.
+
+**Cost.** A console holds up to 30 connections to a frozen fleet of 24. On a line whose round trip is over 0.35 s, it can begin several handshakes that it does not need. Neither cost was measured.
+
+**Tests.** `the_edge_that_wakes_first_of_24_is_found_in_time` and `the_one_edge_of_24_that_does_not_freeze_is_found_in_time_by_newcomers_and_by_the_rest` had 29 and 27 s of silence before.
+`a_client_that_has_left_is_known_before_its_hello_is_read` tests a new function, so it was not seen to fail.

@@ -4,8 +4,11 @@ The tester of clients found it by reading the code.
 
 **Cause.** A download kept its rejection of an edge for ever. If that edge's certificate was renewed, or the edge upgraded, and the others then died, the console waited beside a running edge. Rejections from different hours could also add up to a failure.
 
-**Fix.** Rejections end after a minute. A download still fails if it rejects every edge within one.
+**The first fix** ended rejections after a minute. On the real programs that worked, but left the minute itself: when the other edges died 3 s after `certificate renew`, 8 of 18 consoles were silent for all of the 20 s that were watched.
 
-**Cost.** While a console searches, it makes one more handshake a minute with each foreign edge.
+**Fix.** A rejected edge misses one round of 4 s, and a console that has an edge forgets its rejections. A download still fails if one search rejects every edge within a minute.
+A rejected edge's word that it is full or congested is ignored, since it may be another fleet's. The longest silence in that run is now 4.4 s.
 
-**Test.** `an_edge_that_was_rejected_is_tried_again_after_a_minute`. It was not run on the real programs.
+**Cost.** While a console searches, it makes up to one handshake in 4 s with each foreign edge.
+
+**Tests.** `an_edge_that_was_rejected_misses_only_one_round` replaces a test that expected the minute. `rejections_add_up_to_a_failure_only_within_one_search` is new. Only the run on the real programs was seen to fail before.

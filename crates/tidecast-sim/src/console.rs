@@ -78,11 +78,19 @@ pub(crate) struct Restraints {
     pub wanted: Vec<Range<u64>>,
 }
 
+#[derive(PartialEq)]
+enum Way {
+    Channel,
+    Down,
+    Up,
+}
+
 impl Restraints {
-    fn passes(&self, datagram: &[u8], is_multicast: bool) -> bool {
+    fn passes(&self, datagram: &[u8], way: Way) -> bool {
         self.firewall.is_none_or(|firewall| match firewall {
             Firewall::All => false,
-            Firewall::Channels => !is_multicast,
+            Firewall::Channels => way != Way::Channel,
+            Firewall::Outgoing => way != Way::Up,
             Firewall::Quic => datagram.len() == PROBE.len(),
             Firewall::Large => datagram.len() <= 1000,
         })
@@ -156,7 +164,7 @@ impl Console {
         while let Some((arrived, arrival)) = around.network.at_consoles[index].take(now) {
             woken = true;
             match arrival {
-                Arrival::Channel(_, packet) if !self.restraints.passes(&packet, true) => {}
+                Arrival::Channel(_, packet) if !self.restraints.passes(&packet, Way::Channel) => {}
                 Arrival::Channel(mut arrived, packet) => {
                     second_of(&mut self.intake, arrived).channel_bytes +=
                         (packet.len() + IP_UDP_OVERHEAD) as u64;
@@ -168,7 +176,7 @@ impl Console {
                     client.handle_multicast(arrived, &mut self.buffer)
                 }
                 Arrival::Unicast(from, to, datagram)
-                    if to == address && self.restraints.passes(&datagram, false) =>
+                    if to == address && self.restraints.passes(&datagram, Way::Down) =>
                 {
                     let (index, bytes) = (self.index, datagram.len());
                     let what = format_args!("console {index} gets {bytes} from {from}");
@@ -365,7 +373,7 @@ impl Console {
                     .trace(around.now, format_args!("console {console} sends {bytes} to {to}"));
                 match &mut self.meddler {
                     Some(meddler) => meddler.hear_console(around.now, to, datagram),
-                    None if !self.restraints.passes(datagram, false) => {}
+                    None if !self.restraints.passes(datagram, Way::Up) => {}
                     None => around.network.send_up(around.now, from, to, datagram),
                 }
             }

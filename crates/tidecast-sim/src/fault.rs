@@ -107,6 +107,8 @@ pub enum Firewall {
     Large,
     /// Those of channels.
     Channels,
+    /// Those that the console sends.
+    Outgoing,
 }
 
 /// What an edge finds when it restarts.

@@ -79,6 +79,20 @@ fn a_console_whose_address_changes_keeps_its_place_at_a_full_edge() {
     assert!(outcome.intake[0][15].needed_bytes > 0);
 }
 
+#[test]
+fn a_crowd_that_is_held_off_because_its_udp_fails_upstream_goes_on_in_tunnels() {
+    let wall = |console| fault(10, 200, Trouble::BlockUdp(console, Firewall::Outgoing));
+    let (faults, until) = ((0..48).map(wall).collect(), Duration::from_secs(45));
+    let mode = Mode::Measured { until };
+    let mut scenario = Scenario { https: true, faults, mode, ..Scenario::steady(1, 48) };
+    scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
+    let outcome = run(&scenario, false).unwrap();
+    assert_eq!(outcome.tunnel_handshakes, 48);
+    for seconds in &outcome.intake {
+        assert!(seconds.iter().skip(15).any(|second| second.needed_bytes > 0));
+    }
+}
+
 /// The longest silence after one edge has woken, of a fleet that has been frozen for 25 s.
 fn silence_among_frozen(edges: usize) -> Duration {
     let frozen = |lasts, edges| fault(5, lasts, Trouble::FreezeEdges(Vec::from_iter(edges)));
@@ -93,8 +107,19 @@ fn the_edge_that_wakes_first_of_five_is_found_in_time() {
     assert!(silence < Duration::from_secs(10), "{silence:?}");
 }
 
-/// A known issue: only a TLS handshake tells a frozen edge from a live one, and those must be few.
 #[test]
-fn a_home_that_blocks_udp_is_still_slow_to_find_one_live_edge_among_many_frozen() {
-    assert!(silence_among_frozen(24) > Duration::from_secs(10));
+fn the_edge_that_wakes_first_of_24_is_found_in_time() {
+    let silence = silence_among_frozen(24);
+    assert!(silence < Duration::from_secs(10), "{silence:?}");
+}
+
+#[test]
+fn the_one_edge_of_24_that_does_not_freeze_is_found_in_time_by_newcomers_and_by_the_rest() {
+    for (at, seed) in [0, 10].into_iter().flat_map(|at| (0..4).map(move |seed| (at, seed))) {
+        let frozen = fault(at, 40, Trouble::FreezeEdges((1..24).collect()));
+        let mode = Mode::Measured { until: Duration::from_secs(40) };
+        let scenario = Scenario { seed, mode, ..behind(Firewall::All, 24, vec![frozen]) };
+        let silence = run(&scenario, false).unwrap().longest_silence;
+        assert!(silence < Duration::from_secs(10), "{silence:?} from {at} s in seed {seed}");
+    }
 }

@@ -7,6 +7,7 @@ use std::collections::hash_map::Entry;
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::{set_tcp_congestion, set_tcp_user_timeout};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidecast_net::now;
@@ -118,6 +120,9 @@ impl HttpsServer {
                         sleep(ACCEPT_RETRY).await;
                         continue;
                     };
+                    if has_hung_up(&stream) {
+                        continue;
+                    }
                     newcomers.spend(now(), NEWCOMER_COST.0 / threads as u32, NEWCOMER_COST.1);
                     if let Some(peer) = Peer::admit(address, &counts, most) {
                         tokio::spawn(converse((stream, peer), tls.clone(), answer.clone()));
@@ -189,6 +194,11 @@ where
     http.serve_connection(stream, service).with_upgrades().await.map_err(io::Error::other)
 }
 
+/// A server that was frozen or late finds the hellos of clients that have since gone to another.
+fn has_hung_up(stream: &impl AsFd) -> bool {
+    poll(&mut [PollFd::new(stream, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
+}
+
 fn listen(address: SocketAddr, threads: usize, has_ipv4: bool) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
@@ -214,6 +224,22 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_client_that_has_left_is_known_before_its_hello_is_read() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        io::Write::write_all(&mut client, b"hello").unwrap();
+        let (stream, _) = listener.accept().unwrap();
+        stream.peek(&mut [0]).unwrap();
+        assert!(!has_hung_up(&stream));
+        drop(client);
+        let after_a_pause = |_| {
+            std::thread::sleep(ACCEPT_RETRY);
+            has_hung_up(&stream)
+        };
+        assert!((0..600).any(after_a_pause));
+    }
 
     #[test]
     fn one_address_takes_only_its_share_of_the_connections() {

@@ -259,7 +259,14 @@ impl Connections {
         self.dialer.set_need(now, need);
         // Refusals share packets with blocks, so on such a path an edge may acknowledge and never answer.
         let is_mute = need == Some(Need::Replacement) && !silent;
-        let narrow_after = if is_mute { STALL } else { self.narrow_after };
+        // An edge that has stopped hearing many homes holds them off, though TCP might get through.
+        let is_unheard =
+            unanswered_since.is_some_and(|since| held && now - since >= LONGEST_SILENCE);
+        let narrow_after = match () {
+            () if is_mute => STALL,
+            () if is_unheard => self.narrow_after / 2,
+            () => self.narrow_after,
+        };
         self.is_narrow = download.waited(now) >= narrow_after
             && self.current.as_ref().is_some_and(|Current { heard, run, .. }| {
                 now - *heard < LONGEST_SILENCE && now - run.1 >= narrow_after
@@ -357,6 +364,9 @@ impl Connections {
         if availability != Availability::Open && self.is_moving_to(now, edge) {
             return self.give_up_handshakes(now, edge);
         }
+        if availability != Availability::Open && self.dialer.has_rejected(edge) {
+            return;
+        }
         let rest = self.dialer.answered(now, edge, availability);
         if let Availability::Full(named) = availability {
             self.turned_away = Some(rest.map(|rest| rest.min(named)));
@@ -450,7 +460,7 @@ impl Connections {
                 Some(ConnectionEvent::Incompatible) => Some(Failure::Incompatible),
                 _ => None,
             };
-            if let Some(failure) = rejection.and_then(|why| self.dialer.rejected(edge, why)) {
+            if let Some(failure) = rejection.and_then(|why| self.dialer.rejected(now, edge, why)) {
                 download.fail(failure);
             }
             self.endpoint.close(now, attempt);

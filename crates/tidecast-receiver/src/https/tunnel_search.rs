@@ -3,6 +3,10 @@
 //! A fleet that is down looks like blocked UDP, so in an outage every console does this. A connect
 //! costs as little as a probe, and goes at a probe's pace. A TLS handshake is costly, so it goes only
 //! to an edge that has taken the connection and then left a probe unanswered.
+//!
+//! The first handshake has a while to itself, which is all that a healthy fleet needs. If it gets no
+//! answer, the rest go at the pace of the connects, as a frozen edge's system still takes those. An
+//! edge takes connections only as fast as it can shake hands, so that can't overload it.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -21,12 +25,6 @@ const CONNECT_PATIENCE: Duration = Duration::from_millis(1500);
 const PATIENT_CONNECTS: (usize, Duration) = (3, Duration::from_secs(8));
 /// How long an edge that has taken a connection has to accept the tunnel.
 const ACCEPTANCE: Duration = Duration::from_secs(5);
-/// A frozen edge's system still takes connections, so this many handshakes in a row may follow each
-/// other closely. Later ones go round the fleet in the first of these times, which leaves the last
-/// edge time to answer, and are at least the second apart.
-const PROMPT_HANDSHAKES: u32 = 8;
-const LATER_HANDSHAKES: (Duration, Duration) =
-    (Duration::from_secs(6), Duration::from_millis(1200));
 const SWITCHING_PROTOCOLS: u16 = 101;
 
 pub(super) struct TunnelSearch {
@@ -36,8 +34,8 @@ pub(super) struct TunnelSearch {
     next: (usize, Time),
     /// When this round began, and the edges that it has tried.
     round: (Time, usize),
-    /// When the next TLS handshake may begin, and how many have since a tunnel was accepted.
-    handshakes: (Time, u32),
+    /// When the next TLS handshake may begin, and whether the last has had no answer.
+    handshakes: (Time, bool),
     pub deadline: Option<Time>,
     rng: SmallRng,
 }
@@ -83,18 +81,15 @@ impl TunnelSearch {
         self.openings.extract_if(.., |it| now >= it.end).for_each(|it| streams.close(it.stream));
         if let Some((_, place)) = self.next_handshake().filter(|(due, _)| now >= *due) {
             self.shake_hands(now, place, streams);
-            let later = LATER_HANDSHAKES.0 / edges.len().max(1) as u32;
-            let gap = match self.handshakes.1 {
-                ..PROMPT_HANDSHAKES => SHORT_PATIENCE,
-                _ => later.clamp(LATER_HANDSHAKES.1, ROUND),
-            };
-            self.handshakes = (now + gap, self.handshakes.1 + 1);
+            let gap = if self.handshakes.1 { Duration::ZERO } else { SHORT_PATIENCE };
+            self.handshakes = (now + gap, true);
         }
-        if self.next_handshake().is_none() && now >= self.next_connect(edges) {
+        if self.next_connect(edges).is_some_and(|due| now >= due) {
             self.connect(now, edges, streams);
         }
-        let step = self.next_handshake().map_or(self.next_connect(edges), |(due, _)| due);
-        self.deadline = Some(self.openings.iter().map(|it| it.end).fold(step, Time::min));
+        let steps = [self.next_handshake().map(|(due, _)| due), self.next_connect(edges)];
+        self.deadline =
+            self.openings.iter().map(|it| it.end).chain(steps.into_iter().flatten()).min();
         probes
     }
 
@@ -106,7 +101,7 @@ impl TunnelSearch {
             self.round.1 = 0;
         }
         if now - self.handshakes.0 >= HOPELESS {
-            self.handshakes.1 = 0;
+            self.handshakes.1 = false;
         }
     }
 
@@ -131,21 +126,27 @@ impl TunnelSearch {
             (Stage::Upgrading(reader), Some(bytes)) => reader.read(bytes).transpose()?.ok(),
             _ => None,
         };
-        let edge = self.openings.remove(place).edge;
+        let Opening { edge, stage, .. } = self.openings.remove(place);
         self.next.1 = now;
         if status.is_none_or(|head| head.status != SWITCHING_PROTOCOLS) {
+            // Unlike one that is never read, a handshake that fails has cost its edge the work.
+            if let Stage::Upgrading(_) = stage {
+                self.handshakes = (now + SHORT_PATIENCE, false);
+            }
             streams.close(stream);
             return None;
         }
-        self.handshakes = (now, 0);
+        self.handshakes = (now, false);
         self.stop(now, streams);
         Some(edge)
     }
 
-    fn next_connect(&self, edges: &[SocketAddr]) -> Time {
+    /// None is due while the first handshake waits to begin.
+    fn next_connect(&self, edges: &[SocketAddr]) -> Option<Time> {
         let (began, tried) = self.round;
         let round = if tried < edges.len() { began } else { began + ROUND };
-        round.max(self.next.1).max(self.handshakes.0)
+        (self.handshakes.1 || self.next_handshake().is_none())
+            .then(|| round.max(self.next.1).max(self.handshakes.0))
     }
 
     fn connect(&mut self, now: Time, edges: &[SocketAddr], streams: &mut Streams) {

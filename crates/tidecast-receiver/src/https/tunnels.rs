@@ -36,6 +36,9 @@ struct Tunnel {
     edge: SocketAddr,
     /// Until when it is kept with no connection in it, for the edge to answer.
     kept_until: Time,
+    /// Whether UDP has had a trial since it opened. A packet that comes by UDP before that says
+    /// nothing of the way up: the edge tests the path that a connection has left, with a full one.
+    has_had_trial: bool,
     /// The start of a datagram.
     partial: Vec<u8>,
 }
@@ -121,12 +124,14 @@ impl Tunnels {
         if is_tested && Availability::from_answer(datagram).is_some() {
             if self.test == Test::Probing {
                 self.tests.1 += 1;
+                self.open.iter_mut().for_each(|tunnel| tunnel.has_had_trial = true);
                 self.put_off_test(now);
                 self.test = Test::Trial(now + SHORT_PATIENCE);
                 connections.changed_path(now);
             }
         } else if connections.handle_datagram(now, from, datagram)
             && is_tested
+            && self.to(from).is_some_and(|tunnel| tunnel.has_had_trial)
             && datagram.len() >= DATA_BYTES
         {
             self.close_to(from, streams);
@@ -151,7 +156,7 @@ impl Tunnels {
             tracing::debug!(%edge, "reaching an edge over HTTPS");
             self.close_to(edge, streams);
             let (kept_until, partial) = (now + PATIENCE, Vec::new());
-            self.open.push(Tunnel { stream, edge, kept_until, partial });
+            self.open.push(Tunnel { stream, edge, kept_until, has_had_trial: false, partial });
             self.doubts_udp = true;
             self.put_off_test(now);
             connections.redial(now, edge);

@@ -28,7 +28,7 @@ const QUEUE_GAP: Duration = Duration::from_millis(1500);
 const QUEUE_HURRY: Duration = Duration::from_millis(2750);
 /// If another edge is overloaded, the console's own probably is too, and has this long to say so.
 pub(super) const OVERLOADED_GRACE: Duration = Duration::from_millis(2500);
-/// An edge's certificate may be renewed, or its version change, so it is tried again after this long.
+/// A download fails if one search rejects every edge within this long.
 const REJECTION: Duration = Duration::from_secs(60);
 const MAX_EDGES: usize = 256;
 
@@ -76,8 +76,6 @@ pub(crate) struct Dialer {
     /// The last edge to say that it was full.
     last_full: Option<usize>,
     probes_pass: bool,
-    /// When the edges that it has rejected get another chance.
-    rejections_end: Time,
     /// Whether the line may be what loses the probes, so that a few would not be enough.
     pub persists: bool,
     /// How long the application has had neither a block nor a refusal.
@@ -90,8 +88,10 @@ struct Edge {
     dialled: Option<Time>,
     /// When a handshake may follow its answer to a probe of this search.
     answered: Option<Time>,
-    /// What was wrong with its certificate or version. It gets no turn meanwhile.
-    rejected: Option<Failure>,
+    /// When its certificate or version was last not acceptable.
+    rejected: Option<Time>,
+    /// Whether it gets no turn for that. It may be renewed or upgraded, so it misses only one round.
+    is_shunned: bool,
 }
 
 struct Search {
@@ -125,7 +125,6 @@ impl Dialer {
             is_queueing: false,
             was_crowded_out: false,
             last_full: None,
-            rejections_end: Time::default(),
             probes_pass,
             persists: false,
             silence: Duration::ZERO,
@@ -140,7 +139,8 @@ impl Dialer {
         let known = self.edges.len();
         for &address in addresses {
             if self.edge(address).is_none() && self.edges.len() < MAX_EDGES {
-                self.edges.push(Edge { address, dialled: None, answered: None, rejected: None });
+                let (dialled, answered, rejected, is_shunned) = Default::default();
+                self.edges.push(Edge { address, dialled, answered, rejected, is_shunned });
             }
         }
         self.edges[known..].shuffle(&mut self.rng);
@@ -148,11 +148,9 @@ impl Dialer {
 
     /// Starts, goes on with or ends the search for an edge.
     pub fn set_need(&mut self, now: Time, need: Option<Need>) {
-        if now >= self.rejections_end {
-            self.edges.iter_mut().for_each(|edge| edge.rejected = None);
-        }
-        if self.edges.iter().all(|edge| edge.rejected.is_none()) {
-            self.rejections_end = now + REJECTION;
+        for edge in &mut self.edges {
+            edge.rejected.take_if(|at| need.is_none() || now - *at >= REJECTION);
+            edge.is_shunned = edge.rejected.is_some_and(|at| now - at < ROUND);
         }
         if self.search.as_ref().map(|search| search.need) == need {
             return;
@@ -202,7 +200,7 @@ impl Dialer {
         let index = repeated
             .into_iter()
             .chain((self.next_probed..).take(count).map(|index| index % count))
-            .find(|&index| self.edges[index].rejected.is_none())?;
+            .find(|&index| !self.edges[index].is_shunned)?;
         search.is_pressed = pace == Pace::Pressed;
         search.began_pressed |= search.probes == 0 && search.is_pressed;
         let is_late = search.began_pressed && (search.probes as usize) < count;
@@ -285,7 +283,7 @@ impl Dialer {
         let is_first =
             |it: &&Search| it.invited.is_some_and(|at| now < at + PATIENCE + 2 * FIRST_GAP);
         let first = self.search.as_ref().filter(is_first).and_then(|it| it.last_open);
-        let edges = self.usable().map(|(_, edge)| edge.address);
+        let edges = self.unrejected();
         let edges = edges.filter(|edge| doubts_udp || first.is_none_or(|first| first == *edge));
         if is_due || self.has_failed(now) { edges.collect() } else { Vec::new() }
     }
@@ -314,14 +312,25 @@ impl Dialer {
     }
 
     /// An edge's certificate or version was not acceptable. Returns that once it is true of all.
-    pub fn rejected(&mut self, address: SocketAddr, failure: Failure) -> Option<Failure> {
+    pub fn rejected(
+        &mut self,
+        now: Time,
+        address: SocketAddr,
+        failure: Failure,
+    ) -> Option<Failure> {
         let index = self.edge(address)?;
-        self.edges[index].rejected = Some(failure.clone());
+        let edge = &mut self.edges[index];
+        (edge.rejected, edge.is_shunned, edge.answered) = (Some(now), true, None);
         // It has cost the fleet nothing, so the next handshake need not wait.
         if let Some(search) = &mut self.search {
             search.handshakes = search.handshakes.saturating_sub(1);
         }
-        self.usable().next().is_none().then_some(failure)
+        self.unrejected().next().is_none().then_some(failure)
+    }
+
+    /// Whether this may be an edge of another fleet, whose word to wait counts for nothing.
+    pub fn has_rejected(&self, address: SocketAddr) -> bool {
+        self.edge(address).is_some_and(|index| self.edges[index].rejected.is_some())
     }
 
     /// An edge made an offer, so the console no longer waits for a place.
@@ -363,7 +372,7 @@ impl Dialer {
         if self.is_queueing && now < search.asks_from + PATIENCE {
             return None;
         }
-        let foreign = self.edges.len() - self.usable().count();
+        let foreign = self.edges.len() - self.unrejected().count();
         Some(if self.edges.is_empty() {
             Wait::NoAddress
         } else if search.any_answered && search.handshakes > 1 && !self.is_queueing {
@@ -396,7 +405,11 @@ impl Dialer {
     }
 
     fn usable(&self) -> impl Iterator<Item = (usize, &Edge)> {
-        self.edges.iter().enumerate().filter(|(_, edge)| edge.rejected.is_none())
+        self.edges.iter().enumerate().filter(|(_, edge)| !edge.is_shunned)
+    }
+
+    fn unrejected(&self) -> impl Iterator<Item = SocketAddr> {
+        self.edges.iter().filter(|edge| edge.rejected.is_none()).map(|edge| edge.address)
     }
 
     fn edge(&self, address: SocketAddr) -> Option<usize> {

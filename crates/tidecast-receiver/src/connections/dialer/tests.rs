@@ -37,7 +37,9 @@ fn search(edges: &[Kind], need: Need, seed: u64) -> Outcome {
                     Kind::Good | Kind::FiltersProbes => {
                         return Outcome { connected: Some(now.0), ..outcome };
                     }
-                    Kind::Foreign => outcome.failure = dialer.rejected(edge, Failure::Incompatible),
+                    Kind::Foreign => {
+                        outcome.failure = dialer.rejected(now, edge, Failure::Incompatible)
+                    }
                     Kind::Full => {
                         dialer.rebuffed(now, None);
                         dialer.crowded_out();
@@ -256,15 +258,26 @@ fn a_console_that_queues_hurries_through_the_last_of_its_10_seconds_whenever_its
 }
 
 #[test]
-fn an_edge_that_was_rejected_is_tried_again_after_a_minute() {
+fn an_edge_that_was_rejected_misses_only_one_round() {
     let mut dialer = Dialer::new(&[0, 1].map(address), 1);
     dialer.set_need(Time::default(), Some(Need::Connection));
-    dialer.rejected(address(0), Failure::Incompatible);
-    let is_called = |second: &u64| {
-        let now = Time(Duration::from_secs(*second));
+    dialer.rejected(Time::default(), address(0), Failure::Incompatible);
+    let is_called = |tenth: &u64| {
+        let now = Time(Duration::from_millis(100 * tenth));
         dialer.set_need(now, Some(Need::Connection));
         std::iter::from_fn(|| dialer.dial(now, Pace::Steady))
             .any(|it| it == Call::Probe(address(0)))
     };
-    assert!(matches!((0..100).find(is_called), Some(60..65)));
+    assert!(matches!((0..1000).find(is_called), Some(40..80)));
+}
+
+#[test]
+fn rejections_add_up_to_a_failure_only_within_one_search() {
+    for (between, fails) in [(Some(Need::Connection), true), (None, false)] {
+        let (mut dialer, later) = (Dialer::new(&[0, 1].map(address), 1), Time(HOPELESS));
+        dialer.rejected(Time::default(), address(0), Failure::Incompatible);
+        dialer.set_need(later, between);
+        dialer.set_need(later, Some(Need::Connection));
+        assert_eq!(dialer.rejected(later, address(1), Failure::Incompatible).is_some(), fails);
+    }
 }
