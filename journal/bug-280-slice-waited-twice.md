@@ -24,10 +24,4 @@ Found by the tester of the second fixes to the gateway. One client read 120 MiB 
 
 **Cost.** The channels stop until that block has come.
 
-**Test.** `channels_stop_only_while_a_first_byte_is_late`. It uses a new field, so it was not run on the old code.
-
-## What is still open
-
-A slice can take far longer than 5 s, as it could in 0.3. With four clients at different offsets the slowest took 45 s, since only one slice of a title is fetched in 5 s. With one client on 10 Mbit/s one took 32 s, probably because the budget for hurried blocks was spent.
-Its own client gets drips meanwhile, and one that waits on the cache's lock gets nothing. Both limits keep a cache from taking a whole title by unicast, and no way to lift them safely was tried.
-`two_slices_that_have_waited_still_wait_for_each_other` shows the first.
+That pause did not reach another title's channels. The fix of [bug 287](bug-287-slice-beside-another-title-gets-503.md) replaced it and its test.

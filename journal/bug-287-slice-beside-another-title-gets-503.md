@@ -1,12 +1,27 @@
 # Bug 287: A slice gets 503 while another title downloads
 
-Found by the tester of the third fixes to the gateway. It is open, and is what the fix of [bug 280](bug-280-slice-waited-twice.md) left.
+Found by the tester of the third fixes to the gateway. It is what the fix of [bug 280](bug-280-slice-waited-twice.md) left.
 
 **How it shows.** On a line of 20 Mbit/s, a gateway downloads one title while four clients read another through nginx's slices. A slice gets 503, and nginx cuts its client off, in seven runs of seven.
 One run with one client passed. In one run, eight clients of one title on 4 Mbit/s got a 503 too. The error's text can wrongly blame the edge for having no block to spare.
 
-**Likely cause.** It was read in the code, and not proved. The budget for hurried blocks runs out, and the other title joins its channels again. A late slice pauses only its own title's channels.
+A slice could also take 45 s and not 5 s, as in 0.3.
 
-**Fix.** None has been tried.
+**Cause.** Unicast was rationed three times over. A slice waited 5 s for channels, only one slice of a title was fetched in each 5 s, and the download made room for only 16 MiB or an eighth of the title.
+Past that budget a wanted block got as little as 0.5% of the line.
 
-**Test.** `tests/known-issues/clients/slices-beside-another-title-get-503.py` is expected to fail.
+**Fix.** Only the first ration is left. Every slice that has waited is fetched, and channels always make room for what a gateway wants, whichever title has the line. A response with nothing to send gets its next block before the rest of any slice.
+The pause of bug 280 is gone. Some line is always too slow for a first block in 9 s, so a slice that is only late then gets its head, as in 0.3, and no 503.
+
+These are single runs through nginx, with slices of 1 MiB. The line in the last row needs 17 s for eight slices.
+
+| Clients and line | Slowest slice before | Now | Unicast before | Now |
+|---|---|---|---|---|
+| Four beside another title, 20 Mbit/s | 503 | 6.7 s | | 68 of 191 MB |
+| Four, 20 Mbit/s | 30 s | 7.4 s | 29 of 86 MB | 46 of 85 MB |
+| One, 10 Mbit/s | 45 s | 6.6 s | 19 of 128 MB | 25 of 128 MB |
+| Eight, 4 Mbit/s, for 150 s | 503 | 35 s | | 47 of 69 MB |
+
+**Cost.** A cache takes more by unicast, as the table shows. Channels keep about half of the line once they have begun. On a line that is too slow, a slice's body can be silent for over 10 s after its head.
+
+**Tests.** `many_slices_at_once_all_end_before_channels_would_bring_them` and `a_slice_whose_first_block_is_late_is_not_refused`.

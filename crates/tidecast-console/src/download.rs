@@ -50,6 +50,7 @@ pub struct Download {
     reveal_channel_keys: bool,
     sockets: &'static dyn Sockets,
     on_one_thread: bool,
+    hurries_all_wanted: bool,
     settings: Settings,
     observer: Observer,
 }
@@ -122,6 +123,7 @@ impl Download {
             reveal_channel_keys: false,
             sockets: &KernelSockets,
             on_one_thread: false,
+            hurries_all_wanted: false,
             observer: Box::new(|_| {}),
         }
     }
@@ -152,6 +154,11 @@ impl Download {
     /// Takes over the handle of an earlier download of the title, with its tokens and its wishes.
     pub fn controlled_by(self, control: &Control) -> Self {
         Self { control: control.clone(), ..self }
+    }
+
+    /// Lifts the budget of [`Control::want`], for an application that wants only what can't wait.
+    pub fn hurrying_all_wanted(self) -> Self {
+        Self { hurries_all_wanted: true, ..self }
     }
 
     /// Asks for [`Event::Key`], which has the secrets that a channel's members share. It is for audits.
@@ -271,6 +278,9 @@ impl Download {
             let place = self.line.join(now(), socket.waker());
             let mut client = Client::new(now(), config);
             client.share_tokens(self.control.tokens(), crate::expiry::guess_life);
+            if self.hurries_all_wanted {
+                client.hurry_all_wanted();
+            }
             if matches!(profile.network, Network::Kernel { .. }) {
                 client.allow_https(WAS_TUNNELLED.load(Relaxed));
             }

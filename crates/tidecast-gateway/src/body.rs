@@ -6,7 +6,8 @@
 //! block, and *drips* that out. It asks for a block by unicast only when it is running dry.
 //!
 //! A cache in front asks for one *slice* of a title at a time, and its other clients hear nothing
-//! until that is whole. So a slice that has waited for some seconds is fetched too.
+//! until that is whole. So every slice that has waited for some seconds is fetched too. A cache cuts its
+//! client off if one slice is refused, so a slice that is only late is not.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -44,9 +45,9 @@ const RESERVE: u64 = 1 << 20;
 const LOW: u64 = 16 << 10;
 /// Channels first have this long to bring it, so that short downloads and ranges need no unicast.
 const CHANNELS_FIRST: Duration = Duration::from_secs(4);
-/// The largest range that counts as a slice, and how long one waits. One slice of a title is fetched
-/// in each such time, which bounds the unicast at about 3 Mbit/s.
-const SLICE_BYTES: u64 = 2 << 20;
+/// The sizes of a slice, and how long one waits for channels. That keeps the unicast for each of a
+/// cache's clients to about 3 Mbit/s.
+const SLICE_BYTES: (u64, u64) = (4 << 10, 2 << 20);
 const SLICE_WAIT: Duration = Duration::from_secs(5);
 /// How far ahead of its client a response has bytes fetched in order.
 const AHEAD: u64 = 8 << 20;
@@ -155,8 +156,7 @@ impl Writer {
     ) -> (Self, Body) {
         let ((chunks, body), now, object) = (mpsc::channel(1), Instant::now(), lease.object());
         let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
-        let most = SLICE_BYTES.min(object.layout.length() - 1);
-        let is_slice = matches!(&ranges[..], [one] if one.end - one.start <= most);
+        let is_slice = matches!(&ranges[..], [one] if is_slice(one, object.layout.length()));
         let wanted_from =
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
@@ -190,21 +190,24 @@ impl Writer {
             if let Some(problem) = failure.filter(|_| self.rest.iter().any(lacks)) {
                 return Err(problem);
             } else if proven_until(&reader, start) > start {
-                self.lease.set_beginning(false, false);
-                return Ok(());
+                break;
             } else if Instant::now() >= deadline {
-                self.lease.object().demand().promise(start);
                 let own = if reader.is_some() { Problem::NoFirstBlock } else { Problem::Opening };
-                return Err(hindrance.unwrap_or(own));
+                let problem = hindrance.unwrap_or(own);
+                if self.slice_due.is_some() && problem.is_delay() {
+                    break;
+                }
+                self.lease.object().demand().promise(start);
+                return Err(problem);
             } else if reader.is_some() {
-                // A cache cuts its client off for one 503.
-                let is_late = self.slice_due.is_some_and(|due| Instant::now() >= due);
-                self.lease.set_beginning(true, is_late);
+                self.lease.set_beginning(true);
                 self.state_need(reader.as_ref());
             }
             let until = deadline.min(Instant::now() + DRIP_INTERVAL);
             let _looks_again = timeout_at(until, self.lease.state.changed()).await;
         }
+        self.lease.set_beginning(false);
+        Ok(())
     }
 
     pub async fn write(mut self, pieces: Vec<Piece>) -> Result<(), Cut> {
@@ -276,10 +279,7 @@ impl Writer {
             }
             return 0;
         };
-        if self.slice_due.is_some_and(|due| now >= due)
-            && !self.is_hurried
-            && self.lease.object().demand().may_hurry_slice(SLICE_WAIT)
-        {
+        if self.slice_due.is_some_and(|due| now >= due) && !self.is_hurried {
             tracing::debug!(start = first.start, "fetching a slice that has waited");
             self.is_hurried = true;
         }
@@ -315,10 +315,9 @@ impl Writer {
         let is_queued = self.lease.object().control.is_waiting_for_turn()
             || self.lease.object().demand().makes_way;
         let is_dry = ahead < LOW && (now >= self.wanted_from || is_queued);
-        let wants = match window {
-            0 => Vec::from_iter(is_dry.then(|| first.start..first.start + 1)),
-            _ => first_bytes(&self.rest, window),
-        };
+        let mut wants = first_bytes(&self.rest, window);
+        // The shortest want goes first, so no response is silent while others' windows are fetched.
+        wants.extend((is_dry && (window == 0 || ahead == 0)).then(|| first.start..first.start + 1));
         self.lease.set_wants(wants, cap_bps.filter(|_| !is_timed && self.lease.is_whole()));
         match window {
             0 => RESERVE,
@@ -405,6 +404,12 @@ impl Writer {
 
 pub(crate) fn proven_until(reader: &Option<ProvenReader>, offset: u64) -> u64 {
     reader.as_ref().map_or(offset, |reader| reader.proven_until(offset))
+}
+
+/// Whether a cache may have asked for this range of an object. Its last slice can be of any size.
+fn is_slice(range: &Range<u64>, length: u64) -> bool {
+    let bytes = range.end - range.start;
+    bytes < length && bytes <= SLICE_BYTES.1 && (bytes >= SLICE_BYTES.0 || range.end == length)
 }
 
 /// The first `most` bytes of `ranges`.

@@ -44,8 +44,6 @@ pub(crate) struct Demand {
     short_ranges_left: u64,
     /// The latest is last.
     runs: Vec<Run>,
-    /// When a slice was last fetched for having waited long.
-    slice_hurried: Instant,
     limits: HashMap<ClientName, Limit>,
 }
 
@@ -58,8 +56,6 @@ pub(crate) struct Need {
     pub awaited: u64,
     /// Whether it has yet to get its first byte.
     pub is_beginning: bool,
-    /// Whether channels are to leave the whole line to that byte.
-    pub is_late: bool,
     /// The most that its client lets the line carry.
     pub cap_bps: Option<u64>,
 }
@@ -86,7 +82,6 @@ impl Demand {
             makes_way: false,
             short_ranges_left: (length / SHORT_RANGES.0).max(SHORT_RANGES.1),
             runs: Vec::new(),
-            slice_hurried: now,
             limits: HashMap::new(),
         }
     }
@@ -128,8 +123,7 @@ impl Demand {
 
     /// Whether the download is to fetch more than the wanted ranges.
     pub fn needs_all(&self, progress: &Progress) -> bool {
-        let makes_way = self.makes_way || self.needs.values().any(|need| need.is_late);
-        !makes_way && (self.is_whole(progress) || Instant::now() < self.lingers_until)
+        !self.makes_way && (self.is_whole(progress) || Instant::now() < self.lingers_until)
     }
 
     /// Whether a request is waiting for its first byte.
@@ -179,12 +173,6 @@ impl Demand {
             .is_some()
     }
 
-    /// Whether a slice may be fetched now, which one may in each `interval`.
-    pub fn may_hurry_slice(&mut self, interval: Duration) -> bool {
-        let is_due = self.slice_hurried.elapsed() >= interval;
-        is_due.then(|| self.slice_hurried = Instant::now()).is_some()
-    }
-
     /// What is known of a client's limit.
     pub fn limit(&mut self, client: &ClientName) -> Option<&mut Limit> {
         if self.limits.len() == MAX_CLIENTS && !self.limits.contains_key(client) {
@@ -203,24 +191,6 @@ impl Demand {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn two_slices_that_have_waited_still_wait_for_each_other() {
-        let (mut demand, wait) = (Demand::new(1 << 30), Duration::from_secs(5));
-        demand.slice_hurried -= wait;
-        assert_eq!([wait; 2].map(|wait| demand.may_hurry_slice(wait)), [true, false]);
-    }
-
-    #[test]
-    fn channels_stop_only_while_a_first_byte_is_late() {
-        let mut demand = Demand::new(1000);
-        let (whole, slice) = (demand.join(), demand.join());
-        demand.change(whole, |need| need.awaited = 1000);
-        for is_late in [false, true, false] {
-            demand.change(slice, |need| need.is_late = is_late);
-            assert_eq!(demand.needs_all(&Progress::default()), !is_late);
-        }
-    }
 
     const MIB: u64 = 1 << 20;
 

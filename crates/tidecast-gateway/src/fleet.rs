@@ -49,6 +49,8 @@ impl Fleet {
         let reached = lock(&self.reached).clone().into_iter().map(EdgeAddress::Ip);
         profile.edges.extend(reached.filter(|edge| !self.profile.edges.contains(edge)));
         let options = Options { profile, token: String::new(), name: name.clone(), multicast };
-        Download::new(options).sharing_tokens(&self.tokens).with_sockets(self.sockets)
+        // Each response rations its own unicast, and wants only what its client can't wait for.
+        let download = Download::new(options).hurrying_all_wanted();
+        download.sharing_tokens(&self.tokens).with_sockets(self.sockets)
     }
 }

@@ -241,8 +241,8 @@ impl Lease {
         self.change(|need| (need.wants, need.cap_bps) = (wants, cap_bps));
     }
 
-    pub fn set_beginning(&self, is_beginning: bool, is_late: bool) {
-        self.change(|need| (need.is_beginning, need.is_late) = (is_beginning, is_late));
+    pub fn set_beginning(&self, is_beginning: bool) {
+        self.change(|need| need.is_beginning = is_beginning);
     }
 
     fn change(&self, change: impl FnOnce(&mut Need)) {

@@ -106,6 +106,11 @@ impl Problem {
         (self.status() == StatusCode::SERVICE_UNAVAILABLE).then_some(RETRY)
     }
 
+    /// Whether the bytes are only late.
+    pub fn is_delay(&self) -> bool {
+        self.retry_after().is_some() && !self.is_verdict()
+    }
+
     /// Whether it holds for one name only, and need not for another name of the same bytes.
     pub fn is_about_the_name(&self) -> bool {
         use Refusal::{NotEntitled, NotReleased, Replaced, UnknownTitle, Withdrawn};

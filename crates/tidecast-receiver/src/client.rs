@@ -279,6 +279,11 @@ impl Client {
         self.download.want(ranges);
     }
 
+    /// Has channels make room for wanted ranges however many there have been.
+    pub fn hurry_all_wanted(&mut self) {
+        self.download.hurry_all_wanted();
+    }
+
     /// Says whether it has the line. A client that is never told has it to itself.
     pub fn set_turn(&mut self, turn: Turn) {
         self.download.set_turn(turn);

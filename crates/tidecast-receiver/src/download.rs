@@ -213,6 +213,10 @@ impl DownloadState {
         self.wanted.replace(ranges);
     }
 
+    pub(crate) fn hurry_all_wanted(&mut self) {
+        self.wanted.hurries_all = true;
+    }
+
     /// Says whether it has the line.
     pub fn set_turn(&mut self, turn: Turn) {
         self.wanted.turn = turn;

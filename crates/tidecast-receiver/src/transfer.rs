@@ -330,7 +330,7 @@ impl Transfer {
         let blocks = wanted.next_blocks(&self.layout, &self.ledger, MAX_FETCHES / 2);
         let is_hurried = allowed.fetches
             && !allowed.paused
-            && wanted.has_budget(&self.layout, self.status.spare_unicast);
+            && (wanted.hurries_all || wanted.has_budget(&self.layout, self.status.spare_unicast));
         let bytes = if is_hurried { blocks.len() * self.layout.block_size() } else { 0 };
         // A waiting title's blocks come after its hash list, and its cap is what it has borrowed.
         let borrows = allowed.cap_bps.is_some() && !wanted.has_line() && wanted.lacks_any();
@@ -375,7 +375,9 @@ impl Transfer {
         let has_use = allowed.multicast && !is_small && menu.has_any();
         let index = self.best_channel().filter(|_| has_use);
         // Wanted blocks take the whole line for as long as no channel has been joined.
-        let goes_first = wanted.has_pending_hurry() && self.account.channel_packets == 0;
+        let goes_first = wanted.has_pending_hurry()
+            && self.account.channel_packets == 0
+            && wanted.has_budget(&self.layout, self.status.spare_unicast);
         self.membership.choose(now, index.filter(|_| is_active && !goes_first), outbox);
         let was_by_unicast = self.is_by_unicast;
         // Asking for a channel is no reason to give up the block that is arriving.

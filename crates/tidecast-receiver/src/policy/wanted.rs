@@ -2,7 +2,7 @@
 //!
 //! A channel brings no block before it has brought them all, so wanted ones come by unicast. Within a
 //! budget they are *hurried*: channels give up part of the line for them, or start later if none is
-//! joined yet. Past the budget they take only what channels leave.
+//! joined yet. Past the budget they take only what channels leave, unless the application rations them itself.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -57,6 +57,8 @@ pub struct LineUse {
 #[derive(Default)]
 pub(crate) struct Wanted {
     pub turn: Turn,
+    /// Whether channels make room past the budget too. They still start only so much later.
+    pub hurries_all: bool,
     /// Most urgent first. Each loses its start as that is proven.
     ranges: Vec<Range<u64>>,
     /// Whether any of their blocks was still to be received, at the last turn.

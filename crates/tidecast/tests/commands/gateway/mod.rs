@@ -405,6 +405,35 @@ fn a_caches_slices_end_long_before_channels_would_bring_them() {
 }
 
 #[test]
+fn many_slices_at_once_all_end_before_channels_would_bring_them() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 130_000_000);
+    let (gateway, bytes) =
+        (&Gateway::start(&work, "--max-rate 24Mbit"), &fs::read(work.path("patch")).unwrap());
+    let _on_channels = gateway.begin("patch", &[]);
+    // Together they are more than a download's usual budget for hurried blocks.
+    std::thread::scope(|scope| {
+        for start in (1..=10).map(|index| index * (10 << 20)) {
+            let range = format!("{start}-{}", start + (2 << 20) - 1);
+            scope.spawn(move || {
+                assert!(gateway.request("patch", &["-r", &range]).body == bytes[start..][..2 << 20])
+            });
+        }
+    });
+    assert!(gateway.metric("multicast_bytes_total") < 90_000_000);
+}
+
+#[test]
+fn a_slice_whose_first_block_is_late_is_not_refused() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 100_000_000);
+    // A block takes 16 s.
+    let slice = Gateway::start(&work, "--max-rate 65kbit").request("patch", &["-r", "0-65535"]);
+    assert_eq!(slice.status, 206, "{}", slice.text());
+    assert!(slice.body == fs::read(work.path("patch")).unwrap()[..65536]);
+}
+
+#[test]
 fn a_slices_wait_for_its_first_byte_counts_toward_its_wait_for_channels() {
     let (work, up) = Workdir::with_fleet();
     work.publish("patch", 60_000_000);
