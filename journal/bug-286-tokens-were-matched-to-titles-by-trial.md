@@ -15,7 +15,23 @@ A renewal for a title that has been served is not replaced by a token that leave
 
 **Cost.** A request that no token allows can get 503 before it gets 403, if many tokens must be tried on a slow line.
 
-**Not done.** Tokens with no plain list of titles, such as those that only their key's prefix limits, are still found by trial, and count among the eight. `a_renewal_that_lists_no_titles_is_still_pushed_out_by_tokens_for_others` shows it.
-
 **Tests.** `a_titles_token_or_its_renewal_comes_second_after_any_number_for_other_titles` and `a_renewal_that_one_title_has_used_stays_for_its_other_title`. They were not run on the old code, where the tester's three cases failed.
 `a_request_that_ends_while_older_tokens_are_tried_is_told_of_the_token` had asserted the false 403, and now asserts 503.
+
+## Only a renewal replaces a token
+
+That fix left two forms. A renewal with no list of titles was pushed out by eight tokens for other titles. And the next tester of clients found that two tokens were enough, if the first one's title had not been asked for yet.
+
+**Cause.** Any token replaced any other, and each fix had added an exception for titles that had been served.
+
+**Fix.** Those exceptions are gone. A token has a *scope*: its header, which names its key, its `iss`, and its `titles`. It replaces or pushes out only tokens whose scope it renews. Up to 1,024 are kept in all.
+A title tries the newest token, then those that list it or have the scope that last served it, and then the rest.
+
+**Cost.** A narrower token no longer takes away a title that was never served. A title's first request may try the tokens of every key that lists no titles.
+A renewal that has no list and another scope is used only once the old token expires, unless it is the newest.
+
+**Still open.** Tokens of two keys that have the same header, the same `iss` and no `titles` look like renewals of each other. Keeping all such tokens would have every refusal cost a handshake for each past renewal.
+`a_token_that_names_no_key_issuer_or_title_is_still_lost_to_those_of_another_key` shows it. `tidecast token` always names its key.
+
+**Tests.** `no_token_is_lost_to_those_for_other_titles_whichever_have_been_used` and `a_renewal_that_lists_no_titles_takes_over_when_a_token_that_did_expires`.
+An earlier test had asserted that only eight tokens for other titles are kept. `few_renewals_are_kept_and_only_so_many_tokens_in_all` has the new bounds.

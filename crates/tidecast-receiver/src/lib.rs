@@ -22,7 +22,7 @@ mod release;
 mod reporter;
 mod stall;
 mod token;
-mod token_titles;
+mod token_scope;
 mod transfer;
 mod tuning;
 

@@ -2,7 +2,8 @@
 //!
 //! An edge says which it accepts, and how long that has left. The console's own guess at that only times
 //! a warning. A renewal may be damaged or early, so [`Tokens`] keeps the last accepted token and those
-//! given since. Each download's [`Token`] shows the newest that no edge has refused it.
+//! given since. Only its own renewals ever replace a token, since any other may be for other titles.
+//! Each download's [`Token`] shows the newest that no edge has refused it.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -15,13 +16,13 @@ use tidecast_wire::token::{EXPIRY_WARNING, LONGEST_LIFE, token_mark};
 
 use crate::event::Event;
 use crate::outbox::{Command, Outbox};
-use crate::token_titles::titles_of;
+use crate::token_scope::Scope;
 
 /// How long a download whose token was refused waits for another, without dialling any edge.
 pub const RENEWAL_WAIT: Duration = Duration::from_secs(30);
-/// How many tokens are kept, beside the renewals that name a title which has been served.
+/// How many tokens that renew each other are kept, and how many tokens or titles in all.
 const KEPT: usize = 8;
-const KEPT_TITLES: usize = 1024;
+const KEPT_IN_ALL: usize = 1024;
 /// An edge refuses a console that renews more often.
 const RENEWAL_GAP: Duration = Duration::from_secs(1);
 /// Warnings are this far apart, or half of what the token has left, so that an application which
@@ -49,8 +50,7 @@ struct Held {
     /// Rises with each token that the application gives.
     number: u64,
     text: Arc<str>,
-    /// The only titles that it can allow, if it says.
-    titles: Option<Arc<[String]>>,
+    scope: Arc<Scope>,
     /// Once an edge has accepted it.
     expires: Option<Time>,
     /// Whether an edge has last called it bad or expired. It is then tried after the others.
@@ -60,8 +60,9 @@ struct Held {
 /// One download's use of the [`Tokens`].
 pub(crate) struct Token {
     pub tokens: Tokens,
-    /// Its title, if it shares them with other downloads.
+    /// Its title, if it shares them with other downloads, and the scope that last served that.
     title: Option<Name>,
+    scope: Option<Arc<Scope>>,
     guess_life: GuessLife,
     /// The number of the last token that no edge had judged, from when its guess counts, and that expiry.
     guess: Option<(u64, Time, Option<Time>)>,
@@ -90,7 +91,6 @@ impl Tokens {
 
     /// Adds a token, to be tried before the others. The newest one again changes nothing.
     pub fn renew(&self, text: &str) {
-        let by_title = self.by_title();
         // One that was read from a file may still have the file's line end and byte order mark.
         let (text, mut all) = (text.trim_start_matches('\u{feff}').trim(), self.held());
         if all.last().is_some_and(|newest| *newest.text == *text) {
@@ -98,47 +98,40 @@ impl Tokens {
         }
         let number = all.last().map_or(0, |newest| newest.number + 1);
         let same = all.extract_if(.., |held| *held.text == *text).next();
-        let renewals = Vec::from_iter(by_title.iter().filter_map(|(title, last)| {
-            all.iter()
-                .rfind(|it| it.titles.is_some() && it.may_renew(title, last))
-                .map(|it| it.number)
-        }));
-        while all.iter().filter(|it| !renewals.contains(&it.number)).count() >= KEPT {
-            // A login service's error text is no JWT, and must not push out a token that is only untried.
-            let worth = |it: &Held| (it.expires.is_some(), !it.is_doubted, it.is_jwt());
-            let others = (0..all.len()).filter(|at| !renewals.contains(&all[*at].number));
-            let least = others.min_by_key(|at| worth(&all[*at])).expect("there are some");
-            all.remove(least);
+        let scope = Arc::new(Scope::of(text));
+        let renewed = Vec::from_iter((0..all.len()).filter(|at| scope.renews(&all[*at].scope)));
+        // A login service's error text is no JWT, and must not push out a token that is only untried.
+        let worth = |it: &Held| (it.expires.is_some(), !it.is_doubted, it.is_jwt());
+        match renewed.iter().min_by_key(|at| worth(&all[**at])) {
+            Some(least) if renewed.len() >= KEPT => drop(all.remove(*least)),
+            _ if all.len() >= KEPT_IN_ALL => drop(all.remove(0)),
+            _ => {}
         }
         all.push(Held {
             number,
             text: text.into(),
-            titles: titles_of(text),
+            scope,
             expires: same.and_then(|it| it.expires),
             is_doubted: false,
         });
     }
 
-    /// Takes in an edge's word on a token. One that it accepts replaces all before it, except that where
-    /// there are several titles, one that is untried may be another's renewal. So may one for a title
-    /// that the accepted one leaves out.
-    fn note(&self, judged: &Held) {
-        let by_title = self.by_title();
-        let is_for_several = by_title.len() > 1;
+    /// Takes in an edge's word on a token. One that it accepts replaces those that it renews, and any
+    /// that are of no use. Where there are several titles, an untried one may be of another key that has no name.
+    fn note(&self, now: Time, judged: &Held) {
+        let is_unsure = !judged.scope.lists_titles() && self.by_title().len() > 1;
         let mut all = self.held();
         if let Some(at) = all.iter().position(|held| held.number == judged.number) {
             all[at] = judged.clone();
-            let may_be_others =
-                |it: &Held| is_for_several && it.expires.is_none() && !it.is_doubted && it.is_jwt();
-            let left_out = Vec::from_iter(by_title.iter().filter(|it| !judged.may_allow(&it.0)));
-            let is_needed =
-                |it: &Held| left_out.iter().any(|(title, last)| it.may_renew(title, last));
-            all.retain(|it| {
-                judged.is_doubted
-                    || it.number >= judged.number
-                    || may_be_others(it)
-                    || is_needed(it)
-            });
+            let is_of_use = |it: &Held| {
+                let is_replaced =
+                    judged.scope.renews(&it.scope) && !(is_unsure && it.expires.is_none());
+                !is_replaced
+                    && !it.is_doubted
+                    && it.is_jwt()
+                    && it.expires.is_none_or(|at| now < at)
+            };
+            all.retain(|it| judged.is_doubted || it.number >= judged.number || is_of_use(it));
         }
     }
 
@@ -146,22 +139,12 @@ impl Tokens {
         self.latest.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Whoever needs both locks takes this one first.
     fn by_title(&self) -> MutexGuard<'_, Vec<(Name, Held)>> {
         self.by_title.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 impl Held {
-    fn may_allow(&self, title: &Name) -> bool {
-        self.titles.as_ref().is_none_or(|titles| titles.iter().any(|it| it == title.as_str()))
-    }
-
-    /// Whether it may take over from the `last` that was accepted for `title`.
-    fn may_renew(&self, title: &Name, last: &Held) -> bool {
-        self.number > last.number && !self.is_doubted && self.may_allow(title) && self.is_jwt()
-    }
-
     fn is_jwt(&self) -> bool {
         self.text.split('.').count() == 3
     }
@@ -176,6 +159,7 @@ impl Token {
             guess_life: |_| None,
             guess: None,
             title: None,
+            scope: None,
             accepted,
             refused,
             shown,
@@ -189,6 +173,7 @@ impl Token {
     /// Goes on with `tokens`, and with the one that an earlier download of `title` had accepted.
     pub fn share(&mut self, now: Time, title: &Name, tokens: Tokens, guess_life: GuessLife) {
         let earlier = tokens.by_title().iter().find(|it| it.0 == *title).map(|it| it.1.clone());
+        self.scope = earlier.as_ref().map(|held| held.scope.clone());
         self.accepted = earlier.filter(|held| held.expires > Some(now));
         (self.tokens, self.title, self.guess_life) = (tokens, Some(title.clone()), guess_life);
     }
@@ -281,13 +266,13 @@ impl Token {
             let mut by_title = self.tokens.by_title();
             by_title.retain(|(other, _)| other != title);
             by_title.push((title.clone(), shown.clone()));
-            if by_title.len() > KEPT_TITLES {
+            if by_title.len() > KEPT_IN_ALL {
                 by_title.remove(0);
             }
         }
-        self.tokens.note(shown);
+        self.tokens.note(now, shown);
         self.refused.retain(|(number, _)| *number > shown.number);
-        self.accepted = Some(shown.clone());
+        (self.accepted, self.scope) = (Some(shown.clone()), Some(shown.scope.clone()));
     }
 
     /// An edge has warned of the token that it has in use. That corrects the console's own count.
@@ -308,7 +293,7 @@ impl Token {
             return Some(Duration::ZERO);
         }
         if matches!(reason, Refusal::BadToken | Refusal::TokenExpired) {
-            self.tokens.note(&Held { is_doubted: true, ..shown.clone() });
+            self.tokens.note(now, &Held { is_doubted: true, ..shown.clone() });
         }
         let expires = self.candidates().filter_map(|held| held.expires).max().unwrap_or(now);
         let again = is_early.then(|| now + EARLY_PAUSE.max((expires - now) / 2));
@@ -351,12 +336,18 @@ impl Token {
         };
         let all = self.tokens.held();
         // The newest is shown whatever it says, so that the application hears of a wrong one.
-        let likely = all.iter().filter(|held| {
-            all.last().is_some_and(|newest| newest.number == held.number)
-                || self.title.as_ref().is_none_or(|title| held.may_allow(title))
+        let is_newest = |held: &Held| all.last().is_some_and(|it| it.number == held.number);
+        let possible = all.iter().filter(|held| {
+            is_newest(held) || self.title.as_ref().is_none_or(|title| held.scope.may_allow(title))
         });
-        let usable = self.accepted.iter().chain(likely).filter(|held| !is_out(held));
-        usable.max_by_key(|held| (!held.is_doubted, held.number)).cloned()
+        // Each vain trial costs a handshake, so tokens that may be for any title come after its own.
+        let is_likely = |held: &Held| {
+            let is_own = held.scope.lists_titles()
+                || self.scope.as_ref().is_none_or(|own| *own == held.scope);
+            is_newest(held) || is_own && held.expires.is_none_or(|at| now < at)
+        };
+        let usable = self.accepted.iter().chain(possible).filter(|held| !is_out(held));
+        usable.max_by_key(|held| (!held.is_doubted, is_likely(held), held.number)).cloned()
     }
 
     /// One that is too long for a message goes empty, so that the edge refuses the token and not the console.

@@ -4,7 +4,7 @@ use Refusal::{BadToken, NotEntitled, TokenExpired, TokenNotYetValid};
 
 use super::*;
 use crate::outbox::Output;
-use crate::token_titles::tests::jwt;
+use crate::token_scope::tests::jwt;
 
 const AT_ONCE: Option<Duration> = Some(Duration::ZERO);
 
@@ -144,10 +144,21 @@ fn a_titles_token_or_its_renewal_comes_second_after_any_number_for_other_titles(
     for is_renewed in [false, true] {
         let (tokens, first) = with_game_served();
         let own = if is_renewed { give(&tokens, &["game"]) } else { first };
-        (0..20).for_each(|number| _ = give(&tokens, &[&format!("other{number}")]));
+        (2..KEPT_IN_ALL).for_each(|number| _ = give(&tokens, &[&format!("other{number}")]));
         assert_eq!(games_second_choice(&tokens), own);
-        assert_eq!(tokens.held().len(), KEPT + usize::from(is_renewed));
     }
+}
+
+#[test]
+fn few_renewals_are_kept_and_only_so_many_tokens_in_all() {
+    let tokens = Tokens::default();
+    (0..20).for_each(|_| _ = give(&tokens, &["game"]));
+    assert_eq!(tokens.held().len(), KEPT);
+    give(&tokens, &["game", "patch"]);
+    accept(&mut download_of("patch", &tokens, 0), 0, 100);
+    assert_eq!(tokens.held().len(), 1);
+    (0..2 * KEPT_IN_ALL).for_each(|number| _ = give(&tokens, &[&number.to_string()]));
+    assert_eq!(tokens.held().len(), KEPT_IN_ALL);
 }
 
 #[test]
@@ -160,14 +171,59 @@ fn a_renewal_that_one_title_has_used_stays_for_its_other_title() {
     assert_eq!(games_second_choice(&tokens), renewal);
 }
 
+/// The tokens that a new download of `title` shows, up to `good`, if edges refuse all others.
+fn trials(tokens: &Tokens, (title, second): (&str, u64), good: &str) -> Option<usize> {
+    let mut download = download_of(title, tokens, second);
+    (1..100).find(|_| {
+        let shown = download.for_hello(at(second));
+        download.refused(at(second), NotEntitled, true);
+        shown == good
+    })
+}
+
+/// The ways in which a token can show that it is for other titles than another.
+const FORMS: [fn(&str, u32) -> String; 3] = [
+    |title, serial| jwt(&format!(r#"{{"jti":{serial},"titles":["{title}"]}}"#)),
+    |issuer, serial| jwt(&format!(r#"{{"jti":{serial},"iss":"{issuer}"}}"#)),
+    |header, serial| format!("{header}{}", jwt(&format!(r#"{{"jti":{serial}}}"#))),
+];
+
 #[test]
-fn a_renewal_that_lists_no_titles_is_still_pushed_out_by_tokens_for_others() {
+fn no_token_is_lost_to_those_for_other_titles_whichever_have_been_used() {
+    for (own, others) in FORMS.into_iter().flat_map(|own| FORMS.map(|others| (own, others))) {
+        for (is_served, are_others_used) in
+            [(true, false), (true, true), (false, false), (false, true)]
+        {
+            let tokens = Tokens::new(&own("game", 0));
+            is_served.then(|| accept(&mut download_of("game", &tokens, 0), 0, 100));
+            tokens.renew(&own("game", 1));
+            for other in (0..20).map(|number| format!("other{number}")) {
+                tokens.renew(&others(&other, 0));
+                are_others_used.then(|| accept(&mut download_of(&other, &tokens, 0), 0, 1000));
+            }
+            let trials = trials(&tokens, ("game", 100), &own("game", 1));
+            assert!(trials.is_some_and(|trials| trials == 2 || !is_served), "{trials:?}");
+        }
+    }
+}
+
+#[test]
+fn a_renewal_that_lists_no_titles_takes_over_when_a_token_that_did_expires() {
     let (tokens, first) = with_game_served();
     tokens.renew(&jwt("{}"));
-    give(&tokens, &["other"]);
-    assert_eq!(games_second_choice(&tokens), jwt("{}"));
-    (0..KEPT).for_each(|_| _ = give(&tokens, &["other"]));
-    assert_eq!(games_second_choice(&tokens), first);
+    (0..=KEPT).for_each(|_| _ = give(&tokens, &["other"]));
+    assert_eq!(trials(&tokens, ("game", 99), &first), Some(2));
+    assert_eq!(trials(&tokens, ("game", 100), &jwt("{}")), Some(2));
+}
+
+#[test]
+fn a_token_that_names_no_key_issuer_or_title_is_still_lost_to_those_of_another_key() {
+    let nameless = |serial| jwt(&format!(r#"{{"jti":{serial}}}"#));
+    let tokens = Tokens::new(&nameless(0));
+    (1..KEPT).for_each(|serial| tokens.renew(&nameless(serial)));
+    assert_eq!(trials(&tokens, ("game", 0), &nameless(0)), Some(KEPT));
+    tokens.renew(&nameless(KEPT));
+    assert_eq!(trials(&tokens, ("game", 0), &nameless(0)), None);
 }
 
 #[test]
