@@ -4,4 +4,4 @@ The tester of the operator's commands killed a repeat of a `publish` that gave n
 
 A release time is now a ban with its own mark, and only a command that names the mark lifts it. A `publish` with no time names none, and copies the title's bans into its own file. `restore` records an interrupted command's own facts, and nothing from a listing.
 
-The script killed the command at its first `flock`. An intent is now locked before it is visible (bug 38), so that kill leaves none, and the script has to kill it at the sync of the folder that follows. The random histories in `restores` have interrupted publishes and repeated losses. Bug 22 has the design.
+The script killed the command at its first `flock`. For a while that kill left no intent, which is bug 346. The random histories in `restores` have interrupted publishes and repeated losses. Bug 22 has the design.

@@ -27,3 +27,11 @@ A step of 10 s or more in all running edges' clocks within 3 s holds the fleet. 
 
 **Tests.** In `tests/holds.rs`: `so_is_one_of_whole_machines`, `a_power_cut_of_a_minority_needs_no_operator` and `machines_whose_clocks_all_jump_may_have_been_rolled_back_with_their_memory`.
 In the commands' tests: `an_old_log_is_held_however_new_its_file_looks`. No real virtual machine has been restored with its memory: the test moves a stand-in for the hardware clock.
+
+## An upgrade from 0.1 or 0.2
+
+Those upgrades stop every edge, so the fleet is held once, and an older script that expects it to serve at once stops there. An operator is not stuck: the first line of `status` names `restore --resume`.
+With that step added, the script passes on the real 0.1, and a later restore from the backups of 0.1 is held and leaks nothing.
+
+Sparing the upgrade its hold was weighed again. A log of 0.1 has no time of day in it, so an edge could only go by its file's times, and by the machine not having restarted since. A backup of any age that is put over the log
+with a plain `cp` passes those checks, and so does a recent snapshot of its volume. 0.1 has no record or witness file to show the loss afterwards. So the hold stays.

@@ -9,17 +9,17 @@
 
 mod admins;
 mod change;
+mod draft;
 mod recording;
 mod takeover;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use tempfile::NamedTempFile;
 use tidecast_edge::admin::{Client, Fact, Place, Subject};
 use tidecast_trust::read_text;
 
@@ -92,6 +92,7 @@ impl Record {
 
     /// The intents of the commands that ended without learning whether they took effect.
     pub fn interrupted(&self) -> Result<Vec<Entry>> {
+        draft::settle_abandoned(&self.folder);
         let mut intents = self.entries(INTENT)?;
         // A command renames or removes its intent before it lets go of the lock.
         intents.retain(|Entry { path, .. }| {
@@ -138,14 +139,9 @@ impl Record {
         self.folder.join(format!("{time}{seen}-{mark:016x}.{kind}"))
     }
 
-    /// The file is whole, synced and locked by the time that it has its name.
     fn create(&self, path: PathBuf, change: &Change) -> Result<(PathBuf, File)> {
         fs::create_dir_all(&self.folder)?;
-        let mut file = NamedTempFile::new_in(&self.folder)?;
-        file.as_file().try_lock().ok();
-        file.write_all(change.to_text().as_bytes())?;
-        file.as_file().sync_all()?;
-        let file = file.persist(&path)?;
+        let file = draft::create(&path, change)?;
         self.sync()?;
         Ok((path, file))
     }
@@ -198,5 +194,18 @@ mod tests {
         let found =
             Vec::from_iter(record.interrupted().unwrap().iter().map(|it| (it.mark, it.seen)));
         assert_eq!(found, [(100, seen)]);
+    }
+
+    #[test]
+    fn so_does_a_whole_intent_that_a_killed_command_had_not_yet_named() {
+        let folder = tempfile::tempdir().unwrap();
+        let record = Record::of(folder.path());
+        fs::create_dir(&record.folder).unwrap();
+        let whole = Change::Facts(Vec::new()).to_text();
+        for (mark, text) in [(1, &whole[..]), (2, &whole[..5])] {
+            fs::write(record.path(mark, None, "intent.7.draft"), text).unwrap();
+        }
+        assert!(matches!(record.interrupted().unwrap()[..], [Entry { mark: 1, .. }]));
+        assert_eq!(fs::read_dir(&record.folder).unwrap().count(), 1);
     }
 }
