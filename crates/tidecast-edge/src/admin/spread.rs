@@ -120,7 +120,8 @@ impl<'a> Spread<'a> {
 pub(super) async fn is_kept(fleet: &FleetDir, layout: Layout, edges: &[EdgeId]) -> bool {
     let request = Request::Keep { layout };
     let asked = edges.iter().map(|&edge| ask_edge::<Done>(fleet, edge, &request));
-    let kept = FuturesUnordered::from_iter(asked).filter_map(async |answer| answer.ok());
+    let kept =
+        FuturesUnordered::from_iter(asked).filter(|answer| std::future::ready(answer.is_ok()));
     let needed = majority(edges.len());
     kept.take(needed).count().await == needed
 }
