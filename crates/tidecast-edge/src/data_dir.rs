@@ -1,4 +1,4 @@
-//! Keeps two edges or relays from using one `data_dir`.
+//! Keeps two edges, relays or fleets from using one `data_dir`.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -23,4 +23,22 @@ pub fn lock(data_dir: &Path, user: &str) -> io::Result<File> {
         sleep(POLL);
     }
     Ok(folder)
+}
+
+/// Marks the folder as that of the fleet with this `authority`, unless another's log and keys are in it.
+///
+/// The mark is a file's name, which needs no room and can't rot with its contents.
+pub fn claim(data_dir: &Path, authority: &str) -> io::Result<()> {
+    const PREFIX: &str = "authority-";
+    for file in fs::read_dir(data_dir)? {
+        let name = file?.file_name();
+        if name.to_string_lossy().strip_prefix(PREFIX).is_some_and(|found| found != authority) {
+            return Err(io::Error::other(
+                "it belongs to a fleet with another authority. Empty it, or install that fleet's folder",
+            ));
+        }
+    }
+    // The log reports a disk that can't be written.
+    File::create_new(data_dir.join(format!("{PREFIX}{authority}"))).ok();
+    Ok(())
 }

@@ -70,6 +70,9 @@ pub fn run(
     ready: impl FnOnce() + Send + 'static,
 ) -> Result<(), Error> {
     let _only_user = data_dir::lock(&config.data_dir, "edge")
+        .and_then(|lock| {
+            data_dir::claim(&config.data_dir, &config.authority_fingerprint()).map(|()| lock)
+        })
         .map_err(cannot(format!("use {}", config.data_dir.display())))?;
     let workers = shards(&config).min(8);
     let runtime =

@@ -101,6 +101,8 @@ enum State {
     Current,
     /// It is newer than the one that its edge shows.
     NotInstalled,
+    /// It is the newest of an edge that has left, whose backup can't be restored without one.
+    Left,
     Superseded,
     Expired,
     Revoked,
@@ -126,6 +128,7 @@ fn list(fleet: &FleetDir, json: bool) -> Result<()> {
         let state = match state {
             State::Current => "current",
             State::NotInstalled => "not installed",
+            State::Left => "left",
             State::Superseded => "superseded",
             State::Expired => "expired",
             State::Revoked => "revoked",
@@ -161,6 +164,7 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
             (_, Some(shown)) if shown == certificate => State::Current,
             (_, Some(_)) if newer().next().is_none() => State::NotInstalled,
             (Some(Role::Edge(id)), None) if is_listed(fleet, id) => State::Current,
+            (Some(Role::Edge(_)), None) if !newer().any(is_good) => State::Left,
             (Some(Role::Admin), _) if *certificate == own || !newer().any(is_good) => {
                 State::Current
             }
@@ -181,7 +185,10 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
 impl Renew {
     fn run(self) -> Result<()> {
         let ((fleet, _lock), life) = (self.fleet.open_to_change()?, self.life.checked()?);
-        let edges = Vec::from_iter(fleet.edges().iter().map(|edge| Role::Edge(edge.id)));
+        let former = Vec::from_iter(fleet.roster().former.iter().map(|edge| Role::Edge(edge.id)));
+        let edges = Vec::from_iter(
+            fleet.edges().iter().map(|edge| Role::Edge(edge.id)).chain(former.clone()),
+        );
         if let Some(stranger) =
             self.holders.iter().find(|role| **role != Role::Admin && !edges.contains(role))
         {
@@ -191,6 +198,9 @@ impl Renew {
         // The admin comes first, since the edges may no longer accept the old certificate.
         if is_wanted(&Role::Admin) {
             report_renewal(fleet.renew(Role::Admin, life)?.certificate())?;
+        }
+        for role in former.into_iter().filter(|role| self.holders.contains(role)) {
+            report_renewal(fleet.renew(role, life)?.certificate())?;
         }
         let mut missed = Vec::new();
         let edges = Vec::from_iter(
@@ -307,7 +317,9 @@ impl Revoke {
             is_named_admin(&it.certificate)
                 || edge_of(&it.certificate).is_none() && it.state != State::Superseded
         };
+        let revoked = fleet.revocations()?;
         if chosen().any(strands_a_record)
+            || self.superseded && admins.folders.iter().any(|it| revoked.contains(&it.serial))
             || serials.iter().any(|it| chosen().all(|known| known.certificate.serial != *it))
         {
             // A held fleet may lack some of the bans.
@@ -315,7 +327,7 @@ impl Revoke {
             self.fleet.record().take_over(&client).context(
                 "the certificate is revoked, but this folder has no copy of its holder's bans yet: run this again",
             )?;
-            admins.folders.retain(|it| !(has_all && serials.contains(&it.serial)));
+            admins.folders.retain(|it| !(has_all && revoked.contains(&it.serial)));
             admins.save()?;
         }
         if serials.is_empty() {

@@ -152,7 +152,7 @@ impl Ports {
 }
 
 /// Writes a port's rate, if one is known, into an edge's new config.
-pub fn set_port_rate(fleet: &FleetDir, id: EdgeId, port_rate: Option<Rate>) -> Result<()> {
+fn set_port_rate(fleet: &FleetDir, id: EdgeId, port_rate: Option<Rate>) -> Result<()> {
     if port_rate.is_some() {
         let path = fleet.edge_config_path(id);
         let mut config = EdgeConfig::load(&path)?;

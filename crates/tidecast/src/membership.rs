@@ -167,9 +167,17 @@ fn sibling(fleet: &FleetDir) -> Option<EdgeConfig> {
 fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
     let on_real_hosts = matches!(fleet.console_profile().network, Network::Kernel { .. });
     ensure!(on_real_hosts, "a fleet from `up` can't take another host: make one with `init`");
-    let port_rate = sibling(fleet).and_then(|sibling| sibling.port_rate);
+    let (sibling, path) = (sibling(fleet), fleet.edge_config_path(id));
     fleet.put_edge(id, spec)?;
-    crate::init::set_port_rate(fleet, id, port_rate)
+    let Some(sibling) = sibling else { return Ok(()) };
+    let mut config = EdgeConfig::load(&path)?;
+    config.port_rate = sibling.port_rate;
+    config.max_members = sibling.max_members;
+    config.max_connections = sibling.max_connections;
+    config.max_outage = sibling.max_outage;
+    config.scrub_every = sibling.scrub_every;
+    config.channels = sibling.channels;
+    Ok(config.save(path)?)
 }
 
 /// Run again after a failure, it finishes adding the same edge.

@@ -313,13 +313,19 @@ fn show(
         true => format!("{} (certificate {})", it.holder, it.serial),
         false => it.holder,
     };
-    let (mut shown, mut admins) = (Vec::new(), Vec::new());
+    let mut showing = Showing { resume_without, ..Showing::default() };
     for folder in folders {
-        // A folder that has lost its key still has a record.
-        shown.extend(folder.admin_certificate().map(name));
-        admins.extend(Admins::of(folder)?.folders.into_iter().map(name));
+        // A folder that has lost its key still has a record. A publisher's copy is not the fleet's own folder.
+        let own = folder.admin_certificate().ok();
+        showing
+            .shown
+            .extend(own.filter(|it| is_named_admin(it) || folder.lists_certificates()).map(name));
+        let (admins, issued) = (Admins::of(folder)?.folders, folder.certificates(&[])?);
+        let retired = issued.into_iter().filter(|it| is_named_admin(it) && !admins.contains(it));
+        showing.retired.extend(retired.map(name));
+        showing.admins.extend(admins.into_iter().map(name));
     }
-    let records = client.show(Showing { shown, admins, resume_without })?;
+    let records = client.show(showing)?;
     let (mut unshown, owner) =
         (Vec::from_iter(records.unshown().map(String::from)), Role::Admin.name());
     if unshown.contains(&owner) && gives_up(&records.resume_without, &owner) {

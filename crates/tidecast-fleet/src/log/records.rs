@@ -12,6 +12,9 @@ pub struct Showing {
     pub shown: Vec<String>,
     /// The other folders that those know of.
     pub admins: Vec<String>,
+    /// The folders that those once listed, and have since renewed or taken over.
+    #[serde(default)]
+    pub retired: Vec<String>,
     /// If it asks the fleet to resume, the admins whose records it gives up.
     pub resume_without: Option<Vec<String>>,
 }
@@ -27,11 +30,9 @@ pub struct Records {
 }
 
 impl Records {
-    pub(super) fn note(&mut self, Showing { shown, admins, resume_without }: Showing) {
-        // The fleet's own folder has the whole list, which a renewal changes.
-        let owner = Role::Admin.name();
-        self.folders.retain(|_, is_shown| *is_shown || !shown.contains(&owner));
-        for admin in admins.into_iter().chain([owner]) {
+    pub(super) fn note(&mut self, Showing { shown, admins, retired, resume_without }: Showing) {
+        self.folders.retain(|folder, is_shown| *is_shown || !retired.contains(folder));
+        for admin in admins.into_iter().chain([Role::Admin.name()]) {
             self.folders.entry(admin).or_default();
         }
         self.folders.extend(shown.into_iter().map(|admin| (admin, true)));

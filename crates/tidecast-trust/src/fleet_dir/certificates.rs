@@ -63,6 +63,11 @@ impl FleetDir {
         Ok(all)
     }
 
+    /// Whether it knows which certificates were issued, as a publisher's copy does not. Version 1 kept no list.
+    pub fn lists_certificates(&self) -> bool {
+        [RECORD, AUTHORITY_KEY].iter().any(|name| self.path.join(name).exists())
+    }
+
     /// Records certificates that the folder did not issue, so that they can be revoked by name.
     pub fn note_found(&self, seen: &[Certificate]) -> Result<(), Error> {
         self.write_record(self.certificates(seen)?)

@@ -14,7 +14,7 @@ pub struct Admins {
 }
 
 impl Admins {
-    /// With no list yet, each admin has one folder, with the newest certificate that is not revoked.
+    /// With no list yet, any certificate may be that of a folder. Before 0.4, revoking one took over no bans.
     pub fn of(fleet: &FleetDir) -> Result<Self> {
         let path = fleet.path().join("admins.json");
         if path.try_exists()? {
@@ -24,13 +24,8 @@ impl Admins {
                 path,
             });
         }
-        let (mut folders, revoked) = (Vec::<Certificate>::new(), fleet.revocations()?);
-        for it in fleet.certificates(&[])? {
-            if is_named_admin(&it) && !revoked.contains(&it.serial) {
-                folders.retain(|older| older.holder != it.holder);
-                folders.push(it);
-            }
-        }
+        let mut folders = fleet.certificates(&[])?;
+        folders.retain(is_named_admin);
         Ok(Self { path, folders })
     }
 

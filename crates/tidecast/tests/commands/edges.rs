@@ -84,7 +84,11 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     work.run("status --fleet fleet --wait 60s");
     let object = work.publish("patch", 2_000_000);
 
+    let tuning = "s/^mtu = .*/mtu = 1280/; 1i max_outage = \"15m\"";
+    work.tool("sed", &["-i", tuning, "fleet/edge-1/edge.toml"]);
     work.run(&format!("add-edge --fleet fleet 127.0.0.4 {ports}"));
+    let config = std::fs::read_to_string(work.path("fleet/edge-2/edge.toml")).unwrap();
+    assert!(config.contains("mtu = 1280") && config.contains("max_outage"), "{config}");
     edges.push(start_edge(&work, 2));
     voters_are(json!([0, 1, 2]));
 
@@ -145,4 +149,13 @@ fn an_edge_waits_a_moment_for_the_process_that_has_its_folder() {
     sleep(Duration::from_millis(500));
     kill_process(up.children()[1], Signal::KILL).unwrap();
     work.wait_until_serving(0);
+}
+
+#[test]
+fn an_edge_refuses_the_data_of_another_fleet() {
+    let (work, mut up) = Workdir::with_fleet();
+    assert!(up.stop(Signal::INT).success());
+    work.run("init --dir new --backbone 1Gbit --interface lo 127.0.0.2");
+    work.tool("cp", &["-a", "fleet/edge-0/data", "new/edge-0"]);
+    work.refuse("edge --config new/edge-0/edge.toml", "a fleet with another authority");
 }

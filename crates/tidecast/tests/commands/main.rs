@@ -20,6 +20,7 @@ mod records;
 mod regions;
 mod relays;
 mod releases;
+mod resuming;
 mod revocations;
 mod setup;
 mod several_titles;

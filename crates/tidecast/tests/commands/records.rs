@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
-use crate::backups::{kill_edges, while_stopped};
-use crate::harness::{Running, Workdir, wait_for};
+use crate::backups::while_stopped;
+use crate::harness::Workdir;
 use crate::relays::LINKS;
 
 fn changes(work: &Workdir) -> Vec<PathBuf> {
@@ -294,90 +294,6 @@ fn in_a_held_fleet_an_interrupted_ban_gives_way_only_to_a_lift_that_is_known_to_
 }
 
 #[test]
-fn a_fleet_that_has_lost_changes_resumes_only_once_every_record_is_shown_or_given_up() {
-    let (work, up) = Workdir::with_fleet();
-    for admin in ["ana", "bo"] {
-        work.run(&format!("certificate issue-admin --fleet fleet {admin} --dir {admin}"));
-    }
-    let mut up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
-    work.publish("patch", 1000);
-    for _ in 0..2 {
-        up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
-        work.refuse("status --fleet fleet", "it has lost changes");
-        work.refuse("restore --fleet ana --resume", "the record of admin,");
-        work.refuse("restore --fleet fleet --resume", "the record of admin-bo (");
-        work.refuse("restore --fleet ana --resume --without admin-al", "the record of admin-bo (");
-        work.run("restore --fleet ana --resume --without admin-bo");
-        work.run("status --fleet fleet --wait 60s");
-    }
-}
-
-/// Starts the edges as after their machines were rolled back to their backups.
-fn roll_back_machines(work: &Workdir) -> [Running; 3] {
-    let edges = [0, 1, 2].map(|id| {
-        work.tool("cp", &["-a", &format!("backup-{id}/."), &format!("fleet/edge-{id}/data")]);
-        fs::remove_file(work.path(&format!("fleet/edge-{id}/witness"))).unwrap();
-        work.start(&format!("edge --config fleet/edge-{id}/edge.toml"))
-    });
-    wait_for("the hold", || work.status()["hold"] == "long_outage");
-    edges
-}
-
-#[test]
-fn a_rollback_that_only_another_admins_record_shows_is_not_resumed_without_it() {
-    let (work, up) = Workdir::with_fleet();
-    work.run("certificate issue-admin --fleet fleet ana --dir ana");
-    work.publish("recalled", 1000);
-    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
-    work.run("withdraw --fleet ana recalled");
-    kill_edges(&up);
-    let _edges = roll_back_machines(&work);
-    work.refuse("restore --fleet fleet --resume", "the record of admin-ana");
-    assert_eq!(work.status()["hold"], "long_outage");
-    assert!(work.run("restore --fleet ana").contains("Withdrew recalled again"));
-    assert_eq!(work.status()["hold"], "lost_changes");
-    work.run("restore --fleet ana --resume");
-    work.refuse("get --fleet fleet recalled -o no", "withdrawn");
-}
-
-#[test]
-fn a_resume_that_had_to_wait_is_made_by_the_last_folder_if_nothing_was_lost() {
-    let (work, up) = Workdir::with_fleet();
-    for admin in ["ana", "bo", "gone"] {
-        work.run(&format!("certificate issue-admin --fleet fleet {admin} --dir {admin}"));
-    }
-    kill_edges(&while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup"));
-    let _edges = roll_back_machines(&work);
-    work.refuse("restore --fleet fleet --resume --without admin-gone", "the record of admin-ana");
-    assert!(work.run("restore --fleet ana").contains("stays held"));
-    assert!(work.run("restore --fleet bo").contains("The fleet serves consoles"));
-    work.run("status --fleet fleet --wait 60s");
-}
-
-#[test]
-fn up_ends_no_hold_in_a_fleet_with_another_admin() {
-    let (work, up) = Workdir::with_fleet();
-    work.run("certificate issue-admin --fleet fleet ana --dir ana");
-    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
-    work.run("revoke --fleet ana thief");
-    let _up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data; rm $data/../witness");
-    assert_eq!(work.status()["hold"], "long_outage");
-}
-
-#[test]
-fn to_give_up_the_fleets_own_folder_is_not_to_give_up_those_that_it_lists() {
-    let (work, up) = Workdir::with_fleet();
-    for admin in ["ana", "bo"] {
-        work.run(&format!("certificate issue-admin --fleet fleet {admin} --dir {admin}"));
-    }
-    work.run("revoke --fleet bo thief");
-    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
-    work.refuse("restore --fleet ana --resume --without admin", "the record of others (");
-    work.run("restore --fleet bo --resume --without admin --without others");
-    assert_eq!(work.run("revocations --fleet ana"), "thief\n");
-}
-
-#[test]
 fn a_lost_map_of_0_3_takes_every_relay_out() {
     let (work, _up) = Workdir::with_fleet();
     fs::write(work.path("map"), format!("{LINKS}{}", relay())).unwrap();
@@ -460,17 +376,4 @@ fn the_bans_of_a_folder_that_was_replaced_outlast_its_certificate() {
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
     let told = work.run("restore --fleet fleet --record ana");
     assert!(told.contains("Withdrew recalled again"), "{told}");
-}
-
-#[test]
-fn a_folder_is_awaited_though_its_admin_has_another_or_is_revoked_in_the_hold() {
-    let (work, up) = Workdir::with_fleet();
-    for folder in ["first", "second", "second"] {
-        work.run(&format!("certificate issue-admin --fleet fleet ana --dir {folder}"));
-    }
-    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
-    work.refuse("status --fleet fleet", "it has lost changes");
-    work.run("certificate revoke --fleet fleet admin-ana");
-    work.refuse("restore --fleet fleet --record second --resume", "the record of admin-ana");
-    work.run("restore --fleet fleet --record first --resume");
 }

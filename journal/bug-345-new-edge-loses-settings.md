@@ -1,0 +1,13 @@
+# Bug 345: a new edge did not get the fleet's settings
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** Every edge had `max_outage` and a lower `mtu`. Two were replaced, and had neither, so the next power cut left the fleet held.
+
+**Cause.** `add-edge` and `replace-edge` took only `port_rate` from the newest edge's config.
+
+**Fix.** They also take the limits on members and connections, `max_outage`, `scrub_every` and `[channels]`. `threads` and the paths belong to one machine, and are left out.
+
+The same tester found that only the fleet's own folder lists an `add-edge` after a restore, though the manual said to follow the last run. Other folders are not told when edges change, so the manual was corrected.
+
+**Test.** `edges::a_fleet_from_init_can_have_every_edge_swapped_for_another`.
