@@ -11,7 +11,7 @@ So the wrong machine had two votes of three.
 Before, it was set to the earlier bound at every look, so a clock that slowed gradually would have dragged the other edge's memory along.
 
 **Cost.** In that state a release is late by the clocks' difference, and both edges show a clock fault. If the right edge's machine then restarts too, the only memory left is the wrong one, which looks just like a machine that has booted with a wrong clock.
-That must be outvoted, so this stays open: see `a_machine_that_restarts_beside_one_paused_clock_still_takes_its_time`.
+That was [bug 320](bug-320-one-memory-settled-the-time.md).
 
 **Test.** `with_an_edge_down_a_paused_or_slewed_clock_settles_nothing`. Only the tester's two scripts were seen to fail without the fix.
 

@@ -193,7 +193,10 @@ impl Tokens {
         let (earliest, latest) = self.fleet.wall_clock().into_inner();
         let seconds = |to: SystemTime, from| to.duration_since(from).unwrap_or_default().as_secs();
         self.wall_clock = seconds(earliest, SystemTime::UNIX_EPOCH);
-        self.doubt = seconds(latest, earliest);
+        self.doubt = match seconds(latest, earliest) {
+            0 => 0,
+            _ => seconds(latest, SystemTime::UNIX_EPOCH) - self.wall_clock,
+        };
         self.is_current = self.fleet.is_current(now);
     }
 }

@@ -1,10 +1,11 @@
-//! The time of day, for tokens and release times: the median of the edges' wall clocks.
+//! The time of day, for tokens, certificates and release times.
 //!
-//! Each edge remembers the last time that was settled, and carries it forward until its machine restarts.
-//! An edge that has gone silent counts for the median of those memories, whatever its own clock said, and that
-//! also decides between two middle clocks that disagree. An edge's own memory is not enough, since a pause or
-//! a slew moves it along with the wall clock. If the memories disagree too, or there are none,
-//! the time is known only to lie between the middle clocks.
+//! The time is no earlier than a majority of the edges' wall clocks have reached, and no later than a majority
+//! have yet to pass. An edge that is silent bears out neither bound. Each decision takes the safe one.
+//!
+//! Each machine also remembers the last time that was settled, and carries it forward by its boot clock. That shows a
+//! step of its wall clock, but not a pause or a slew, which move both. So a memory can only speak against its
+//! own machine's clock, and never against another's.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -19,8 +20,6 @@ use tidecast_wire::time::Time;
 const OWN_READING_LASTS: Duration = Duration::from_millis(200);
 /// Two clocks that are closer than this agree.
 const AGREEMENT: Duration = Duration::from_secs(1);
-/// A memory is left alone while it is this close to the settled time, so that a slowing clock can't drag it along.
-const SLACK: Duration = Duration::from_millis(250);
 /// An edge is heard several times in this long, unless it is down or cut off.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
 /// The start of 2026. A late origin keeps the numbers that count from it small.
@@ -42,6 +41,23 @@ pub struct WallReading {
     pub own: Duration,
     /// The last time that its fleet's clocks settled, carried forward.
     pub settled: Option<Duration>,
+}
+
+impl WallReading {
+    fn after(self, age: Duration) -> Self {
+        Self { own: self.own + age, settled: self.settled.map(|time| time + age) }
+    }
+
+    fn remembered(&self) -> Duration {
+        self.settled.unwrap_or(self.own)
+    }
+
+    /// The one of `clocks` that its memory bears out, or else its own.
+    fn vote(&self, clocks: &[Duration]) -> Duration {
+        let error = |clock: &Duration| clock.abs_diff(self.remembered());
+        let nearest = clocks.iter().copied().min_by_key(error);
+        nearest.filter(|clock| error(clock) < AGREEMENT).unwrap_or(self.own)
+    }
 }
 
 impl WallClock {
@@ -67,49 +83,45 @@ impl WallClock {
         self.readings.lock().unwrap().keys().any(|edge| *edge != self.config.id)
     }
 
-    /// The earliest and the latest that the time can be. They differ only if nothing settles a dispute.
-    pub fn bounds(&self, now: Time) -> RangeInclusive<SystemTime> {
-        self.own(now);
-        let settled = self.settled(now);
-        // One lock for all of it, so that both bounds come from the same readings.
+    /// Whether the bounds rest on another machine's clocks too.
+    pub fn hears_another(&self, now: Time) -> bool {
         let readings = self.readings.lock().unwrap();
-        let aged = || readings.values().map(|(reading, taken)| (reading, now - *taken));
-        let heard = aged().filter(|(_, age)| *age <= SILENT_AFTER);
-        let memories = sorted(heard.filter_map(|(it, age)| Some(it.settled? + age)).chain(settled));
-        let remembered = (!memories.is_empty()).then(|| middle(&memories));
-        let clocks = <[_; 2]>::from(remembered.unzip()).map(|memory| {
-            sorted(
-                aged()
-                    .map(|(it, age)| memory.filter(|_| age > SILENT_AFTER).unwrap_or(it.own + age)),
-            )
-        });
-        let (mut earlier, mut later) = (middle(&clocks[0]).0, middle(&clocks[1]).1);
-        if let Some((first, second)) = remembered.filter(|_| later - earlier >= AGREEMENT) {
-            (earlier, later) = (first.clamp(earlier, later), second.clamp(earlier, later));
-        }
-        // One clock alone settles nothing, or a wrong one would outvote the next that it hears.
-        if clocks[0].len() > 1 && later - earlier < AGREEMENT {
-            let settled =
-                settled.unwrap_or(earlier).clamp(earlier.saturating_sub(SLACK), later + SLACK);
-            *self.booted.lock().unwrap() = settled.checked_sub(now.0);
-        }
-        UNIX_EPOCH + earlier..=UNIX_EPOCH + later
+        readings.iter().any(|(edge, (_, at))| *edge != self.config.id && now - *at <= SILENT_AFTER)
     }
 
-    /// The earlier bound.
-    pub fn median(&self, now: Time) -> SystemTime {
-        *self.bounds(now).start()
+    /// The earliest and the latest that the time can be.
+    pub fn bounds(&self, now: Time) -> RangeInclusive<SystemTime> {
+        let own = WallReading { own: self.own(now), settled: self.settled(now) };
+        let (mut all, mut heard) = (vec![own], vec![own]);
+        for (edge, (reading, taken)) in self.readings.lock().unwrap().iter() {
+            if *edge != self.config.id {
+                let age = now - *taken;
+                all.push(reading.after(age));
+                heard.extend((age <= SILENT_AFTER).then(|| reading.after(age)));
+            }
+        }
+        let majority = all.len() / 2 + 1;
+        let (earliest, latest) = match heard.len() {
+            // It admits no console now, but must not shut out the edges that it will need.
+            1 => middle(all.iter().map(WallReading::remembered)),
+            few if few < majority => middle(heard.iter().map(WallReading::remembered)),
+            _ => {
+                let (earliest, latest) = by_majority(&heard, majority);
+                // Its own clock if that will do, so that one which slows can't drag the memory along.
+                let time = if own.own.abs_diff(earliest) < AGREEMENT { own.own } else { earliest };
+                *self.booted.lock().unwrap() =
+                    time.checked_sub(now.0).filter(|_| latest - earliest < AGREEMENT);
+                (earliest, latest)
+            }
+        };
+        UNIX_EPOCH + earliest..=UNIX_EPOCH + latest
     }
 
     /// The time by which certificates expire. An edge that hears no other goes by no later time than its own clock.
     /// Otherwise a wrong memory would for ever shut out the edges that could correct it.
     pub fn for_certificates(&self, now: Time) -> SystemTime {
-        let is_heard = |(edge, (_, at)): (&EdgeId, &(_, Time))| {
-            *edge != self.config.id && now - *at <= SILENT_AFTER
-        };
-        let hears_another = self.readings.lock().unwrap().iter().any(is_heard);
-        let median = self.median(now);
-        if hears_another { median } else { median.min(UNIX_EPOCH + self.own(now)) }
+        let earliest = *self.bounds(now).start();
+        if self.hears_another(now) { earliest } else { earliest.min(UNIX_EPOCH + self.own(now)) }
     }
 
     /// The later bound since 2026, for numbers that must not recur after a rollback. It has a limit, so that a clock
@@ -144,12 +156,24 @@ impl WallClock {
     }
 }
 
+/// The bounds that a majority of the clocks bear out. If those are apart, the edges' votes may narrow them.
+fn by_majority(heard: &[WallReading], majority: usize) -> (Duration, Duration) {
+    let clocks = sorted(heard.iter().map(|reading| reading.own));
+    let (earliest, latest) = (clocks[clocks.len() - majority], clocks[majority - 1]);
+    if latest - earliest < AGREEMENT {
+        return (earliest, latest);
+    }
+    let (first, second) = middle(heard.iter().map(|reading| reading.vote(&clocks)));
+    (first.clamp(earliest, latest), second.clamp(earliest, latest))
+}
+
 fn sorted(times: impl Iterator<Item = Duration>) -> Vec<Duration> {
     let mut times = Vec::from_iter(times);
     times.sort_unstable();
     times
 }
 
-fn middle(sorted: &[Duration]) -> (Duration, Duration) {
-    (sorted[(sorted.len() - 1) / 2], sorted[sorted.len() / 2])
+fn middle(times: impl Iterator<Item = Duration>) -> (Duration, Duration) {
+    let times = sorted(times);
+    (times[(times.len() - 1) / 2], times[times.len() / 2])
 }

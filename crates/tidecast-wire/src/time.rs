@@ -6,6 +6,8 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::refusal::Refusal;
+
 macro_rules! point_in_time {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
@@ -62,4 +64,12 @@ pub struct TimeOfDay {
     pub earliest: u64,
     /// Tokens expire by this.
     pub latest: u64,
+}
+
+impl TimeOfDay {
+    /// What `check` says of a token, if it says the same at both bounds.
+    pub fn judge(self, check: impl Fn(u64) -> Result<(), Refusal>) -> Result<(), Refusal> {
+        let verdict = check(self.earliest);
+        if verdict == check(self.latest) { verdict } else { Err(Refusal::ClocksDisagree) }
+    }
 }

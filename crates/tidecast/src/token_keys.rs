@@ -10,6 +10,7 @@ use jiff::Timestamp;
 use tidecast_edge::admin::{Advice, Client, Fact, Lift, Subject};
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
+use tidecast_wire::time::TimeOfDay;
 use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
 
 use crate::record::Recording;
@@ -247,7 +248,8 @@ fn verify(fleet: &FleetOption, file: &Path) -> Result<()> {
     if let Some(prefix) = &claims.title_prefix {
         say!("Title prefix: {prefix}")?;
     }
-    claims.check_time(seconds(client.time_of_day()?.earliest))?;
+    let time = client.time_of_day()?;
+    TimeOfDay { earliest: seconds(time.earliest), latest: seconds(time.latest) }.judge(|now| claims.check_time(now))?;
     ensure!(!client.is_revoked(&claims.console)?, "the console {} is revoked", claims.console);
     Ok(())
 }

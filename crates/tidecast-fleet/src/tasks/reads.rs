@@ -79,8 +79,8 @@ async fn read(node: &Node) -> Result<TimedReading, Unavailable> {
     let asked = tidecast_net::now();
     let QuorumRead { index, reading } = ask_leader(node, Request::Read, lead_read(node)).await?;
     let answered = tidecast_net::now();
-    // Until then, one wrong wall clock would be believed.
-    if !node.mesh.clocks.wall.has_heard_another() && node.membership().voter_ids().count() > 1 {
+    // One machine's clocks may be wrong.
+    if !node.mesh.clocks.wall.hears_another(answered) && node.membership().voter_ids().count() > 1 {
         return Err(Unavailable::NoTime);
     }
     if timeout(APPLY_TIMEOUT, node.applied.reach(index)).await.is_err() || !node.gate.caught_up() {

@@ -1,5 +1,6 @@
 //! Wall clocks that are wrong, and boot clocks that miss a pause.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidecast_wire::ids::EdgeId;
@@ -52,7 +53,8 @@ async fn a_wrong_wall_clock_never_counts_even_with_an_edge_down() {
         assert!(cluster.edge(0).status().clock_fault.unwrap().contains(way));
         cluster.stop([2]).await;
         // It has now never heard the third clock.
-        reboot_without_edge_2(&mut cluster, &[0]).await;
+        cluster.stop([0]).await;
+        start_without_edge_2(&mut cluster, &[0]).await;
         assert!(all_know_the_time(&cluster));
         assert_eq!(cluster.edge(1).status().clock_fault, None);
 
@@ -61,12 +63,14 @@ async fn a_wrong_wall_clock_never_counts_even_with_an_edge_down() {
         start_without_edge_2(&mut cluster, &[0, 1]).await;
         assert!(all_know_the_time(&cluster));
 
-        // Now nothing does, and each allows for both clocks.
-        reboot_without_edge_2(&mut cluster, &[0, 1]).await;
+        // Now only one does, which may have been paused, and then none. Each allows for both clocks.
+        for rebooted in [&[0][..], &[0, 1]] {
+        reboot_without_edge_2(&mut cluster, rebooted).await;
         for edge in [0, 1] {
             let (earliest, latest) = cluster.edge(edge).wall_clock().into_inner();
             let doubt = latest.duration_since(earliest).unwrap().as_secs();
             assert!(doubt.abs_diff(seconds.unsigned_abs()) < 5, "{doubt}");
+}
         }
     }
     tokio::join!(wrong_by(TWO_DAYS, "ahead"), wrong_by(-TWO_DAYS, "behind"));
@@ -80,7 +84,7 @@ async fn a_wall_clock_that_is_behind_stays_outvoted_by_an_edge_that_has_gone() {
     cluster.stop([2]).await;
     let hour = Duration::from_secs(3600);
     for edge in [0, 1] {
-        let later = cluster.edge(edge).node.mesh.clocks.wall.median(tidecast_net::now() + hour);
+        let later = *cluster.edge(edge).node.mesh.clocks.wall.bounds(tidecast_net::now() + hour).start();
         assert!(later > SystemTime::now() - hour, "edge {edge} has forgotten the third clock");
     }
 }
@@ -172,19 +176,19 @@ struct Listener(WallClock, Time, Duration);
 
 impl Listener {
     fn new() -> Self {
-        let config = Cluster::prepare(3).configs[&0].clone();
         Self(
-            WallClock::new(config, Default::default()),
+            booted(&Cluster::prepare(3), 0),
             tidecast_net::now(),
             UNIX_EPOCH.elapsed().unwrap(),
         )
     }
 
-    /// Hears an edge whose clock is so many days ahead, and gives the bounds in days ahead.
+    /// Hears an edge whose clock is so many days ahead, and which remembers what this one does. Gives the bounds in days ahead.
     fn hear(&self, edge: u16, days: u64, ago: u64) -> [u64; 2] {
         let Self(clock, now, right) = self;
         let (ago, ahead) = (Duration::from_secs(ago), Duration::from_hours(24 * days));
-        let reading = WallReading { own: *right - ago + ahead, settled: None };
+        let settled = clock.reading(*now).settled.map(|time| time - ago);
+        let reading = WallReading { own: *right - ago + ahead, settled };
         clock.hear(EdgeId(edge), reading, *now - ago);
         let bounds: [_; 2] = clock.bounds(*now).into_inner().into();
         bounds.map(|time| {
@@ -217,7 +221,7 @@ async fn a_memory_that_missed_a_pause_puts_the_time_behind_no_clock() {
     let Listener(clock, now, right) = Listener::new();
     let hour = Duration::from_hours(1);
     clock.hear(EdgeId(1), WallReading { own: right + hour, settled: Some(right - hour) }, now);
-    assert!(clock.median(now) >= UNIX_EPOCH + right);
+    assert!(*clock.bounds(now).start() >= UNIX_EPOCH + right);
 }
 
 /// A pause or a slew moves a machine's boot clock too, and so its memory of the time.
@@ -227,8 +231,7 @@ async fn with_an_edge_down_a_paused_or_slewed_clock_settles_nothing() {
     for gained_millis in gains {
         let mut cluster = Cluster::prepare(3);
         cluster.set_clocks(&[0, 1], 0);
-        let clocks =
-            [0, 1].map(|e| WallClock::new(cluster.configs[&e].clone(), Default::default()));
+        let clocks = [0, 1].map(|edge| booted(&cluster, edge));
         let (start, booted) = (Time(Duration::from_hours(1)), UNIX_EPOCH.elapsed().unwrap());
         let reading = |time: Time| WallReading { own: booted + time.0, settled: None };
         clocks.iter().for_each(|clock| clock.hear(EdgeId(2), reading(start), start));
@@ -275,13 +278,93 @@ async fn a_wrong_memory_shuts_nobody_out_once_the_clocks_behind_it_are_silent() 
     assert!(clock.for_certificates(now + Duration::from_secs(4)) < tomorrow);
 }
 
-/// A known issue: to this edge, it looks just as if it had booted with a clock that is ahead.
+/// Two machines that hear each other, and heard a third at first. Times are seconds ahead of the true time.
+struct Pair {
+    cluster: Cluster,
+    clocks: [WallClock; 2],
+    wall: [i64; 2],
+    boot: [i64; 2],
+    now: i64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    /// Both its clocks gain so much, as in a pause or a slew.
+    Gain(i64),
+    Step(i64),
+    SetRight,
+    Reboot,
+}
+
+impl Pair {
+    fn start_again(&mut self) {
+        (self.wall, self.boot) = Default::default();
+        (0..2).for_each(|edge| self.undergo(edge, Event::Reboot));
+        let third = WallReading { own: self.wall_at(0), settled: None };
+        self.clocks.iter().for_each(|clock| clock.hear(EdgeId(2), third, self.boot_of(0)));
+        self.bounds_a_minute_later();
+    }
+
+    fn wall_at(&self, ahead: i64) -> Duration {
+        Duration::from_secs((2_000_000_000 + self.now + ahead) as u64)
+    }
+
+    fn boot_of(&self, edge: usize) -> Time {
+        Time(Duration::from_secs((self.now + self.boot[edge]) as u64))
+    }
+
+    fn undergo(&mut self, edge: usize, event: Event) {
+        match event {
+            Event::Gain(by) => [&mut self.wall, &mut self.boot].iter_mut().for_each(|it| it[edge] += by),
+            Event::Step(by) => self.wall[edge] += by,
+            Event::SetRight => self.wall[edge] = 0,
+            Event::Reboot => self.clocks[edge] = booted(&self.cluster, edge as u16),
+        }
+    }
+
+    fn bounds_a_minute_later(&mut self) -> [RangeInclusive<SystemTime>; 2] {
+        self.now += 60;
+        for edge in 0..2 {
+            let own = WallReading { own: self.wall_at(self.wall[edge]), settled: None };
+            self.clocks[edge].hear(EdgeId(edge as u16), own, self.boot_of(edge));
+        }
+        for (from, to) in [(0, 1), (1, 0), (0, 1), (1, 0)] {
+            let reading = self.clocks[from].reading(self.boot_of(from));
+            self.clocks[to].hear(EdgeId(from as u16), reading, self.boot_of(to));
+        }
+        [0, 1].map(|edge| self.clocks[edge].bounds(self.boot_of(edge)))
+    }
+}
+
+fn booted(cluster: &Cluster, edge: u16) -> WallClock {
+    WallClock::new(cluster.configs[&edge].clone(), Default::default())
+}
+
 #[tokio::test]
-async fn a_machine_that_restarts_beside_one_paused_clock_still_takes_its_time() {
-    let Listener(clock, now, right) = Listener::new();
-    let paused = right - Duration::from_secs(20);
-    clock.hear(EdgeId(1), WallReading { own: paused, settled: Some(paused) }, now);
-    assert_eq!(*clock.bounds(now).end(), UNIX_EPOCH + paused, "the issue is fixed");
+async fn the_bounds_hold_the_true_time_whatever_happens_while_one_of_two_clocks_is_right() {
+    use Event::*;
+    let kinds = [Gain(-60), Gain(-20), Gain(20), Step(-20), Step(20), SetRight, Reboot];
+    let events = Vec::from_iter(kinds.into_iter().flat_map(|kind| [(0, kind), (1, kind)]));
+    let cluster = Cluster::prepare(3);
+    let clocks = [0, 1].map(|edge| booted(&cluster, edge));
+    let mut pair = Pair { cluster, clocks, wall: [0; 2], boot: [0; 2], now: 3600 };
+    // Each run has four events, and each may come just before the next, with no datagram between.
+    for (number, unseen) in (0..events.len().pow(4)).flat_map(|n| (0..8).map(move |u| (n, u))) {
+        let run = [0, 1, 2, 3].map(|i| events[number / events.len().pow(i) % events.len()]);
+        pair.start_again();
+        let mut gained = [false; 2];
+        for (i, (edge, event)) in run.into_iter().enumerate() {
+            pair.undergo(edge, event);
+            gained[edge] |= matches!(event, Gain(_));
+            if !pair.wall.contains(&0) || gained == [true; 2] {
+                break;
+            } else if unseen & (1 << i) == 0 {
+                gained = [false; 2];
+                let (bounds, truth) = (pair.bounds_a_minute_later(), UNIX_EPOCH + pair.wall_at(0));
+                assert!(bounds.iter().all(|it| it.contains(&truth)), "{run:?}, {unseen:b}, {i}");
+            }
+        }
+    }
 }
 
 /// A known issue: neither the backup nor the clock says how far the numbers got.

@@ -20,7 +20,7 @@ const SPAN: Duration = Duration::from_secs(1);
 pub struct Datagram {
     /// By the sender's own boot clock.
     pub sent: Time,
-    /// Zero stands for a median that is not settled.
+    /// Zero stands for a time that is not settled.
     pub wall: WallReading,
     /// A fleet time that the sender had reached, if it knew the time. Zero stands for none.
     pub fleet: Option<(Era, FleetTime)>,

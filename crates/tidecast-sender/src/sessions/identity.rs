@@ -65,7 +65,7 @@ impl Identity {
             });
         }
         let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
-        by_every_clock(connections.time_of_day(), |now| claims.check_time(now))?;
+        connections.time_of_day().judge(|now| claims.check_time(now))?;
         claims.check_title(&name)?;
         let Claims { console, key, expires, .. } = claims;
         Ok(Self {
@@ -127,7 +127,7 @@ impl Identity {
         if catalogue.token_keys.as_ref().is_some_and(has_changed) {
             return Err(Refusal::BadToken);
         }
-        by_every_clock(time, |now| (now < self.expires).then_some(()).ok_or(Refusal::TokenExpired))
+        time.judge(|now| (now < self.expires).then_some(()).ok_or(Refusal::TokenExpired))
     }
 
     /// When it is to be warned of its token's expiry, or else when that comes.
@@ -146,15 +146,6 @@ impl Identity {
             tell(ToConsole::Own(Notice::Receipt(receipt)));
         }
     }
-}
-
-/// What `check` says of a token, if it says the same at both bounds of the time.
-fn by_every_clock(
-    time: TimeOfDay,
-    check: impl Fn(u64) -> Result<(), Refusal>,
-) -> Result<(), Refusal> {
-    let verdict = check(time.earliest);
-    if verdict == check(time.latest) { verdict } else { Err(Refusal::ClocksDisagree) }
 }
 
 /// The map's relay with this key, if it may hold this title.

@@ -1,0 +1,23 @@
+# Bug 320: one machine's memory settled the time in favour of its own clock
+
+**Found by** the tester of the fleet's fixes.
+
+**How it showed.** Two edges ran. One was paused for 20 s with its clocks, and the other's machine then restarted. Both served a token that had expired, and the right clock was blamed.
+
+**Cause.** A memory of the time counted as a third opinion, though a pause moves it along with its machine's wall clock. [Bug 200](bug-200-paused-clock-had-two-votes.md) mended that only while the other machine had a good memory.
+So the paused clock also won if the right machine was later paused for longer, and had its wall clock set as it woke.
+
+**Fix.** The bounds are now what a majority of the clocks bear out, and a silent edge counts for nothing. A memory can only make an edge vote for another's clock in place of its own. It is dropped once the time is in doubt.
+That replaces the votes of silent edges, the median of memories and their slack.
+
+Three readers had lesser faults, which were found by reading and have no tests of their own. An edge could be current if it had ever heard another clock, and now it must have in the last 3 s.
+The later bound was rounded down twice, which gave a token up to a second more. And `token-key verify` went by the earlier bound alone.
+
+**Cost.** If only two edges run and one boots with a wrong clock, tokens that are good by just one clock now get `ClocksDisagree`, and releases wait for the earlier. That lasts until the clock is set or a third edge is back.
+No rule can do better: both edges see exactly the same when one boots an hour ahead as when the other was paused for an hour meanwhile.
+
+Two clocks that are wrong together still decide. If both machines are paused at once and only one clock is then set, that looks just like a wrong step of that clock, and is outvoted until the other is set too.
+
+**Tests.** `the_bounds_hold_the_true_time_whatever_happens_while_one_of_two_clocks_is_right` tries every run of four pauses, slews, steps, corrections and reboots.
+`a_wrong_wall_clock_never_counts_even_with_an_edge_down` had a step in which one memory outvoted a rebooted machine, which is this bug. That step now restarts the process, and a new one asserts the doubt after a reboot.
+The edges that the tests' `Listener` hears now have memories, as running edges do.
