@@ -47,6 +47,11 @@ impl History {
         (start.term == place.term && place.term != 0).then_some(hold.unwrap_or(u64::MAX))
     }
 
+    /// The last entry of each term, with the first of the next.
+    pub fn changes_of_term(&self) -> impl Iterator<Item = [Place; 2]> {
+        self.terms.windows(2).map(|it| [Place { index: it[1].index - 1, ..it[0] }, it[1]])
+    }
+
     pub(super) fn reach(&mut self, place: Place) {
         if self.terms.last().is_none_or(|start| start.term != place.term) {
             let terms = Arc::make_mut(&mut self.terms);

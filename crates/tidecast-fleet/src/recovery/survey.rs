@@ -8,6 +8,7 @@ use tidecast_trust::Roster;
 use tidecast_wire::ids::EdgeId;
 
 use crate::log::command::HoldReason;
+use crate::log::fact::Place;
 use crate::log::history::TERMS_A_SECOND;
 use crate::log::types::{DiskId, FleetId, LogId, Membership, NOBODY, NodeId, Vote};
 
@@ -33,11 +34,23 @@ pub struct Report {
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
     pub committed: Option<LogId>,
+    /// The entries on either side of its log's latest fences.
+    #[serde(default)]
+    pub leaps: Vec<[Place; 2]>,
     pub membership: Membership,
     /// The fence of its floor, while it recovers.
     pub fence: Option<u64>,
     /// What it has heard from the fleet's own folder.
     pub owners_edges: Option<Roster>,
+}
+
+impl Report {
+    /// Whether its log went on across a fence without this entry, and so is of another history.
+    fn has_skipped(&self, entry: Option<LogId>) -> bool {
+        let Place { term, index } = Place::of(entry);
+        let skips = |[from, to]: &[Place; 2]| (from.term, from.index) < (term, index) && term < to.term;
+        self.leaps.iter().any(skips)
+    }
 }
 
 /// The highest vote and log that a survey found.
@@ -75,17 +88,20 @@ impl Floor {
 
 /// A quorum that is sure of its disks has every confirmed change. So no log need be elected that ends a fence
 /// above theirs, and none may: it can be that of an edge which was left out, and whose fence a fast clock drew.
+///
+/// Nor may a log that lacks what a quorum hold as committed, whatever their disks. None of them could follow it.
 fn ceiling(reports: &[Report]) -> Option<u64> {
-    let sure = || own_fleet(reports).filter(|report| report.is_sure);
+    let highest = newest(reports);
+    let firm = || own_fleet(reports).filter(|r| r.is_sure || highest.has_skipped(r.committed));
     let tops_a_quorum = |top: &&Report| {
-        is_quorum(&top.membership, |voter| sure().any(|r| r.id == *voter && r.last <= top.last))
+        is_quorum(&top.membership, |voter| firm().any(|r| r.id == *voter && r.last <= top.last))
     };
-    let lowest = sure().filter(tops_a_quorum).filter_map(|top| top.last).min()?;
+    let lowest = firm().filter(tops_a_quorum).filter_map(|top| top.last).min()?;
     let ceiling = lowest.leader_id.term + FENCE_GAP;
     // If those above are a quorum too, they have other members, and it is the lower ones that were left out.
     let is_above = |r: &Report| r.last.is_some_and(|last| last.leader_id.term >= ceiling);
     let has_gone_on = |voter: &NodeId| own_fleet(reports).any(|r| r.id == *voter && is_above(r));
-    (!is_quorum(&newest(reports).membership, has_gone_on)).then_some(ceiling)
+    (!is_quorum(&highest.membership, has_gone_on)).then_some(ceiling)
 }
 
 /// Draws a fence, if the disks that answered may all have forgotten some term.
@@ -287,6 +303,7 @@ mod tests {
                 vote: last.map(|_| vote),
                 last,
                 committed: last,
+                leaps: Vec::new(),
                 membership: membership.clone(),
                 fence: None,
                 owners_edges: None,

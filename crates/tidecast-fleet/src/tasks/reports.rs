@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use crate::log::fact::Place;
 use crate::log::types::peer_addresses;
 use crate::node::Node;
 use crate::protocol::{Request, Unavailable, poll, stopped};
-use crate::recovery::survey::{self, Report};
+use crate::recovery::survey::{self, FENCE_GAP, Report};
 
 /// The pause between surveys.
 pub const SURVEY_EVERY: Duration = Duration::from_millis(100);
+/// How many of a log's fences a report shows.
+const LEAPS_SHOWN: usize = 32;
 
 /// This edge's report, then those of the others that answer.
 pub async fn survey(node: &Node) -> Result<Vec<Report>, Unavailable> {
@@ -48,6 +51,7 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
     // No floor may rest on a log that will never be replicated.
     let counts = !node.gate.is_shut();
     let fence = node.gate.fence();
+    let leaps = leaps(node);
     let contents = node.store.contents();
     Ok(Report {
         id: node.id,
@@ -59,8 +63,22 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
         vote: contents.vote,
         last: last.filter(|_| counts),
         committed: contents.committed.filter(|_| counts),
+        leaps,
         membership,
         fence,
         owners_edges: node.owners_edges.lock().unwrap().clone(),
     })
+}
+
+/// The history lacks what is not applied yet, and the entries what is in a snapshot.
+fn leaps(node: &Node) -> Vec<[Place; 2]> {
+    let is_fence = |[from, to]: &[Place; 2]| to.term >= from.term + FENCE_GAP;
+    let mut leaps = Vec::from_iter(node.applied.state.borrow().history.changes_of_term().filter(is_fence));
+    let contents = node.store.contents();
+    let ids = contents.purged.into_iter().chain(contents.entries.values().map(|it| it.log_id));
+    let places = ids.map(|id| Place::of(Some(id)));
+    leaps.extend(places.clone().zip(places.skip(1)).map(<[_; 2]>::from).filter(is_fence));
+    leaps.sort_by_key(|[_, to]| to.index);
+    leaps.dedup();
+    leaps.split_off(leaps.len().saturating_sub(LEAPS_SHOWN))
 }

@@ -1,5 +1,7 @@
 //! Disks that are put back make several histories of one log. No two may be taken for each other.
 
+use std::time::Duration;
+
 use tidecast_trust::EdgeConfig;
 use tidecast_wire::ids::EdgeId;
 
@@ -35,6 +37,7 @@ async fn a_fleet_that_is_rolled_back_uses_no_term_again() {
 }
 
 /// Edge 2 has gone on under clocks so far ahead. Edges 0 and 1 have since gone on without it, and know nothing of that.
+/// It is still cut off.
 async fn with_edge_2_left_out(first_clock: i64, keeps_running: bool) -> Cluster {
     let mut cluster = Cluster::start(3).await;
     cluster.kill(0..3).await;
@@ -51,7 +54,6 @@ async fn with_edge_2_left_out(first_clock: i64, keeps_running: bool) -> Cluster 
     cluster.run([0, 1]).await;
     go_on_without(&cluster, 2).await;
     cluster.publish(0).await.unwrap();
-    cluster.heal();
     cluster
 }
 
@@ -59,6 +61,7 @@ async fn with_edge_2_left_out(first_clock: i64, keeps_running: bool) -> Cluster 
 async fn an_edge_that_was_left_out_last_never_takes_over_whatever_the_clocks_said() {
     async fn leave_out(first_clock: i64, keeps_running: bool) {
         let mut cluster = with_edge_2_left_out(first_clock, keeps_running).await;
+        cluster.heal();
         cluster.run((!keeps_running).then_some(2)).await;
         until_waiting_for(&cluster, 2, "The fleet now has its revocations").await;
         cluster.settle_among(&[0, 1]).await;
@@ -69,22 +72,27 @@ async fn an_edge_that_was_left_out_last_never_takes_over_whatever_the_clocks_sai
 #[tokio::test]
 async fn an_edge_that_was_left_out_does_not_take_over_when_every_edge_restarts() {
     let mut cluster = with_edge_2_left_out(3600, false).await;
+    cluster.heal();
     cluster.kill(0..2).await;
     cluster.run(0..3).await;
     until_waiting_for(&cluster, 2, "The fleet now has its revocations").await;
     cluster.settle_among(&[0, 1]).await;
 }
 
-/// A known issue: this looks just like a rollback of the other two, after which edge 2 must lead.
 #[tokio::test]
-async fn an_edge_that_was_left_out_under_a_fast_clock_still_takes_over_after_a_power_cut() {
-    let mut cluster = with_edge_2_left_out(3600, false).await;
-    cluster.kill(0..2).await;
-    cluster.reboot(&[0, 1]);
-    cluster.run(0..3).await;
-    let is_contradicted = |edge| cluster.edge(edge).status().contradicted;
-    until("one side stands down", || (0..3).any(is_contradicted)).await;
-    assert!(!is_contradicted(2), "the issue is fixed");
+async fn an_edge_that_was_left_out_does_not_take_over_after_a_power_cut() {
+    async fn cut_power(keeps_running: bool, max_outage: Option<Duration>) {
+        let mut cluster = with_edge_2_left_out(3600, keeps_running).await;
+        cluster.kill(0..2).await;
+        cluster.heal();
+        cluster.reboot(&[0, 1]);
+        max_outage.into_iter().for_each(|limit| cluster.set_max_outage(limit));
+        cluster.run(if keeps_running { 0..2 } else { 0..3 }).await;
+        until_waiting_for(&cluster, 2, "The fleet now has its revocations").await;
+        cluster.settle_among(&[0, 1]).await;
+    }
+    let hour = Some(Duration::from_hours(1));
+    tokio::join!(cut_power(false, None), cut_power(true, None), cut_power(false, hour));
 }
 
 #[tokio::test]
