@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use openraft::rt::WatchReceiver;
@@ -51,6 +52,8 @@ pub struct Node {
     pub revocations_under_way: Arc<()>,
     pub freshness: Arc<Freshness>,
     pub witness_file: WitnessFile,
+    /// The highest epoch number in any log that this machine has had.
+    pub highest_epoch: AtomicU64,
     /// Consoles' receipts for changes that the log lacks. One is enough to hold the fleet.
     pub receipts: mpsc::Sender<Receipt>,
     /// What this edge found when, as the leader, it last judged the edges' disks.
@@ -86,6 +89,8 @@ pub struct Judgement {
     pub sessions: Vec<(EdgeId, u64)>,
     /// The members that vouched for their disks.
     pub vouchers: Vec<NodeId>,
+    /// The highest epoch number that any edge has witnessed.
+    pub highest_epoch: u64,
 }
 
 /// What a leader knows of the quorum reads that other edges may be relying on.

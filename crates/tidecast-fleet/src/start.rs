@@ -112,6 +112,7 @@ async fn start(
     let (calls, inbox) = listen(mesh.clone());
     let (revocations, pending_revocations) = mpsc::channel(revocations::QUEUE);
     let (receipts, pending_receipts) = mpsc::channel(1);
+    let witness_file = WitnessFile::of(config);
     let node = Arc::new(Node {
         id,
         configured: config.peers.iter().map(|peer| (peer.id, peer.into())).collect(),
@@ -130,7 +131,8 @@ async fn start(
         revocations,
         revocations_under_way: Arc::default(),
         freshness: opened.freshness.clone(),
-        witness_file: WitnessFile::of(config),
+        highest_epoch: witness_file.read_epoch().unwrap_or(0).into(),
+        witness_file,
         receipts,
         judgement: tokio::sync::Mutex::default(),
         current_at: Mutex::default(),
@@ -157,6 +159,7 @@ async fn start(
     tokio::spawn(membership::reconcile(node.clone()));
     tokio::spawn(revocations::submit_queued(node.clone(), pending_revocations));
     tokio::spawn(witnesses::keep_file(node.clone()));
+    tokio::spawn(witnesses::keep_epoch(node.clone()));
     tokio::spawn(witnesses::submit_receipts(node.clone(), pending_receipts));
     Ok((node, inbox))
 }

@@ -125,11 +125,11 @@ impl WallClock {
     }
 
     /// The later bound since 2026, for numbers that must not recur after a rollback. It has a limit, so that a clock
-    /// which is centuries ahead does not use them up.
+    /// which is centuries ahead does not use them up: consoles take no epoch number of over 32 bits.
     pub fn since_origin(&self, now: Time) -> Duration {
         let elapsed =
             self.bounds(now).end().duration_since(UNIX_EPOCH + ORIGIN).unwrap_or_default();
-        elapsed.min(Duration::from_secs(u32::MAX.into()))
+        elapsed.min(Duration::from_secs(1 << 31))
     }
 
     /// How far this edge's own clock is ahead of the further bound, in whole seconds.

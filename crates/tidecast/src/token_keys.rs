@@ -249,7 +249,8 @@ fn verify(fleet: &FleetOption, file: &Path) -> Result<()> {
         say!("Title prefix: {prefix}")?;
     }
     let time = client.time_of_day()?;
-    TimeOfDay { earliest: seconds(time.earliest), latest: seconds(time.latest) }.judge(|now| claims.check_time(now))?;
+    TimeOfDay { earliest: seconds(time.earliest), latest: seconds(time.latest) }
+        .judge(|now| claims.check_time(now))?;
     ensure!(!client.is_revoked(&claims.console)?, "the console {} is revoked", claims.console);
     Ok(())
 }

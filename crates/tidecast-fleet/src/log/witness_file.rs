@@ -1,6 +1,9 @@
-//! A file outside `data_dir` with the newest mark that this edge has applied.
+//! A file outside `data_dir` with the newest mark that this edge has applied, and one beside it with its highest epoch number.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 
 use tidecast_trust::{EdgeConfig, read_text, write_private};
 
@@ -18,13 +21,36 @@ impl WitnessFile {
     }
 
     pub fn read(&self) -> Option<u64> {
-        let text = read_text(&self.path).ok()?;
-        u64::from_str_radix(text.strip_prefix(&self.prefix)?.trim_end(), 16).ok()
+        self.number_in(&self.path)
     }
 
     pub fn write(&self, mark: u64) {
-        if let Err(error) = write_private(&self.path, &format!("{}{mark:016x}\n", self.prefix)) {
+        if let Err(error) = write_private(&self.path, &self.line(mark)) {
             tracing::warn!(%error, "can't write the witness file, which would show a rollback of `data_dir`");
         }
+    }
+
+    pub fn read_epoch(&self) -> Option<u64> {
+        self.number_in(&self.epoch_path())
+    }
+
+    /// In place and with no sync, as it changes every 10 s and only needs to be roughly right.
+    pub fn write_epoch(&self, sequence: u64) -> io::Result<()> {
+        let mut options = File::options();
+        let options = options.write(true).create(true).truncate(false).mode(0o600);
+        options.open(self.epoch_path())?.write_all(self.line(sequence).as_bytes())
+    }
+
+    fn epoch_path(&self) -> PathBuf {
+        self.path.with_added_extension("epoch")
+    }
+
+    fn line(&self, number: u64) -> String {
+        format!("{}{number:016x}\n", self.prefix)
+    }
+
+    fn number_in(&self, path: &Path) -> Option<u64> {
+        let text = read_text(path).ok()?;
+        u64::from_str_radix(text.strip_prefix(&self.prefix)?.trim_end(), 16).ok()
     }
 }

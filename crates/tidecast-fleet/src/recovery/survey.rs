@@ -40,6 +40,9 @@ pub struct Report {
     pub membership: Membership,
     /// The fence of its floor, while it recovers.
     pub fence: Option<u64>,
+    /// The highest epoch number in any log that its machine has had.
+    #[serde(default)]
+    pub highest_epoch: u64,
     /// What it has heard from the fleet's own folder.
     pub owners_edges: Option<Roster>,
 }
@@ -48,7 +51,8 @@ impl Report {
     /// Whether its log went on across a fence without this entry, and so is of another history.
     fn has_skipped(&self, entry: Option<LogId>) -> bool {
         let Place { term, index } = Place::of(entry);
-        let skips = |[from, to]: &[Place; 2]| (from.term, from.index) < (term, index) && term < to.term;
+        let skips =
+            |[from, to]: &[Place; 2]| (from.term, from.index) < (term, index) && term < to.term;
         self.leaps.iter().any(skips)
     }
 }
@@ -306,6 +310,7 @@ mod tests {
                 leaps: Vec::new(),
                 membership: membership.clone(),
                 fence: None,
+                highest_epoch: 0,
                 owners_edges: None,
             }
         };

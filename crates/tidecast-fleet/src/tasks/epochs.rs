@@ -35,6 +35,10 @@ const REVOCATIONS_AT_MOST: Duration = Duration::from_secs(2);
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// How often the others are asked for the time. The quickest answer counts.
 const FETCH_ROUNDS: usize = 3;
+/// More epochs than a fleet uses in four months.
+const LEAP: u64 = 1 << 20;
+/// No leap starts above this, since consoles take no number of over 32 bits.
+const LAST_LEAP: u64 = 3 << 30;
 
 pub async fn commit_epochs(node: Arc<Node>) {
     while node.leads().await {
@@ -62,6 +66,7 @@ fn until_due(node: &Node) -> Option<Duration> {
 async fn commit_next(node: &Node) -> Result<(), Unavailable> {
     hold::judge_disks(node).await?;
     prepare_to_append(node).await?;
+    let witnessed = node.judgement.lock().await.as_ref().map_or(0, |it| it.highest_epoch);
     let had_time = fleet_time(node).is_some() || fetch_time(node).await?;
     if let Some(end) = last_end(node) {
         if fleet_time(node).is_none_or(|now| now > end - EPOCH_LEAD + OUTAGE) {
@@ -93,7 +98,8 @@ async fn commit_next(node: &Node) -> Result<(), Unavailable> {
     };
     let mut sequence = state.position().next_epoch;
     if (era, start) != (state.era, end) {
-        sequence = sequence.max(unused_sequence(node));
+        let by_clock = node.mesh.clocks.wall.since_origin(tidecast_net::now()).as_secs();
+        sequence = unused_sequence(sequence, witnessed, by_clock, state.catalogue.held);
     }
     let epoch = Epoch { sequence, start, end: start + EPOCH_LENGTH, secret: fresh_secret() };
     commit(node, Command::Epoch(era, epoch).encode()).await.map(drop)
@@ -102,9 +108,16 @@ async fn commit_next(node: &Node) -> Result<(), Unavailable> {
 /// A sequence number above any that the fleet can have used, even in a log that it has lost, in part or whole.
 ///
 /// A channel's rows and its authentication keys follow from the number, so using one again would replay
-/// both. This counts seconds, and so outruns the epochs, also those that each restart skips.
-fn unused_sequence(node: &Node) -> u64 {
-    node.mesh.clocks.wall.since_origin(tidecast_net::now()).as_secs()
+/// both. The clock counts seconds, and so outruns the epochs, also those that each restart skips.
+///
+/// If it is behind the numbers that are known, it is wrong or once was, and says nothing of a lost log. The
+/// number then leaps, by a random amount, as the same backup may be restored again.
+fn unused_sequence(next: u64, witnessed: u64, by_clock: u64, is_held: bool) -> u64 {
+    let known = next.max(witnessed.min(LAST_LEAP) + 1);
+    match (is_held || known > next) && by_clock < known && known < LAST_LEAP {
+        true => known + rand::random_range(LEAP..4 * LEAP),
+        false => known.max(by_clock),
+    }
 }
 
 /// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.

@@ -36,7 +36,7 @@ pub async fn judge_disks(node: &Node) -> Result<u64, Unavailable> {
 
 /// An edge that has connected since needs no new survey while enough of those that vouched have stayed.
 /// Otherwise edges on bad links could keep the leader surveying.
-fn stands(Judgement { term, began, sessions, vouchers }: &Judgement, node: &Node) -> bool {
+fn stands(Judgement { term, began, sessions, vouchers, .. }: &Judgement, node: &Node) -> bool {
     let mut stayed = node.mesh.sessions();
     stayed.retain(|session| sessions.contains(session));
     let still_vouches = |voter: &NodeId| {
@@ -109,5 +109,6 @@ async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     }
     confirm_leadership(node).await?;
     currency::note_term(node, term);
-    Ok(Judgement { term, began, sessions, vouchers: vouchers(&reports) })
+    let highest_epoch = reports.iter().map(|report| report.highest_epoch).max().unwrap_or(0);
+    Ok(Judgement { term, began, sessions, vouchers: vouchers(&reports), highest_epoch })
 }

@@ -1,5 +1,6 @@
 //! Asking every edge what its disk holds, and answering that.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::log::fact::Place;
@@ -66,6 +67,7 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
         leaps,
         membership,
         fence,
+        highest_epoch: node.highest_epoch.load(Relaxed),
         owners_edges: node.owners_edges.lock().unwrap().clone(),
     })
 }
@@ -73,7 +75,8 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
 /// The history lacks what is not applied yet, and the entries what is in a snapshot.
 fn leaps(node: &Node) -> Vec<[Place; 2]> {
     let is_fence = |[from, to]: &[Place; 2]| to.term >= from.term + FENCE_GAP;
-    let mut leaps = Vec::from_iter(node.applied.state.borrow().history.changes_of_term().filter(is_fence));
+    let mut leaps =
+        Vec::from_iter(node.applied.state.borrow().history.changes_of_term().filter(is_fence));
     let contents = node.store.contents();
     let ids = contents.purged.into_iter().chain(contents.entries.values().map(|it| it.log_id));
     let places = ids.map(|id| Place::of(Some(id)));

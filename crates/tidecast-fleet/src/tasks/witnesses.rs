@@ -5,6 +5,7 @@
 //! each console holds.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidecast_wire::receipt::Receipt;
 use tokio::sync::mpsc;
@@ -36,6 +37,20 @@ pub async fn keep_file(node: Arc<Node>) -> Option<()> {
         let file = node.witness_file.clone();
         spawn_blocking(move || file.write(mark)).await.ok()?;
         written = Some(mark);
+    }
+}
+
+/// Notes the highest epoch number that this edge has had, where no restore of its log lowers it.
+pub async fn keep_epoch(node: Arc<Node>) -> Option<()> {
+    let mut states = node.applied.state.subscribe();
+    let last = |state: &State| state.position().next_epoch - 1;
+    loop {
+        let is_news = |state: &State| last(state) > node.highest_epoch.load(Relaxed);
+        let sequence = last(&*states.wait_for(is_news).await.ok()?);
+        node.highest_epoch.store(sequence, Relaxed);
+        let file = node.witness_file.clone();
+        // A folder that can't be written gets a warning with each mark.
+        spawn_blocking(move || file.write_epoch(sequence)).await.ok()?.ok();
     }
 }
 

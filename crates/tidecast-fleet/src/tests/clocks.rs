@@ -65,12 +65,12 @@ async fn a_wrong_wall_clock_never_counts_even_with_an_edge_down() {
 
         // Now only one does, which may have been paused, and then none. Each allows for both clocks.
         for rebooted in [&[0][..], &[0, 1]] {
-        reboot_without_edge_2(&mut cluster, rebooted).await;
-        for edge in [0, 1] {
-            let (earliest, latest) = cluster.edge(edge).wall_clock().into_inner();
-            let doubt = latest.duration_since(earliest).unwrap().as_secs();
-            assert!(doubt.abs_diff(seconds.unsigned_abs()) < 5, "{doubt}");
-}
+            reboot_without_edge_2(&mut cluster, rebooted).await;
+            for edge in [0, 1] {
+                let (earliest, latest) = cluster.edge(edge).wall_clock().into_inner();
+                let doubt = latest.duration_since(earliest).unwrap().as_secs();
+                assert!(doubt.abs_diff(seconds.unsigned_abs()) < 5, "{doubt}");
+            }
         }
     }
     tokio::join!(wrong_by(TWO_DAYS, "ahead"), wrong_by(-TWO_DAYS, "behind"));
@@ -84,7 +84,8 @@ async fn a_wall_clock_that_is_behind_stays_outvoted_by_an_edge_that_has_gone() {
     cluster.stop([2]).await;
     let hour = Duration::from_secs(3600);
     for edge in [0, 1] {
-        let later = *cluster.edge(edge).node.mesh.clocks.wall.bounds(tidecast_net::now() + hour).start();
+        let later =
+            *cluster.edge(edge).node.mesh.clocks.wall.bounds(tidecast_net::now() + hour).start();
         assert!(later > SystemTime::now() - hour, "edge {edge} has forgotten the third clock");
     }
 }
@@ -176,11 +177,7 @@ struct Listener(WallClock, Time, Duration);
 
 impl Listener {
     fn new() -> Self {
-        Self(
-            booted(&Cluster::prepare(3), 0),
-            tidecast_net::now(),
-            UNIX_EPOCH.elapsed().unwrap(),
-        )
+        Self(booted(&Cluster::prepare(3), 0), tidecast_net::now(), UNIX_EPOCH.elapsed().unwrap())
     }
 
     /// Hears an edge whose clock is so many days ahead, and which remembers what this one does. Gives the bounds in days ahead.
@@ -211,6 +208,8 @@ async fn a_wrong_clock_stays_outvoted_when_the_third_edge_is_removed() {
     let listener = Listener::new();
     assert_eq!(listener.hear(1, 1, 0), [0, 1]);
     assert_eq!(listener.hear(2, 0, 0), [0, 0]);
+    // Edge 1 has heard the third too.
+    listener.hear(1, 1, 0);
     listener.0.retain(|edge| edge != EdgeId(2));
     assert_eq!(listener.hear(1, 1, 0), [0, 0]);
     assert!(listener.0.reading(listener.1).settled.is_some(), "it tells one that restarts");
@@ -298,11 +297,11 @@ enum Event {
 
 impl Pair {
     fn start_again(&mut self) {
-        (self.wall, self.boot) = Default::default();
+        (self.wall, self.boot, self.now) = ([0; 2], [0; 2], 3600);
         (0..2).for_each(|edge| self.undergo(edge, Event::Reboot));
         let third = WallReading { own: self.wall_at(0), settled: None };
         self.clocks.iter().for_each(|clock| clock.hear(EdgeId(2), third, self.boot_of(0)));
-        self.bounds_a_minute_later();
+        self.bounds_an_hour_later();
     }
 
     fn wall_at(&self, ahead: i64) -> Duration {
@@ -315,15 +314,17 @@ impl Pair {
 
     fn undergo(&mut self, edge: usize, event: Event) {
         match event {
-            Event::Gain(by) => [&mut self.wall, &mut self.boot].iter_mut().for_each(|it| it[edge] += by),
+            Event::Gain(by) => {
+                [&mut self.wall, &mut self.boot].iter_mut().for_each(|it| it[edge] += by)
+            }
             Event::Step(by) => self.wall[edge] += by,
             Event::SetRight => self.wall[edge] = 0,
             Event::Reboot => self.clocks[edge] = booted(&self.cluster, edge as u16),
         }
     }
 
-    fn bounds_a_minute_later(&mut self) -> [RangeInclusive<SystemTime>; 2] {
-        self.now += 60;
+    fn bounds_an_hour_later(&mut self) -> [RangeInclusive<SystemTime>; 2] {
+        self.now += 3600;
         for edge in 0..2 {
             let own = WallReading { own: self.wall_at(self.wall[edge]), settled: None };
             self.clocks[edge].hear(EdgeId(edge as u16), own, self.boot_of(edge));
@@ -352,37 +353,82 @@ async fn the_bounds_hold_the_true_time_whatever_happens_while_one_of_two_clocks_
     for (number, unseen) in (0..events.len().pow(4)).flat_map(|n| (0..8).map(move |u| (n, u))) {
         let run = [0, 1, 2, 3].map(|i| events[number / events.len().pow(i) % events.len()]);
         pair.start_again();
-        let mut gained = [false; 2];
+        let mut went_wrong = [false; 2];
         for (i, (edge, event)) in run.into_iter().enumerate() {
             pair.undergo(edge, event);
-            gained[edge] |= matches!(event, Gain(_));
-            if !pair.wall.contains(&0) || gained == [true; 2] {
+            went_wrong[edge] |= matches!(event, Gain(_) | Step(_));
+            if !pair.wall.contains(&0) || went_wrong == [true; 2] {
                 break;
             } else if unseen & (1 << i) == 0 {
-                gained = [false; 2];
-                let (bounds, truth) = (pair.bounds_a_minute_later(), UNIX_EPOCH + pair.wall_at(0));
+                went_wrong = [false; 2];
+                let (bounds, truth) = (pair.bounds_an_hour_later(), UNIX_EPOCH + pair.wall_at(0));
                 assert!(bounds.iter().all(|it| it.contains(&truth)), "{run:?}, {unseen:b}, {i}");
             }
         }
     }
 }
 
-/// A known issue: neither the backup nor the clock says how far the numbers got.
-#[tokio::test]
-async fn a_restore_still_repeats_epoch_numbers_that_are_ahead_of_the_clock() {
-    let mut cluster = Cluster::prepare(1);
-    cluster.set_clocks(&[0], TWO_DAYS);
+fn last_epoch(cluster: &Cluster) -> u64 {
+    cluster.catalogue(0).epochs.last().unwrap().sequence
+}
+
+/// Starts a fleet of one with its clock so far ahead, and gives the epoch that it then uses.
+async fn start_ahead_by(cluster: &mut Cluster, seconds: i64) -> u64 {
+    cluster.set_clocks(&[0], seconds);
     cluster.run([0]).await;
     cluster.settle().await;
-    let backup = cluster.back_up();
-    let last = |cluster: &Cluster| cluster.catalogue(0).epochs.last().unwrap().sequence;
-    // The backup may hold one more than has been applied.
-    let used = last(&cluster) + 2;
-    until("there are later epochs", || last(&cluster) >= used).await;
+    cluster.edge(0).status().epoch.unwrap()
+}
+
+fn lose_witnessed_epoch(cluster: &Cluster) {
+    std::fs::remove_file(cluster.configs[&0].witness_file.with_added_extension("epoch")).unwrap();
+}
+
+async fn stop_once_witnessed(cluster: &mut Cluster) -> u64 {
+    let (used, file) = (last_epoch(cluster), &cluster.edge(0).node.witness_file);
+    until("it is witnessed", || file.read_epoch() >= Some(used)).await;
     cluster.stop([0]).await;
+    used
+}
+
+#[tokio::test]
+async fn a_restore_repeats_no_epoch_number_that_is_ahead_of_the_clock() {
+    async fn restore(ahead_at_backup: i64, has_witness: bool) {
+        let mut cluster = Cluster::prepare(1);
+        start_ahead_by(&mut cluster, ahead_at_backup).await;
+        let backup = cluster.back_up();
+        cluster.stop([0]).await;
+        start_ahead_by(&mut cluster, 2 * TWO_DAYS).await;
+        let used = stop_once_witnessed(&mut cluster).await;
+        cluster.restore(&[0], &backup);
+        if !has_witness {
+            lose_witnessed_epoch(&cluster);
+        }
+        assert!(start_ahead_by(&mut cluster, 0).await > used);
+    }
+    tokio::join!(restore(TWO_DAYS, true), restore(TWO_DAYS, false), restore(0, true));
+}
+
+/// A known issue: nothing that is left says that those numbers were used.
+#[tokio::test]
+async fn a_rollback_of_whole_machines_to_before_a_fast_clock_still_repeats_its_epoch_numbers() {
+    let mut cluster = Cluster::prepare(1);
+    start_ahead_by(&mut cluster, -TWO_DAYS).await;
+    let backup = cluster.back_up();
+    cluster.stop([0]).await;
+    let used = start_ahead_by(&mut cluster, TWO_DAYS).await;
+    stop_once_witnessed(&mut cluster).await;
     cluster.restore(&[0], &backup);
-    cluster.set_clocks(&[0], 0);
-    cluster.run([0]).await;
-    cluster.settle().await;
-    assert!(cluster.edge(0).status().epoch.unwrap() <= used, "the issue is fixed");
+    lose_witnessed_epoch(&cluster);
+    // It counts up from there, and so comes to them.
+    assert!(start_ahead_by(&mut cluster, 0).await < used, "the issue is fixed");
+}
+
+#[tokio::test]
+async fn a_clock_that_is_centuries_ahead_leaves_epoch_numbers_that_consoles_take() {
+    let mut cluster = Cluster::prepare(1);
+    cluster.set_clocks(&[0], 100 * 365 * TWO_DAYS);
+    let first = booted(&cluster, 0).since_origin(tidecast_net::now()).as_secs();
+    let in_a_century = 100 * 365 * 8640;
+    assert!(u32::try_from(first + in_a_century).is_ok());
 }
