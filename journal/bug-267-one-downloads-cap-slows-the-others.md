@@ -4,8 +4,10 @@
 
 **How it showed.** Beside a download that was capped at 100 kbit/s, a title of 1.5 MB with no cap had a third after 30 s. Without that cap it took 1.4 s.
 
-**Cause, from reading.** The driver merges the line's cap and the download's own into one figure. The download that has the line then lends room to the others out of that.
+**Cause.** The driver merged the line's cap and the download's own into one figure. The download that had the line then lent room to the others out of that.
 
-**Fix.** None has been tried yet.
+**Fix.** The line knows the holder's own cap, and gives the others what that leaves. The holder makes room only for the rest of what they want, so it also keeps its own rate. A cap that a slow disk sets counts in the same way.
 
-**Test.** `tests/known-issues/clients/one-downloads-cap-slows-the-others.py`, which is expected to fail.
+**Cost.** A capped download never measures more of its line than its cap, so the line is taken to be at least the slowest on sale. Where it is slower, unicast's congestion control has to find that out.
+
+**Tests.** `a_waiting_download_has_what_the_holders_own_cap_leaves_of_the_line`, which fails without the fix.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use tidecast_net::{Socket, now};
 use tidecast_receiver::{Client, LineUse, Output, Turn, WORTH_TELLING};
+use tidecast_wire::message::LEAST_ALLOWED_BPS;
 use tidecast_wire::time::Time;
 
 use crate::application::{Done, Job, Jobs};
@@ -60,7 +61,7 @@ pub(crate) struct Driver<'a> {
     stage: Stage,
     /// Generations that are being decoded, or wait for that.
     decodes: usize,
-    /// While it waits for its storage with no progress: when it next says so.
+    /// While the console itself holds it up, with no progress: when it next says so.
     held_up: Option<Time>,
     events_waiting: usize,
     /// Groups to join for these sources, or to leave, once the socket is not being read.
@@ -147,7 +148,6 @@ impl<'a> Driver<'a> {
             control.set_decoding(self.decodes > 0);
             let waiting = matches!(self.stage, Stage::Opening { .. } | Stage::Searching)
                 || self.backlog.is_paused();
-            self.report_hold_up(waiting || self.decodes > 0);
             let wishes = control.exchange(self.client.progress(), waiting);
             if wishes.cancelled {
                 return Err(Error::Cancelled);
@@ -209,12 +209,12 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// No edge owes a block while the console is busy with its own storage, so none says why it waits.
-    fn report_hold_up(&mut self, is_busy: bool) {
-        self.held_up = is_busy.then(|| self.held_up.unwrap_or_else(|| now() + WORTH_TELLING));
-        if self.held_up.is_some_and(|due| now() >= due) {
+    /// No edge owes a block while the console itself holds a download up, so none says why it waits.
+    fn report_hold_up(&mut self, cause: Option<Wait>) {
+        self.held_up = cause.map(|_| self.held_up.unwrap_or_else(|| now() + WORTH_TELLING));
+        if let Some(cause) = cause.filter(|_| self.held_up <= Some(now())) {
             self.held_up = Some(now() + WORTH_TELLING);
-            self.tell(Event::Waiting(Wait::Storage));
+            self.tell(Event::Waiting(cause));
         }
     }
 
@@ -234,15 +234,16 @@ impl<'a> Driver<'a> {
             is_dormant: self.is_asleep && self.idle_since.is_some(),
             is_superseded: std::mem::take(&mut self.is_superseded),
             priority: wishes.priority,
+            cap_bps: wishes.cap_bps.into_iter().chain(self.backlog.cap_bps()).min(),
             bytes_left: total_bytes.saturating_sub(received_bytes),
             unicast_bytes: unicast_bytes + hash_bytes,
             line_use: LineUse { lacks_wanted, ..line_use },
         };
         let grant = self.place.exchange(now(), claim);
         self.client.set_turn(grant.turn);
-        let caps = [wishes.cap_bps, grant.cap_bps, self.backlog.cap_bps()];
+        let cap_bps = claim.cap_bps.into_iter().chain(grant.cap_bps).min();
         let is_held = wishes.paused || waiting_for_sink || self.stage == Stage::AwaitingHashes;
-        self.client.restrain(caps.into_iter().flatten().min(), is_held);
+        self.client.restrain(cap_bps, is_held);
 
         let lacks_line = matches!(grant.turn, Turn::Waiting { .. });
         let is_queued = lacks_line && grant.begins.is_none();
@@ -267,6 +268,16 @@ impl<'a> Driver<'a> {
             && !has_all
             && !self.client.has_untried_token(now());
         self.idle_since = is_idle.then(|| self.idle_since.unwrap_or_else(now));
+
+        let needs_any = (claim.is_ready || lacks_wanted) && !has_all;
+        self.report_hold_up(match () {
+            () if waiting_for_sink || self.decodes > 0 => Some(Wait::Storage),
+            () if (waits || needs_any) && (is_idle || !grant.may_connect) => Some(Wait::Turn),
+            () if needs_any && cap_bps.is_some_and(|cap| cap < LEAST_ALLOWED_BPS) => {
+                Some(Wait::Cap)
+            }
+            () => None,
+        });
         grant
     }
 
@@ -293,7 +304,8 @@ impl<'a> Driver<'a> {
             self.take_outputs();
             self.exchange_jobs();
             let until = now() + if is_idle { LONG_SLEEP } else { SLOT_POLL };
-            socket.receive(warning.map_or(until, |at| at.min(until)), &mut |_| {})?;
+            let until = [warning, self.held_up].into_iter().flatten().fold(until, Time::min);
+            socket.receive(until, &mut |_| {})?;
         }
         Ok(true)
     }

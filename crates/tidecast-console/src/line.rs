@@ -100,6 +100,8 @@ pub(crate) struct Claim {
     /// Whether an edge has just ended its connection for a newer one.
     pub is_superseded: bool,
     pub priority: i32,
+    /// Its own cap, which limits no other download.
+    pub cap_bps: Option<u64>,
     pub bytes_left: u64,
     /// Pieces of blocks and of the hash list count too, as one block can take a minute.
     pub unicast_bytes: u64,
@@ -213,7 +215,7 @@ impl Place {
         }
         let said = |claim: Claim| {
             let LineUse { lacks_wanted, wanted_bps, lent_bps, .. } = claim.line_use;
-            (claim.is_ready, claim.priority, lacks_wanted, wanted_bps, lent_bps)
+            (claim.is_ready, claim.priority, claim.cap_bps, lacks_wanted, wanted_bps, lent_bps)
         };
         let has_moved = shared.review_slot(now, self.id) || shared.sharers(now) != sharers;
         if (has_moved || said(old) != said(claim)) && shared.members.len() > 1 {
@@ -288,7 +290,7 @@ impl Shared {
     fn charge_connection(&mut self, now: Time) {
         let Some(cap_bps) = self.cap_bps.filter(|cap| *cap >= LEAST_ALLOWED_BPS) else { return };
         self.unpaid_bits += CONNECTION_BITS;
-        let time = time_to_send(self.unpaid_bits, cap_bps / 2);
+        let time = time_to_send(self.unpaid_bits, (cap_bps - halved(cap_bps)).max(cap_bps / 4));
         if time >= REPAYMENT.0 {
             (self.unpaid_bits, self.halved_until) = (0, self.halved_until.max(now) + time);
         }
@@ -316,7 +318,11 @@ impl Shared {
             (now < member.passed_over_until, Reverse(member.claim.priority), member.queued)
         });
         let most = if now < self.few_shares_until { FEW_SHARES.0 } else { u64::MAX };
-        ids.truncate(self.cap_bps.map_or(usize::MAX, |cap| shares(cap).min(most) as usize));
+        // With no holder, one can have the whole cap.
+        let least = u64::from(self.active_holder().is_none());
+        ids.truncate(
+            self.cap_bps.map_or(usize::MAX, |cap| shares(cap).clamp(least, most) as usize),
+        );
         ids
     }
 
@@ -324,21 +330,23 @@ impl Shared {
         let line_use = |id: u64| self.members[&id].claim.line_use;
         let sharers = self.sharers(now);
         let count = sharers.len() as u64;
-        let others_want_bps = sharers.iter().map(|other| line_use(*other).wanted_bps).sum();
+        let others_want_bps: u64 = sharers.iter().map(|other| line_use(*other).wanted_bps).sum();
         let is_holder = self.holder == Some(id);
         let begins = (is_holder && now < self.clear_at).then_some(self.clear_at);
-        let cap_bps = self.cap_bps.map(|cap| if now < self.halved_until { cap / 2 } else { cap });
+        let cap_bps =
+            self.cap_bps.map(|cap| if now < self.halved_until { halved(cap) } else { cap });
+        let left_bps = cap_bps.map(|cap| cap - count * floor_bps(cap, count));
+        let unused_bps = self.unused_bps(left_bps).min(others_want_bps);
         let (turn, cap_bps) = if is_holder && begins.is_none() {
             let (bps, at) = self.carried;
             let carried_bps = if now - at < RATE_MEMORY { bps } else { 0 };
-            let left = |cap: u64| cap - count * floor_bps(cap, count);
-            (Turn::Own { others_want_bps, carried_bps }, cap_bps.map(left))
+            (Turn::Own { others_want_bps: others_want_bps - unused_bps, carried_bps }, left_bps)
         } else if self.active_holder().is_none() {
             let share = |bps: u64| bps / count.max(1);
             let borrowed_bps = share(cap_bps.unwrap_or(ANY_LINE_BPS));
             (Turn::Waiting { borrowed_bps }, cap_bps.map(share))
         } else {
-            let lent_bps = self.holder.map_or(0, |holder| line_use(holder).lent_bps);
+            let lent_bps = unused_bps + self.holder.map_or(0, |holder| line_use(holder).lent_bps);
             let share = line_use(id).wanted_bps as f64 / others_want_bps.max(1) as f64;
             let borrowed_bps = (lent_bps as f64 * share.min(1.0)) as u64;
             let cap_bps = cap_bps.map(|cap| cap.min(borrowed_bps + floor_bps(cap, count)));
@@ -352,9 +360,23 @@ impl Shared {
         Grant { turn, cap_bps, begins, may_connect, is_crowded }
     }
 
+    /// What the holder's own cap leaves of the line, and of what the line allows it. The others have
+    /// that first, and the holder makes room only for the rest of what they want.
+    fn unused_bps(&self, allowed_bps: Option<u64>) -> u64 {
+        let Some(holder) = self.holder else { return 0 };
+        let Claim { cap_bps, line_use, .. } = self.members[&holder].claim;
+        let whole_bps = line_use.line_bps.min(allowed_bps.unwrap_or(u64::MAX));
+        whole_bps.saturating_sub(cap_bps.unwrap_or(u64::MAX))
+    }
+
     fn wake_all(&self) {
         self.members.values().for_each(|member| member.waker.wake());
     }
+}
+
+/// A cap while it pays for connections. Under the least rate, nothing at all would come.
+fn halved(cap_bps: u64) -> u64 {
+    (cap_bps / 2).max(LEAST_ALLOWED_BPS)
 }
 
 fn shares(cap_bps: u64) -> u64 {
@@ -415,6 +437,38 @@ mod tests {
             assert!(sums[1..].iter().all(|sum| *sum <= cap_bps + lent_bps), "{sums:?}");
             // By then their connections are paid for.
             assert_eq!(sums[199] - lent_bps, cap_bps);
+        }
+    }
+
+    #[test]
+    fn a_waiting_download_has_what_the_holders_own_cap_leaves_of_the_line() {
+        for (cap_bps, own_cap_bps, borrowed_bps) in [
+            (None, Some(100_000), 12_000_000),
+            (None, Some(20_000_000), 5_000_000),
+            (None, None, 0),
+            (Some(8_000_000), Some(100_000), 7_900_000),
+        ] {
+            let (line, now) = (Line::new(), Time::default());
+            line.set_cap(cap_bps);
+            let [holder, other] = [(); 2].map(|()| line.join(now, Waker::new().unwrap()));
+            let mut claim = Claim::default();
+            claim.line_use.line_bps = 25_000_000;
+            holder.exchange(now, Claim { is_ready: true, cap_bps: own_cap_bps, ..claim });
+            (claim.line_use.lacks_wanted, claim.line_use.wanted_bps) = (true, 12_000_000);
+            assert_eq!(other.exchange(now, claim).turn, Turn::Waiting { borrowed_bps });
+        }
+    }
+
+    #[test]
+    fn a_lone_download_is_never_stopped_by_a_cap_that_an_edge_can_keep_to() {
+        for is_ready in [true, false] {
+            let line = Line::new();
+            line.set_cap(Some(1500));
+            let place = line.join(Time::default(), Waker::new().unwrap());
+            let line_use = LineUse { lacks_wanted: true, ..LineUse::default() };
+            let claim = Claim { is_ready, line_use, ..Claim::default() };
+            let cap = |second| place.exchange(Time(Duration::from_secs(second)), claim).cap_bps;
+            assert_eq!([0, 63, 64].map(cap), [1000, 1000, 1500].map(Some));
         }
     }
 

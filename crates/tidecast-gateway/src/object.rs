@@ -208,7 +208,7 @@ impl Object {
                 metrics.advance(last, progress);
                 state.hindrance.take().is_some() || progress.proven_bytes != last.proven_bytes
             }),
-            Event::Connected(_) | Event::Waiting(Wait::Turn | Wait::Storage) => self.state.send_modify(|state| state.hindrance = None),
+            Event::Connected(_) | Event::Waiting(Wait::Turn | Wait::Storage | Wait::Cap) => self.state.send_modify(|state| state.hindrance = None),
             Event::NoMulticast(cause) => tracing::warn!(title, %cause, "no multicast arrives"),
             Event::TokenExpiring { left } => tracing::warn!(?left, "the token is about to expire"),
             event => {

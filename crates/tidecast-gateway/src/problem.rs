@@ -69,7 +69,7 @@ impl Problem {
                 (!has_another_token).then_some(problem)
             }
             // These are the gateway's own doing, and pass.
-            Event::Waiting(Wait::Turn | Wait::Storage) => None,
+            Event::Waiting(Wait::Turn | Wait::Storage | Wait::Cap) => None,
             Event::Waiting(wait) => Some(Self::Unreachable(*wait)),
             _ => None,
         }

@@ -112,6 +112,9 @@ pub enum Wait {
     /// The console's own disk or processor is what holds it up.
     #[error("the console is decoding, or waiting for its storage")]
     Storage,
+    /// What the application's caps leave it is less than an edge can keep to.
+    #[error("the cap on its rate leaves it under 1 kbit/s")]
+    Cap,
 }
 
 /// The likeliest reason that multicast does not arrive while unicast does.

@@ -263,6 +263,7 @@ impl Transfer {
             lacks_wanted: wanted.lacks_any(),
             wanted_bps: wanted.asked_bps() as u64,
             lent_bps: self.lent_bps as u64,
+            line_bps: self.rate.available_bps().max(self.lines.0) as u64,
             clears_in: if is_on { self.known_leave_delay() } else { Duration::ZERO },
             carried_bps: carried_bps.map(|bps| if is_clear { bps as u64 } else { 0 }),
         }

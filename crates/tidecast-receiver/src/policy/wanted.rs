@@ -47,6 +47,8 @@ pub struct LineUse {
     pub wanted_bps: u64,
     /// The room that it has made for waiting titles.
     pub lent_bps: u64,
+    /// What the line is taken to carry, whatever its cap lets it use.
+    pub line_bps: u64,
     /// How long its packets would go on loading the line if it stopped now.
     pub clears_in: Duration,
     /// The line's rate, if it has the line and knows that. It is 0 unless the line is calm and its

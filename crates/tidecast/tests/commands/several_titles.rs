@@ -1,6 +1,7 @@
 //! Wanted ranges, pinned hashes and titles that share a line, against a running fleet.
 
 use std::fs;
+use std::sync::mpsc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
@@ -130,6 +131,35 @@ fn titles_take_turns_under_one_cap() {
         let (outcome, was_told) = running.thread.join().unwrap();
         assert!(outcome.is_ok() && was_told, "{outcome:?}");
         assert_eq!(work.hash(&format!("{name}.copy")), hash);
+    }
+}
+
+#[test]
+fn a_download_keeps_saying_that_it_waits_for_its_turn_or_its_cap() {
+    let (work, _up) = Workdir::with_fleet();
+    let line = Line::new();
+    let running = [("first", Wait::Cap), ("second", Wait::Turn)].map(|(name, cause)| {
+        work.publish(name, 3_000_000);
+        let (tell, told) = mpsc::channel();
+        let download = download_of(&work, name).on_line(&line).observe(move |event| {
+            _ = tell.send(matches!(event, Event::Waiting(why) if *why == cause))
+        });
+        download.control().set_cap(Some(500));
+        let (running, mut times) = (start(&work, download, name), 0);
+        wait_for("it to say so three times", || {
+            times += told.try_iter().filter(|is_cause| *is_cause).count();
+            times >= 3
+        });
+        running
+    });
+    // Their own caps are none of this one's.
+    let hash = work.publish("tiny", 2_000_000);
+    let tiny = start(&work, download_of(&work, "tiny").on_line(&line), "tiny");
+    wait_for("the tiny title", || tiny.thread.is_finished());
+    assert_eq!(work.hash("tiny.copy"), hash);
+    for Running { control, thread, .. } in running {
+        control.cancel();
+        assert!(matches!(thread.join().unwrap().0, Err(Error::Cancelled)));
     }
 }
 
