@@ -92,6 +92,9 @@ impl FileSink {
 
     fn lock(destination: Destination, held: ProvenReader, control: Control) -> io::Result<Self> {
         let is_afresh = !destination.with_extension("partial").exists();
+        if !is_afresh && let Ok(left) = WorkFile::lock(destination.with_extension("partial")) {
+            keep_for_rows(&left, &destination);
+        }
         let partial = Arc::new(destination.lock("partial")?);
         let record = Arc::new(Record(destination.lock("resume")?));
         if partial.is_empty() && record.is_foreign() {
@@ -342,6 +345,23 @@ impl FileSink {
         let Demand { blocks, rows_taken, .. } = self.demand(&layout, self.held.proven_bytes());
         let needed = blocks.saturating_sub(rows_taken);
         SinkError::DiskFull { needed: needed.max(layout.block_size() as u64) }
+    }
+}
+
+impl Drop for FileSink {
+    fn drop(&mut self) {
+        keep_for_rows(&self.partial, &self.destination);
+    }
+}
+
+/// Gives a partial file that was emptied a length again, if it has rows. An empty one counts as
+/// unused and is deleted, which would end them too.
+fn keep_for_rows(partial: &WorkFile, destination: &Destination) {
+    if partial.is_empty()
+        && partial.check_in_place().is_ok()
+        && destination.with_extension(ROWS).metadata().is_ok_and(|rows| rows.len() > 0)
+    {
+        let _costs_the_rows = partial.file().set_len(1);
     }
 }
 

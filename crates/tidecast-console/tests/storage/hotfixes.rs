@@ -77,3 +77,22 @@ fn a_check_of_the_installed_version_keeps_a_partial_download_whose_record_is_los
     assert_eq!(Run::in_folder(&installed, folder.path()).complete().0, 0);
     assert!(complete(&next, folder.path()) <= next.rows() - 100 + SURPLUS);
 }
+
+#[test]
+fn an_emptied_partial_file_costs_no_rows_whatever_runs_next() {
+    let (installed, next) = (Title::new(8 * SPAN), Title::new(9 * SPAN));
+    for then in ["a check", "no answer", "a cancel"] {
+        let folder = TempDir::new().unwrap();
+        std::fs::write(folder.path().join("game"), &installed.bytes).unwrap();
+        let mut run = Run::in_folder(&next, folder.path());
+        run.receive(0, 100);
+        let run = (then == "a cancel").then_some(run);
+        std::fs::write(folder.path().join("game.partial"), "").unwrap();
+        match then {
+            "a check" => assert_eq!(Run::in_folder(&installed, folder.path()).complete().0, 0),
+            "no answer" => drop(tidecast_console::FileSink::new(folder.path().join("game"))),
+            _ => drop(run),
+        }
+        assert!(complete(&next, folder.path()) <= next.rows() - 100 + SURPLUS, "{then}");
+    }
+}
