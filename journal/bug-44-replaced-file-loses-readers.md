@@ -17,6 +17,6 @@ a surprise, which not every file system can store.
 **NFSv4.** The first fix passed on only POSIX ACLs, as a later tester read in the code. `system.nfs4_acl` is now passed on and compared too. Our kernel has no NFS, and no local file system takes that attribute, so CI has no test of it.
 It was checked by hand with `get` on a FUSE file system that stores the attribute, which lost it before the change and kept it afterwards. It has not met a real NFS server.
 
-**What is left.** Security labels, and the ACLs of SMB and NTFS, are whatever the folder gives a new file.
+Security labels, and the ACLs of SMB and NTFS, followed in [bug 362](bug-362-labels-and-special-bits.md).
 
 **Tests.** `tests/replacing.rs` in `tidecast-console`.

@@ -43,6 +43,7 @@ fn replace_as((user, group): (u32, u32), path: &Path) -> Result<(), String> {
         let _rows = sink.scratch(&layout).unwrap();
         let meanwhile =
             ["partial", "partial-rows", "resume"].map(|it| permissions(&path.with_extension(it)));
+        assert_eq!(path.with_extension("partial").metadata().unwrap().mode() & 0o7000, 0);
         sink.write(0, &prove_all(&layout, b"new").unwrap()[0]).unwrap();
         sink.finish().unwrap();
         assert_eq!(meanwhile, [path; 3].map(permissions));
@@ -107,6 +108,35 @@ fn an_owner_or_group_that_cannot_be_passed_on_is_refused_if_it_decides_who_reads
             assert!(outcome.err().is_none_or(|why| why.contains("the old one's permissions")));
         });
     }
+}
+
+#[test]
+fn a_program_runs_as_the_same_user_and_group_as_before_or_as_its_caller() {
+    for (owner, mode, user, new_mode) in [
+        (PLAYER, 0o2755, PLAYER, 0o2755),
+        (PLAYER, 0o6755, ROOT, 0o6755),
+        ((999, 50), 0o6775, PLAYER, 0o2775),
+        ((1234, 999), 0o6755, PLAYER, 0o4755),
+    ] {
+        with_old_file(owner, mode, |path| {
+            replace_as(user, path).unwrap();
+            assert_eq!(path.metadata().unwrap().mode() & 0o7777, new_mode, "{owner:?} {mode:o}");
+        });
+    }
+}
+
+#[test]
+fn a_label_is_passed_on_or_the_download_is_refused() {
+    with_old_file(PLAYER, 0o644, |path| {
+        // Samba keeps a file's ACL in the second, which only root may set.
+        let names = ["security.selinux", "security.NTACL", "security.ima"];
+        let label = b"system_u:object_r:games_data_t:s0\0";
+        names.iter().for_each(|name| setxattr(path, *name, label, XattrFlags::empty()).unwrap());
+        assert!(replace_as(PLAYER, path).unwrap_err().contains("security.NTACL"));
+        replace_as(ROOT, path).unwrap();
+        let is_kept = |name| getxattr(path, name, &mut [0; 64]) == Ok(label.len());
+        assert_eq!(names.map(is_kept), [true, true, false]);
+    });
 }
 
 #[test]

@@ -100,6 +100,9 @@ impl Destination {
     /// Gives `partial` this name durably, with the permissions of the file that it replaces.
     pub fn replace_with(&self, partial: &WorkFile) -> io::Result<()> {
         self.prepare(partial)?;
+        if let Some(old) = self.occupant()? {
+            Permissions::of(&self.0, &old)?.finish(partial)?;
+        }
         partial.file().sync_all().map_err(naming("can't sync", partial.path()))?;
         partial.check_in_place()?;
         fs::rename(partial.path(), &self.0).map_err(naming("can't replace", &self.0))?;

@@ -1,57 +1,79 @@
 //! Who may read a file, so that its replacement has the same readers.
 
+use std::collections::BTreeMap;
 use std::fs::Metadata;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
 use rustix::buffer::spare_capacity;
-use rustix::fs::{Mode, XattrFlags, fchmod, fremovexattr, fsetxattr, lgetxattr};
+use rustix::fs::{Mode, XattrFlags, fchmod, fremovexattr, fsetxattr, lgetxattr, llistxattr};
 use rustix::io::Errno;
 
 use crate::work_file::{WorkFile, naming};
 
 const ACL: &str = "system.posix_acl_access";
-/// On NFSv4 every file has this. The mode shows what it gives the owner, the group and everyone.
-const NFS_ACL: &str = "system.nfs4_acl";
-/// The longest value that Linux lets an attribute have.
-const LONGEST_ACL: usize = 64 << 10;
+/// The namespaces of attributes that can decide who reads a file: other kinds of ACL, and labels.
+const ACLS: &str = "system.";
+const LABELS: &str = "security.";
+/// File systems have these without listing them.
+const UNLISTED: [&str; 5] =
+    [ACL, "system.nfs4_acl", "system.cifs_acl", "system.ntfs_acl", "system.ntfs_security"];
+/// These decide no reader. They vouch for the old bytes, give those privileges, or ask for audits.
+const NOT_PASSED_ON: [&str; 4] =
+    ["security.ima", "security.evm", "security.capability", "system.nfs4_sacl"];
+/// The longest value that Linux lets an attribute have, and the longest list of them.
+const LONGEST: usize = 64 << 10;
 /// The tag of an ACL's entry for the file's group.
 const OWNING_GROUP: u8 = 4;
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Permissions {
     owner: u32,
     group: u32,
     mode: u32,
     acl: Option<Vec<u8>>,
-    nfs_acl: Option<Vec<u8>>,
+    /// The rest of the mode: set-user-ID, set-group-ID and sticky.
+    special: Mode,
+    /// Labels and other ACLs, by name. What they mean is not known, so they must stay as they are.
+    attributes: BTreeMap<String, Vec<u8>>,
 }
 
 impl Permissions {
     pub fn of(path: &Path, found: &Metadata) -> io::Result<Self> {
-        let read = |name| {
-            let mut acl = Vec::with_capacity(LONGEST_ACL);
-            match lgetxattr(path, name, spare_capacity(&mut acl)) {
-                Ok(_) => Ok(Some(acl)),
-                Err(Errno::NODATA | Errno::OPNOTSUPP) => Ok(None),
-                Err(errno) => Err(naming("can't read the ACL of", path)(errno.into())),
-            }
+        let failed = |errno: Errno| naming("can't read the permissions of", path)(errno.into());
+        let mut listed = Vec::with_capacity(LONGEST);
+        match llistxattr(path, spare_capacity(&mut listed)) {
+            Ok(_) | Err(Errno::OPNOTSUPP) => {}
+            Err(errno) => return Err(failed(errno)),
+        }
+        let decides = |name: &&str| {
+            (name.starts_with(ACLS) || name.starts_with(LABELS)) && !NOT_PASSED_ON.contains(name)
         };
-        let (acl, nfs_acl) = (read(ACL)?, read(NFS_ACL)?);
+        let mut attributes = BTreeMap::new();
+        for name in String::from_utf8_lossy(&listed).split('\0').filter(decides).chain(UNLISTED) {
+            let mut value = Vec::with_capacity(LONGEST);
+            match lgetxattr(path, name, spare_capacity(&mut value)) {
+                Ok(_) => _ = attributes.insert(name.to_owned(), value),
+                Err(Errno::NODATA | Errno::OPNOTSUPP) => {}
+                Err(errno) => return Err(failed(errno)),
+            }
+        }
         Ok(Self {
             owner: found.uid(),
             group: found.gid(),
             mode: found.mode() & 0o777,
-            acl,
-            nfs_acl,
+            acl: attributes.remove(ACL),
+            special: Mode::from_raw_mode(found.mode() & 0o7000),
+            attributes,
         })
     }
 
     /// Gives `file` as much of them as this user can, and fails unless that makes for the same readers.
     pub fn give_to(&self, file: &WorkFile) -> io::Result<()> {
         let now = || Self::of(file.path(), &file.file().metadata()?);
-        if now()? == *self {
+        let before = now()?;
+        if before == (Self { special: Mode::empty(), ..self.clone() }) {
             return Ok(());
         }
         // Any step may be refused, and only the outcome counts. It is private until it has its group.
@@ -59,6 +81,15 @@ impl Permissions {
         let _ = fchmod(open, Mode::from_raw_mode(0o600));
         let has_group = fchown(open, None, Some(self.group)).is_ok();
         let _ = fremovexattr(open, ACL);
+        for name in before.attributes.keys().filter(|name| !self.attributes.contains_key(*name)) {
+            let _ = fremovexattr(open, name);
+        }
+        let give = |namespace| {
+            for (name, value) in self.attributes.iter().filter(|it| it.0.starts_with(namespace)) {
+                let _ = fsetxattr(open, name, value, XattrFlags::empty());
+            }
+        };
+        give(LABELS);
         let _ = match &self.acl {
             Some(acl) if has_group => fsetxattr(open, ACL, acl, XattrFlags::empty()),
             Some(acl) if denies_reading(acl) => Ok(()),
@@ -69,20 +100,35 @@ impl Permissions {
             // Another group gets only what everyone has.
             None => fchmod(open, Mode::from_raw_mode(self.mode & 0o707 | (self.mode & 0o7) << 3)),
         };
-        if let Some(acl) = self.nfs_acl.as_ref().filter(|_| has_group) {
-            let _ = fsetxattr(open, NFS_ACL, acl, XattrFlags::empty());
+        // A change of mode rewrites these.
+        if has_group {
+            give(ACLS);
         }
         let _ = fchown(open, Some(self.owner), None);
         if now()?.readers() == self.readers() {
             return Ok(());
         }
         let Self { owner, group, mode, .. } = self;
+        let names = self.acl.iter().map(|_| "an ACL").chain(self.attributes.keys().map(|it| &**it));
         let why = format!(
             "this user can't give a new file the old one's permissions (user {owner}, group {group}, mode \
              {mode:o}{}), so other users would be able to read it. Download it as its owner or as root",
-            if self.acl.is_some() || self.nfs_acl.is_some() { ", and an ACL" } else { "" }
+            String::from_iter(names.map(|name| format!(", {name}")))
         );
         Err(io::Error::new(ErrorKind::PermissionDenied, why))
+    }
+
+    /// Gives the rest of the mode to a file that is whole, as half a program must not run as someone
+    /// else. Nor may it run as another user or group than the old one did.
+    pub fn finish(&self, file: &WorkFile) -> io::Result<()> {
+        let (found, mut special) = (file.file().metadata()?, self.special);
+        special.remove(if found.uid() == self.owner { Mode::empty() } else { Mode::SUID });
+        special.remove(if found.gid() == self.group { Mode::empty() } else { Mode::SGID });
+        if !special.is_empty() {
+            let _changes_no_reader =
+                fchmod(file.file(), Mode::from_raw_mode(found.mode()) | special);
+        }
+        Ok(())
     }
 
     /// All that decides who can read. An owner or a group that is treated like everyone is left out.
@@ -93,7 +139,7 @@ impl Permissions {
         let owner_matters = group_matters || owner != others;
         let (owner, group) =
             (owner_matters.then_some(self.owner), group_matters.then_some(self.group));
-        (owner, group, self.mode & 0o444, acl, self.nfs_acl.clone())
+        (owner, group, self.mode & 0o444, acl, self.attributes.clone())
     }
 }
 
