@@ -14,7 +14,7 @@ use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 
 use crate::room::{is_disk_full, is_out_of_room};
-use crate::scratch::{clear_temporary, open_temporary, temporary_room};
+use crate::scratch::{clear_temporary, open_temporary};
 use crate::worker::{Inputs, Order, Task, Wake, Worker, Yield};
 use crate::{
     BlockReader, BlockSet, Generation, Layout, Need, ProvenBlock, ReceivedRow, Scratch, Sink,
@@ -89,7 +89,7 @@ impl Storage {
         settings: &Settings,
         wake: Wake,
     ) -> Result<Self, SinkError> {
-        let ((held, room), coding) = (open_sink(sink, &layout.stored())?, Coding::new(&layout));
+        let (held, coding) = (open_sink(sink, &layout.stored())?, Coding::new(&layout));
         let (mut missing, mut missing_bytes) = (vec![0; coding.generations() as usize], 0u64);
         for block in (0..layout.blocks()).filter(|block| !held.contains(*block)) {
             missing[coding.generation_of(block) as usize] += 1;
@@ -98,8 +98,7 @@ impl Storage {
         let (mut scratch, mut old_versions) = (None, Vec::new());
         if missing_bytes > 0 {
             old_versions = [sink.old_versions(), settings.old_versions.clone()].concat();
-            let shortfall = missing_bytes.saturating_sub(room);
-            scratch = open_scratch(sink, &layout, shortfall, settings.uses_channels)?;
+            scratch = open_scratch(sink, &layout, settings.uses_channels)?;
         }
         let mut row_bytes = vec![0; missing.len()];
         if let Some(scratch) = &scratch {
@@ -450,20 +449,15 @@ impl Storage {
     }
 }
 
-/// Opens the sink, and once more if it found no room and temporary rows have made way. Returns its
-/// blocks, and the room that those rows' disk had before, since a sink may reserve some as it opens.
-fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<(BlockSet, u64), SinkError> {
-    let mut open = || {
-        let room = temporary_room();
-        sink.open(layout).map(|held| (held, room))
-    };
-    let opened = open();
+/// Opens the sink, and once more if it found no room and temporary rows have made way.
+fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<BlockSet, SinkError> {
+    let opened = sink.open(layout);
     let needed = match &opened {
         Err(SinkError::DiskFull { needed }) => *needed,
         Err(SinkError::Io(error)) if is_disk_full(error) => layout.length(),
         _ => return opened,
     };
-    if clear_temporary(needed) { open() } else { opened }
+    if clear_temporary(layout, needed) { sink.open(layout) } else { opened }
 }
 
 /// The sink's scratch space, or else a temporary file. A download that uses no channels opens it too,
@@ -471,13 +465,12 @@ fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<(BlockSet, u64), Si
 fn open_scratch(
     sink: &mut dyn Sink,
     layout: &Layout,
-    shortfall: u64,
     uses_channels: bool,
 ) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
     match sink.scratch(layout) {
         Ok(Some(scratch)) => Ok(Some(scratch)),
         Ok(None) => {
-            let opened = open_temporary(layout, shortfall, uses_channels)
+            let opened = open_temporary(layout, uses_channels)
                 .inspect_err(|error| tracing::warn!(%error, "the temporary folder can't be used"));
             Ok(opened.ok().flatten().map(|file| Arc::new(file) as _))
         }

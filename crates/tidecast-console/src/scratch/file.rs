@@ -11,6 +11,7 @@ use tidecast_wire::code::{Coding, HashList, ROW_BYTES};
 use super::format::Format;
 use super::rows::{Rows, named_in};
 use super::syncer::Syncer;
+use super::temporary::unused_beside;
 use super::{EachBatch, Need, Scratch, SymbolCounts, Threads};
 use crate::room::{self, Demand, Plan, Room};
 use crate::work_file::WorkFile;
@@ -39,6 +40,8 @@ pub struct ScratchFile {
     is_full: AtomicBool,
     /// Whether the blocks have once been too many for its disk. They must be going to another.
     has_disk_to_itself: AtomicBool,
+    /// In the temporary folder: the room that there was for its object at the start.
+    first_room: Option<u64>,
 }
 
 impl ScratchFile {
@@ -63,7 +66,14 @@ impl ScratchFile {
             can_punch,
             is_full,
             has_disk_to_itself: false.into(),
+            first_room: None,
         })
+    }
+
+    /// Says that the other files of its folder are rows too, which may go to make its object fit.
+    pub(super) fn among_others(mut self) -> io::Result<Self> {
+        self.first_room = Some(self.rows.file.free_bytes()?.saturating_add(self.rows.file.taken()));
+        Ok(self)
     }
 
     /// What a new file asks of its disk for `missing` bytes, where blocks will take `blocks` bytes more.
@@ -128,8 +138,8 @@ impl ScratchFile {
         if !self.is_in_the_way(need)? {
             return Ok(false);
         }
-        if let Some(decoded) = need.decoded.filter(|it| self.can_punch && self.bytes_of(*it) > 0) {
-            return self.discard(decoded).map(|()| true);
+        if self.drop_decoded(need)? {
+            return Ok(true);
         }
         room::settle(self.rows.file.file());
         if !self.is_in_the_way(need)? {
@@ -140,6 +150,36 @@ impl ScratchFile {
             Some(generation) => self.discard(generation).map(|()| true),
             None => self.rows.discard_all(),
         }
+    }
+
+    /// Deletes other objects' rows if they alone keep the blocks from fitting. Blocks may have their room
+    /// already, or go to another disk, so that waits until they have taken half of what there was, or
+    /// a write is about to fail.
+    fn displace_others(&self, need: &Need) -> io::Result<bool> {
+        let Some(first_room) = self.first_room else { return Ok(false) };
+        let (file, free) = (&self.rows.file, self.rows.file.free_bytes()?);
+        let room = free.saturating_add(file.taken());
+        if room > first_room / 2 && free >= need.now.saturating_add(MARGIN) {
+            return Ok(false);
+        }
+        let others = unused_beside(file, need.in_all.saturating_sub(room));
+        if others.is_empty() {
+            return Ok(false);
+        }
+        if room > first_room / 2 && self.drop_decoded(need)? {
+            return Ok(true);
+        }
+        others.iter().for_each(WorkFile::remove);
+        drop(others);
+        room::settle(file.file());
+        self.has_disk_to_itself.store(false, Relaxed);
+        Ok(true)
+    }
+
+    /// Drops the rows of the generation that is about to be written, and returns whether it had any.
+    fn drop_decoded(&self, need: &Need) -> io::Result<bool> {
+        let decoded = need.decoded.filter(|it| self.can_punch && self.bytes_of(*it) > 0);
+        decoded.map_or(Ok(false), |decoded| self.discard(decoded).map(|()| true))
     }
 
     /// Drops released rows until there is room to spare for so many bytes.
@@ -259,6 +299,9 @@ impl Scratch for ScratchFile {
 
     fn make_way(&self, need: &Need) -> io::Result<bool> {
         self.drop_released(need.now)?;
+        if self.displace_others(need)? {
+            return Ok(true);
+        }
         if need.decoded.is_none() && !self.would_fit(need.in_all)? {
             self.has_disk_to_itself.store(true, Relaxed);
         }

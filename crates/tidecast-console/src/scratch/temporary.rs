@@ -5,11 +5,10 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use rustix::fs::OFlags;
 use rustix::process::geteuid;
 
 use super::ScratchFile;
@@ -20,18 +19,15 @@ use crate::{Layout, room};
 const ABANDONED: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Opens the object's file. Unless it `may_create` one, that must have been left by an earlier download.
-/// The blocks need `shortfall` bytes more than the folder's disk has free.
-pub fn open_temporary(
-    layout: &Layout,
-    shortfall: u64,
-    may_create: bool,
-) -> io::Result<Option<ScratchFile>> {
+pub fn open_temporary(layout: &Layout, may_create: bool) -> io::Result<Option<ScratchFile>> {
     let (folder, name) = (folder(), layout.object().to_string());
     if !may_create && !folder.exists() {
         return Ok(None);
     }
     make_private(&folder)?;
-    clear_out(&folder, Some(&folder.join(&name)), shortfall);
+    let is_abandoned = |file: &Stored| file.changed.elapsed().is_ok_and(|age| age > ABANDONED);
+    let abandoned = stored_in(&folder).into_iter().filter(is_abandoned);
+    abandoned.flat_map(|file| WorkFile::lock(file.path)).for_each(|unused| unused.remove());
     if !may_create && !folder.join(&name).exists() {
         return Ok(None);
     }
@@ -43,7 +39,7 @@ pub fn open_temporary(
         }
         file => file?,
     };
-    ScratchFile::in_file(file, layout).map(Some)
+    ScratchFile::in_file(file, layout)?.among_others().map(Some)
 }
 
 /// Deletes what a crash has left of an object that is now stored.
@@ -51,17 +47,24 @@ pub fn remove_temporary(layout: &Layout) {
     ScratchFile::remove_leftover(folder().join(layout.object().to_string()), layout.object());
 }
 
-/// The room that is left on the folder's disk. With no folder, no rows can be in anything's way.
-pub fn temporary_room() -> u64 {
-    let folder =
-        File::options().read(true).custom_flags(OFlags::DIRECTORY.bits() as i32).open(folder());
-    folder.and_then(|it| room::free_bytes(&it)).unwrap_or(u64::MAX)
+/// Deletes unused rows if they alone keep a sink from reserving `bytes`, and returns whether any went.
+pub fn clear_temporary(layout: &Layout, bytes: u64) -> bool {
+    let folder = folder();
+    if !folder.exists() || make_private(&folder).is_err() {
+        return false;
+    }
+    let free = File::open(&folder).and_then(|it| room::free_bytes(&it)).unwrap_or(u64::MAX);
+    let mut files = stored_in(&folder);
+    // Those that it is about to resume from go last.
+    files.sort_by_key(|file| file.path.ends_with(layout.object().to_string()));
+    unused_among(files, bytes.saturating_sub(free)).iter().inspect(|it| it.remove()).count() > 0
 }
 
-/// Deletes unused rows if they alone keep a sink from reserving `bytes`, and returns whether any went.
-pub fn clear_temporary(bytes: u64) -> bool {
-    let (folder, shortfall) = (folder(), bytes.saturating_sub(temporary_room()));
-    shortfall > 0 && make_private(&folder).is_ok() && clear_out(&folder, None, shortfall)
+/// Other objects' unused rows that take `bytes` between them, or none if all of them take less.
+pub(super) fn unused_beside(own: &WorkFile, bytes: u64) -> Vec<WorkFile> {
+    let mut files = own.path().parent().filter(|_| bytes > 0).map(stored_in).unwrap_or_default();
+    files.retain(|file| !own.is_at(&file.path));
+    unused_among(files, bytes)
 }
 
 fn folder() -> PathBuf {
@@ -79,43 +82,55 @@ fn make_private(folder: &Path) -> io::Result<()> {
     Err(io::Error::new(ErrorKind::PermissionDenied, why))
 }
 
-/// Deletes abandoned rows. Other objects' go too, oldest first, while they alone keep this one's blocks
-/// from fitting their disk. Returns whether any went.
-fn clear_out(folder: &Path, own: Option<&Path>, shortfall: u64) -> bool {
+/// A file of rows, and the room that it takes.
+struct Stored {
+    path: PathBuf,
+    bytes: u64,
+    changed: SystemTime,
+}
+
+/// The oldest comes first.
+fn stored_in(folder: &Path) -> Vec<Stored> {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     let mut files = Vec::from_iter(entries.filter_map(|entry| {
         let found = entry.metadata().ok()?;
-        Some((found.modified().ok()?, found.blocks() * 512, entry.path()))
+        Some(Stored {
+            path: entry.path(),
+            bytes: found.blocks() * 512,
+            changed: found.modified().ok()?,
+        })
     }));
-    files.sort();
-    let taken = |is_own| -> u64 {
-        files.iter().filter(|(.., path)| (Some(&**path) == own) == is_own).map(|file| file.1).sum()
-    };
-    let lacking = shortfall.saturating_sub(taken(true));
-    let mut lacking = if lacking <= taken(false) { lacking } else { 0 };
-    let mut has_cleared = false;
-    for (changed, bytes, path) in files {
-        if (changed.elapsed().is_ok_and(|age| age > ABANDONED)
-            || (lacking > 0 && Some(&*path) != own))
-            && let Ok(unused) = WorkFile::lock(path)
-        {
-            unused.remove();
-            lacking = lacking.saturating_sub(bytes);
-            has_cleared = true;
+    files.sort_by_key(|file| file.changed);
+    files
+}
+
+/// Locks the first of `files` that no download is using, until they take `bytes`. With too few it gives none.
+fn unused_among(files: Vec<Stored>, mut bytes: u64) -> Vec<WorkFile> {
+    let mut unused = Vec::new();
+    // A download that starts can't have its rows while they are locked, so none is locked in vain.
+    if files.iter().map(|file| file.bytes).sum::<u64>() >= bytes {
+        for file in files {
+            if bytes > 0
+                && let Ok(locked) = WorkFile::lock(file.path)
+            {
+                unused.push(locked);
+                bytes = bytes.saturating_sub(file.bytes);
+            }
         }
     }
-    has_cleared
+    if bytes == 0 { unused } else { Vec::new() }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
     use std::sync::Arc;
 
     use tidecast_testing::{system, with_private_mounts};
 
     use super::*;
     use crate::storage::{Settings, Storage};
-    use crate::{BlockSet, ObjectId, ProvenBlock, Sink, SinkError};
+    use crate::{BlockSet, Need, ObjectId, ProvenBlock, Scratch, Sink, SinkError};
 
     /// Takes all of a title's room as it opens.
     struct Reserving(PathBuf);
@@ -160,18 +175,47 @@ mod tests {
         }
     }
 
-    #[test]
-    fn another_objects_rows_go_only_if_that_makes_this_one_fit() {
-        let folder = tempfile::tempdir().unwrap();
-        let [own, other] = ["own", "other"].map(|name| folder.path().join(name));
+    /// Writes a title to a disk of 10 MiB that has 2 MiB of an older and of a newer object's rows.
+    /// Returns whether it fitted, and which of those stayed.
+    fn write_beside_rows(mebibytes: u64, is_reserved: bool, is_newer_in_use: bool) -> [bool; 3] {
+        let (folder, mut outcome) = (tempfile::tempdir().unwrap(), [false; 3]);
+        let [own, older, newer] = ["own", "older", "newer"].map(|name| folder.path().join(name));
         with_private_mounts(|| {
             system(&format!("mount -t tmpfs -o size=10m tmpfs {}", folder.path().display()));
-            fs::write(&own, vec![1; 2 << 20]).and(fs::write(&other, vec![1; 4 << 20])).unwrap();
-            for (mebibytes, stays) in [(5, true), (11, true), (7, false)] {
-                let free = room::free_bytes(&File::open(&own).unwrap()).unwrap();
-                clear_out(folder.path(), Some(&own), (mebibytes << 20) - free);
-                assert_eq!([own.exists(), other.exists()], [true, stays]);
+            [&older, &newer].iter().for_each(|it| fs::write(it, vec![1; 2 << 20]).unwrap());
+            File::open(&older).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            let _lock = is_newer_in_use.then(|| WorkFile::lock(newer.clone()).unwrap());
+            let layout = Layout::new(ObjectId([1; 32]), mebibytes << 20, 16).unwrap();
+            let title = tempfile::tempfile_in(&folder).unwrap();
+            if is_reserved {
+                title.write_all_at(&vec![1; layout.length() as usize], 0).unwrap();
             }
+            let own = ScratchFile::open(own, &layout).unwrap().among_others().unwrap();
+            let fits = (0..layout.length()).step_by(1 << 16).all(|offset| {
+                let need = Need { now: 1 << 16, in_all: layout.length() - offset, decoded: None };
+                while own.make_way(&need).unwrap() {}
+                title.write_all_at(&[2; 1 << 16], offset).is_ok()
+            });
+            outcome = [fits, older.exists(), newer.exists()];
         });
+        outcome
+    }
+
+    #[test]
+    fn another_objects_rows_go_only_if_that_makes_this_one_fit() {
+        assert_eq!(write_beside_rows(5, false, false), [true, true, true]);
+        assert_eq!(write_beside_rows(7, false, false), [true, false, true]);
+        assert_eq!(write_beside_rows(9, false, false), [true, false, false]);
+        assert_eq!(write_beside_rows(11, false, false), [false, true, true]);
+    }
+
+    #[test]
+    fn room_that_an_earlier_run_reserved_is_not_asked_for_again() {
+        assert_eq!(write_beside_rows(5, true, false), [true, true, true]);
+    }
+
+    #[test]
+    fn rows_that_are_in_use_count_as_no_room() {
+        assert_eq!(write_beside_rows(9, false, true), [false, true, true]);
     }
 }
