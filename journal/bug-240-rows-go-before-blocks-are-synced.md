@@ -15,6 +15,15 @@ a sink that lacks nothing, so those are deleted at the next download, unless the
 
 **Cost.** With an application's own storage, rows and blocks together can take twice the title near the end, where the disk has that room. The scratch file's own peak is unchanged, and a relay already set that room aside.
 
-**What is left.** Where the disk can't hold both, rows still go without a sync, and the application has to sync as it goes.
-
 **Tests.** `rows_outlast_the_blocks_that_a_sink_had_yet_to_sync` and a new seeded mix for an application's storage, which both fail without the fix. `rows_that_were_decoded_make_way_before_any_that_are_needed` and `only_the_finished_objects_leftover_rows_are_removed` guard what the fix adds.
+
+## On a tight disk
+
+Where the disk could not hold both, rows still went without a sync, and the manual asked the application to sync as it went. That was a bug, since the library can do it: a disk that blocks are filling is the disk that they are on.
+It now syncs that file system before each generation's released rows go.
+
+**Cost.** One `syncfs` for each generation, on a tight disk only, which also waits for other programs' writes. It was not timed.
+
+**What no library can do.** It can't sync what an application holds in memory, or has put on a disk that the library does not know of.
+
+**Test.** `on_a_tight_disk_a_sinks_blocks_are_synced_before_their_rows_go`, which fails without the fix.

@@ -90,7 +90,8 @@ pub(crate) fn free_bytes(file: &File) -> io::Result<u64> {
     Ok(quotas.into_iter().filter_map(|(kind, id)| quota_left(file, kind, id)).fold(free, u64::min))
 }
 
-/// Makes the count of free bytes exact. Some file systems count freed room only once that is committed.
+/// Syncs the whole disk, which also makes the count of free bytes exact.
+/// Some file systems count freed room only once that is committed.
 pub(crate) fn settle(file: &File) {
     let _leaves_the_count_low = rustix::fs::syncfs(file);
 }

@@ -189,6 +189,8 @@ impl ScratchFile {
         while let Some(&oldest) = released.front()
             && self.rows.file.free_bytes()? < wanted
         {
+            // If the sink's blocks are what fills this disk, they then survive a power cut without the rows.
+            room::settle(self.rows.file.file());
             released.pop_front();
             self.rows.discard(oldest)?;
         }

@@ -97,6 +97,23 @@ fn rows_outlast_the_blocks_that_a_sink_had_yet_to_sync() {
 }
 
 #[test]
+fn on_a_tight_disk_a_sinks_blocks_are_synced_before_their_rows_go() {
+    let title = Title::new(64 * SPAN);
+    with_private_mounts(|| {
+        let disk = Disk::new(64 << 20);
+        // Both fit, with less to spare than released rows leave.
+        disk.leave_room(Some(2 * title.layout.length() + (1 << 20)));
+        let [game, rows] = ["game", "rows"].map(|name| disk.folder().join(name));
+        let file = File::create(&game).ok();
+        let mut run = Run::new(&title, Memory { file, ..Memory::reading_back(&title, rows) });
+        while run.step(0) {}
+        assert_eq!(run.storage.holdings().symbols, [[0; 16]], "the rows have gone");
+        disk.cut_power(run);
+        assert!(fs::read(game).is_ok_and(|bytes| bytes == title.bytes));
+    });
+}
+
+#[test]
 fn only_the_finished_objects_leftover_rows_are_removed() {
     let (title, folder) = (Title::new(16 * SPAN), tempfile::tempdir().unwrap());
     let path = folder.path().join("rows");
