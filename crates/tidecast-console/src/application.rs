@@ -87,7 +87,8 @@ impl<'a> Application<'a> {
             self.wake = Arc::new(move || drop(empty_batches.send(Some(Vec::new()))));
             let mut queue = Queue { batch: Vec::new(), jobs, done };
             let named = thread::Builder::new().name("network".into());
-            let network = named.spawn_scoped(scope, move || network(&mut queue))?;
+            let network =
+                named.spawn_scoped(scope, move || network(&mut queue)).map_err(crate::no_thread)?;
             let control = self.control;
             let answer = move |done: Done| {
                 let can_wait = matches!(done, Done::Written(_) | Done::Kept { .. } | Done::Told);

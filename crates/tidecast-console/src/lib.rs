@@ -22,6 +22,7 @@ mod streams;
 mod work_file;
 mod worker;
 
+use std::io;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use control::Control;
@@ -45,4 +46,10 @@ pub use tidecast_wire::refusal::Refusal;
 /// Nothing here is left half changed by a panic, so a poisoned lock is as good as any.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// The system's own words for it are "Resource temporarily unavailable".
+#[doc(hidden)]
+pub fn no_thread(cause: io::Error) -> io::Error {
+    io::Error::other(format!("can't start a thread, as under a limit on processes: {cause}"))
 }

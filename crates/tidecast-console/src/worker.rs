@@ -110,7 +110,8 @@ impl Worker {
             let outcome = panic::catch_unwind(panic::AssertUnwindSafe(move || shift.run(&queue)));
             wake();
             outcome.unwrap_or_else(|cause| panic::resume_unwind(cause));
-        })?;
+        });
+        let thread = thread.map_err(crate::no_thread)?;
         let (tasks, results, thread) = (Some(tasks), Some(results), Some(thread));
         Ok(Self { tasks, results, is_stopped, spare, thread })
     }

@@ -10,7 +10,7 @@ use clap::Args;
 use indicatif::{BinaryBytes, DecimalBytes, HumanDuration};
 use tidecast_console::{
     Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
-    Summary, Wait, open_old_version,
+    Summary, Wait, no_thread, open_old_version,
 };
 use tidecast_fabric::FabricSockets;
 use tidecast_net::Network;
@@ -101,7 +101,8 @@ impl Get {
         let interrupt = Interrupt::catch()?;
         let (tell, news) = mpsc::channel();
         let output = self.output.clone();
-        thread::spawn(move || drop(tell.send(News::Ended(download_to(&output, download, &tell)))));
+        let run = move || drop(tell.send(News::Ended(download_to(&output, download, &tell))));
+        thread::Builder::new().spawn(run).map_err(no_thread)?;
         let outcome = self.watch(&control, &news, &interrupt, &mut tokens).inspect_err(|_| {
             control.cancel();
             // Blocks in memory are worth a moment. Leaving is safe, whatever the disk is doing.

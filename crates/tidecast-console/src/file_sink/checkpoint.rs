@@ -93,7 +93,10 @@ impl Checkpoints {
             changed: Condvar::new(),
         });
         let own = shared.clone();
-        let thread = thread::Builder::new().name("checkpoint".into()).spawn(move || own.run())?;
+        let thread = thread::Builder::new()
+            .name("checkpoint".into())
+            .spawn(move || own.run())
+            .map_err(crate::no_thread)?;
         Ok(Self { shared, thread: Some(thread) })
     }
 

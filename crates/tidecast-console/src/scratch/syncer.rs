@@ -26,7 +26,8 @@ impl Syncer {
             }
             Ok(())
         };
-        let thread = thread::Builder::new().name("sync rows".into()).spawn(run)?;
+        let thread =
+            thread::Builder::new().name("sync rows".into()).spawn(run).map_err(crate::no_thread)?;
         Ok(Self { end, thread: Some(thread) })
     }
 

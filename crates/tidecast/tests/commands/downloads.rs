@@ -86,6 +86,27 @@ fn a_limit_on_memory_or_on_files_or_a_full_standard_error_aborts_nothing() {
 }
 
 #[test]
+fn under_any_limit_on_processes_get_finishes_or_names_the_cause() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 20_000_000);
+    // The limit spares root, so it runs as a user of its own who may use root's files.
+    let user = format!("--reuid={}", 3_000_000 + std::process::id());
+    let finishes = |limit: &u32| {
+        let mut get = Command::new("setpriv");
+        get.args([&user, "--inh-caps=+dac_override", "--ambient-caps=+dac_override", "prlimit"]);
+        get.args([&format!("--nproc={limit}"), env!("CARGO_BIN_EXE_tidecast")]);
+        get.args("get --fleet fleet patch -o copy".split(' ')).current_dir(work.path(""));
+        let output = get.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        let is_clear = output.status.code() == Some(1) && said.contains("limit on processes");
+        assert!(output.status.success() || is_clear, "{limit}: {said}");
+        output.status.success()
+    };
+    assert!((1..10).find(finishes) > Some(1));
+    assert_eq!(work.hash("copy"), object);
+}
+
+#[test]
 fn an_edge_under_a_limit_on_memory_precodes_or_does_not_start() {
     in_private_network(|| {
         let (work, core) = (Workdir::new(), rustix::thread::sched_getcpu().to_string());
