@@ -24,3 +24,15 @@ Blocks that have their room, or go to another disk, take none. If `open` needs r
 **Cost.** A title whose rows don't fit beside the other rows now comes by unicast, even if those go later. Other rows can still go for a reserved title if the disk has no room for one more write.
 
 **Tests.** `room_that_an_earlier_run_reserved_is_not_asked_for_again` and `rows_that_are_in_use_count_as_no_room`. Each fails with its part of the fix taken out. `another_objects_rows_go_only_if_that_makes_this_one_fit` called a function that is gone, and now writes a title instead.
+
+**What failed on the way.** The first form made way only for a download that had rows of its own, so bug 248's case failed again. `rows_go_for_blocks_that_come_by_unicast_even_if_they_fill_the_disk` now covers that.
+
+## A storage that has part of its room
+
+The next tester of the clients found that every run still failed if `open` had part of the room: the old version's file, or what a failed `fallocate` keeps on ext4. The library took `open` to need the whole title.
+
+**Fix.** If a sink doesn't say what it needs, unused rows go one file at a time, oldest first, and `open` is tried after each. None go if their disk has room for the whole title, or is smaller than it.
+
+**Cost.** Rows can now go for a title that then does not fit. A bare error does not tell the two cases apart, and the other choice fails for ever. A Rust sink can name its need in `DiskFull`.
+
+**Test.** The sink of `rows_go_for_a_sink_that_reserves_only_if_that_makes_it_fit` now keeps what it got, and that test fails without the fix.

@@ -19,7 +19,7 @@ pub trait Sink {
     }
 
     /// Called once the object is known. Returns the blocks that need not be fetched. If it finds
-    /// the disk full, it may be called once more, after temporary rows have made way.
+    /// the disk full, it is called again whenever temporary rows have made way.
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError>;
 
     /// Takes `block.data()`, which belongs at `offset`.

@@ -14,7 +14,7 @@ use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 
 use crate::room::{is_disk_full, is_out_of_room};
-use crate::scratch::{clear_temporary, open_temporary};
+use crate::scratch::{clear_temporary, has_temporary, open_temporary};
 use crate::worker::{Inputs, Order, Task, Wake, Worker, Yield};
 use crate::{
     BlockReader, BlockSet, Generation, Layout, Need, ProvenBlock, ReceivedRow, Scratch, Sink,
@@ -98,7 +98,7 @@ impl Storage {
         let (mut scratch, mut old_versions) = (None, Vec::new());
         if missing_bytes > 0 {
             old_versions = [sink.old_versions(), settings.old_versions.clone()].concat();
-            scratch = open_scratch(sink, &layout, settings.uses_channels)?;
+            scratch = open_scratch(sink, &layout, missing_bytes, settings.uses_channels)?;
         }
         let mut row_bytes = vec![0; missing.len()];
         if let Some(scratch) = &scratch {
@@ -347,9 +347,7 @@ impl Storage {
         if self.held.contains(index) {
             return Ok(());
         }
-        // For a sink that reads nothing back, it has copies of blocks before any row has come.
-        let takes_room = self.has_rows || self.blocks.is_none();
-        if let Some(scratch) = self.scratch.as_ref().filter(|_| takes_room) {
+        if let Some(scratch) = &self.scratch {
             let (now, in_all) = (block.data().len() as u64, self.missing_bytes.load(Relaxed));
             let need = Need { now, in_all, decoded: None };
             while scratch.make_way(&need).map_err(|error| self.explain(error))? {}
@@ -449,15 +447,15 @@ impl Storage {
     }
 }
 
-/// Opens the sink, and once more if it found no room and temporary rows have made way.
+/// Opens the sink, and again for as long as it finds no room and temporary rows make way.
 fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<BlockSet, SinkError> {
     let opened = sink.open(layout);
     let needed = match &opened {
-        Err(SinkError::DiskFull { needed }) => *needed,
-        Err(SinkError::Io(error)) if is_disk_full(error) => layout.length(),
+        Err(SinkError::DiskFull { needed }) => Some(*needed),
+        Err(SinkError::Io(error)) if is_disk_full(error) => None,
         _ => return opened,
     };
-    if clear_temporary(layout, needed) { sink.open(layout) } else { opened }
+    if clear_temporary(layout, needed) { open_sink(sink, layout) } else { opened }
 }
 
 /// The sink's scratch space, or else a temporary file. A download that uses no channels opens it too,
@@ -465,16 +463,17 @@ fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<BlockSet, SinkError
 fn open_scratch(
     sink: &mut dyn Sink,
     layout: &Layout,
+    missing_bytes: u64,
     uses_channels: bool,
 ) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
     match sink.scratch(layout) {
         Ok(Some(scratch)) => Ok(Some(scratch)),
-        Ok(None) => {
-            let opened = open_temporary(layout, uses_channels)
+        Ok(None) if uses_channels || has_temporary() => {
+            let opened = open_temporary(layout, missing_bytes)
                 .inspect_err(|error| tracing::warn!(%error, "the temporary folder can't be used"));
-            Ok(opened.ok().flatten().map(|file| Arc::new(file) as _))
+            Ok(opened.ok().map(|file| Arc::new(file) as _))
         }
         Err(SinkError::Io(error)) if uses_channels && !is_out_of_room(&error) => Err(error.into()),
-        Err(_) => Ok(None),
+        Ok(None) | Err(_) => Ok(None),
     }
 }

@@ -11,7 +11,7 @@ use tidecast_wire::code::{Coding, HashList, ROW_BYTES};
 use super::format::Format;
 use super::rows::{Rows, named_in};
 use super::syncer::Syncer;
-use super::temporary::unused_beside;
+use super::temporary::{remove_all, unused_beside};
 use super::{EachBatch, Need, Scratch, SymbolCounts, Threads};
 use crate::room::{self, Demand, Plan, Room};
 use crate::work_file::WorkFile;
@@ -169,11 +169,8 @@ impl ScratchFile {
         if room > first_room / 2 && self.drop_decoded(need)? {
             return Ok(true);
         }
-        others.iter().for_each(WorkFile::remove);
-        drop(others);
-        room::settle(file.file());
         self.has_disk_to_itself.store(false, Relaxed);
-        Ok(true)
+        Ok(remove_all(others, file.file()))
     }
 
     /// Drops the rows of the generation that is about to be written, and returns whether it had any.

@@ -11,7 +11,7 @@ mod temporary;
 use std::io;
 
 pub use file::ScratchFile;
-pub(crate) use temporary::{clear_temporary, open_temporary, remove_temporary};
+pub(crate) use temporary::{clear_temporary, has_temporary, open_temporary, remove_temporary};
 
 use tidecast_wire::code::{HashList, Loader};
 

@@ -9,6 +9,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use rustix::fs::fstatvfs;
 use rustix::process::geteuid;
 
 use super::ScratchFile;
@@ -18,19 +19,20 @@ use crate::{Layout, room};
 /// The rows of a download that has not been resumed for this long are deleted.
 const ABANDONED: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// Opens the object's file. Unless it `may_create` one, that must have been left by an earlier download.
-pub fn open_temporary(layout: &Layout, may_create: bool) -> io::Result<Option<ScratchFile>> {
+/// Opens the object's file, for a sink that lacks `missing_bytes`.
+pub fn open_temporary(layout: &Layout, missing_bytes: u64) -> io::Result<ScratchFile> {
+    open(layout).or_else(|error| match room::is_disk_full(&error) {
+        true if clear_temporary(layout, Some(missing_bytes)) => open(layout),
+        _ => Err(error),
+    })
+}
+
+fn open(layout: &Layout) -> io::Result<ScratchFile> {
     let (folder, name) = (folder(), layout.object().to_string());
-    if !may_create && !folder.exists() {
-        return Ok(None);
-    }
     make_private(&folder)?;
     let is_abandoned = |file: &Stored| file.changed.elapsed().is_ok_and(|age| age > ABANDONED);
     let abandoned = stored_in(&folder).into_iter().filter(is_abandoned);
     abandoned.flat_map(|file| WorkFile::lock(file.path)).for_each(|unused| unused.remove());
-    if !may_create && !folder.join(&name).exists() {
-        return Ok(None);
-    }
     let file = match WorkFile::lock(folder.join(name)) {
         // Another download of the same object has it, so this one's rows get no lasting name.
         Err(error) if error.kind() == ErrorKind::ResourceBusy => {
@@ -39,7 +41,7 @@ pub fn open_temporary(layout: &Layout, may_create: bool) -> io::Result<Option<Sc
         }
         file => file?,
     };
-    ScratchFile::in_file(file, layout)?.among_others().map(Some)
+    ScratchFile::in_file(file, layout)?.among_others()
 }
 
 /// Deletes what a crash has left of an object that is now stored.
@@ -47,17 +49,33 @@ pub fn remove_temporary(layout: &Layout) {
     ScratchFile::remove_leftover(folder().join(layout.object().to_string()), layout.object());
 }
 
-/// Deletes unused rows if they alone keep a sink from reserving `bytes`, and returns whether any went.
-pub fn clear_temporary(layout: &Layout, bytes: u64) -> bool {
+/// Deletes unused rows if they alone keep the `needed` bytes from fitting, and returns whether any went.
+/// A sink that doesn't say what it needs may have nearly all of its room, so the oldest file goes then.
+pub fn clear_temporary(layout: &Layout, needed: Option<u64>) -> bool {
     let folder = folder();
-    if !folder.exists() || make_private(&folder).is_err() {
-        return false;
-    }
-    let free = File::open(&folder).and_then(|it| room::free_bytes(&it)).unwrap_or(u64::MAX);
+    let lacking = || {
+        let disk = make_private(&folder).and_then(|()| File::open(&folder))?;
+        let (size, free) = (fstatvfs(&disk)?, room::free_bytes(&disk)?);
+        let could_fit = layout.length() <= size.f_blocks.saturating_mul(size.f_frsize);
+        let bytes = needed
+            .map_or(u64::from(could_fit && free < layout.length()), |it| it.saturating_sub(free));
+        io::Result::Ok((disk, bytes))
+    };
+    let Some(Ok((disk, bytes))) = has_temporary().then(lacking) else { return false };
     let mut files = stored_in(&folder);
     // Those that it is about to resume from go last.
     files.sort_by_key(|file| file.path.ends_with(layout.object().to_string()));
-    unused_among(files, bytes.saturating_sub(free)).iter().inspect(|it| it.remove()).count() > 0
+    remove_all(unused_among(files, bytes), &disk)
+}
+
+/// Returns whether any went, once `disk` has their room back.
+pub(super) fn remove_all(files: Vec<WorkFile>, disk: &File) -> bool {
+    let has_any =
+        files.into_iter().inspect(WorkFile::remove).filter(|it| !it.path().exists()).count() > 0;
+    if has_any {
+        room::settle(disk);
+    }
+    has_any
 }
 
 /// Other objects' unused rows that take `bytes` between them, or none if all of them take less.
@@ -65,6 +83,11 @@ pub(super) fn unused_beside(own: &WorkFile, bytes: u64) -> Vec<WorkFile> {
     let mut files = own.path().parent().filter(|_| bytes > 0).map(stored_in).unwrap_or_default();
     files.retain(|file| !own.is_at(&file.path));
     unused_among(files, bytes)
+}
+
+/// Whether any download has kept rows here.
+pub fn has_temporary() -> bool {
+    folder().exists()
 }
 
 fn folder() -> PathBuf {
@@ -127,18 +150,18 @@ mod tests {
     use std::sync::Arc;
 
     use tidecast_testing::{system, with_private_mounts};
+    use tidecast_wire::proof::{lone_block_hash, prove_all};
 
     use super::*;
     use crate::storage::{Settings, Storage};
     use crate::{BlockSet, Need, ObjectId, ProvenBlock, Scratch, Sink, SinkError};
 
-    /// Takes all of a title's room as it opens.
+    /// Takes all of a title's room as it opens, and keeps what it got if it fails.
     struct Reserving(PathBuf);
 
     impl Sink for Reserving {
         fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
-            fs::write(&self.0, vec![1; layout.length() as usize])
-                .inspect_err(|_| fs::remove_file(&self.0).unwrap())?;
+            fs::write(&self.0, vec![1; layout.length() as usize])?;
             Ok(BlockSet::empty(layout.blocks()))
         }
 
@@ -158,10 +181,7 @@ mod tests {
         make_private(&folder()).unwrap();
         for (mebibytes, opens, stays) in [(5, true, true), (11, false, true), (7, true, false)] {
             with_private_mounts(|| {
-                system(&format!(
-                    "mount -t tmpfs -o size=10m,mode=700 tmpfs {}",
-                    folder().display()
-                ));
+                mount_small_disk(&folder());
                 fs::write(&rows, vec![1; 4 << 20]).unwrap();
                 let layout = Layout::new(ObjectId([1; 32]), mebibytes << 20, 16).unwrap();
                 let opened = Storage::open(
@@ -175,13 +195,58 @@ mod tests {
         }
     }
 
+    /// Takes room only as its blocks come, and can read them back.
+    struct Growing(Arc<File>);
+
+    impl Sink for Growing {
+        fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
+            Ok(BlockSet::empty(layout.blocks()))
+        }
+
+        fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+            Ok(self.0.write_all_at(block.data(), offset)?)
+        }
+
+        fn finish(&mut self) -> Result<(), SinkError> {
+            Ok(())
+        }
+
+        fn block_reader(&self) -> Option<Arc<dyn crate::BlockReader>> {
+            Some(self.0.clone())
+        }
+    }
+
+    #[test]
+    fn rows_go_for_blocks_that_come_by_unicast_even_if_they_fill_the_disk() {
+        let bytes = vec![1; 7 << 20];
+        let layout = Layout::new(lone_block_hash(&bytes), 7 << 20, 16).unwrap();
+        make_private(&folder()).unwrap();
+        for (mebibytes, uses_channels) in [(4, true), (4, false), (10, true)] {
+            with_private_mounts(|| {
+                mount_small_disk(&folder());
+                fs::write(folder().join("rows"), vec![1; mebibytes << 20]).unwrap();
+                let mut sink = Growing(tempfile::tempfile_in(folder()).unwrap().into());
+                let settings = Settings { uses_channels, threads: 1, old_versions: Vec::new() };
+                let mut storage =
+                    Storage::open(&mut sink, layout, &settings, Arc::new(|| ())).unwrap();
+                for block in prove_all(&layout, &bytes).unwrap() {
+                    storage.take(&mut sink, block).unwrap();
+                }
+            });
+        }
+    }
+
+    fn mount_small_disk(folder: &Path) {
+        system(&format!("mount -t tmpfs -o size=10m,mode=700 tmpfs {}", folder.display()));
+    }
+
     /// Writes a title to a disk of 10 MiB that has 2 MiB of an older and of a newer object's rows.
     /// Returns whether it fitted, and which of those stayed.
     fn write_beside_rows(mebibytes: u64, is_reserved: bool, is_newer_in_use: bool) -> [bool; 3] {
         let (folder, mut outcome) = (tempfile::tempdir().unwrap(), [false; 3]);
         let [own, older, newer] = ["own", "older", "newer"].map(|name| folder.path().join(name));
         with_private_mounts(|| {
-            system(&format!("mount -t tmpfs -o size=10m tmpfs {}", folder.path().display()));
+            mount_small_disk(folder.path());
             [&older, &newer].iter().for_each(|it| fs::write(it, vec![1; 2 << 20]).unwrap());
             File::open(&older).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
             let _lock = is_newer_in_use.then(|| WorkFile::lock(newer.clone()).unwrap());
