@@ -20,4 +20,24 @@ as it did for `get` in bug 91, and nothing checked the limit.
 The tester of this fix found both.
 
 - An edge with `threads = 12` on one core passed the check, and aborted at its first `publish`. The check now counts cores or threads, whichever are more. The tester's script failed before and passes now, and the test above has that case.
-- 48 titles that are published at once abort an edge at its least limit, and the same titles in turn do not. The limit probably allows nothing for uploads, but that was not traced, and no fix was tried. It is a known issue.
+- 48 titles that are published at once abort an edge at its least limit, and the same titles in turn do not.
+
+## Many titles at once
+
+**Cause.** Each upload took 2 MiB of batches, a window of 3 MiB and a thread, with no limit on their number. Each title that had been precoded also kept its code in memory.
+
+**Fix.** An edge takes four uploads at once, and tells each when to send. After 2 s an upload makes way if another waits, so a hotfix does not wait for a large title. One that waits hears that the queue moves, and so does not time out.
+Eight threads make room for copies, check them and seal them. The code is kept only once a channel needs it.
+
+Precoding and an edge's threads take about 39 MiB for each core, so the check now asks for 40 and not 32.
+
+| Cores | Titles | Peak of addresses before | After |
+|---|---|---|---|
+| 1 | 200 of 4 MiB | 852 MiB | 233 MiB |
+| 4 | 48 of 40 MiB | 503 MiB | 349 MiB |
+| 8 | 48 of 40 MiB | 563 MiB | 461 MiB |
+| 16 | 48 of 40 MiB | 860 MiB | 566 MiB |
+
+**Cost.** None of those single runs was slower. One title of 400 MiB took 1.89 s, against 1.76 and 1.92 s before. More than four publishers who each have a slow line of their own now share four lines' worth at one edge, which was not measured.
+
+**Tests.** The test above now publishes 64 titles at once, and the edge aborts without the fix. `turns::tests` has the queue.

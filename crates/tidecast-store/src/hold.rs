@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::object::Holding;
 use crate::precode::Precoding;
-use crate::{Error, ReadError, Store, StoredObject, lock, scrub, transfer};
+use crate::{Error, ReadError, Store, StoredObject, Turn, lock, scrub, transfer};
 
 /// Runs of bad blocks that one [`CopyState`] names.
 const MAX_DAMAGED_RUNS: usize = 1024;
@@ -72,19 +72,32 @@ impl Hold {
         CopyCheck { object: self.object.clone(), checked: checked.into() }
     }
 
-    /// Takes these blocks from a [`SourceFile::send`](crate::SourceFile::send).
+    /// Waits for a turn to [`receive`](Self::receive), and calls `moved` now and then while other uploads get on.
+    pub async fn turn(&self, moved: impl FnMut()) -> Turn<'_> {
+        self.object.disk.turns.upload(moved).await
+    }
+
+    /// Takes these blocks from a [`SourceFile::send`](crate::SourceFile::send), or as many as the turn allows.
     pub async fn receive(
         &self,
+        turn: Turn<'_>,
         runs: &[Range<BlockIndex>],
         stream: &mut RecvStream,
     ) -> Result<(), Error> {
-        for run in runs {
-            if run.end > self.object.layout().blocks() {
-                return Err(ReadError::NoSuchBlock(run.end - 1).into());
+        let standing = || (self.object.held_blocks(), self.object.damage.count());
+        let before = standing();
+        let received = async {
+            for run in runs {
+                if run.end > self.object.layout().blocks() {
+                    return Err(ReadError::NoSuchBlock(run.end - 1).into());
+                }
+                transfer::receive(&self.object, run.clone(), stream, || turn.is_over()).await?;
             }
-            transfer::receive(&self.object, run.clone(), stream).await?;
-        }
-        Ok(())
+            Ok(())
+        };
+        let outcome = received.await;
+        turn.end(standing() != before);
+        outcome
     }
 }
 

@@ -27,6 +27,7 @@ mod scrub;
 mod source;
 mod store;
 mod transfer;
+mod turns;
 mod upkeep;
 
 use std::sync::{Mutex, MutexGuard};
@@ -42,6 +43,7 @@ pub use precoded_file::precoded_offset;
 pub use replica::Replica;
 pub use source::SourceFile;
 pub use store::{Store, StoreStatus};
+pub use turns::Turn;
 
 /// Runs disk work off the runtime's threads.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {

@@ -88,7 +88,7 @@ impl Peers {
             return if all_lack { Fetched::AllLack } else { Fetched::NoneGives };
         };
         let first = blocks.start;
-        match transfer::receive(object, blocks, &mut stream).await {
+        match transfer::receive(object, blocks, &mut stream, || false).await {
             Ok(()) => Fetched::Blocks,
             Err(Error::BrokenOff(block)) if block > first => Fetched::Blocks,
             Err(Error::BrokenOff(_)) => Fetched::Nothing,

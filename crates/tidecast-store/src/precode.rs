@@ -66,10 +66,14 @@ pub(crate) async fn keep_precoded(object: &Arc<StoredObject>, turns: &Semaphore)
 /// Returns once the file is sealed, and no generation is known to be bad.
 async fn precode(object: &Arc<StoredObject>, turns: &Semaphore) -> std::io::Result<()> {
     let copy = object.clone();
-    let was_sealed = blocking(move || copy.files().map(|files| files.precoded.is_sealed())).await?;
+    let was_sealed = object
+        .disk
+        .turns
+        .blocking(move || copy.files().map(|files| files.precoded.is_sealed()))
+        .await?;
     if !was_sealed {
         let copy = object.clone();
-        let reserved = blocking(move || copy.files()?.precoded.reserve()).await;
+        let reserved = object.disk.turns.blocking(move || copy.files()?.precoded.reserve()).await;
         let generations = Coding::new(&object.layout()).generations();
         (0..generations).for_each(|generation| object.rot.found_by_scrub(generation));
         // Edges that share the folder start at different places, and so share the work.
@@ -97,7 +101,7 @@ async fn precode(object: &Arc<StoredObject>, turns: &Semaphore) -> std::io::Resu
     }
     if !was_sealed {
         let copy = object.clone();
-        blocking(move || copy.files()?.precoded.seal()).await?;
+        object.disk.turns.blocking(move || copy.files()?.precoded.seal()).await?;
         tracing::info!(object = %object.layout().object(), "precoded an object");
     }
     *lock(&object.precoding) = Precoding::Sealed;

@@ -146,7 +146,8 @@ impl PrecodedFile {
             }
         }
         bad.map_or(Ok(()), |error| Err(NotPrecoded::Source(error)))?;
-        let checks = self.precoder().precode(generation, &mut rows);
+        // It is not kept, as most titles are never on one of this edge's channels.
+        let checks = Precoder::new(&self.layout).precode(generation, &mut rows);
         let checks = checks.map_err(|rotten| NotPrecoded::Disk(io::Error::other(rotten)))?;
         self.write(generation, &rows, &checks).map_err(NotPrecoded::Disk)
     }

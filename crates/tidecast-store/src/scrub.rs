@@ -9,7 +9,7 @@ use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use crate::error::is_shortage;
-use crate::{StoredObject, blocking, transfer};
+use crate::{StoredObject, transfer};
 
 /// How often a copy is checked if the config does not say.
 const EVERY: Duration = Duration::from_secs(24 * 3600);
@@ -65,11 +65,11 @@ pub(crate) async fn follow_readers(object: &Arc<StoredObject>, turns: &Semaphore
 /// Marks every bad block and generation, and tells `progress` how many blocks it has been through.
 pub(crate) async fn check_all(object: &Arc<StoredObject>, progress: impl Fn(BlockIndex)) {
     let (layout, copy) = (object.layout(), object.clone());
-    blocking(move || copy.reopen()).await;
+    object.disk.turns.blocking(move || copy.reopen()).await;
     let (mut owed, mut blocks, mut generations) = (Duration::ZERO, 0, 0);
     for batch in transfer::batches(&layout, 0..object.held_blocks()) {
         let (copy, end) = (object.clone(), batch.end);
-        blocks += paced(&mut owed, move || {
+        blocks += paced(object, &mut owed, move || {
             let bad = batch.filter(|&block| copy.needs_mending(block));
             bad.inspect(|&block| copy.damage.found_by_scrub(block)).count()
         })
@@ -82,7 +82,7 @@ pub(crate) async fn check_all(object: &Arc<StoredObject>, progress: impl Fn(Bloc
             Ok(files) => files.precoded.is_sound(generation),
             Err(cause) => is_shortage(&cause),
         };
-        if !paced(&mut owed, is_sound).await {
+        if !paced(object, &mut owed, is_sound).await {
             object.rot.found_by_scrub(generation);
             generations += 1;
         }
@@ -94,11 +94,11 @@ pub(crate) async fn check_all(object: &Arc<StoredObject>, progress: impl Fn(Bloc
 
 /// Does one step of a scrub, and takes the rest that is `owed` for it.
 async fn paced<T: Send + 'static>(
+    object: &StoredObject,
     owed: &mut Duration,
     step: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    let started = Instant::now();
-    let result = blocking(step).await;
+    let (started, result) = object.disk.turns.blocking(|| (Instant::now(), step())).await;
     *owed += REST * started.elapsed();
     if *owed >= SHORTEST_REST {
         sleep(std::mem::take(owed)).await;

@@ -21,9 +21,9 @@ use crate::object::Holding;
 use crate::open_files::OpenFiles;
 use crate::read_times::ReadTimes;
 use crate::retention::Retention;
+use crate::turns::Turns;
 use crate::{
-    DiskHealth, Error, Hold, Missing, StoredObject, blocking, disk_health, lock, peers, scrub,
-    upkeep,
+    DiskHealth, Error, Hold, Missing, StoredObject, disk_health, lock, peers, scrub, upkeep,
 };
 
 /// An edge's copies of the published objects.
@@ -55,6 +55,7 @@ pub(crate) struct Disk {
     pub open_files: OpenFiles,
     pub read_times: ReadTimes,
     pub searches: Searches,
+    pub turns: Turns,
     pub healed_blocks: AtomicU64,
     pub mended_generations: AtomicU64,
 }
@@ -66,6 +67,7 @@ impl Disk {
             open_files: OpenFiles::default(),
             read_times: ReadTimes::new(),
             searches: Searches::default(),
+            turns: Turns::new(),
             healed_blocks: AtomicU64::new(0),
             mended_generations: AtomicU64::new(0),
         })
@@ -170,7 +172,7 @@ impl Store {
     /// it, and keeps it while the [`Hold`] lives.
     pub async fn hold(&self, layout: Layout) -> Result<Hold, Error> {
         let store = self.clone();
-        blocking(move || store.hold_now(&layout)).await
+        self.0.disk.turns.blocking(move || store.hold_now(&layout)).await
     }
 
     /// Counts what the store has.

@@ -51,11 +51,12 @@ pub(crate) async fn send_block(block: ProvenBlock, stream: &mut SendStream) -> R
     }
 }
 
-/// Proves and stores blocks as they arrive. What came before a break is kept.
+/// Proves and stores blocks as they arrive, until the transfer `is_over`. What came before a break is kept.
 pub(crate) async fn receive(
     object: &Arc<StoredObject>,
     blocks: Range<BlockIndex>,
     stream: &mut RecvStream,
+    is_over: impl Fn() -> bool,
 ) -> Result<(), Error> {
     let layout = object.layout();
     let store = |mut batch: Batch| {
@@ -65,7 +66,8 @@ pub(crate) async fn receive(
     // Two batches take turns: one goes to the disk while the other comes off the network.
     let (mut full, mut filling) = (Batch::default(), Batch::default());
     for blocks in batches(&layout, blocks) {
-        let (stored, arrived) = tokio::join!(store(full), filling.gather(&layout, blocks, stream));
+        let (stored, arrived) =
+            tokio::join!(store(full), filling.gather(&layout, blocks, stream, &is_over));
         (full, filling) = (filling, stored?);
         if arrived.is_err() {
             return store(full).await.and(arrived);
@@ -88,10 +90,14 @@ impl Batch {
         layout: &Layout,
         blocks: Range<BlockIndex>,
         stream: &mut RecvStream,
+        is_over: impl Fn() -> bool,
     ) -> Result<(), Error> {
         self.first = blocks.start;
         let mut spare = std::mem::take(&mut self.blocks);
         for block in blocks {
+            if is_over() {
+                return Err(Error::BrokenOff(block));
+            }
             let mut buffer = spare.pop().unwrap_or_default();
             buffer.resize(layout.proven_len(block), 0);
             match timeout(STALL, stream.read_exact(&mut buffer)).await {

@@ -11,7 +11,7 @@ const LEAST: u64 = 144 << 20;
 /// With channels, rows also gather in memory before they are written.
 pub const FOR_CHANNELS: u64 = 256 << 20;
 /// An edge with few consoles takes this much, and the second for each core, mostly to precode.
-const FOR_EDGE: (u64, u64) = (256 << 20, 32 << 20);
+const FOR_EDGE: (u64, u64) = (256 << 20, 40 << 20);
 /// The C library would reserve 64 MiB of addresses for each thread's heap, and leave none for a
 /// generation. It gets one heap for so much of the limit.
 const FOR_A_HEAP: u64 = 1 << 30;

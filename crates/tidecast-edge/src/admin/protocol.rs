@@ -50,8 +50,14 @@ pub(super) enum Request {
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
     /// the stream ends or the log lists the name.
     Hold { name: Name, layout: Layout },
-    /// [`Done`], once these runs of blocks, which follow the call, are written.
-    Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },
+    /// [`Done`], once these runs of blocks, which follow the call, are written. A caller that `waits`, as 0.3
+    /// does not, first gets [`Queued`] until it may send them.
+    Upload {
+        layout: Layout,
+        runs: Vec<Range<BlockIndex>>,
+        #[serde(default)]
+        waits: bool,
+    },
     /// [`Done`], if the edge has the whole object. It then keeps it for long enough to be listed.
     Keep { layout: Layout },
     /// [`Listed`].
@@ -281,6 +287,12 @@ pub(super) struct Held {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Whole {
     pub until: Option<u64>,
+}
+
+/// The edge's queue of uploads has moved.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Queued {
+    pub may_send: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer, ask_edge};
-use super::protocol::{Answer, Done, Failure, Request};
+use super::protocol::{Answer, Done, Failure, Queued, Request};
 use super::{Error, Progress, Stage, majority};
 
 /// If the edges pass nothing on for this long, the file is sent to another of them.
@@ -101,8 +101,15 @@ impl<'a> Spread<'a> {
         runs: Runs,
     ) -> Result<(), tidecast_store::Error> {
         let Ok(link) = Link::connect(self.fleet, edge).await else { return Ok(()) };
-        let request = Request::Upload { layout: source.layout(), runs: runs.clone() };
+        let request = Request::Upload { layout: source.layout(), runs: runs.clone(), waits: true };
         let Ok((mut send, mut receive)) = link.start(&request).await else { return Ok(()) };
+        loop {
+            match timeout(FLEET_WAIT / 2, answer(&mut receive)).await {
+                Ok(Ok(Queued { may_send: true })) => break,
+                Ok(Ok(_)) => self.copies.send_modify(|copies| copies.grew = Instant::now()),
+                _ => return Ok(()),
+            }
+        }
         for run in runs {
             match source.send(run, &mut send).await {
                 Err(tidecast_store::Error::BrokenOff(_)) => return Ok(()),
@@ -157,7 +164,7 @@ async fn keep_holding(fleet: FleetDir, edge: EdgeId, name: Name, copies: watch::
 struct Copies {
     layout: Layout,
     edges: BTreeMap<EdgeId, Result<CopyState, String>>,
-    /// When any of them last gained or checked a block.
+    /// When any of them last gained or checked a block, or the queue for an upload last moved.
     grew: Instant,
 }
 

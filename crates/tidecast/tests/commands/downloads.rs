@@ -118,12 +118,19 @@ fn an_edge_under_a_limit_on_memory_precodes_or_does_not_start() {
             edge.args(["edge", "--config", "fleet/edge-0/edge.toml"]);
             work.spawn(edge.current_dir(work.path("")))
         };
-        start("--data=200000000").wait_to_print("an edge with these cores needs 288.00 MiB");
-        let _edge = start("--as=302000000");
+        start("--data=200000000").wait_to_print("an edge with these cores needs 296.00 MiB");
+        let _edge = start("--as=310400000");
         work.wait_until_serving(0);
         work.publish("patch", 96_000_000);
+        let names = Vec::from_iter((0..64).map(|number| format!("title-{number}")));
+        for name in &names {
+            fs::write(work.path(name), name).unwrap();
+            work.tool("truncate", &["-s", "8M", name]);
+        }
+        let publish = |name| work.start(&format!("publish --fleet fleet {name} --name {name}"));
+        Vec::from_iter(names.iter().map(publish)).iter_mut().for_each(|it| it.succeed());
         work.tool("sed", &["-i", "1i threads = 12", "fleet/edge-0/edge.toml"]);
-        start("--as=302000000").wait_to_print("needs 640.00 MiB");
+        start("--as=310400000").wait_to_print("needs 736.00 MiB");
     });
 }
 

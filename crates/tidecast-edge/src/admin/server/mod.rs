@@ -193,8 +193,9 @@ impl Server {
                     _ = receive.read_to_end(0) => {}
                 }
             }
-            Request::Upload { layout, runs } => {
-                reply(send, self.upload(layout, &runs, receive).await).await;
+            Request::Upload { layout, runs, waits } => {
+                let done = self.upload(layout, &runs, waits.then_some(send), receive).await;
+                reply(send, done).await;
             }
             Request::Keep { layout } => reply(send, self.keep(layout).await).await,
             Request::Publish { stamp, name, layout, options } => {

@@ -1,6 +1,7 @@
 //! The edge's side of publishing and rescheduling.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,11 +12,12 @@ use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::{BLOCK_LOG2, Layout};
 use tidecast_wire::secret::Secret;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::{Server, agreed, refused, reply};
 use crate::admin::TitleStatus;
-use crate::admin::protocol::{Answer, Done, Failure, Listed, Prepared, PublishOptions};
+use crate::admin::protocol::{Answer, Done, Failure, Listed, Prepared, PublishOptions, Queued};
 
 /// How often a held object's progress is looked at.
 const PROGRESS_GAP: Duration = Duration::from_millis(10);
@@ -67,10 +69,25 @@ impl Server {
         &self,
         layout: Layout,
         runs: &[Range<BlockIndex>],
+        mut waiter: Option<&mut SendStream>,
         from: &mut RecvStream,
     ) -> Answer<Done> {
         let hold = self.store.hold(layout).await.map_err(refused)?;
-        hold.receive(runs, from).await.map(|()| Done {}).map_err(refused)
+        let moved = Notify::new();
+        let mut waiting = pin!(hold.turn(|| moved.notify_one()));
+        let turn = loop {
+            let turn = tokio::select! {
+                turn = &mut waiting => Some(turn),
+                () = moved.notified() => None,
+            };
+            if let Some(send) = &mut waiter {
+                reply(send, Ok(Queued { may_send: turn.is_some() })).await;
+            }
+            if let Some(turn) = turn {
+                break turn;
+            }
+        };
+        hold.receive(turn, runs, from).await.map(|()| Done {}).map_err(refused)
     }
 
     /// The end of a hold starts a copy's grace again.
