@@ -16,3 +16,10 @@ If the lift was lost as well, the ban is made, since a restore makes no lift, an
 **Cost.** The log keeps the start of its last 1,024 terms.
 
 **Tests.** `records::in_a_held_fleet_an_interrupted_ban_gives_way_only_to_a_lift_that_is_known_to_be_later`, and `stamps::a_log_vouches_for_what_followed_an_entry_only_if_it_has_that_entry_and_up_to_a_hold`.
+
+## Does that make a refused command take effect?
+
+No. With every edge down, the real `revoke` tries for 90 s and then says "the fleet did not confirm it. Some may be revoked". `status` warns that `restore` would finish it, and `restore` does.
+One that says "Nothing was revoked", as for a revoked admin, leaves no intent, and `restore` makes nothing of it.
+
+Reading that path showed one gap. The removal of a refused command's intent was not synced, so a power cut on the admin's machine could have brought it back. It is synced now. That was checked with `strace`, and has no test.

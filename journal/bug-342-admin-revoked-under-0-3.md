@@ -8,6 +8,8 @@
 
 **Fix.** It now has every named admin's certificate. `certificate revoke --superseded` takes over the fleet's bans, and strikes all revoked certificates off the list.
 
-**Cost.** Until that command has been run in the upgraded fleet, a resume needs those folders or `--without`.
+**Cost.** Unless that command has been run in the upgraded fleet, its first resume needs those folders or `--without`. That goes for a folder that 0.3 renewed in place too, since 0.3 did not note which folder got a certificate.
 
-**Test.** `resuming::a_folder_that_0_3_revoked_or_replaced_is_awaited_until_its_bans_are_taken_over`.
+The same tester then found that an admin who was revoked during a hold was awaited in every later one. A resume with the fleet's own folder now takes over revoked admins' bans too.
+
+**Tests.** In `resuming`: `an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next` and `a_folder_that_0_3_revoked_or_replaced_is_awaited_until_its_bans_are_taken_over`.

@@ -11,3 +11,7 @@
 **Cost.** An operator who relied on `--superseded` to revoke removed edges must now name them.
 
 **Test.** `certificates::an_edge_that_has_left_keeps_a_certificate_for_its_backup_and_can_get_another`.
+
+## Its folder missed later revocations
+
+The same tester found that a revoked admin could change such a backup, since only the present edges' folders were told of revocations. Every edge's folder that is still there now is. The test above checks that too.

@@ -28,6 +28,15 @@ pub(crate) fn set_peers(path: &Path, edges: &[Peer], next: EdgeId) -> Result<(),
     write_private(path, &config.to_string())
 }
 
+/// Whether the config at `path` leaves out any of these edges.
+pub(crate) fn lacks_any(path: &Path, edges: &[Peer]) -> bool {
+    let Ok(config) = read(path) else { return false };
+    let listed = config.get("peers").and_then(|peers| peers.as_array_of_tables());
+    listed.is_some_and(|listed| {
+        edges.iter().any(|edge| listed.iter().all(|it| id_of(it) != Some(edge.id)))
+    })
+}
+
 /// Gives one key of the config at `path` another text.
 pub(crate) fn set(path: &Path, key: &str, text: &str) -> Result<(), Error> {
     let mut config = read(path)?;

@@ -317,9 +317,9 @@ impl Revoke {
             is_named_admin(&it.certificate)
                 || edge_of(&it.certificate).is_none() && it.state != State::Superseded
         };
-        let revoked = fleet.revocations()?;
+        let lists_revoked = admins.strike_revoked(&fleet)?;
         if chosen().any(strands_a_record)
-            || self.superseded && admins.folders.iter().any(|it| revoked.contains(&it.serial))
+            || self.superseded && lists_revoked
             || serials.iter().any(|it| chosen().all(|known| known.certificate.serial != *it))
         {
             // A held fleet may lack some of the bans.
@@ -327,8 +327,9 @@ impl Revoke {
             self.fleet.record().take_over(&client).context(
                 "the certificate is revoked, but this folder has no copy of its holder's bans yet: run this again",
             )?;
-            admins.folders.retain(|it| !(has_all && revoked.contains(&it.serial)));
-            admins.save()?;
+            if has_all {
+                admins.save()?;
+            }
         }
         if serials.is_empty() {
             say!("No certificate is superseded")?;

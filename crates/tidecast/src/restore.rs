@@ -41,6 +41,11 @@ type ResumeWithout = Option<Vec<String>>;
 impl Restore {
     pub fn run(self) -> Result<()> {
         let (client, folder) = (self.fleet.client()?, self.fleet.open()?);
+        if folder.mend_peer_lists().unwrap_or(false) {
+            note!(
+                "An edge.toml in this folder lacked some of the edges, and is mended. Install each edge-N again"
+            );
+        }
         let mut folders = vec![folder.clone()];
         for path in &self.records {
             let other = FleetDir::open(path).context("can't open the other admin's folder")?;
@@ -99,6 +104,8 @@ impl Restore {
             if !unshown.is_empty() {
                 note!("Warning: any lost ban in the record of {unshown} is not in force");
             }
+            // If this fails, as in a read-only folder, the next hold only waits for them again.
+            take_over_revoked(&folder, &client).ok();
             return Ok(say!("The fleet serves consoles")?);
         }
         if resume_without.is_some() {
@@ -124,6 +131,16 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+/// Once a fleet has resumed, it has all of a revoked admin's bans that it will get.
+fn take_over_revoked(folder: &FleetDir, client: &Client) -> Result<()> {
+    let mut admins = Admins::of(folder)?;
+    if admins.strike_revoked(folder)? {
+        Record::of(folder.path()).take_over(client)?;
+        admins.save()?;
+    }
+    Ok(())
 }
 
 /// A record outlasts its admin's right to make changes.

@@ -6,7 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -31,6 +31,9 @@ const PROVIDER: Provider = Provider {
     backbone_bps: 10_000_000_000,
     narrowest_link_bps: 10_000_000_000,
 };
+
+/// How often a start that is held up says why.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct Up {
@@ -71,7 +74,12 @@ impl Up {
         }
 
         let client = Client::new(&fleet)?;
-        while !all_serve(&client) {
+        let mut explain_at = Instant::now() + PATIENCE;
+        while let Some(hindrance) = hindrance(&client) {
+            if Instant::now() >= explain_at {
+                note!("Still waiting for {hindrance}");
+                explain_at = Instant::now() + PATIENCE;
+            }
             let ended = children.take_ended();
             ensure!(ended.is_none(), "{}", ended.unwrap_or_default());
             if interrupt.happened() {
@@ -188,11 +196,19 @@ fn move_to(mut fleet: FleetDir, network: Network) -> Result<FleetDir> {
     Ok(fleet)
 }
 
-fn all_serve(client: &Client) -> bool {
-    let edges = client.status().edges;
-    edges.into_iter().all(|edge| {
-        edge.report.is_some_and(|report| {
-            report.fleet.caught_up && matches!(report.health, Health::Serving | Health::Restored)
-        })
+/// The first edge that does not serve yet, and why.
+fn hindrance(client: &Client) -> Option<String> {
+    client.status().edges.into_iter().find_map(|edge| {
+        let why = match edge.report {
+            Some(it)
+                if it.fleet.caught_up
+                    && matches!(it.health, Health::Serving | Health::Restored) =>
+            {
+                return None;
+            }
+            Some(report) => report.condition(),
+            None => edge.error.unwrap_or_default(),
+        };
+        Some(format!("edge {}: {why}", edge.id))
     })
 }

@@ -83,10 +83,14 @@ pub struct EdgeStatus {
 }
 
 impl Status {
-    /// Whether an edge takes consoles, and its vote counts.
+    /// Whether an edge takes consoles, or would but for a hold, and its vote counts.
     pub(super) fn is_dependable(&self, edge: EdgeId) -> bool {
         self.report(edge).is_some_and(|report| {
-            report.health.takes_consoles() && !report.faults.contains_key(Fault::LogFailing.name())
+            let fleet = &report.fleet;
+            let is_only_held =
+                report.health == Health::Restored && fleet.caught_up && fleet.current;
+            (report.health.takes_consoles() || is_only_held)
+                && !report.faults.contains_key(Fault::LogFailing.name())
         })
     }
 

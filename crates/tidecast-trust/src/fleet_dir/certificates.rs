@@ -6,6 +6,7 @@ use std::time::Duration;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
+use tidecast_wire::ids::EdgeId;
 use time::OffsetDateTime;
 
 use super::{
@@ -121,7 +122,7 @@ impl FleetDir {
         if !revoked.merge(heard) {
             return Ok(());
         }
-        let edges = self.edges().iter().map(|edge| self.edge_folder(edge.id));
+        let edges = self.edges_ever().map(|id| self.edge_folder(id));
         let mut folders = edges.filter(|folder| folder.exists()).chain([self.path.clone()]);
         folders.try_for_each(|folder| write_revocations(&folder, &revoked))
     }
@@ -136,9 +137,14 @@ impl FleetDir {
         self.learn_revocations(
             &self.parse_revocations(&list).expect("the authority has just signed it"),
         )?;
-        let files = self.edges().iter().map(|edge| self.files_of(Role::Edge(edge.id)).0);
+        let files = self.edges_ever().map(|id| self.files_of(Role::Edge(id)).0);
         let revoked = self.revocations()?;
         files.filter(|file| file.exists()).try_for_each(|file| revoked.append_to(&file))
+    }
+
+    /// An edge that has left may be started again, to restore its backup.
+    fn edges_ever(&self) -> impl Iterator<Item = EdgeId> {
+        (0..self.next_edge_id().0).map(EdgeId)
     }
 
     pub(super) fn signer(&self) -> Result<Signer, Error> {

@@ -290,6 +290,12 @@ impl FleetDir {
         self.save()
     }
 
+    /// Gives the configs the edges that 0.1 added without telling them. Returns whether it had to.
+    pub fn mend_peer_lists(&self) -> Result<bool, Error> {
+        let is_stale = self.edge_configs().any(|path| config_edits::lacks_any(&path, self.edges()));
+        is_stale.then(|| self.update_peer_lists()).transpose().map(|_| is_stale)
+    }
+
     /// Records that the whole fleet now uses another network, as a local one does on each start.
     pub fn set_network(&mut self, network: Network) -> Result<(), Error> {
         self.manifest.network = network;

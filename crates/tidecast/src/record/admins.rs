@@ -29,6 +29,13 @@ impl Admins {
         Ok(Self { path, folders })
     }
 
+    /// Takes out the folders whose certificates are revoked, and returns whether there were any. Their bans
+    /// must be taken over before that is saved.
+    pub fn strike_revoked(&mut self, fleet: &FleetDir) -> Result<bool> {
+        let revoked = fleet.revocations()?;
+        Ok(self.folders.extract_if(.., |it| revoked.contains(&it.serial)).count() > 0)
+    }
+
     pub fn save(&self) -> Result<()> {
         Ok(write_private(&self.path, &serde_json::to_string_pretty(&self.folders)?)?)
     }

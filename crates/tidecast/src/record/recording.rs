@@ -182,10 +182,11 @@ impl Intent {
         Self { mark: rand::random(), undoes, subjects: Vec::new(), file }
     }
 
-    /// For an edit that was refused, or never sent.
+    /// For an edit that was refused, or never sent. If a power cut brought it back, a restore would make its bans.
     pub fn discard(self) {
         if let Ok((path, _lock)) = self.file {
-            fs::remove_file(path).ok();
+            fs::remove_file(&path).ok();
+            File::open(path.with_file_name("")).and_then(|folder| folder.sync_all()).ok();
         }
     }
 }

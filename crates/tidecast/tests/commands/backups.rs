@@ -270,3 +270,24 @@ fn the_copies_of_a_title_whose_return_was_lost_stay() {
     work.run("withdraw --fleet fleet patch");
     wait_for("its own to go", || copies(&patch) == 0);
 }
+
+#[test]
+fn a_held_fleet_can_remove_an_edge_that_it_can_spare_and_no_other() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("token-key rotate --fleet fleet");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    assert_eq!(work.status()["hold"], "lost_changes");
+    work.run("remove-edge --fleet fleet 2");
+    work.refuse("drain --fleet fleet 1", "can't spare");
+}
+
+#[test]
+fn restore_mends_a_config_that_0_1_did_not_tell_of_a_new_edge() {
+    let (work, mut up) = Workdir::with_fleet();
+    assert!(up.stop(Signal::INT).success());
+    let path = work.path("fleet/edge-0/edge.toml");
+    let config = || fs::read_to_string(&path).unwrap();
+    fs::write(&path, config().rsplit_once("[[peers]]").unwrap().0).unwrap();
+    work.refuse("restore --fleet fleet", "Install each edge-N again");
+    assert_eq!(config().matches("[[peers]]").count(), 3);
+}

@@ -265,4 +265,13 @@ fn an_edge_that_has_left_keeps_a_certificate_for_its_backup_and_can_get_another(
     work.run("certificate renew --fleet fleet edge-2");
     assert_eq!(states(&work)[3..], ["edge-2 revoked", "edge-2 left"]);
     assert!(!openssl_finds_revoked(&work, "fleet/edge-2/edge.pem"));
+    work.tool("cmp", &["fleet/revoked.crl", "fleet/edge-2/revoked.crl"]);
+}
+
+#[test]
+fn up_says_why_an_edge_does_not_start() {
+    let (work, mut up) = Workdir::with_fleet();
+    work.run("certificate revoke --fleet fleet edge-0");
+    assert!(up.stop(Signal::INT).success());
+    work.start("up --dir fleet").wait_to_print("waiting for edge 0: its certificate is revoked");
 }

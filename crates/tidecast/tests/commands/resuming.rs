@@ -137,6 +137,19 @@ fn no_copy_of_the_fleets_own_folder_makes_it_forget_an_admin() {
     work.run("restore --fleet fleet --record ana --resume");
 }
 
+#[test]
+fn an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("revoke --fleet ana thief");
+    let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    work.run("restore --fleet fleet --record ana --resume");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet --resume");
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
+
 /// An open bug. Neither the fleet's own folder nor the disks can know that the copy was made.
 #[test]
 fn a_copy_of_a_folder_that_made_its_own_changes_is_still_not_awaited() {
