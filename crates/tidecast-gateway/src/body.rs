@@ -345,15 +345,17 @@ impl Writer {
     }
 
     /// The object's state. If the fleet has stopped serving a download under another name of the same
-    /// bytes, it first ends that, and starts one under this response's own.
+    /// bytes, or its files are gone, it first ends that, and starts one under this response's own.
     async fn state(&mut self) -> Result<State, Problem> {
         loop {
             let state = self.lease.state.borrow_and_update().clone();
             let (object, problem) =
                 (self.lease.object(), state.failure.as_ref().or(state.hindrance.as_ref()));
             let lacks = |range: &Range<u64>| proven_until(&state.reader, range.start) < range.end;
-            let is_twins = |it: &&Problem| it.is_about_the_name() && object.name != self.name;
-            let Some(problem) = problem.filter(is_twins).filter(|_| self.rest.iter().any(lacks))
+            let is_mendable = |it: &&Problem| {
+                **it == Problem::Cleared || it.is_verdict() && object.name != self.name
+            };
+            let Some(problem) = problem.filter(is_mendable).filter(|_| self.rest.iter().any(lacks))
             else {
                 return Ok(state);
             };

@@ -38,12 +38,6 @@ impl Fleet {
         lock(&self.reached).drain(..).count() > 0
     }
 
-    /// Questions wait for each other, so they can't each spend time on finding that an edge is dead.
-    pub(crate) fn question(&self, name: &Name) -> Download {
-        let last = lock(&self.reached).last().copied();
-        self.download(name, true).on_one_thread().dialling_first(last)
-    }
-
     pub(crate) fn download(&self, name: &Name, multicast: bool) -> Download {
         let mut profile = self.profile.clone();
         let reached = lock(&self.reached).clone().into_iter().map(EdgeAddress::Ip);

@@ -8,6 +8,7 @@
 mod answers;
 mod body;
 mod demand;
+mod first_edge;
 mod fleet;
 mod hosts;
 mod limit;

@@ -5,6 +5,7 @@
 //! A few are put at a time, and those that a running response depends on go first once they have waited.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 pub(crate) use crate::answers::PATIENCE;
 use crate::answers::{Answers, QUEUEING, Service, Standing};
+use crate::first_edge::FirstEdge;
 use crate::problem::Problem;
 use crate::{Fleet, lock};
 
@@ -36,6 +38,7 @@ const MAX_QUESTIONS: usize = 4096;
 
 pub(crate) struct Names {
     fleet: Fleet,
+    first_edge: Mutex<FirstEdge>,
     answers: Mutex<Answers>,
     questions: Mutex<HashMap<Name, Question>>,
     /// Wakes those who wait for an answer.
@@ -54,14 +57,16 @@ struct Question {
     asked: Time,
     /// What holds it up, and since when.
     hindrance: Option<(Problem, Time)>,
-    /// When an edge first said that it lacks the title.
+    /// When an edge first said that it lacks the title, since the question was last put.
     lacked: Option<Time>,
+    /// Whether one has ever said so.
+    is_lacked: bool,
 }
 
 impl Names {
     pub fn new(fleet: Fleet) -> Self {
-        let (answers, questions, news) = Default::default();
-        Self { fleet, answers, questions, news }
+        let (first_edge, answers, questions, news) = Default::default();
+        Self { fleet, first_edge, answers, questions, news }
     }
 
     /// The object for a new request.
@@ -174,6 +179,11 @@ impl Names {
         }
     }
 
+    fn must_make_way(&self, name: &Name) -> bool {
+        let questions = lock(&self.questions);
+        questions.get(name).is_some_and(|own| questions.values().any(|it| own.yields_to(now(), it)))
+    }
+
     /// What holds up the name's question, or else those that are ahead of it.
     fn hindrance(&self, name: &Name) -> Problem {
         let questions = lock(&self.questions);
@@ -186,6 +196,7 @@ impl Names {
         let (is_early, mut outcome) = (now() - queued < NEWS_DELAY, self.look_up(&name).await);
         // Another fleet may have taken a remembered address, and answer before the name server does.
         if matches!(outcome, Some(Err(Problem::Fleet(_)))) && self.fleet.forget_edges() {
+            *lock(&self.first_edge) = FirstEdge::default();
             outcome = self.look_up(&name).await;
         }
         if is_early && outcome == Some(Err(Problem::Refused(Refusal::UnknownTitle))) {
@@ -193,6 +204,7 @@ impl Names {
             outcome = self.look_up(&name).await;
         }
         let asked = self.question(&name, |question| question.asked).unwrap_or_default();
+        let is_given_up = outcome.is_none();
         let is_unknown = lock(&self.answers).standing(now(), &name) == Standing::Unknown;
         match outcome {
             // A failure of the gateway's own, such as a lack of sockets, takes back no edge's word.
@@ -201,19 +213,23 @@ impl Names {
             None => {}
         }
         let mut questions = lock(&self.questions);
-        questions.remove(&name);
+        if let Some(old) = questions.remove(&name).filter(|it| is_given_up && it.is_lacked) {
+            questions.insert(name, old.again(now()));
+        }
         self.start_next(&mut questions);
         self.news.send_replace(());
     }
 
     /// `None` if it was given up.
     async fn look_up(self: &Arc<Self>, name: &Name) -> Option<Result<Layout, Problem>> {
-        let download = self.fleet.question(name);
+        let is_crowded = lock(&self.questions).values().any(|it| !it.is_running);
+        let first = lock(&self.first_edge).choose(is_crowded);
+        let download = self.fleet.download(name, true).on_one_thread().dialling_first(first);
         let (control, (done, mut outcome)) = (download.control(), oneshot::channel());
         control.set_priority(i32::MAX);
         self.question(name, |it| (it.asked, it.hindrance) = (now(), None));
         let (names, its_name) = (self.clone(), name.clone());
-        let run = move || _ = done.send(names.run(&its_name, download));
+        let run = move || _ = done.send(names.run(&its_name, download, first));
         if let Err(failed) = thread::Builder::new().name("question".into()).spawn(run) {
             return Some(Err(Problem::Local(failed.to_string())));
         }
@@ -224,7 +240,7 @@ impl Names {
             let (may_go_on, hindrance) =
                 self.question(name, |it| (it.may_go_on(now()), it.hindrance.clone()))?;
             match hindrance {
-                _ if !may_go_on => control.cancel(),
+                _ if !may_go_on || self.must_make_way(name) => control.cancel(),
                 Some((problem, since)) if problem.is_silence() => {
                     lock(&self.answers).hear_nothing(now(), since - WORTH_TELLING);
                 }
@@ -233,8 +249,14 @@ impl Names {
         }
     }
 
-    fn run(&self, name: &Name, download: Download) -> Option<Result<Layout, Problem>> {
+    fn run(
+        &self,
+        name: &Name,
+        download: Download,
+        first: Option<SocketAddr>,
+    ) -> Option<Result<Layout, Problem>> {
         let (control, mut verdict) = (download.control(), None);
+        let (began, mut reached) = (now(), None);
         let outcome = download.look_up(&mut |event| {
             self.hear(&event);
             if let Event::Refused { reason: Some(why), retry_after: Some(Duration::ZERO) } = event
@@ -251,10 +273,14 @@ impl Names {
                 (Some(problem), _) => {
                     _ = self.question(name, |question| question.hinder(now(), problem))
                 }
-                (None, Event::Connected(_)) => _ = self.question(name, Question::connected),
+                (None, Event::Connected(edge)) => {
+                    reached = Some(edge);
+                    self.question(name, Question::connected);
+                }
                 _ => {}
             }
         });
+        reached.inspect(|edge| lock(&self.first_edge).note(first, *edge, now() - began));
         match outcome {
             Err(Error::Cancelled) => verdict.map(Err),
             outcome => Some(outcome.map_err(Problem::from)),
@@ -279,11 +305,23 @@ impl Names {
 }
 
 impl Question {
-    /// The lowest goes first, and one whose request has given up goes last. A running response has
-    /// some seconds to spare, so it keeps new requests out only when there are too many.
-    fn rank(&self, now: Time) -> (bool, bool, Time) {
+    /// The lowest goes first. Titles that edges lack go late, and requests that have given up go last.
+    /// A running response has some seconds to spare, so it keeps new requests out only when there are too many.
+    fn rank(&self, now: Time) -> (bool, bool, bool, Time) {
         let is_pressed = self.is_urgent && now - self.queued >= QUEUEING;
-        (!is_pressed, !self.is_urgent && now - self.needed > 4 * TICK, self.queued)
+        let is_abandoned = !self.is_urgent && now - self.needed > 4 * TICK;
+        (!is_pressed, is_abandoned, self.is_lacked, self.queued)
+    }
+
+    /// Whether edges lack its title, and it holds up one that goes before it.
+    fn yields_to(&self, now: Time, other: &Self) -> bool {
+        self.lacked.is_some() && !other.is_running && other.rank(now) < self.rank(now)
+    }
+
+    /// Its place at the back of the queue, once it has made way.
+    fn again(self, now: Time) -> Self {
+        let Self { needed, hindrance, is_lacked, .. } = self;
+        Self { queued: now, needed, hindrance, is_lacked, ..Self::default() }
     }
 
     fn connected(&mut self) {
@@ -304,6 +342,7 @@ impl Question {
     fn hinder(&mut self, now: Time, problem: Problem) {
         if problem == Problem::Refused(Refusal::Filling) {
             self.lacked.get_or_insert(now);
+            self.is_lacked = true;
         }
         let is_same =
             |last: &Problem| *last == problem || (last.is_silence() && problem.is_silence());
@@ -328,6 +367,16 @@ mod tests {
             question.hinder(at(second), Problem::Refused(Refusal::Filling));
         }
         assert_eq!([8, 9].map(|second| question.may_go_on(at(second))), [true, false]);
+    }
+
+    #[test]
+    fn a_title_that_edges_lack_yields_at_once_to_a_later_one_and_then_stays_behind_it() {
+        let mut lacked = Question { needed: at(2), is_running: true, ..Question::default() };
+        let later = Question { queued: at(2), needed: at(2), ..Question::default() };
+        assert!(!lacked.yields_to(at(2), &later));
+        lacked.hinder(at(1), Problem::Refused(Refusal::Filling));
+        assert!(lacked.yields_to(at(2), &later));
+        assert!(later.rank(at(2)) < lacked.again(at(1)).rank(at(2)));
     }
 
     #[test]

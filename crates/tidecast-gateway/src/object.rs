@@ -87,7 +87,10 @@ impl Object {
                 let again = download().controlled_by(&this.control);
                 filled = this.open_and_fill(&folder, again, &make_room, &metrics);
             }
-            if let Err(problem) = filled.map_err(Problem::from) {
+            if let Err(error) = filled {
+                let is_gone = matches!(&error, Error::Sink(SinkError::Io(it)) if it.kind() == ErrorKind::NotFound);
+                let was_open = this.state.borrow().reader.is_some();
+                let problem = if is_gone && was_open { Problem::Cleared } else { error.into() };
                 tracing::info!(title = this.name.as_str(), %problem, "a download ended early");
                 this.fail(problem);
             }

@@ -52,6 +52,8 @@ pub(crate) enum Problem {
     NoFirstBlock,
     #[error("the newest token was refused, and earlier ones are still being tried")]
     TryingTokens,
+    #[error("the title's files were deleted while it was downloading")]
+    Cleared,
     #[error("the download was stopped")]
     Stopped,
     #[error("{0}")]
@@ -95,6 +97,7 @@ impl Problem {
             | Self::Opening
             | Self::NoFirstBlock
             | Self::TryingTokens
+            | Self::Cleared
             | Self::Stopped => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unreachable(_) => StatusCode::GATEWAY_TIMEOUT,
             Self::TooLarge { .. } | Self::DiskFull { .. } => StatusCode::INSUFFICIENT_STORAGE,
@@ -112,7 +115,7 @@ impl Problem {
     }
 
     /// Whether it holds for one name only, and need not for another name of the same bytes.
-    pub fn is_about_the_name(&self) -> bool {
+    fn is_about_the_name(&self) -> bool {
         use Refusal::{NotEntitled, NotReleased, Replaced, UnknownTitle, Withdrawn};
         matches!(
             self,
@@ -120,7 +123,7 @@ impl Problem {
         )
     }
 
-    /// Whether it holds for every name.
+    /// Whether it may hold for every name.
     pub fn is_about_the_console(&self) -> bool {
         use Refusal::{BadToken, Revoked, TokenExpired, TokenNotYetValid};
         matches!(self, Self::Refused(BadToken | Revoked | TokenExpired | TokenNotYetValid))

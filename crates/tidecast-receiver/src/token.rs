@@ -55,6 +55,8 @@ struct Held {
     expires: Option<Time>,
     /// Whether an edge has last called it bad or expired. It is then tried after the others.
     is_doubted: bool,
+    /// Whether an edge has said that there is a title which it does not allow.
+    is_limited: bool,
 }
 
 /// One download's use of the [`Tokens`].
@@ -113,6 +115,7 @@ impl Tokens {
             scope,
             expires: same.and_then(|it| it.expires),
             is_doubted: false,
+            is_limited: false,
         });
     }
 
@@ -294,6 +297,10 @@ impl Token {
         }
         if matches!(reason, Refusal::BadToken | Refusal::TokenExpired) {
             self.tokens.note(now, &Held { is_doubted: true, ..shown.clone() });
+        } else if reason == Refusal::NotEntitled
+            && let Some(held) = self.tokens.held().iter_mut().find(|it| it.number == shown.number)
+        {
+            held.is_limited = true;
         }
         let expires = self.candidates().filter_map(|held| held.expires).max().unwrap_or(now);
         let again = is_early.then(|| now + EARLY_PAUSE.max((expires - now) / 2));
@@ -335,16 +342,17 @@ impl Token {
                 .any(|(it, again)| *it == held.number && again.is_none_or(|at| now < at))
         };
         let all = self.tokens.held();
-        // The newest is shown whatever it says, so that the application hears of a wrong one.
         let is_newest = |held: &Held| all.last().is_some_and(|it| it.number == held.number);
-        let possible = all.iter().filter(|held| {
-            is_newest(held) || self.title.as_ref().is_none_or(|title| held.scope.may_allow(title))
-        });
-        // Each vain trial costs a handshake, so tokens that may be for any title come after its own.
+        let may_allow = |held: &Held| self.title.as_ref().is_none_or(|it| held.scope.may_allow(it));
+        let possible = all.iter().filter(|held| is_newest(held) || may_allow(held));
+        // Each vain trial costs a handshake, so its title's own tokens go first. So does the newest
+        // until an edge has refused it any title, so that the application hears of a wrong one.
         let is_likely = |held: &Held| {
-            let is_own = held.scope.lists_titles()
-                || self.scope.as_ref().is_none_or(|own| *own == held.scope);
-            is_newest(held) || is_own && held.expires.is_none_or(|at| now < at)
+            let is_own = match held.scope.lists_titles() {
+                true => may_allow(held),
+                false => self.scope.as_ref().is_none_or(|own| *own == held.scope),
+            };
+            is_newest(held) && !held.is_limited || is_own && held.expires.is_none_or(|at| now < at)
         };
         let usable = self.accepted.iter().chain(possible).filter(|held| !is_out(held));
         usable.max_by_key(|held| (!held.is_doubted, is_likely(held), held.number)).cloned()

@@ -217,6 +217,15 @@ fn a_renewal_that_lists_no_titles_takes_over_when_a_token_that_did_expires() {
 }
 
 #[test]
+fn another_titles_token_costs_one_vain_trial_and_not_one_for_each_download() {
+    for form in FORMS {
+        let (tokens, own) = with_game_served();
+        tokens.renew(&form("other", 0));
+        assert_eq!([(); 3].map(|()| trials(&tokens, ("game", 0), &own)), [2, 1, 1].map(Some));
+    }
+}
+
+#[test]
 fn a_token_that_names_no_key_issuer_or_title_is_still_lost_to_those_of_another_key() {
     let nameless = |serial| jwt(&format!(r#"{{"jti":{serial}}}"#));
     let tokens = Tokens::new(&nameless(0));

@@ -189,6 +189,19 @@ fn a_name_is_served_though_another_with_its_bytes_is_stopped() {
 }
 
 #[test]
+fn a_name_is_served_though_the_token_of_another_with_its_bytes_expires() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("beta", 20_000_000);
+    work.run("publish --fleet fleet beta --name game");
+    issue_token(&work, "den --title beta --valid-for 10s");
+    let mut gateway = Gateway::start(&work, "--max-rate 4Mbit");
+    assert_eq!(gateway.request("beta", &["-r", "0-99"]).status, 206);
+    issue_token(&work, "den --title game");
+    gateway.process.wait_to_print("been renewed");
+    assert_eq!(gateway.hash("game"), hash);
+}
+
+#[test]
 fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
     in_private_network(|| {
         let work = Workdir::new();

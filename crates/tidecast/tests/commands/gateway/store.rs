@@ -110,6 +110,18 @@ fn a_store_that_a_cleaner_has_been_through_is_used_again() {
 }
 
 #[test]
+fn a_response_outlasts_the_clearing_of_the_store() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 20_000_000);
+    let gateway = Gateway::start(&work, "--max-rate 16Mbit");
+    let mut curl = gateway.begin("patch", &[]);
+    fs::rename(work.path("store"), work.path("trash")).unwrap();
+    curl.succeed();
+    assert_eq!(work.hash("patch.copy"), hash);
+    assert_eq!(gateway.logged("missing_bytes"), [20_000_000; 2]);
+}
+
+#[test]
 fn a_restart_resumes_and_damage_on_disk_is_never_sent() {
     let (work, _up) = Workdir::with_fleet();
     let hash = work.publish("patch", 30_000_000);

@@ -1,0 +1,13 @@
+# Bug 403: One name's expired token cut the response of another
+
+Found by the tester of clients.
+
+**How it showed.** `beta` and `game` had the same bytes and a token each. A range of `beta` was read, and then all of `game`. That response stalled when the first token expired, and was cut 30 s later.
+
+**Cause.** The one download ran under the first name. A response started its own only for a refusal of the name, as a refusal of the token was taken to hold for every name.
+
+**Fix.** Any verdict on another name's download has a response start its own. The case passes.
+
+**Cost.** A response of the first name that still needs blocks is then cut at once, and does not wait 30 s for a late renewal.
+
+**Test.** `a_name_is_served_though_the_token_of_another_with_its_bytes_expires`.
