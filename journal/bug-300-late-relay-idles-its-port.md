@@ -1,6 +1,6 @@
 # Bug 300: A relay that ran late left its port idle, and the plan was five times too low
 
-Found when `tidecast plan` was [checked against the lab](planning.md). It was part of bug 85. **Two causes are fixed, and the bug is still open.**
+Found when `tidecast plan` was [checked against the lab](planning.md). It was part of bug 85. **Three causes are fixed, and a rare form is still open.**
 
 **How it showed.** In some runs of `plan-relays`, homes left their relays and filled the backbone. The places were blamed, but a relay's 54 homes fit in its 55. On seed 7 the backbone's peak was 5.6 Mbit/s when the lab had CPU,
 and 26 when it shared two cores with another lab and a build. All who left had judged their relay slow.
@@ -18,10 +18,22 @@ The plan also took a relay to send its whole `rate`, and not 90%. Its p99 stretc
 **The second cause.** With a round trip of 10 ms, that fix alone did little: the relay sent 7.5 MB and the edge 13.5. A connection's own pacing made up for only 5 ms of lateness.
 A relay's now makes up for its measured delay too, and the same run gave 15.9 and 0.01 MB. Edges pace as before. `a_thread_that_runs_every_70_ms_keeps_its_rate` covers it, and its steps gave under half on the old code.
 
-**What is left.** In `plan-relays`, with only the relays stopped for 60 ms in every 68 for a minute, consoles left a relay 132 times before. With both fixes they did so 28 times, in a run that was cut off at 88 s.
-That is enough to fill the backbone, whose peak was 29.7 Mbit/s in both. Why those left was not traced. One that leaves stays away for long, which
-`a_relay_that_is_slow_for_3_s_still_loses_its_console_to_the_edge_for_long` asserts.
+**What that left.** In `plan-relays`, with only the relays stopped for 60 ms in every 68 for a minute, consoles left a relay 132 times before. With both fixes they did so 28 times, in a run that was cut off at 88 s.
+That is enough to fill the backbone, whose peak was 29.7 Mbit/s in both. Why those left was not traced.
 
 **Cost.** A relay that runs late sends larger bursts. One that lacks the CPU for its consoles' bytes loses them to the edges, as before.
 
 **Tests.** `a_full_relay_fills_its_port_however_seldom_its_thread_runs` fails without the fix. The plan's `homes_without_multicast_wait_for_their_link_until_it_has_relays` was not run on the old code.
+
+## One that left stayed away for long
+
+**Cause.** A slow relay rested for 16 to 48 s at once, because a try that failed cost 1.5 s.
+
+**Fix.** A console at its edge returns to a slow relay as to a dead one, after about 4 s, and then after twice as long each time. Such a try has half a second to show that the relay is well.
+With a relay's port cut to a twelfth of what its six homes take for 3 s, they were back within 5.6 s of leaving, against 33.5. The edge sent 99 MB, against 211.
+
+**Cost.** A relay that stays slow gets about three more tries. With that port slow for 49 s, the homes received 447 MB, against 467.
+
+**Still open.** A failure may cost a console 3 s in all. One that has spent those waiting for two dead relays makes no early try, which `a_relay_that_is_slow_for_3_s_beside_two_dead_ones_still_loses_its_console_for_long` asserts.
+
+**Test.** `a_relay_that_is_slow_for_3_s_loses_its_console_for_no_longer_than_a_dead_one`.

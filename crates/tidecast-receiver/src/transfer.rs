@@ -112,6 +112,7 @@ impl Transfer {
 
     pub fn take_status(&mut self, status: ChannelStatus) {
         self.fetches.sources.has_relays = status.has_relays;
+        self.fetches.sources.spare_unicast = status.spare_unicast;
         self.breaker.hear_edge(status.jammed);
         self.status = status;
         self.hurry();

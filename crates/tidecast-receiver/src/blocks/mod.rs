@@ -3,6 +3,7 @@
 mod fetches;
 mod ledger;
 mod pace;
+mod slow_line;
 mod sources;
 #[cfg(test)]
 mod sources_tests;

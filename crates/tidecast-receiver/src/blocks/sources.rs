@@ -17,6 +17,7 @@ use tidecast_wire::relay::{
 use tidecast_wire::time::Time;
 
 use super::pace::{Pace, Verdict};
+use super::slow_line::SlowLine;
 use crate::outbox::Outbox;
 use crate::tuning::MEMORY;
 
@@ -31,8 +32,10 @@ const GRACE: Duration = Duration::from_millis(1400);
 const PROBATION: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
 /// A relay that has failed rests about the first time, doubled for each failure in a row, up to about
 /// the second. One that is slow or wrong rests that long at once, since only using it shows whether
-/// it still is.
+/// it still is. But a console at its edge loads the backbone, so that returns early to a slow one.
 const REST: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(32));
+/// On a very slow line a try costs seconds and seldom works, so there is only one in about this long.
+const SLOW_LINES_REST: Duration = Duration::from_secs(50);
 /// A change of source loses the block that is arriving, so it can wait once that has taken this long.
 const BLOCK_BEGUN: Duration = Duration::from_millis(250);
 /// How often a console looks whether a relay's time is up.
@@ -69,8 +72,10 @@ pub(crate) struct Sources {
     pub layout: Layout,
     /// Whether it can use a cache.
     pub has_https: bool,
-    /// Whether the edge has said that there are relays, and the round trip to it.
+    /// Whether the edge has said that there are relays and that it has unicast to spare, and the
+    /// round trip to it.
     pub has_relays: bool,
+    pub spare_unicast: bool,
     pub round_trip: Duration,
     named: Vec<NamedRelay>,
     named_at: Option<Time>,
@@ -83,15 +88,20 @@ pub(crate) struct Sources {
     waiting_since: Option<Time>,
     /// When a relay failed, until another has shown that it works.
     failed_at: Option<Time>,
+    /// Whether the last failure cost less than one may, which leaves time for an early return.
+    has_grace_left: bool,
     next_dial: Time,
     /// Whether the edge has named a better relay than the present one.
     has_better: bool,
     last_wanted: Time,
     pace: Pace,
+    slow_line: SlowLine,
 }
 
 struct Rest {
-    until: Time,
+    since: Time,
+    /// From 0.5 to 1.5.
+    spread: f32,
     fault: RelayFault,
     failures: u32,
 }
@@ -114,6 +124,7 @@ impl Sources {
             layout: layout.stored(),
             has_https: false,
             has_relays: false,
+            spare_unicast: false,
             round_trip: Duration::ZERO,
             named,
             named_at,
@@ -124,10 +135,12 @@ impl Sources {
             chosen,
             waiting_since,
             failed_at: None,
+            has_grace_left: true,
             next_dial: Time::default(),
             has_better: false,
             last_wanted: Time::default(),
             pace: Pace::new(slowest_line_bps),
+            slow_line: SlowLine::default(),
         }
     }
 
@@ -158,7 +171,7 @@ impl Sources {
     pub fn name(&mut self, now: Time, mut named: Vec<NamedRelay>) {
         named.truncate(MAX_NAMED_RELAYS);
         named.retain(|relay| self.has_https || !relay.is_cache);
-        self.rests.retain(|_, rest| now - rest.until < MEMORY);
+        self.rests.retain(|_, rest| now - rest.end(false) < MEMORY);
         let current = self.visit.as_ref().map(|visit| visit.relay.key);
         let mut better = named.iter().take_while(|it| Some(it.key) != current);
         self.has_better = better.any(|relay| self.is_rested(now, relay.key));
@@ -192,17 +205,10 @@ impl Sources {
         let failures = self.rests.get(&relay.key).map_or(0, |rest| rest.failures);
         // Tickets differ at random, so a crowd does not come back together.
         let spread = 0.5 + f32::from(relay.ticket.tag[0]) / 256.0;
-        let rest = match fault {
-            RelayFault::Unavailable => REST.1.min(REST.0 * (1 << failures.min(8))),
-            RelayFault::Slow | RelayFault::Lied => REST.1,
-        };
         if self.chosen != Some(Source::Edge) {
             self.failed_at.get_or_insert(now);
         }
-        self.rests.insert(
-            relay.key,
-            Rest { until: now + rest.mul_f32(spread), fault, failures: failures + 1 },
-        );
+        self.rests.insert(relay.key, Rest { since: now, spread, fault, failures: failures + 1 });
     }
 
     /// Has it ask its edge for tickets without waiting for their time.
@@ -212,10 +218,11 @@ impl Sources {
 
     /// Counts a piece of a block, and returns whether its source had been asked for so much.
     pub(super) fn hear(&mut self, now: Time, source: Source, bytes: usize) -> bool {
-        if self.chosen == Some(source) {
+        // The edge's last pieces take the line from a relay that has just got the orders.
+        if self.chosen == Some(source) || source == Source::Edge {
             self.pace.count(bytes);
         }
-
+        self.slow_line.count(bytes);
         let Some(visit) = self.visit.as_mut().filter(|_| source != Source::Edge) else {
             return true;
         };
@@ -266,6 +273,8 @@ impl Sources {
             self.pace.restart(now);
         }
         self.last_wanted = now;
+        let is_edge = self.chosen == Some(Source::Edge);
+        self.slow_line.measure(rested.min(SILENCE.0 / 2), is_edge, orders.allowance_bps);
         self.judge(now, orders.allowance_bps);
         let is_asking = self.ask(now, outbox);
         let is_mid_block = orders.arriving_since.is_some_and(|since| now - since > BLOCK_BEGUN);
@@ -273,7 +282,7 @@ impl Sources {
             self.visit = None;
         }
         // A relay that has failed before may do so again, and on a slow line no block would ever end.
-        let can_wait = is_mid_block && self.chosen == Some(Source::Edge);
+        let can_wait = is_mid_block && is_edge;
         if self.visit.is_none()
             && let Some(&relay) = self.candidate(now)
             && !(can_wait && self.rests.contains_key(&relay.key))
@@ -293,10 +302,17 @@ impl Sources {
             _ => (!may_wait).then_some(Source::Edge),
         };
         self.waiting_since = source.is_none().then(|| self.waiting_since.unwrap_or(now));
-        self.failed_at.take_if(|_| source == Some(Source::Edge));
+        if let Some(at) = self.failed_at.take_if(|_| source == Some(Source::Edge)) {
+            self.has_grace_left = now - at < GRACE;
+        }
         if std::mem::replace(&mut self.chosen, source) != source {
             tracing::debug!(?source, allowance_bps = orders.allowance_bps, "moving the orders");
             self.pace.restart(now);
+            // An early return may be in vain, so it has half of a probation.
+            let rest = self.visit.as_ref().and_then(|visit| self.rests.get(&visit.relay.key));
+            if is_edge && rest.is_some_and(|rest| now < rest.end(false)) {
+                self.failed_at = Some(now - PROBATION.0 / 2);
+            }
         }
         source
     }
@@ -346,8 +362,15 @@ impl Sources {
     }
 
     fn pardon_slow(&mut self) {
-        self.next_dial = Time::default();
-        self.rests.retain(|_, rest| rest.fault != RelayFault::Slow);
+        if !self.is_line_slow() {
+            self.next_dial = Time::default();
+            self.rests.retain(|_, rest| rest.fault != RelayFault::Slow);
+        }
+    }
+
+    /// An edge that has nothing to spare is slow on any line.
+    fn is_line_slow(&self) -> bool {
+        self.spare_unicast && self.slow_line.is_found()
     }
 
     fn has_fresh_tickets(&self, now: Time) -> bool {
@@ -362,7 +385,20 @@ impl Sources {
     }
 
     fn is_rested(&self, now: Time, key: RelayKey) -> bool {
-        now >= self.next_dial && self.rests.get(&key).is_none_or(|rest| now >= rest.until)
+        let end = |rest: &Rest| match self.is_line_slow() {
+            true => rest.since + SLOW_LINES_REST + REST.0.mul_f32(rest.spread),
+            false => rest.end(self.chosen == Some(Source::Edge) && self.has_grace_left),
+        };
+        now >= self.next_dial && self.rests.get(&key).is_none_or(|rest| now >= end(rest))
+    }
+}
+
+impl Rest {
+    fn end(&self, is_early: bool) -> Time {
+        let is_short =
+            self.fault == RelayFault::Unavailable || self.fault == RelayFault::Slow && is_early;
+        let short = REST.1.min(REST.0 * (1 << (self.failures - 1).min(8)));
+        self.since + if is_short { short } else { REST.1 }.mul_f32(self.spread)
     }
 }
 

@@ -295,13 +295,30 @@ fn a_console_that_is_always_late_leaves_a_dead_relay() {
     assert!((0..6).any(|look| console.look(600 * look, 0) == Some(Source::Edge)));
 }
 
-#[test]
-fn a_slow_line_that_pauses_still_has_its_console_keep_changing_source() {
+/// The seconds at which a console moves to its relay, on a line that brings so many bytes every 1.5 s.
+fn tries_on_a_line_that_pauses(bytes: usize, spare_unicast: bool) -> Vec<u64> {
     let mut console = Console::new();
-    let bytes = |tenth| if tenth % 15 == 14 { 16_000 } else { 0 };
-    let mut sources = Vec::from_iter((0..300).map(|tenth| console.look(100 * tenth, bytes(tenth))));
-    sources.dedup();
-    assert!(sources.len() > 10, "{sources:?}");
+    console.0.spare_unicast = spare_unicast;
+    let bytes = |tenth| if tenth % 15 == 14 { bytes } else { 0 };
+    let mut moves = Vec::from_iter(
+        (0..1500).map(|tenth| (tenth / 10, console.look(100 * tenth, bytes(tenth)))),
+    );
+    moves.dedup_by_key(|(_, source)| *source);
+    moves.iter().filter(|it| matches!(it.1, Some(Source::Relay(_)))).map(|it| it.0).collect()
+}
+
+#[test]
+fn a_slow_line_that_pauses_has_its_console_try_the_relay_about_once_a_minute() {
+    let tries = tries_on_a_line_that_pauses(16_000, true);
+    let is_apart = |pair: &[u64]| (50..60).contains(&(pair[1] - pair[0]));
+    assert!(tries.len() == 3 && tries.windows(2).all(is_apart), "{tries:?}");
+}
+
+#[test]
+fn an_edge_that_is_silent_or_has_nothing_to_spare_keeps_no_console_from_its_relay() {
+    for (bytes, spare_unicast) in [(0, true), (16_000, false)] {
+        assert!(tries_on_a_line_that_pauses(bytes, spare_unicast)[1] <= 6);
+    }
 }
 
 #[test]
@@ -328,8 +345,15 @@ fn a_relay_that_was_slow_for_a_moment_comes_before_the_edge() {
 }
 
 #[test]
-fn a_relay_that_is_slow_for_3_s_still_loses_its_console_to_the_edge_for_long() {
-    assert!(download(&[Kind::Falters], 1).from_edge > BLOCKS / 2);
+fn a_relay_that_is_slow_for_3_s_loses_its_console_for_no_longer_than_a_dead_one() {
+    let outcome = download(&[Kind::Falters], 1);
+    assert!(outcome.from_edge < BLOCKS / 4 && outcome.lost < MOST_LOST, "{outcome:?}");
+}
+
+#[test]
+fn a_relay_that_is_slow_for_3_s_beside_two_dead_ones_still_loses_its_console_for_long() {
+    assert!(download(&[Kind::Falters, Kind::Absent, Kind::Full], 1).from_edge < BLOCKS / 4);
+    assert!(download(&[Kind::Falters, Kind::Absent, Kind::Absent], 1).from_edge > BLOCKS / 2);
 }
 
 #[test]
