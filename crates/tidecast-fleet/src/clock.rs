@@ -3,7 +3,7 @@
 //! Fleet time runs unbroken through an era. A new era starts when a leader can find no edge that
 //! still keeps the time, and an anchor from one era is never used in another.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::RwLock;
 use std::time::Duration;
 
@@ -61,6 +61,8 @@ struct Setting {
     anchor: Option<Anchor>,
     /// The edges whose last datagram came from this edge's future.
     ahead: BTreeSet<EdgeId>,
+    /// How far ahead each edge was, if only slightly, that has been heard since [`Clock::lead`].
+    gains: BTreeMap<EdgeId, Duration>,
     /// Since when every reading has been behind the anchor, beyond the errors of both.
     behind_since: Option<Time>,
 }
@@ -120,10 +122,11 @@ impl Clock {
         witnesses: usize,
     ) {
         let mut setting = self.setting.write().unwrap();
-        let is_ahead = setting.anchor().zip(theirs).is_some_and(|(anchor, (era, time))| {
-            era == anchor.era && time > anchor.at(now) + anchor.error_at(now) + MISSED_PAUSE
-        });
-        if !is_ahead {
+        let both = setting.anchor().zip(theirs).filter(|(anchor, (era, _))| *era == anchor.era);
+        let gain = both
+            .map_or(Duration::ZERO, |(own, (_, time))| time - (own.at(now) + own.error_at(now)));
+        setting.gains.insert(edge, gain.min(MISSED_PAUSE));
+        if gain <= MISSED_PAUSE {
             setting.ahead.remove(&edge);
             return;
         }
@@ -135,10 +138,24 @@ impl Clock {
         }
     }
 
+    /// Makes a leader's anchor exact, since the others go by it. Otherwise its error would grow until it hid a pause.
+    ///
+    /// It also keeps up with any `witnesses` edges that have gained on it, as they do while its clock is slewed back.
+    pub fn lead(&self, now: Time, witnesses: usize) {
+        let mut setting = self.setting.write().unwrap();
+        let mut gains = Vec::from_iter(std::mem::take(&mut setting.gains).into_values());
+        gains.sort_unstable();
+        let gain = gains.into_iter().nth_back(witnesses.saturating_sub(1)).unwrap_or_default();
+        if let Some(old) = setting.anchor() {
+            let fleet = old.at(now) + gain;
+            setting.anchor = Some(Anchor { local: now, fleet, error: Duration::ZERO, ..old });
+        }
+    }
+
     /// Drops the anchor, and with it the lease, until another edge has told the time.
     pub fn void(&self) {
         let mut setting = self.setting.write().unwrap();
-        (setting.anchor, setting.ahead) = (None, BTreeSet::new());
+        (setting.anchor, setting.ahead, setting.gains) = Default::default();
         self.voided.notify_waiters();
     }
 
@@ -258,6 +275,29 @@ mod tests {
         );
         hear(2, 1, 62_000);
         assert_eq!(clock.at(now), None);
+    }
+
+    #[test]
+    fn an_edge_that_has_led_for_a_day_notices_a_short_pause() {
+        let (clock, now) = (anchored(), Time(Duration::from_hours(24)));
+        clock.lead(now, 2);
+        let theirs = Some((Era(1), clock.at(now).unwrap() + ms(2000)));
+        (1..3).for_each(|edge| clock.compare(EdgeId(edge), theirs, now, 2));
+        assert_eq!(clock.at(now), None);
+    }
+
+    #[test]
+    fn a_leader_keeps_up_with_two_edges_that_gain_on_it_and_not_with_one() {
+        let (clock, now) = (anchored(), Time(ms(1100)));
+        clock.lead(now, 2);
+        for (gains, moved) in [([30, 0], 0), ([30, 20], 20)] {
+            let before = clock.at(now).unwrap();
+            for (edge, gain) in (1..).zip(gains) {
+                clock.compare(EdgeId(edge), Some((Era(1), before + ms(gain))), now, 2);
+            }
+            (0..2).for_each(|_| clock.lead(now, 2));
+            assert_eq!(clock.at(now), Some(before + ms(moved)));
+        }
     }
 
     #[test]

@@ -124,6 +124,14 @@ impl WallClock {
         if self.hears_another(now) { earliest } else { earliest.min(UNIX_EPOCH + self.own(now)) }
     }
 
+    /// Whether an edge's clock may be behind, as it is after a pause. Nothing, if that edge is silent.
+    pub fn may_be_behind(&self, edge: EdgeId, now: Time) -> Option<bool> {
+        let latest = *self.bounds(now).end();
+        let (reading, taken) = *self.readings.lock().unwrap().get(&edge)?;
+        let age = Some(now - taken).filter(|age| *age <= SILENT_AFTER)?;
+        Some(UNIX_EPOCH + reading.own + age + AGREEMENT <= latest)
+    }
+
     /// The later bound since 2026, for numbers that must not recur after a rollback. It has a limit, so that a clock
     /// which is centuries ahead does not use them up: consoles take no epoch number of over 32 bits.
     pub fn since_origin(&self, now: Time) -> Duration {

@@ -6,7 +6,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidecast_trust::Roster;
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::FleetTime;
 
+use crate::clock::Era;
 use crate::log::command::HoldReason;
 use crate::log::fact::Place;
 use crate::log::history::TERMS_A_SECOND;
@@ -30,6 +32,9 @@ pub struct Report {
     pub is_sure: bool,
     /// How long ago it asked for the last quorum read that it has applied.
     pub since_current: Option<Duration>,
+    /// A fleet time that it has reached.
+    #[serde(default)]
+    pub time: Option<(Era, FleetTime)>,
     pub fleet: Option<FleetId>,
     pub vote: Option<Vote>,
     pub last: Option<LogId>,
@@ -303,6 +308,7 @@ mod tests {
                 vouches: kind != 'O',
                 is_sure: kind != 'O',
                 since_current: None,
+                time: None,
                 fleet: last.map(|_| DiskId(1)),
                 vote: last.map(|_| vote),
                 last,

@@ -21,7 +21,7 @@ use crate::leader::{RETRY, commit, prepare_to_append};
 use crate::log::command::Command;
 use crate::node::Node;
 use crate::protocol::{POLL_TIMEOUT, Request, Unavailable, ask};
-use crate::recovery::survey::is_quorum;
+use crate::recovery::survey::{Report, is_quorum};
 
 /// An epoch that is this late follows an outage, not just an election.
 const OUTAGE: Duration = Duration::from_secs(2);
@@ -125,8 +125,22 @@ fn fresh_secret() -> Secret {
     Secret::new(OsRng.unwrap_err().random())
 }
 
+/// Drops a leader's time if a survey shows that it may have been paused. Too few edges may have kept the time
+/// for their datagrams to show that, and those that have none are about to take the leader's.
+pub fn check_time(node: &Node, others: &[Report]) {
+    let now = tidecast_net::now();
+    others.iter().for_each(|report| node.clock.compare(report.id.edge, report.time, now, 1));
+    if others.iter().all(|report| report.time.is_none())
+        && node.mesh.clocks.wall.may_be_behind(node.id.edge, now) == Some(true)
+    {
+        node.clock.void();
+    }
+}
+
 /// A leader that has only just restarted takes the time from edges that have not. Returns false
 /// only if a quorum say that they have none, since a new era cuts short the keys that consoles hold.
+///
+/// An edge whose wall clock is behind counts as having none. It may have been paused with all its clocks.
 pub async fn fetch_time(node: &Node) -> Result<bool, Unavailable> {
     let mut have_none = vec![node.id.edge];
     for _ in 0..FETCH_ROUNDS {
@@ -135,10 +149,12 @@ pub async fn fetch_time(node: &Node) -> Result<bool, Unavailable> {
             (edge, ask(&node.mesh, edge, &Request::Clock, POLL_TIMEOUT).await, tidecast_net::now())
         });
         for (edge, answer, answered) in join_all(answers).await {
-            match answer {
-                Ok(reading) => node.clock.adjust(&TimedReading { asked, reading, answered }),
-                Err(Unavailable::NoTime) => have_none.push(edge),
-                Err(_) => {}
+            match (answer, node.mesh.clocks.wall.may_be_behind(edge, tidecast_net::now())) {
+                (Ok(reading), Some(false)) => {
+                    node.clock.adjust(&TimedReading { asked, reading, answered })
+                }
+                (Ok(_), Some(true)) | (Err(Unavailable::NoTime), _) => have_none.push(edge),
+                _ => {}
             }
         }
     }

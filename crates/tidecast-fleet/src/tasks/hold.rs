@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use super::currency;
 use super::reports::survey;
+use super::{currency, epochs};
 use crate::leader::{commit, confirm_leadership, prepare_to_append};
 use crate::log::command::Command;
 use crate::log::types::NodeId;
@@ -89,6 +89,7 @@ async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     let began = tidecast_net::now();
     let (term, sessions) = (node.metrics(|now| now.current_term), node.mesh.latest_sessions());
     let (reachable, mut reports) = (node.mesh.reachable(), survey(node).await?);
+    epochs::check_time(node, &reports[1..]);
     if !node.has_woken_since(began - OTHERS_WAKE) {
         excuse_lone_jump(node, &mut reports);
     }

@@ -90,8 +90,9 @@ async fn read(node: &Node) -> Result<TimedReading, Unavailable> {
 }
 
 async fn accept(node: &Node, timed: &TimedReading) {
-    if !node.raft.is_leader() {
-        node.clock.adjust(timed);
+    match node.raft.is_leader() {
+        true => node.clock.lead(tidecast_net::now(), node.mesh.witnesses()),
+        false => node.clock.adjust(timed),
     }
     if !*node.applied.caught_up.borrow() {
         witnesses::check_file(node).await;

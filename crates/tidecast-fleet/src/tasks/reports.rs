@@ -60,6 +60,7 @@ pub async fn report(node: &Node) -> Result<Report, Unavailable> {
         vouches: counts && node.freshness.vouches(),
         is_sure: counts && node.freshness.is_sure(),
         since_current: node.current_at.lock().unwrap().map(|at| tidecast_net::now() - at),
+        time: node.clock.at_least(tidecast_net::now()),
         fleet,
         vote: contents.vote,
         last: last.filter(|_| counts),

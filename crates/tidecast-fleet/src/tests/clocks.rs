@@ -172,6 +172,38 @@ async fn a_leader_that_gets_no_answer_about_the_time_starts_no_new_era() {
     assert_eq!(fetch_time(&edge.node).await, Err(Unavailable::NoTime));
 }
 
+#[tokio::test]
+async fn edges_that_restart_take_no_time_from_one_that_was_paused() {
+    async fn pause(is_leader: bool, restarts: usize) {
+        let mut cluster = Cluster::start(3).await;
+        cluster.stop(0..3).await;
+        cluster.set_clocks(&[0, 1, 2], 0);
+        cluster.run(0..3).await;
+        let leader = cluster.settle().await;
+        let paused = if is_leader { leader } else { cluster.all_but(&[leader])[0] };
+        let (others, later) =
+            (cluster.all_but(&[paused]), tidecast_net::now() + Duration::from_hours(1));
+        let right = cluster.edge(paused).fleet_time(later).unwrap();
+        let let_lead = |cluster: &Cluster| {
+            for edge in cluster.up().into_iter().filter(|edge| (*edge == paused) != is_leader) {
+                cluster.edge(edge).node.raft.runtime_config().elect(false);
+            }
+        };
+        let_lead(&cluster);
+        cluster.isolate(&[paused]);
+        cluster.kill(others[..restarts].to_vec()).await;
+        until("it hears no one", || cluster.edge(paused).status().reachable.is_empty()).await;
+        cluster.edge(paused).node.clock.lose(Duration::from_secs(5));
+        cluster.set_clocks(&[paused], -5);
+        cluster.run(others[..restarts].to_vec()).await;
+        cluster.heal();
+        cluster.settle().await;
+        let time = cluster.edge(others[0]).fleet_time(later).unwrap();
+        assert!(right - time < Duration::from_secs(1), "{is_leader}, {restarts}");
+    }
+    tokio::join!(pause(false, 2), pause(true, 2), pause(true, 1));
+}
+
 /// What edge 0, whose clock is right, makes of the others' readings. Times are seconds from now.
 struct Listener(WallClock, Time, Duration);
 

@@ -129,7 +129,7 @@ impl Mesh {
 
     /// How many edges must be ahead of this one to show that its clock stood still: two, so that one
     /// fast clock shows nothing, unless only one answers.
-    pub(super) fn witnesses(&self) -> usize {
+    pub fn witnesses(&self) -> usize {
         self.peers.read().unwrap().values().filter_map(|peer| peer.control()).take(2).count()
     }
 
