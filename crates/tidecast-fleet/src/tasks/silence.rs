@@ -17,10 +17,12 @@ const PATIENCE: Duration = Duration::from_secs(8);
 const SILENCE: Duration = Duration::from_secs(3);
 
 /// Pings show at once that too few edges are in reach, whatever their disks do. An edge that is in reach may
-/// still be of no use, as when it has lost its disk, and only time shows that.
+/// still be of no use, as when it has lost its disk, and only time shows that. Answers to heartbeats are not enough:
+/// entries must be committed too, and the followers' own calls must get through.
 pub async fn keep_silent_without_quorum(node: Arc<Node>) {
     while node.leads().await {
         let mut in_reach_since = Instant::now();
+        let (mut committed, mut kept_up) = (None, Instant::now());
         while node.raft.is_leader() {
             let (reachable, membership) = (node.mesh.reachable(), node.membership());
             let in_reach = |voter: &NodeId| *voter == node.id || reachable.contains(&voter.edge);
@@ -30,6 +32,11 @@ pub async fn keep_silent_without_quorum(node: Arc<Node>) {
             }
             let answered = node.metrics(|metrics| metrics.last_quorum_acked);
             let waited = answered.map_or(Duration::MAX, |at| at.elapsed());
+            let before = std::mem::replace(&mut committed, node.store.contents().committed);
+            if committed != before || committed == node.store.last_log_id() {
+                kept_up = Instant::now();
+            }
+            let waited = waited.max(kept_up.elapsed()).max(since_a_quorum_called(&node));
             let waited = waited.min(in_reach_since.elapsed()).as_millis();
             let gives_way = waited % (PATIENCE + SILENCE).as_millis() > PATIENCE.as_millis();
             node.store.elections.set_silent(is_cut_off || gives_way);
@@ -38,4 +45,13 @@ pub async fn keep_silent_without_quorum(node: Arc<Node>) {
         node.store.elections.set_silent(false);
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// Followers ask for a quorum read several times a second.
+fn since_a_quorum_called(node: &Node) -> Duration {
+    let (now, membership) = (tidecast_net::now(), node.membership());
+    let mut calls = node.readers.lock().unwrap().last_asked.clone();
+    calls.insert(node.id.edge, now);
+    let is_enough = |since: &&_| is_quorum(&membership, |it| calls.get(&it.edge) >= Some(*since));
+    calls.values().filter(is_enough).max().map_or(Duration::MAX, |since| now - *since)
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::cluster::{Cluster, until};
+use super::relay::DIALLED;
 
 #[tokio::test]
 async fn a_leader_that_keeps_one_follower_lets_it_vote() {
@@ -11,6 +12,16 @@ async fn a_leader_that_keeps_one_follower_lets_it_vote() {
     let others = cluster.all_but(&[leader]);
     cluster.cut(&[leader], &others[1..]);
     cluster.cut(&others[1..], &[leader]);
+    let successor = cluster.settle_among(&others).await;
+    cluster.publish(successor).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_leader_that_can_call_but_not_be_called_gives_way() {
+    let mut cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let others = cluster.all_but(&[leader]);
+    cluster.cut(&others, &[leader + DIALLED]);
     let successor = cluster.settle_among(&others).await;
     cluster.publish(successor).await.unwrap();
 }

@@ -9,6 +9,8 @@ use tokio::net::UdpSocket;
 
 /// The pairs (from, to) of edges between which packets are lost.
 pub type Cuts = Arc<Mutex<BTreeSet<(u16, u16)>>>;
+/// Added to `to`, it cuts only the connections that `from` dials.
+pub const DIALLED: u16 = 1 << 15;
 
 /// Starts the relay through which edge `from` dials edge `to`, and returns its address.
 pub async fn relay(from: u16, to: u16, target: SocketAddr, cuts: Cuts) -> SocketAddr {
@@ -29,7 +31,7 @@ pub async fn relay(from: u16, to: u16, target: SocketAddr, cuts: Cuts) -> Socket
                 ));
                 slot.insert(back);
             }
-            if !cuts.lock().unwrap().contains(&(from, to)) {
+            if [to, to + DIALLED].iter().all(|to| !cuts.lock().unwrap().contains(&(from, *to))) {
                 backs[&dialer].send_to(&packet[..length], target).await.ok();
             }
         }

@@ -1,0 +1,13 @@
+# Bug 322: a leader that could call the others, but not be called, stopped the fleet
+
+**Found by** the tester of the core.
+
+**How it showed.** The leader's host got another address, or its port dropped packets of over 400 bytes. All three edges said `no quorum` for good, though two of them reached each other.
+
+**Cause.** A leader [gave way](bug-14-half-cut-leader-blocks-election.md) only if its heartbeats went unanswered. Those are small, and use the leader's own connections. Followers' reads and changes use theirs.
+
+**Fix.** A leader also gives way if a majority have not asked it for a read in 8 s, or if it has entries and has committed none in that time.
+
+**Cost.** Such a fault still stops the fleet for about 10 s. Disks that take over 8 s for an entry now cause an election.
+
+**Test.** `a_leader_that_can_call_but_not_be_called_gives_way`. Only the tester's script covers the small packets.
