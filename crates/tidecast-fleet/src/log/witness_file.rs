@@ -30,6 +30,13 @@ impl WitnessFile {
         }
     }
 
+    /// For a mark that the operator has given up, when the log has no other.
+    pub fn clear(&self) {
+        if self.read().is_some() {
+            std::fs::remove_file(&self.path).ok();
+        }
+    }
+
     pub fn read_epoch(&self) -> Option<u64> {
         self.number_in(&self.epoch_path())
     }

@@ -4,15 +4,24 @@
 //! word, the edge with the longest log writes the change itself, as if a leader had sent it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
 use tidecast_wire::ids::EdgeId;
+use tokio::time::sleep;
 
+use super::changes::submit;
+use super::reports::survey;
 use crate::log::command::{Command, HoldReason};
 use crate::log::types::{Addresses, DiskId, Entry, LogId, Membership, NOBODY, NodeId, Vote};
 use crate::node::Node;
+use crate::protocol::Change;
 use crate::recovery::survey::{Report, draw_fence, newest, owners_edges};
+
+/// Time to connect to an edge that has called.
+const DIAL: Duration = Duration::from_millis(500);
 
 /// Whether the config or the fleet's folder shows that every absent edge has left, so that they can't be a fleet of their own.
 ///
@@ -60,6 +69,26 @@ pub async fn take_over(node: &Node, reports: &[Report], ever_had: &BTreeSet<Edge
     );
     let request = AppendEntriesRequest { vote, prev_log_id: *last, entries, leader_commit: None };
     node.raft.append_entries(request).await.ok().map(drop)
+}
+
+/// For a lone edge that leads already, as one with `max_outage` does from a recent backup, and that a stranger surveys.
+/// If that shows it to have been replaced by edges that have no log, it holds the fleet and lets them join.
+pub async fn take_in_successors(node: Arc<Node>, stranger: EdgeId) {
+    sleep(DIAL).await;
+    if let Ok(reports) = survey(&node).await
+        && reports[1..].iter().all(|report| report.last.is_none())
+        && has_only_replaced(&reports)
+    {
+        tracing::warn!("this edge has been replaced; carrying on with the fleet's present edges");
+        let hold = Change::Command(Command::HoldFor(HoldReason::LostDisks).encode());
+        let others = present_edges(&node, &reports).into_iter().filter(|it| it.0 != node.id.edge);
+        for change in [hold].into_iter().chain(others.map(|(id, at)| Change::AddEdge(id, at))) {
+            submit(&node, change).await.ok();
+        }
+    }
+    if node.membership().nodes().all(|(member, _)| member.edge != stranger) {
+        node.mesh.retain(|edge| edge != stranger);
+    }
 }
 
 /// This edge and the fleet's others. The config of one that has left is as old as its log.

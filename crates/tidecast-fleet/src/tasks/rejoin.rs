@@ -51,6 +51,7 @@ pub async fn rejoin(node: Arc<Node>) {
         let needs_owner = may_be_outgrown(&reports);
         let listed = owners_edges(&reports).filter(|_| needs_owner).cloned();
         let mut known = Vec::from_iter(node.configured.keys().copied());
+        known.retain(|edge| !owners_edges(&reports).is_some_and(|it| it.has_left(*edge)));
         let peers = listed.iter().flat_map(|roster| &roster.edges);
         for (edge, address) in
             peers.map(|it| (it.id, it.peer_address)).filter(|(e, _)| !ever_had.contains(e))

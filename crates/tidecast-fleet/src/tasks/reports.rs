@@ -33,13 +33,15 @@ pub async fn survey(node: &Node) -> Result<Vec<Report>, Unavailable> {
 /// If none of the fleet's edges has a log, a backup may be on one that has left.
 ///
 /// Such an edge counts only if it was started again from before it left, and not if it was just left running.
+/// One that is alone in its log was, since it would know of its successor.
 fn look_for_a_backup(node: &Node, reports: &mut Vec<Report>) {
     let Some(roster) = survey::owners_edges(reports).cloned() else { return };
     let has_left = |it: &Report| it.id != node.id && roster.has_left(it.id.edge);
     if reports.iter().all(|report| report.last.is_none() || has_left(report)) {
         node.mesh.include(roster.former.iter().map(|peer| (peer.id, peer.peer_address)));
         let votes = |it: &Report| it.membership.voter_ids().any(|voter| voter == it.id);
-        reports.retain(|report| !has_left(report) || !report.remembers && votes(report));
+        let is_alone = |it: &Report| it.membership.nodes().count() == 1;
+        reports.retain(|it| !has_left(it) || votes(it) && (!it.remembers || is_alone(it)));
     }
 }
 

@@ -10,7 +10,9 @@ use tidecast_wire::ids::EdgeId;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::{certificates, changes, contradicted, currency, reads, rejoin, reports, revocations};
+use super::{
+    certificates, changes, contradicted, currency, outgrown, reads, rejoin, reports, revocations,
+};
 use crate::error::Error;
 use crate::log::contents::Write;
 use crate::log::snapshot;
@@ -49,11 +51,16 @@ async fn answer(node: &Arc<Node>, call: Call) -> Result<(), Error> {
         Request::Report => {
             // An edge that was added later may be the only one to know that this log's voters have left.
             let is_newer = node.configured.keys().all(|edge| *edge < from);
-            if is_newer
-                && matches!(node.wait(), Some(Wait::Majority(_) | Wait::OwnersEdges))
-                && !node.mesh.includes(from)
-            {
-                node.mesh.include([(from, address)]);
+            if is_newer && !node.mesh.includes(from) {
+                if matches!(
+                    node.wait(),
+                    Some(Wait::Majority(_) | Wait::Operator(_) | Wait::OwnersEdges)
+                ) {
+                    node.mesh.include([(from, address)]);
+                } else if node.raft.is_leader() && node.membership().nodes().count() == 1 {
+                    node.mesh.include([(from, address)]);
+                    tokio::spawn(outgrown::take_in_successors(node.clone(), from));
+                }
             }
             reply(send, reports::report(node).await).await
         }

@@ -29,13 +29,15 @@ pub async fn check_file(node: &Node) {
 /// Keeps the witness file up to date. While the fleet is held, the file may be all that knows better.
 pub async fn keep_file(node: Arc<Node>) -> Option<()> {
     node.applied.caught_up.subscribe().wait_for(|caught_up| *caught_up).await.ok()?;
-    let newest = |state: &State| state.marks.last().copied().filter(|_| !state.catalogue.held);
+    let newest = |state: &State| (!state.catalogue.held).then(|| state.marks.last().copied());
     let (mut states, mut written) = (node.applied.state.subscribe(), None);
     loop {
         let is_news = |state: &State| newest(state).is_some_and(|mark| Some(mark) != written);
         let mark = newest(&*states.wait_for(is_news).await.ok()?)?;
         let file = node.witness_file.clone();
-        spawn_blocking(move || file.write(mark)).await.ok()?;
+        spawn_blocking(move || mark.map_or_else(|| file.clear(), |it| file.write(it)))
+            .await
+            .ok()?;
         written = Some(mark);
     }
 }

@@ -356,6 +356,19 @@ async fn empty_disks_whose_witness_files_know_better_show_as_held_before_they_fo
 }
 
 #[tokio::test]
+async fn a_mark_that_was_given_up_holds_no_fleet_again_though_the_log_has_no_other() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.edge(0).mark(vec![7]).await.unwrap();
+    let file = cluster.edge(0).node.witness_file.clone();
+    until("it is witnessed", || file.read().is_some()).await;
+    cluster.stop([0]).await;
+    cluster.wipe(&[0]);
+    assert_eq!(hold_after_start(&mut cluster).await, Some(HoldReason::LostChanges));
+    cluster.edit(0, Edit::Resume).await.unwrap();
+    until("it is given up", || file.read().is_none()).await;
+}
+
+#[tokio::test]
 async fn a_call_from_a_removed_edge_that_has_since_stopped_does_not_block_founding() {
     let mut cluster = Cluster::prepare(2);
     cluster.run([0]).await;

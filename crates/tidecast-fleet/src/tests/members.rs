@@ -219,15 +219,36 @@ async fn the_backup_of_an_edge_that_has_left_is_found_though_it_starts_last() {
 
 #[tokio::test]
 async fn so_is_that_of_a_fleets_only_edge() {
+    restore_only_edge(|_| {}).await;
+}
+
+#[tokio::test]
+async fn even_if_max_outage_lets_it_lead() {
+    restore_only_edge(|cluster| cluster.set_max_outage(Duration::from_hours(1))).await;
+}
+
+#[tokio::test]
+async fn or_its_config_lists_a_successor_that_has_left_too() {
+    restore_only_edge(|cluster| {
+        let spec = edge_spec();
+        cluster.dir.put_edge(EdgeId(1), &spec).unwrap();
+        cluster.dir.remove_edge(EdgeId(1)).unwrap();
+        cluster.configs.get_mut(&0).unwrap().peers.push(spec.peer(EdgeId(1)));
+    })
+    .await;
+}
+
+async fn restore_only_edge(adjust: fn(&mut Cluster)) {
     let mut cluster = Cluster::start(1).await;
     cluster.revoke(0, &["thief"]).await.unwrap();
     cluster.stop([0]).await;
     cluster.reboot(&[0]);
-    start_empty_without(&mut cluster, &[0]).await;
+    adjust(&mut cluster);
+    let new = start_empty_without(&mut cluster, &[0]).await[0];
     cluster.run_unattended([0]).await;
-    cluster.edge(1).hear_owner(cluster.dir.roster());
+    cluster.edge(new).hear_owner(cluster.dir.roster());
     cluster.settle().await;
-    assert!(cluster.catalogue(1).held && cluster.catalogue(1).revoked.contains(&name("thief")));
+    assert!(cluster.catalogue(new).held && cluster.catalogue(new).revoked.contains(&name("thief")));
 }
 
 #[tokio::test]
