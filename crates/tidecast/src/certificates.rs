@@ -361,6 +361,7 @@ pub fn revoke(
     if serials.is_empty() {
         return Ok(());
     }
+    client.still_spare()?;
     fleet.revoke(serials)?;
     let uninformed = client.spread_revocations(shut_out).context(
         "the folder has the revocation, but the fleet has not confirmed it. `status` passes it on too",

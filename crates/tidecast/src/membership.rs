@@ -79,12 +79,13 @@ impl ReplaceEdge {
         let spec = self.new.spec(&fleet)?;
         if fleet.edges().contains(&spec.peer(EdgeId(self.old.edge))) {
             // To the fleet this is the same edge with an empty disk.
-            return self.old.take_out(&mut fleet, Step::Stop, |fleet, old| {
+            return self.old.take_out(&mut fleet, Step::Stop, |fleet, client, old| {
                 let held = fleet
                     .certificates(&[])?
                     .into_iter()
                     .filter(|c| c.role() == Some(Role::Edge(old)));
                 let serials = Vec::from_iter(held.map(|certificate| certificate.serial));
+                client.still_spare()?;
                 write_folder(fleet, old, &spec)?;
                 explain_install(old, &spec)?;
                 // The old machine's disk may end up anywhere.
@@ -104,9 +105,9 @@ impl ReplaceEdge {
             );
         }
         // The others' configs tie the old ID to the old address.
-        self.old.take_out(&mut fleet, Step::Remove, |fleet, old| {
+        self.old.take_out(&mut fleet, Step::Remove, |fleet, client, old| {
             add(fleet, &spec)?;
-            remove(fleet, old)
+            remove(fleet, client, old)
         })
     }
 }
@@ -118,8 +119,8 @@ impl OneEdge {
     }
 
     pub fn drain(self) -> Result<()> {
-        self.take_out(&mut self.fleet.open()?, Step::Stop, |fleet, id| {
-            Client::new(fleet)?.drain(id)?;
+        self.take_out(&mut self.fleet.open()?, Step::Stop, |_, client, id| {
+            client.drain(id)?;
             Ok(say!("Edge {id} is sending its consoles to other edges, and will then stop")?)
         })
     }
@@ -129,18 +130,18 @@ impl OneEdge {
         &self,
         fleet: &mut FleetDir,
         step: Step,
-        work: impl FnOnce(&mut FleetDir, EdgeId) -> Result<()>,
+        work: impl FnOnce(&mut FleetDir, &Client, EdgeId) -> Result<()>,
     ) -> Result<()> {
-        let id = EdgeId(self.edge);
+        let (id, client) = (EdgeId(self.edge), Client::new(fleet)?);
         let is_listed = fleet.edges().iter().any(|edge| edge.id == id);
         // After a restore, or another admin's change, the log has other edges than the folder.
-        let members = (step == Step::Remove).then(|| Client::new(fleet)?.members()).transpose()?;
+        let members = (step == Step::Remove).then(|| client.members()).transpose()?;
         let is_member = members.as_ref().map_or(is_listed, |it| it.edges.contains_key(&id));
         ensure!(is_listed || members.is_some_and(|it| it.knows(id)), "the fleet has no edge {id}");
         if self.force || !is_member {
-            return work(fleet, id);
+            return work(fleet, &client, id);
         }
-        Client::new(fleet)?.if_spare(id, step, || work(fleet, id)).map_err(|refusal| {
+        client.if_spare(id, step, || work(fleet, &client, id)).map_err(|refusal| {
             anyhow!("{refusal}. Nothing was changed. Mend that first, or override it with --force")
         })?
     }
@@ -201,15 +202,15 @@ fn add(fleet: &mut FleetDir, spec: &EdgeSpec) -> Result<()> {
     }
 }
 
-fn remove(fleet: &mut FleetDir, id: EdgeId) -> Result<()> {
-    let (client, record) = (Client::new(fleet)?, Record::of(fleet.path()));
+fn remove(fleet: &mut FleetDir, client: &Client, id: EdgeId) -> Result<()> {
+    let record = Record::of(fleet.path());
     client.remove_edge(id)?;
     // The log's members change in entries of their own, so the mark can only follow.
     let facts = vec![Fact::ban(Subject::Edge(id), admin::UNMARKED)];
     client
         .restore(facts.clone())
         .context("the edge is removed, but that is not recorded: run this again")?;
-    if let Err(error) = record.add(&[], &client, &Change::Facts(facts)) {
+    if let Err(error) = record.add(&[], client, &Change::Facts(facts)) {
         note!("Warning: the edge is removed, but that can't be recorded: {error:#}");
     }
     fleet.remove_edge(id)?;

@@ -15,9 +15,10 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::link::{FLEET_WAIT, RETRY, ask_all, ask_edge, ask_fleet};
+use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if};
 use super::maintenance::Locks;
 use super::protocol::{
     Detail, Done, Failure, Held, Lockout, LogEnd, Network, Report, Request, Revocations, Standings,
@@ -42,6 +43,8 @@ pub struct Client {
     fleet: FleetDir,
     runtime: Arc<Runtime>,
     stamp: Option<Stamp>,
+    /// Those of [`Self::if_spare`], while it runs.
+    locks: Mutex<Option<Locks>>,
 }
 
 impl Client {
@@ -53,13 +56,19 @@ impl Client {
             fleet: fleet.clone(),
             runtime: runtime.map_err(Error::Start)?.into(),
             stamp: None,
+            locks: Mutex::default(),
         })
     }
 
     /// A client for the one edit that has this stamp. Any other client's edits are in no record, and
     /// have seen what was confirmed before their calls.
     pub fn stamped(&self, stamp: Stamp) -> Self {
-        Self { fleet: self.fleet.clone(), runtime: self.runtime.clone(), stamp: Some(stamp) }
+        Self {
+            fleet: self.fleet.clone(),
+            runtime: self.runtime.clone(),
+            stamp: Some(stamp),
+            locks: Mutex::default(),
+        }
     }
 
     /// Publishes a file. It returns once a majority of edges have synced it and the log lists it.
@@ -347,9 +356,18 @@ impl Client {
         work: impl FnOnce() -> T,
     ) -> Result<T, Error> {
         let locks = self.runtime.block_on(Locks::for_step(&self.fleet, edge, step))?;
+        *self.locks.blocking_lock() = Some(locks);
         let outcome = work();
-        self.runtime.block_on(locks.release());
+        if let Some(mut locks) = self.locks.blocking_lock().take() {
+            self.runtime.block_on(locks.release());
+        }
         Ok(outcome)
+    }
+
+    /// Within [`Self::if_spare`], checks the fleet again if this command has been held up for so long that
+    /// another may have gone first. [`Self::drain`] and [`Self::remove_edge`] do so themselves.
+    pub fn still_spare(&self) -> Result<(), Error> {
+        self.runtime.block_on(self.renew_locks())
     }
 
     /// Has an edge send its consoles elsewhere and stop, and returns once it has begun to.
@@ -359,8 +377,11 @@ impl Client {
         if !self.fleet.edges().iter().any(|peer| peer.id == edge) {
             return Err(Error::Refused(format!("the fleet has no edge {edge}")));
         }
+        let unreachable = |cause: Failure| Error::EdgeUnreachable(edge, cause.to_string());
         let drain = async {
-            let Done {} = ask_edge(&self.fleet, edge, &Request::Drain {}).await?;
+            let link = Link::connect(&self.fleet, edge).await.map_err(unreachable)?;
+            self.renew_locks().await?;
+            let Done {} = link.ask(&Request::Drain {}, EDGE_WAIT).await.map_err(unreachable)?;
             let serves = |report: Report| report.edge.health != Health::Draining;
             while ask_edge(
                 &self.fleet,
@@ -372,10 +393,10 @@ impl Client {
             {
                 sleep(RETRY / 10).await;
             }
-            Ok::<_, Failure>(())
+            Ok(())
         };
         match self.runtime.block_on(async { timeout(FLEET_WAIT, drain).await }) {
-            Ok(drained) => drained.map_err(|cause| Error::EdgeUnreachable(edge, cause.to_string())),
+            Ok(drained) => drained,
             Err(_) => Err(Error::Refused(format!("edge {edge} has not begun to drain"))),
         }
     }
@@ -389,7 +410,9 @@ impl Client {
     ///
     /// It does not count the copies of titles: call it within [`Self::if_spare`].
     pub fn remove_edge(&self, edge: EdgeId) -> Result<(), Error> {
-        self.change(Request::RemoveEdge { edge })
+        let request = Request::RemoveEdge { edge };
+        let removal = ask_fleet_if(&self.fleet, &request, || self.renew_locks());
+        self.runtime.block_on(removal).map(|Done {}| ())
     }
 
     /// Has restarted edges stop waiting for `edges`, which gives up any change that only those hold.
@@ -400,6 +423,13 @@ impl Client {
         // An edge that is cut off from the others knows of no one who waits for it.
         let request = Request::ContinueWithout { edges: edges.clone() };
         self.runtime.block_on(ask_all(&self.fleet, &edges, &request)).map(|Done {}| ())
+    }
+
+    async fn renew_locks(&self) -> Result<(), Error> {
+        match &mut *self.locks.lock().await {
+            Some(locks) => locks.renew(&self.fleet).await,
+            None => Ok(()),
+        }
     }
 
     fn stamp(&self) -> Result<Stamp, Error> {

@@ -31,6 +31,7 @@ const STALL: Duration = Duration::from_secs(10);
 const MAX_ANSWER: usize = 32 << 20;
 
 /// A connection to one edge.
+#[derive(Debug)]
 pub(super) struct Link(AdminConnection);
 
 impl Link {
@@ -86,6 +87,15 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
     fleet: &FleetDir,
     request: &Request,
 ) -> Result<T, Error> {
+    ask_fleet_if(fleet, request, || async { Ok(()) }).await
+}
+
+/// The same, with a check between each connection and its request.
+pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<(), Error>>>(
+    fleet: &FleetDir,
+    request: &Request,
+    check: impl Fn() -> F,
+) -> Result<T, Error> {
     let probe = |edge, pause| async move {
         sleep(pause).await;
         let ready = async {
@@ -101,7 +111,10 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
     while let Some((edge, ready)) = probes.next().await {
         let was_ready = ready.is_ok();
         let outcome = match ready {
-            Ok(link) => link.ask(request, FLEET_WAIT).await,
+            Ok(link) => {
+                check().await?;
+                link.ask(request, FLEET_WAIT).await
+            }
             Err(failure) => Err(failure),
         };
         match outcome {

@@ -3,6 +3,9 @@
 //! A command takes the maintenance locks of a majority of edges, checks the fleet, and keeps the
 //! locks until its step shows in `status`. Any two majorities share an edge, so two operators can't
 //! both be told that the fleet has an edge to spare.
+//!
+//! A command that is paused loses its locks along with its connections. So it connects for its step first, and then
+//! makes sure of the locks. A later pause ends that connection too, before the edges give the locks to another.
 
 use std::time::Duration;
 
@@ -12,14 +15,19 @@ use futures_util::stream::FuturesUnordered;
 use quinn::{RecvStream, SendStream};
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer, within};
-use super::protocol::{Answer, Detail, Failure, Locked, Request};
+use super::protocol::{Answer, Detail, Done, Failure, Locked, Request};
 use super::{Error, Status, majority, status};
 
 /// How long a step waits for the fleet to be fit for it, as when a copy is nearly whole.
 const SETTLE: Duration = Duration::from_secs(3);
+/// A command that hangs keeps other operators out for no longer than this.
+pub(super) const LONGEST_LOCK: Duration = Duration::from_secs(120);
+/// How long an edge keeps a lock whose connection was lost. The command's others may have been heard 2 s later.
+pub(super) const LOST_LOCK: Duration = Duration::from_secs(4);
 
 /// How an edge is to be taken out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,13 +38,21 @@ pub enum Step {
     Remove,
 }
 
-/// The locks of a majority of edges.
-pub(super) struct Locks(Vec<(SendStream, RecvStream)>);
+/// The locks of a majority of edges, for one step.
+#[derive(Debug)]
+pub(super) struct Locks {
+    held: Vec<Lock>,
+    asked: Time,
+    edge: EdgeId,
+    step: Step,
+}
+
+type Lock = (Link, SendStream, RecvStream);
 
 impl Locks {
     /// Takes the locks, unless the fleet can't do without the edge.
     pub async fn for_step(fleet: &FleetDir, edge: EdgeId, step: Step) -> Result<Self, Error> {
-        let (locks, deadline) = (Self::take(fleet, edge).await?, Instant::now() + SETTLE);
+        let (mut locks, deadline) = (Self::take(fleet, edge, step).await?, Instant::now() + SETTLE);
         while let Some(cause) =
             objection(&status::gather(fleet, false, Detail::Probed).await, edge, step)
         {
@@ -49,25 +65,43 @@ impl Locks {
         Ok(locks)
     }
 
+    /// If they may have lapsed, takes them again and checks the fleet afresh.
+    pub async fn renew(&mut self, fleet: &FleetDir) -> Result<(), Error> {
+        while !self.are_held().await {
+            self.release().await;
+            *self = Self::for_step(fleet, self.edge, self.step).await?;
+        }
+        Ok(())
+    }
+
+    async fn are_held(&self) -> bool {
+        let ask = async |(link, ..): &Lock| link.ask::<Done>(&Request::Ready {}, EDGE_WAIT).await;
+        let answers = join_all(self.held.iter().map(ask)).await;
+        !answers.is_empty()
+            && answers.iter().all(|answer| matches!(answer, Ok(_) | Err(Failure::NotNow(_))))
+            && tidecast_net::now() - self.asked + FLEET_WAIT < LONGEST_LOCK
+    }
+
     /// Without this, a command that exits would keep the locks until its connections time out.
-    pub async fn release(self) {
-        let release = |(mut send, mut receive): (SendStream, RecvStream)| async move {
+    pub async fn release(&mut self) {
+        let release = |(_, mut send, mut receive): Lock| async move {
             let _ = send.finish();
             timeout(EDGE_WAIT, receive.read_to_end(0)).await
         };
-        join_all(self.0.into_iter().map(release)).await;
+        join_all(self.held.drain(..).map(release)).await;
     }
 
-    async fn take(fleet: &FleetDir, edge: EdgeId) -> Result<Self, Error> {
+    async fn take(fleet: &FleetDir, edge: EdgeId, step: Step) -> Result<Self, Error> {
         let deadline = Instant::now() + FLEET_WAIT;
         loop {
             let mut asked: FuturesUnordered<_> =
                 fleet.edges().iter().map(|peer| lock(fleet, peer.id)).collect();
-            let (mut locks, mut given, mut rival) = (Self(Vec::new()), Vec::new(), None);
+            let mut locks = Self { held: Vec::new(), asked: tidecast_net::now(), edge, step };
+            let (mut given, mut rival) = (Vec::new(), None);
             while let Some(outcome) = asked.next().await {
                 match outcome {
-                    Ok((giver, Locked { voters }, streams)) => {
-                        locks.0.push(streams);
+                    Ok((giver, Locked { voters }, lock)) => {
+                        locks.held.push(lock);
                         given.push(giver);
                         let votes = voters.iter().filter(|voter| given.contains(voter)).count();
                         if votes >= majority(voters.len()) {
@@ -89,14 +123,11 @@ impl Locks {
     }
 }
 
-async fn lock(
-    fleet: &FleetDir,
-    edge: EdgeId,
-) -> Answer<(EdgeId, Locked, (SendStream, RecvStream))> {
+async fn lock(fleet: &FleetDir, edge: EdgeId) -> Answer<(EdgeId, Locked, Lock)> {
     let link = Link::connect(fleet, edge).await?;
     within(EDGE_WAIT, async {
         let (send, mut receive) = link.start(&Request::Lock {}).await?;
-        Ok((edge, answer(&mut receive).await?, (send, receive)))
+        Ok((edge, answer(&mut receive).await?, (link, send, receive)))
     })
     .await
 }

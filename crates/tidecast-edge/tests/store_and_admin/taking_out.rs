@@ -96,6 +96,23 @@ fn of_three_operators_who_drain_at_once_one_succeeds() {
 }
 
 #[test]
+fn a_step_whose_locks_have_lapsed_checks_the_fleet_again() {
+    let mut fleet = TestFleet::start(3);
+    let client = Client::new(&fleet.folder).unwrap();
+    let steps = || {
+        // Any majority's locks include one of these.
+        fleet.stop(1);
+        fleet.restart(1);
+        eventually("it is back", || fleet.report(1).is_some_and(|r| r.health == Health::Serving));
+        fleet.stop(2);
+        [client.remove_edge(id(0)), client.drain(id(0))]
+    };
+    for outcome in client.if_spare(id(0), Step::Stop, steps).unwrap() {
+        assert!(matches!(outcome, Err(Error::EdgeNeeded { .. })), "{outcome:?}");
+    }
+}
+
+#[test]
 fn copies_that_cant_be_read_do_not_count_though_no_console_has_tried_them() {
     let fleet = TestFleet::start(3);
     fleet.publish_to_all("patch", &random(1_000_000, 32));

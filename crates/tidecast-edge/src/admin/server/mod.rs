@@ -18,6 +18,7 @@ use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
     Answer, Detail, Done, Failure, Held, Locked, Lockout, LogEnd, Network, Report, Request,
     Revocations, Standings, Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked, Whole,
@@ -37,8 +38,6 @@ const REQUEST_WAIT: Duration = Duration::from_secs(10);
 const REVOCATIONS_PAGE: usize = 100_000;
 /// How long a revocation waits for a majority's word on how far the log reaches.
 const BRIEF_READ: Duration = Duration::from_millis(400);
-/// A command that hangs keeps other operators out for no longer than this.
-const LONGEST_LOCK: Duration = Duration::from_secs(120);
 /// How often an edge looks whether it should give the log what a new fleet starts with.
 const SEED_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -346,7 +345,9 @@ impl Server {
             return reply::<Locked>(send, Err(Failure::NotNow(cause))).await;
         };
         reply(send, Ok(Locked { voters: self.fleet.status().voters })).await;
-        let _ = timeout(LONGEST_LOCK, receive.read_to_end(0)).await;
+        if let Ok(Err(_)) = timeout(LONGEST_LOCK, receive.read_to_end(0)).await {
+            tokio::time::sleep(LOST_LOCK).await;
+        }
     }
 }
 
