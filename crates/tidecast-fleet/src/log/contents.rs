@@ -27,6 +27,8 @@ pub enum Write {
     /// Removes the entries up to and including this one.
     Purge(LogId),
     Snapshot(Bytes),
+    /// One that this edge made from its own entries, so that the file is whole without it.
+    OwnSnapshot(Bytes),
 }
 
 impl Contents {
@@ -39,7 +41,7 @@ impl Contents {
             Write::Fleet(fleet) => self.fleet = Some(fleet),
             Write::Vote(vote) => self.vote = Some(vote),
             Write::Committed(id) => self.committed = id,
-            Write::Snapshot(bytes) => self.snapshot = Some(bytes),
+            Write::Snapshot(bytes) | Write::OwnSnapshot(bytes) => self.snapshot = Some(bytes),
             Write::Append(entries) => {
                 self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)))
             }

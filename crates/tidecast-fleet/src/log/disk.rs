@@ -14,6 +14,7 @@ use redb::Database;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::{mpsc, oneshot, watch};
 
+use super::compaction::Compaction;
 use super::contents::{Contents, Write};
 use super::freshness::{Freshness, LastWrite};
 use super::rows::{self, Fault, Stored};
@@ -117,8 +118,11 @@ impl Writer {
         mut queue: mpsc::Receiver<(Write, Synced)>,
         failing: watch::Sender<Option<String>>,
     ) {
-        let mut batch = Vec::new();
-        while queue.blocking_recv_many(&mut batch, QUEUE) > 0 {
+        let (mut waiting, mut compaction) = (Vec::new(), Compaction::default());
+        while queue.blocking_recv_many(&mut waiting, QUEUE) > 0 {
+            let (writes, synced): (Vec<_>, Vec<_>) = waiting.drain(..).unzip();
+            let fit = |write| compaction.fit(write, || self.room());
+            let batch = Vec::from_iter(writes.into_iter().flat_map(fit));
             while let Err(fault) = self.commit(&batch) {
                 let cause = format!("can't write the fleet log {}: {fault}", self.path.display());
                 if failing.send_replace(Some(cause.clone())).as_ref() != Some(&cause) {
@@ -130,21 +134,23 @@ impl Writer {
                 thread::sleep(RETRY);
             }
             failing.send_replace(None);
-            for (write, synced) in batch.drain(..) {
-                self.stored.contents.apply(write);
-                synced();
-            }
+            batch.into_iter().for_each(|write| self.stored.contents.apply(write));
+            synced.into_iter().for_each(|synced| synced());
         }
     }
 
-    fn commit(&mut self, batch: &[(Write, Synced)]) -> Result<(), Fault> {
+    fn room(&self) -> u64 {
+        rustix::fs::statvfs(&self.path).map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize)
+    }
+
+    fn commit(&mut self, batch: &[Write]) -> Result<(), Fault> {
         let database = match self.database.take().map_or_else(|| self.reopen(), Ok) {
             Err(fault) if fault.is_damage() => self.write_anew(&fault)?,
             other => other?,
         };
         let last_write = self.freshness.after(self.stored.last_write);
         let transaction = database.begin_write()?;
-        rows::write(&transaction, batch.iter().map(|(write, _)| write), &last_write)?;
+        rows::write(&transaction, batch, &last_write)?;
         transaction.commit()?;
         self.freshness.note_synced(&last_write);
         (self.database, self.stored.last_write) = (Some(database), last_write);

@@ -120,7 +120,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
         let _saving = self.saving.lock().await;
         let state = self.current();
         let bytes = spawn_blocking(move || snapshot::encode(&state)).await?;
-        self.store.write(Write::Snapshot(bytes.clone())).await?;
+        self.store.write(Write::OwnSnapshot(bytes.clone())).await?;
         snapshot::describe(bytes).map_err(unreadable)
     }
 }

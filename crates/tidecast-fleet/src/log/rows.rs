@@ -131,7 +131,7 @@ pub fn write<'a>(
             Write::Fleet(fleet) => set("fleet", &encode(fleet))?,
             Write::Vote(vote) => set("vote", &encode(vote))?,
             Write::Committed(id) => set("committed", &encode(id))?,
-            Write::Snapshot(bytes) => set("snapshot", bytes)?,
+            Write::Snapshot(bytes) | Write::OwnSnapshot(bytes) => set("snapshot", bytes)?,
             Write::Append(appended) => {
                 for entry in appended {
                     let index = entry.log_id.index;

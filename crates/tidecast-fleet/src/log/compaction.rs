@@ -1,0 +1,71 @@
+//! Leaving a snapshot unwritten while the disk has no room for it.
+//!
+//! All edges make a snapshot at the same entry, and their disks are equally full. If each waited for room,
+//! the fleet would stop. The file keeps its entries instead, which say the same.
+
+use super::contents::Write;
+use super::types::LogId;
+
+/// A smaller snapshot frees about as much as it takes.
+const SMALL: usize = 1 << 20;
+/// The room that a snapshot must leave for entries.
+const SPARE: u64 = 8 << 20;
+
+#[derive(Default)]
+pub struct Compaction {
+    /// Whether the file lacks the latest snapshot.
+    is_behind: bool,
+    /// How far the entries are to be removed once it has one.
+    purge: Option<LogId>,
+}
+
+impl Compaction {
+    /// What to write in place of `write`, on a disk with so much `room`.
+    pub fn fit(&mut self, write: Write, room: impl FnOnce() -> u64) -> Vec<Write> {
+        match &write {
+            // redb gives a value a page whose size is a power of two.
+            Write::OwnSnapshot(bytes)
+                if bytes.len() > SMALL
+                    && room() < bytes.len().next_power_of_two() as u64 + SPARE =>
+            {
+                tracing::warn!(
+                    bytes = bytes.len(),
+                    "the disk has no room to compact the fleet log"
+                );
+                self.is_behind = true;
+                Vec::new()
+            }
+            Write::OwnSnapshot(_) | Write::Snapshot(_) => {
+                self.is_behind = false;
+                [write].into_iter().chain(self.purge.take().map(Write::Purge)).collect()
+            }
+            Write::Purge(id) if self.is_behind => {
+                self.purge = Some(*id);
+                Vec::new()
+            }
+            _ => vec![write],
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::log::types::{NOBODY, Vote};
+
+    #[test]
+    fn entries_stay_in_the_file_until_it_has_a_snapshot_of_them() {
+        let (mut compaction, large) = (Compaction::default(), bytes::Bytes::from(vec![0; 3 << 20]));
+        let purge = || Write::Purge(LogId::new(Vote::new(1, NOBODY).leader_id, 9));
+        let mut fit = |write, room: u64| compaction.fit(write, || room << 20);
+        for (next, room) in
+            [(Write::OwnSnapshot(large.clone()), 12), (Write::Snapshot(large.clone()), 0)]
+        {
+            assert!(fit(Write::OwnSnapshot(large.clone()), 11).is_empty());
+            assert!(fit(purge(), 99).is_empty());
+            assert!(matches!(fit(Write::Truncate(3), 0)[..], [Write::Truncate(3)]));
+            assert!(matches!(fit(next, room)[..], [_, Write::Purge(_)]));
+            assert!(matches!(fit(purge(), 0)[..], [Write::Purge(_)]));
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# Bug 325: many revocations outgrew the edges' disks and memory
+
+**Found by** the tester of the core. **It is partly open.**
+
+**How it showed.** With 200,000 consoles revoked and the disks as full as `publish` allows, every edge said `no quorum` after the log's next snapshot, and `withdraw` failed.
+
+**Cause.** Titles leave 32 MiB for the log, and that snapshot took more. Every edge makes it at the same entry, and retried the write for ever, ahead of all entries.
+
+**Fix.** An edge writes a large snapshot of its own only if there is room, and otherwise keeps the entries in its file. It tries again at the next snapshot.
+
+**Cost.** The file grows meanwhile, by an entry every 10 s, until room is freed. An edge that is sent a snapshot still needs room for it.
+
+**Test.** `entries_stay_in_the_file_until_it_has_a_snapshot_of_them`. Only the tester's script was seen to fail without the fix.
+
+**What is left.** The tester measured 600 MB of memory for a million revocations, and 1,270 MB during a snapshot. An edge whose `ulimit` is lower aborts. Each console is in three tables, and sharing one would change every snapshot.
+That was not tried. The manual now counts this memory, and `tests/known-issues/clients/revocations-abort-edge-under-limit.py` shows the abort.
