@@ -19,7 +19,7 @@ Such a fleet needs that folder anyway, to end its hold. Meanwhile the edges show
 **What failed on the way.** Consoles' receipts were dropped during the wait, as nothing is applied without a leader. They are now checked against the stored log, and queued.
 And `a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_itself` waited for a named admin's `list` to be answered by such logs, which is the answer that can be wrong.
 It now waits for that admin's `status` to show three held edges, and runs `list` once the fleet's own folder has been used. Its assertions are the same.
-It also restarts the edges of the held fleet, to reach the guard against named admins with a leader there.
+`a_held_fleet_that_restarts_wants_its_own_folder_again` also restarts the edges of the held fleet before it resumes, to reach the guard against named admins with a leader there.
 
 **What the tester of the fix found.**
 

@@ -165,6 +165,15 @@ fn one_restored_disk_needs_no_operator_and_a_fleet_founded_again_waits_for_every
 
 #[test]
 fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_itself() {
+    resume_after_a_long_outage(false);
+}
+
+#[test]
+fn a_held_fleet_that_restarts_wants_its_own_folder_again() {
+    resume_after_a_long_outage(true);
+}
+
+fn resume_after_a_long_outage(restarts_again: bool) {
     let (work, mut up) = Workdir::with_fleet();
     work.publish("patch", 1000);
     assert!(up.stop(Signal::INT).success());
@@ -189,18 +198,24 @@ fn a_long_outage_holds_a_fleet_until_its_own_folder_has_spoken_and_up_does_that_
     (0..3).for_each(|edge| assert_eq!(work.health(edge), "restored"));
     work.run("list --fleet ana");
 
-    // Edges that vouch for their disks elect a leader by themselves, and still want the owner first.
-    for (edge, config) in edges.iter_mut().zip(&configs) {
-        assert!(edge.stop(Signal::TERM).success());
-        work.tool("sed", &["-i", "/^max_outage/d", config]);
+    if restarts_again {
+        // Edges that vouch for their disks elect a leader by themselves, and still want the owner first.
+        for (edge, config) in edges.iter_mut().zip(&configs) {
+            assert!(edge.stop(Signal::TERM).success());
+            work.tool("sed", &["-i", "/^max_outage/d", config]);
+        }
+        edges = start();
+        wait_for("a leader", || work.start("list --fleet ana").end().success());
+        work.refuse(
+            "restore --fleet ana --resume",
+            "can't tell whether admin-ana has been revoked",
+        );
+        (0..3).for_each(|edge| assert_eq!(work.health(edge), "restored"));
     }
-    let _edges = start();
-    wait_for("a leader", || work.start("list --fleet ana").end().success());
-    work.refuse("restore --fleet ana --resume", "can't tell whether admin-ana has been revoked");
-    (0..3).for_each(|edge| assert_eq!(work.health(edge), "restored"));
     work.refuse("restore --fleet ana --resume", "the record of admin,");
     work.run("restore --fleet fleet");
     work.run("get --fleet fleet patch -o another");
+    drop(edges);
 }
 
 #[test]
