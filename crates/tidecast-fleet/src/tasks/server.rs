@@ -51,11 +51,13 @@ async fn answer(node: &Arc<Node>, call: Call) -> Result<(), Error> {
         Request::Report => {
             // An edge that was added later may be the only one to know that this log's voters have left.
             let is_newer = node.configured.keys().all(|edge| *edge < from);
-            if is_newer && !node.mesh.includes(from) {
-                if matches!(
-                    node.wait(),
-                    Some(Wait::Majority(_) | Wait::Operator(_) | Wait::OwnersEdges)
-                ) {
+            if !node.mesh.includes(from) {
+                if is_newer
+                    && matches!(
+                        node.wait(),
+                        Some(Wait::Majority(_) | Wait::Operator(_) | Wait::OwnersEdges)
+                    )
+                {
                     node.mesh.include([(from, address)]);
                 } else if node.raft.is_leader() && node.membership().nodes().count() == 1 {
                     node.mesh.include([(from, address)]);

@@ -219,32 +219,41 @@ async fn the_backup_of_an_edge_that_has_left_is_found_though_it_starts_last() {
 
 #[tokio::test]
 async fn so_is_that_of_a_fleets_only_edge() {
-    restore_only_edge(|_| {}).await;
+    restore_only_edge(|_| {}, |_| {}).await;
 }
 
 #[tokio::test]
 async fn even_if_max_outage_lets_it_lead() {
-    restore_only_edge(|cluster| cluster.set_max_outage(Duration::from_hours(1))).await;
+    fn vouch(cluster: &mut Cluster) {
+        cluster.set_max_outage(Duration::from_hours(1));
+    }
+    let knows_its_successor = |cluster: &mut Cluster| {
+        vouch(cluster);
+        cluster.configs.get_mut(&0).unwrap().peers.extend_from_slice(cluster.dir.edges());
+    };
+    tokio::join!(restore_only_edge(|_| {}, vouch), restore_only_edge(|_| {}, knows_its_successor));
 }
 
 #[tokio::test]
 async fn or_its_config_lists_a_successor_that_has_left_too() {
-    restore_only_edge(|cluster| {
+    let add_and_remove = |cluster: &mut Cluster| {
         let spec = edge_spec();
         cluster.dir.put_edge(EdgeId(1), &spec).unwrap();
         cluster.dir.remove_edge(EdgeId(1)).unwrap();
         cluster.configs.get_mut(&0).unwrap().peers.push(spec.peer(EdgeId(1)));
-    })
-    .await;
+    };
+    restore_only_edge(add_and_remove, |_| {}).await;
 }
 
-async fn restore_only_edge(adjust: fn(&mut Cluster)) {
+/// The two adjustments come before and after its successor starts.
+async fn restore_only_edge(before: fn(&mut Cluster), after: fn(&mut Cluster)) {
     let mut cluster = Cluster::start(1).await;
     cluster.revoke(0, &["thief"]).await.unwrap();
     cluster.stop([0]).await;
     cluster.reboot(&[0]);
-    adjust(&mut cluster);
+    before(&mut cluster);
     let new = start_empty_without(&mut cluster, &[0]).await[0];
+    after(&mut cluster);
     cluster.run_unattended([0]).await;
     cluster.edge(new).hear_owner(cluster.dir.roster());
     cluster.settle().await;
