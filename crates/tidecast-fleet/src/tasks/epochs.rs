@@ -21,7 +21,7 @@ use crate::leader::{RETRY, commit, prepare_to_append};
 use crate::log::command::Command;
 use crate::node::Node;
 use crate::protocol::{POLL_TIMEOUT, Request, Unavailable, ask};
-use crate::recovery::survey::{Report, is_quorum};
+use crate::recovery::survey::is_quorum;
 
 /// An epoch that is this late follows an outage, not just an election.
 const OUTAGE: Duration = Duration::from_secs(2);
@@ -123,18 +123,6 @@ fn unused_sequence(next: u64, witnessed: u64, by_clock: u64, is_held: bool) -> u
 /// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.
 fn fresh_secret() -> Secret {
     Secret::new(OsRng.unwrap_err().random())
-}
-
-/// Drops a leader's time if a survey shows that it may have been paused. Too few edges may have kept the time
-/// for their datagrams to show that, and those that have none are about to take the leader's.
-pub fn check_time(node: &Node, others: &[Report]) {
-    let now = tidecast_net::now();
-    others.iter().for_each(|report| node.clock.compare(report.id.edge, report.time, now, 1));
-    if others.iter().all(|report| report.time.is_none())
-        && node.mesh.clocks.wall.may_be_behind(node.id.edge, now) == Some(true)
-    {
-        node.clock.void();
-    }
 }
 
 /// A leader that has only just restarted takes the time from edges that have not. Returns false

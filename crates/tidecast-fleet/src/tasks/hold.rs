@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
+use super::currency;
 use super::reports::survey;
-use super::{currency, epochs};
 use crate::leader::{commit, confirm_leadership, prepare_to_append};
 use crate::log::command::Command;
 use crate::log::types::NodeId;
@@ -85,11 +85,23 @@ fn excuse_lone_jump(node: &Node, reports: &mut [Report]) {
     }
 }
 
+/// Drops a leader's time if a survey shows that it may have been paused. Too few edges may have kept the time
+/// for their datagrams to show that, and those that have none are about to take the leader's.
+fn check_time(node: &Node, others: &[Report]) {
+    let now = tidecast_net::now();
+    others.iter().for_each(|report| node.clock.compare(report.id.edge, report.time, now, 1));
+    if others.iter().all(|report| report.time.is_none())
+        && node.mesh.clocks.wall.may_be_behind(node.id.edge, now) == Some(true)
+    {
+        node.clock.void();
+    }
+}
+
 async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     let began = tidecast_net::now();
     let (term, sessions) = (node.metrics(|now| now.current_term), node.mesh.latest_sessions());
     let (reachable, mut reports) = (node.mesh.reachable(), survey(node).await?);
-    epochs::check_time(node, &reports[1..]);
+    check_time(node, &reports[1..]);
     if !node.has_woken_since(began - OTHERS_WAKE) {
         excuse_lone_jump(node, &mut reports);
     }
