@@ -37,3 +37,23 @@ explains the 57 of [edge-cpu.md](edge-cpu.md), which was not run again.
 console whose holds lapse looks for another edge. The members that lacked keys in the largest runs were on starved hosts of the lab, and those runs were not repeated.
 
 **Tests.** `tests/edge/out_of_cpu.rs` in `tidecast-sender`, and `a_swamped_edge_repeats_nothing_and_its_next_message_shows_what_was_lost`. Each fails without its fix. Only `edge_load` covers the shard's loop over stale datagrams.
+
+## With a twentieth of a core
+
+A sweep then took 10 s or more to go round. Once that passed 12 s, QUIC repeated every hold, which doubled the work, and keys ran out.
+
+**Fix.** A sweep that would take over 8 s goes ahead of the socket, and a swamped shard repeats nothing for 30 s.
+
+| Build, for 100 s | Keys ran out | Members dropped |
+|---|---|---|
+| Before | 6,003 | 382 |
+| Only the longer wait before repeats | 229 | 7 |
+| Both | 22 | 12 |
+
+That is one run each, with the shard alone on its core beside the busy loops, so the first row can't be compared with the table above.
+
+**Cost.** Such a shard reads less, and its unicast fell from 3.6 to 1.3 kbit/s for each member.
+
+**What is left.** Each member needs a packet in every epoch, so there is a share of a core under which no design has time. A member that was not heard for 80 s is still dropped, since the shard can't tell it from one that has gone.
+
+**Tests.** `keys_go_before_the_socket_on_a_shard_that_has_no_time_for_both` is the old known issue's case. `a_swamped_edge_repeats_nothing_and_its_next_message_shows_what_was_lost` now waits 20 s, and not 6. Both fail without the fix.

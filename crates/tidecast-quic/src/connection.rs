@@ -37,7 +37,7 @@ const DATA_BACKLOG: u64 = 64 << 10;
 /// While the peer holds off, its acknowledgements come this late, so nothing is repeated sooner.
 const HELD_RETRANSMIT: Duration = Duration::from_millis(2500);
 /// The same on a swamped edge. Its next message is sure to go sooner, and shows any loss as well.
-const SWAMPED_RETRANSMIT: Duration = Duration::from_secs(12);
+const SWAMPED_RETRANSMIT: Duration = Duration::from_secs(30);
 
 /// A connection to or from a console.
 pub struct Connection {

@@ -58,12 +58,15 @@ fn a_swamped_edge_repeats_nothing_and_its_next_message_shows_what_was_lost() {
     edge.tell(Notice::Unavailable(1));
     assert!(!edge.send(start).0.is_empty());
     let at = |second| start + Duration::from_secs(second);
-    assert!((1..6).all(|second| edge.send(at(second)).0.is_empty()));
+    assert!((1..20).all(|second| edge.send(at(second)).0.is_empty()));
     edge.tell(busy());
-    assert_eq!(console.take::<Notice>(at(6), edge.send(at(6))).unwrap(), [busy()]);
+    assert_eq!(console.take::<Notice>(at(20), edge.send(at(20))).unwrap(), [busy()]);
     console.tell(COMPLAINT);
-    edge.take::<Request>(at(6), console.send(at(6))).unwrap();
-    assert_eq!(console.take::<Notice>(at(6), edge.send(at(6))).unwrap(), [Notice::Unavailable(1)]);
+    edge.take::<Request>(at(20), console.send(at(20))).unwrap();
+    assert_eq!(
+        console.take::<Notice>(at(20), edge.send(at(20))).unwrap(),
+        [Notice::Unavailable(1)]
+    );
 }
 
 #[test]

@@ -80,6 +80,9 @@ pub const SWEEP: Duration = millis(500);
 /// its pace could take all the time that there is. A member sends a packet every 4 s or so, so each
 /// is still looked at every second while the shard keeps up.
 pub const SWEPT_AT_ONCE: usize = 256;
+/// It looks at more if it would otherwise take longer than this to go round. A member whose reports
+/// are shed gets its keys only then, and needs one for every epoch.
+pub const SLOWEST_SWEEP: Duration = millis(8000);
 /// A shard gives this many turns of unicast, or offers to consoles that have waited, before it reads
 /// its socket again.
 pub const TURNS_AT_ONCE: usize = 128;

@@ -51,6 +51,8 @@ pub struct SessionTable {
     last_sweep: Time,
     /// How many consoles the sweep should have looked at by now, and has not.
     unswept: usize,
+    /// How many of those can't wait for the socket to be read.
+    overdue: usize,
     /// The last handover that it knows of, and how many consoles it has yet to check since.
     handover: (u64, usize),
     silence: Silence,
@@ -88,6 +90,7 @@ impl SessionTable {
             sweep_from: 0,
             last_sweep: Time::default(),
             unswept: 0,
+            overdue: 0,
             handover: (0, 0),
             silence: Silence::default(),
             strain: Strain::None,

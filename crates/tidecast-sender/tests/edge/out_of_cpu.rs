@@ -65,24 +65,31 @@ fn a_member_whose_packets_overflow_the_socket_keeps_its_place_as_in_an_outage() 
     }
 }
 
-/// A known issue. This shard has time for one turn in 8 s.
-#[test]
-fn members_still_miss_keys_on_a_shard_that_has_no_time_to_send_them() {
+/// How many of 500 members get the key that is in use from 20 s, if their shard has turns only at these seconds.
+fn keyed_in_time(turns: &[u64]) -> usize {
     let mut shard = TestShard::new(room_for(500));
     (0..1000).step_by(2).for_each(|id| shard.enrol(id));
     shard.consoles = 0;
     shard.session_tables[0].set_strain(Strain::Swamped);
     shard.session_tables[0].set_backlog(true);
-    for _ in 0..2 {
-        let turn = shard.edge.now + Duration::from_secs(8);
-        while shard.edge.now < turn {
+    for turn in turns {
+        while shard.edge.now.0 < Duration::from_secs(*turn) {
             shard.edge.tick();
         }
         shard.tick();
     }
-    // The third key is in use from 20 s, which is before the next turn.
-    let keyed = shard.transcript.told.iter().filter(|(_, told)| *told == Told::Key(3)).count();
-    assert!((1..500).contains(&keyed), "{keyed}");
+    shard.transcript.told.iter().filter(|(_, told)| *told == Told::Key(3)).count()
+}
+
+#[test]
+fn keys_go_before_the_socket_on_a_shard_that_has_no_time_for_both() {
+    assert_eq!([keyed_in_time(&[8, 16]), keyed_in_time(&[6, 12, 18])], [500; 2]);
+}
+
+/// A known issue. A key is made 14 s before its use, and this shard takes longer to come round.
+#[test]
+fn members_still_miss_keys_on_a_shard_that_has_no_time_to_send_them() {
+    assert!(keyed_in_time(&[5]) < 500 && keyed_in_time(&[5, 21]) == 500);
 }
 
 #[test]

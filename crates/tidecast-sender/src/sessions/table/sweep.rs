@@ -9,7 +9,7 @@ use tidecast_wire::time::{Time, TimeOfDay};
 use super::{Entry, SessionTable, TICK, address_of};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
-use crate::base::tuning::{HOLD, SWEEP, SWEPT_AT_ONCE, TURNS_AT_ONCE};
+use crate::base::tuning::{HOLD, SLOWEST_SWEEP, SWEEP, SWEPT_AT_ONCE, TURNS_AT_ONCE};
 use crate::channels::Urgency;
 use crate::sessions::admission::may_be_stale;
 use crate::sessions::connections::{Connections, SessionId, Tell};
@@ -39,6 +39,8 @@ impl SessionTable {
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
         self.unswept += (self.entries.len() as f64 * share).ceil() as usize;
         self.unswept = self.unswept.min(self.entries.len());
+        let keys_share = elapsed.div_duration_f64(SLOWEST_SWEEP);
+        self.overdue = (self.entries.len() as f64 * keys_share).ceil() as usize;
         if self.shared.stats.waiting.get() > 0 {
             self.outlook = Outlook::new((moment, time), (&self.shared, &self.fleet_view));
         }
@@ -52,7 +54,8 @@ impl SessionTable {
         blocks: &mut dyn Blocks,
         connections: &mut dyn Connections,
     ) {
-        let count = if self.has_backlog { self.unswept.min(SWEPT_AT_ONCE) } else { self.unswept };
+        let most = SWEPT_AT_ONCE.max(std::mem::take(&mut self.overdue));
+        let count = if self.has_backlog { self.unswept.min(most) } else { self.unswept };
         self.unswept -= count;
         let time = connections.time_of_day();
         for _ in 0..count {
