@@ -59,7 +59,7 @@ impl Control {
     }
 
     /// Replaces the token, without interrupting the download. Call it at any time before the old one
-    /// expires, such as on [`crate::Event::TokenExpiring`], or within 30 s of its refusal.
+    /// expires, such as on [`crate::Event::TokenExpiring`], or within 30 s of hearing of its refusal.
     pub fn renew_token(&self, token: impl Into<String>) {
         self.tokens().renew(&token.into());
         self.wake();

@@ -64,6 +64,8 @@ pub(crate) struct Driver<'a> {
     /// While the console itself holds it up, with no progress: when it next says so.
     held_up: Option<Time>,
     events_waiting: usize,
+    /// How many of those the application must take before it has heard the last refusal.
+    events_to_refusal: usize,
     /// Groups to join for these sources, or to leave, once the socket is not being read.
     memberships: Vec<(SocketAddr, Option<Vec<IpAddr>>)>,
     buffer: Vec<u8>,
@@ -113,6 +115,7 @@ impl<'a> Driver<'a> {
             decodes,
             held_up: None,
             events_waiting,
+            events_to_refusal: 0,
             memberships,
             buffer,
             outcome,
@@ -162,6 +165,9 @@ impl<'a> Driver<'a> {
                 self.resolver.look_up();
             }
             self.client.learn_edges(now(), self.resolver.poll(now(), self.is_searching));
+            if self.events_to_refusal > 0 {
+                self.client.prolong_wait_for_token(now());
+            }
             self.client.handle_timeout(now());
             self.take_outputs();
             self.change_memberships(socket);
@@ -376,6 +382,9 @@ impl<'a> Driver<'a> {
         (self.observer)(&event);
         if self.events_waiting < MAX_EVENTS {
             self.events_waiting += 1;
+            if matches!(event, Event::Refused { .. }) {
+                self.events_to_refusal = self.events_waiting;
+            }
             self.submit(Job::Tell(self.diagnosis.explain(now(), event)));
         }
     }
@@ -425,7 +434,10 @@ impl<'a> Driver<'a> {
                 self.decodes -= 1;
                 self.client.decoded(now(), generation, outcome);
             }
-            Done::Told => self.events_waiting -= 1,
+            Done::Told => {
+                self.events_waiting -= 1;
+                self.events_to_refusal = self.events_to_refusal.saturating_sub(1);
+            }
             // The application has the error itself.
             Done::Halted => self.outcome = Some(Err(Error::Cancelled)),
         }

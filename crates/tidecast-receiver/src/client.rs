@@ -269,6 +269,11 @@ impl Client {
         self.download.warn_of_expiry(now)
     }
 
+    /// Starts any wait for a new token afresh. It is for an application that has yet to hear of the refusal.
+    pub fn prolong_wait_for_token(&mut self, now: Time) {
+        self.download.token.prolong_wait(now);
+    }
+
     /// Whether it must stay connected to learn when a renewal expires.
     pub fn has_untried_token(&self, now: Time) -> bool {
         self.download.token.has_untried(now)

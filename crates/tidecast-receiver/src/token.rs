@@ -326,6 +326,10 @@ impl Token {
         self.awaited.is_some()
     }
 
+    pub fn prolong_wait(&mut self, now: Time) {
+        self.awaited = self.awaited.map(|(reason, _)| (reason, now + RENEWAL_WAIT));
+    }
+
     /// The refusal that ends the download, once no other token has come in time.
     pub fn given_up(&self, now: Time) -> Option<Refusal> {
         self.awaited.filter(|(_, until)| now >= *until).map(|(reason, _)| reason)

@@ -320,3 +320,33 @@ fn a_hotfix_over_rows_opens_a_sink_once_and_fetches_what_changed_first() {
     assert!(sink.0.0 == bytes && sink.2 == 1, "it was opened {} times", sink.2);
     assert!(progress.unicast_bytes < 17_000_000, "{progress:?}");
 }
+
+#[test]
+fn the_time_to_renew_a_token_counts_from_when_a_busy_application_hears_of_it() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 1_000_000);
+    let options = options_of(&work, "patch");
+    let (renewal, (tell, refused)) = (options.token.clone(), mpsc::channel());
+    let token = work.run("token --fleet fleet den --valid-for 3s");
+    let download = Download::new(Options { token, ..options }).observe(move |event| {
+        if let Event::Refused { reason: Some(why), retry_after: Some(wait) } = event
+            && why.needs_another_token()
+        {
+            _ = tell.send(*wait);
+        }
+    });
+    let (control, mut refused) = (download.control(), Some(refused));
+    control.set_cap(Some(10_000));
+    let mut hear = |event| {
+        // A sink that is slow to open holds this thread up in the same way.
+        if let Some(refused) = refused.take() {
+            sleep(refused.recv().unwrap() + Duration::from_secs(2));
+        }
+        if matches!(event, Event::TokenExpiring { .. }) {
+            control.renew_token(&renewal);
+            control.set_cap(None);
+        }
+    };
+    let download = download.with_sockets(&FabricSockets).on_line(&Line::new());
+    download.run(&mut FileSink::new(work.path("copy")).unwrap(), &mut hear).unwrap();
+}
