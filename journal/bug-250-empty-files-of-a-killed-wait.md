@@ -11,3 +11,9 @@
 **Cost.** The lock on another user's private file can't be seen. So a second user's download now takes the place of one that is still waiting, which looks for its files again at the release, and fails if they are in use.
 
 **Tests.** `the_empty_files_of_a_killed_wait_decide_nothing`. It fails without the fix.
+
+## In a sticky folder
+
+A later tester found that the owner could not delete root's empty files there. Root now gives them to the old file's owner as it makes them, still private. A user who is not root can't do that, and the error then names the file that is in the way.
+
+**Test.** `the_files_of_roots_wait_belong_to_the_old_ones_owner_who_may_have_to_delete_them`, which fails without the fix.

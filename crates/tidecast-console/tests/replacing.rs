@@ -211,3 +211,13 @@ fn a_file_that_cannot_be_replaced_is_refused_before_the_download() {
         });
     }
 }
+
+#[test]
+fn the_files_of_roots_wait_belong_to_the_old_ones_owner_who_may_have_to_delete_them() {
+    with_old_file(PLAYER, 0o640, |path| {
+        let _waiting = FileSink::new(path).unwrap();
+        for left in ["partial", "resume"] {
+            assert_eq!(permissions(&path.with_extension(left)), ((PLAYER.0, 0), 0o600, None));
+        }
+    });
+}

@@ -3,7 +3,7 @@
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{
@@ -70,8 +70,13 @@ impl Destination {
         let path = self.with_extension(extension);
         // Its owner and mode were chosen for another run.
         WorkFile::remove_if_empty(&path);
-        let mode = if self.stamp().is_some() { 0o600 } else { 0o666 };
-        WorkFile::lock_as(path, mode)
+        let Ok(Some(old)) = self.occupant() else { return WorkFile::lock(path) };
+        let file = WorkFile::lock_as(path, 0o600)?;
+        if file.is_empty() {
+            // In a sticky folder, that user could not otherwise delete what a kill leaves.
+            let _only_root_can = fchown(file.file(), Some(old.uid()), None);
+        }
+        Ok(file)
     }
 
     /// Of the file that is there now.
