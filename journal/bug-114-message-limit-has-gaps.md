@@ -12,4 +12,5 @@ The same tester saw that a token of over 8 KiB gets `BadToken`, where the manual
 
 **Cost.** Twenty bytes for each connection, of which an admitted one had sixteen already.
 
-**Test.** `messages_of_every_kind_count_towards_a_flood`.
+**Tests.** `messages_of_every_kind_count_towards_a_flood` fails if unknown kinds are not counted. It could not show the other two gaps, so
+`a_flood_is_refused_before_a_hello_and_during_the_wait_for_a_release` was added, which fails if the shard does not ask.

@@ -11,4 +11,4 @@ was missed, and one that closed left the expiry too early.
 
 **Cost.** None.
 
-**Test.** `a_token_that_has_expired_by_one_clock_of_two_gets_nothing_but_is_not_refused_for_good`. It has not been run with this fix alone taken out.
+**Test.** `a_token_that_has_expired_by_one_clock_of_two_gets_nothing_but_is_not_refused_for_good`. It fails if a running session goes by the earlier clock alone.

@@ -13,7 +13,7 @@ as it did for `get` in bug 91, and nothing checked the limit.
 
 **What is left.** A crowd's memory comes on top, and only `max_connections` bounds that. A control group's limit is not read.
 
-**Tests.** `an_edge_under_a_limit_on_memory_precodes_or_does_not_start`. It was not run without the fix, but the same steps were, by hand.
+**Tests.** `an_edge_under_a_limit_on_memory_precodes_or_does_not_start`. It fails if each thread gets its own heap.
 
 ## Two more ways
 

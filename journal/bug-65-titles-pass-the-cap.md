@@ -33,4 +33,4 @@ These are one run each through a gateway, with Ethernet's headers, and a client 
 **Cost.** Many small titles under a low cap take longer, as the table shows. Under a cap, unicast blocks wait for a slower hash list: 12 s for 48 GB at 1 Mbit/s, by arithmetic. An edge of 0.3 skips `CapHashes`, and keeps its old floor.
 
 **Tests.** `the_hash_list_comes_no_faster_than_the_cap`, `the_hash_list_is_held_to_the_cap_as_that_changes`, `neither_blocks_nor_the_hash_list_go_faster_than_a_console_asks`, and four in `line.rs`.
-They were not run on the old code, which lacks what most of them use. The run of eighty titles failed there.
+Each fails with its part of the fix taken out. The run of eighty titles failed on the old code.

@@ -2,6 +2,7 @@
 
 mod channel_sender;
 mod fleet;
+mod floods;
 mod handover;
 mod links;
 mod out_of_cpu;
@@ -69,15 +70,8 @@ impl Edge {
                 (FleetTime(EPOCH_LENGTH * index.into()), Secret::new([index; 32]));
             Epoch { sequence: u64::from(index) + 1, start, end: start + EPOCH_LENGTH, secret }
         };
-        let line_bps = LINE_BPS * titles as u64;
-        let provider = Provider {
-            slowest_line_bps: LINE_BPS,
-            fastest_line_bps: line_bps,
-            backbone_bps: line_bps,
-            narrowest_link_bps: line_bps,
-        };
         let stats = Arc::<Stats>::default();
-        let shared = SharedState::new(stats.clone(), limits, provider);
+        let shared = SharedState::new(stats.clone(), limits, provider(titles));
         let (channel_sender, transmitter) =
             ChannelSender::new(EdgeId(me), &[address(me).ip()], shared.clone());
         Self {
@@ -112,6 +106,16 @@ impl Edge {
         self.channel_sender.run(moment, &mut self.store, &mut |beat| self.heartbeats.push(beat));
         self.output.now = self.now;
         while self.transmitter.run(moment, &mut self.store, &mut self.output) <= self.now {}
+    }
+}
+
+fn provider(titles: usize) -> Provider {
+    let line_bps = LINE_BPS * titles as u64;
+    Provider {
+        slowest_line_bps: LINE_BPS,
+        fastest_line_bps: line_bps,
+        backbone_bps: line_bps,
+        narrowest_link_bps: line_bps,
     }
 }
 

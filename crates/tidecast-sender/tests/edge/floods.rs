@@ -1,0 +1,101 @@
+//! The limit on messages, through a whole server and real QUIC.
+
+use tidecast_quic::{Arrival, ConnectionEvent, Endpoint};
+use tidecast_sender::{Host, Server, ServerConfig};
+use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
+use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::message::{Message, Notice, Request, ToEdge};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::token::Claims;
+
+use crate::test_shard::TestShard;
+use crate::{address, moment, provider, room_for, title_name};
+
+struct Trusting;
+
+impl Host for Trusting {
+    fn verify(&self, token: &str, _: &Catalogue) -> Option<Claims> {
+        token.parse().ok().map(Claims::unlimited)
+    }
+
+    fn wall_clock(&self) -> u64 {
+        0
+    }
+}
+
+#[test]
+fn a_flood_is_refused_before_a_hello_and_during_the_wait_for_a_release() {
+    let (folder, at) = (tempfile::tempdir().unwrap(), address(1));
+    let edges = vec![EdgeSpec {
+        console_address: at,
+        peer_address: address(2),
+        metrics_listen: None,
+        ipv6_address: None,
+    }];
+    let spec = FleetSpec { edges, network: Default::default(), provider: provider(1) };
+    let fleet = FleetDir::create(folder.path().join("fleet"), &spec).unwrap();
+    let config = EdgeConfig::load(fleet.edge_config_path(EdgeId(0))).unwrap();
+    for (says_hello, messages) in [(false, 100), (false, 60_000), (true, 100), (true, 60_000)] {
+        let mut shard = TestShard::new(room_for(10));
+        shard.title().release_at = Some(1000);
+        // The allowance fills from the start of the clock.
+        shard.run_until(30_000);
+        let (mut edge, tls) = (shard.edge, config.console_tls().unwrap());
+        let mut server = Server::new(
+            edge.shared.clone(),
+            ServerConfig { tls, shard: 0, shards: 1, seed: [1; 32] },
+        );
+        let mut console =
+            Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
+        let mut connection = console.connect(edge.now, at).unwrap();
+        if says_hello {
+            connection.send(&ToEdge::Own(Request::Hello {
+                token: "den".into(),
+                name: title_name(0),
+                receipt: None,
+            }));
+        }
+        // A hello is all that may come first, so without one these are of an unknown kind.
+        for _ in 0..messages {
+            match says_hello {
+                true => connection.send(&ToEdge::Own(Request::Allow(1))),
+                false => connection.send_encoded(false, |out| out.extend([1, 0x3f])),
+            };
+        }
+        let (mut buffer, mut is_refused) = (Vec::new(), false);
+        for _ in 0..100 {
+            edge.tick();
+            while let Some(sent) = console.transmit(edge.now, &mut connection, &mut buffer) {
+                for datagram in buffer.chunks(sent.segment_size) {
+                    server.handle_datagram(edge.now, at, datagram, &mut Trusting);
+                }
+            }
+            server.handle_timeout(
+                moment(edge.now, &edge.catalogue),
+                &mut edge.store,
+                &mut Trusting,
+            );
+            while let Some(sent) = server.poll_transmit(edge.now, &mut buffer) {
+                for datagram in buffer.chunks(sent.segment_size) {
+                    if let Arrival::ForConnection(_, event) = console.handle(edge.now, at, datagram)
+                    {
+                        console.deliver(&mut connection, event);
+                    }
+                }
+            }
+            while let Some(ConnectionEvent::Connected | ConnectionEvent::Readable) =
+                connection.poll()
+            {
+                let mut hear = |it: Message<'_, Notice>| {
+                    is_refused |= matches!(
+                        it,
+                        Message::Own(Notice::Refused { reason: Refusal::Misbehaved, .. })
+                    )
+                };
+                connection.receive(&mut hear).unwrap();
+            }
+        }
+        assert_eq!(is_refused, messages > 100, "{says_hello}, {messages}");
+    }
+}
