@@ -17,3 +17,9 @@
 A later tester found that the owner could not delete root's empty files there. Root now gives them to the old file's owner as it makes them, still private. A user who is not root can't do that, and the error then names the file that is in the way.
 
 **Test.** `the_files_of_roots_wait_belong_to_the_old_ones_owner_who_may_have_to_delete_them`, which fails without the fix.
+
+## A wait whose lock can be seen
+
+The same tester read that a second user also took over a running wait whose files everyone could read. A user who may not write a file now looks for its lock by reading, and is told that it is in use.
+
+**Test.** `another_users_wait_is_left_alone_if_its_lock_can_be_seen`, which fails without the fix. It was not run through `get`.

@@ -36,13 +36,18 @@ impl WorkFile {
         options.read(true).write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
         // In a sticky folder, even root may not ask to create a file that another user owns.
         let file = options.open(&path).or_else(|_| options.create(true).mode(mode).open(&path));
+        let in_use =
+            || io::Error::new(ErrorKind::ResourceBusy, "another download is writing to it");
+        // Another user's lock can be seen by anyone who may read the file.
+        let is_locked = |it: File| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock));
+        if file.is_err() && File::open(&path).is_ok_and(is_locked) {
+            return Err(in_use());
+        }
         let file = file.map_err(naming("can't write", &path))?;
         match file.try_lock() {
             Ok(()) => Ok(Self { path, file: file.into() }),
             Err(TryLockError::Error(error)) => Err(naming("can't lock", &path)(error)),
-            Err(TryLockError::WouldBlock) => {
-                Err(io::Error::new(ErrorKind::ResourceBusy, "another download is writing to it"))
-            }
+            Err(TryLockError::WouldBlock) => Err(in_use()),
         }
     }
 

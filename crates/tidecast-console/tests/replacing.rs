@@ -38,7 +38,7 @@ fn replace_as((user, group): (u32, u32), path: &Path) -> Result<(), String> {
         set_thread_groups(&[Gid::from_raw(group)]).unwrap();
         set_thread_res_gid(gid, gid, gid).and(set_thread_res_uid(uid, uid, uid)).unwrap();
         let layout = Layout::new(lone_block_hash(b"new"), 3, 14).unwrap();
-        let mut sink = FileSink::new(path).unwrap();
+        let mut sink = FileSink::new(path).map_err(|error| error.to_string())?;
         sink.open(&layout).map_err(|error| error.to_string())?;
         let _rows = sink.scratch(&layout).unwrap();
         let meanwhile =
@@ -219,5 +219,14 @@ fn the_files_of_roots_wait_belong_to_the_old_ones_owner_who_may_have_to_delete_t
         for left in ["partial", "resume"] {
             assert_eq!(permissions(&path.with_extension(left)), ((PLAYER.0, 0), 0o600, None));
         }
+    });
+}
+
+#[test]
+fn another_users_wait_is_left_alone_if_its_lock_can_be_seen() {
+    with_old_file(PLAYER, 0o644, |path| {
+        let waiting = fs::File::create(path.with_extension("partial")).unwrap();
+        waiting.set_permissions(Permissions::from_mode(0o644)).and(waiting.lock()).unwrap();
+        assert!(replace_as(PLAYER, path).unwrap_err().contains("another download"));
     });
 }
