@@ -35,3 +35,8 @@ A renewal that has no list and another scope is used only once the old token exp
 
 **Tests.** `no_token_is_lost_to_those_for_other_titles_whichever_have_been_used` and `a_renewal_that_lists_no_titles_takes_over_when_a_token_that_did_expires`.
 An earlier test had asserted that only eight tokens for other titles are kept. `few_renewals_are_kept_and_only_so_many_tokens_in_all` has the new bounds.
+
+## What the tester of that rule found
+
+- **A revoked identity's token hid a good one.** This came with the rule. A title's own token went before a newer one with no list, and its revocation was final. It now is only if no newer token may allow the title. The test is `a_revocation_is_final_only_once_no_newer_token_may_allow_the_title`.
+- **A damaged token for eight titles pushed out one of theirs.** Until an edge has accepted it, a token now pushes out only those of its very scope. The test is `a_wider_token_replaces_none_before_an_edge_has_accepted_it`.

@@ -25,3 +25,10 @@ These are single runs through nginx, with slices of 1 MiB. The line in the last 
 **Cost.** A cache takes more by unicast, as the table shows. Channels keep about half of the line once they have begun. On a line that is too slow, a slice's body can be silent for over 10 s after its head.
 
 **Tests.** `many_slices_at_once_all_end_before_channels_would_bring_them` and `a_slice_whose_first_block_is_late_is_not_refused`.
+
+## Slices starved a longer range
+
+Found by the tester of that fix. Beside eight clients of a cache on 10 Mbit/s, an urgent range of 4 MiB got 255 KiB in a minute. The shortest want went first, and there was now always a shorter one.
+
+Only wants of about one block still go first. Urgent ranges come next, and the rest take turns of 2 MiB in order of arrival. The cost is that a long urgent range holds slices up.
+`a_long_want_is_not_overtaken_by_later_slices_and_an_urgent_one_by_none` covers the order.

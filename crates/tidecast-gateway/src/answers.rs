@@ -228,6 +228,13 @@ mod tests {
     }
 
     #[test]
+    fn one_titles_expired_token_takes_back_no_other_titles_answer() {
+        let (mut answers, name, layout) = answered();
+        answers.doubt(at(3), &"other".parse().unwrap(), &Problem::Refused(Refusal::TokenExpired));
+        assert_eq!(answers.standing(at(4), &name), Fresh(Ok(layout)));
+    }
+
+    #[test]
     fn a_revocation_that_one_name_meets_holds_for_all_and_no_older_word_undoes_it() {
         let (mut answers, name, layout) = answered();
         answers.answer(

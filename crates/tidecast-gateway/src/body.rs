@@ -114,6 +114,8 @@ pub(crate) struct Writer {
     rest: VecDeque<Range<u64>>,
     /// Whether its bytes are fetched in order even while the object is fetched whole.
     is_hurried: bool,
+    /// Unless it was hurried from the start: when it last queued for unicast, and what it has sent since.
+    turn: Option<(Instant, u64)>,
     /// Whether its client is expected to ask for all that follows it.
     is_scan: bool,
     began: Instant,
@@ -172,6 +174,7 @@ impl Writer {
             pace,
             rest,
             is_hurried,
+            turn: (!is_hurried).then_some((asked, 0)),
             is_scan,
             began: now,
             wanted_from,
@@ -318,7 +321,8 @@ impl Writer {
         let mut wants = first_bytes(&self.rest, window);
         // The shortest want goes first, so no response is silent while others' windows are fetched.
         wants.extend((is_dry && (window == 0 || ahead == 0)).then(|| first.start..first.start + 1));
-        self.lease.set_wants(wants, cap_bps.filter(|_| !is_timed && self.lease.is_whole()));
+        let queued = self.turn.map(|(since, _)| since.into_std());
+        self.lease.set_wants(wants, queued, cap_bps.filter(|_| !is_timed && self.lease.is_whole()));
         match window {
             0 => RESERVE,
             // Sent at once, a trial's bytes show a limit that is near the line's rate too.
@@ -399,6 +403,11 @@ impl Writer {
 
     fn send(&mut self, room: OwnedPermit<Bytes>, bytes: Bytes) {
         self.pace.note_sent(bytes.len() as u64);
+        // A long range queues again after each slice's worth, so it starves no slice.
+        self.turn = self.turn.map(|(since, sent)| match sent + bytes.len() as u64 {
+            sent if sent < SLICE_BYTES.1 => (since, sent),
+            _ => (Instant::now(), 0),
+        });
         room.send(Bytes::from_owner(Unwritten { bytes, _open: self.unwritten.subscribe() }));
         self.last_sent = Instant::now();
     }

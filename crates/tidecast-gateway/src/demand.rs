@@ -27,6 +27,8 @@ const MAX_RUNS: usize = 64;
 const LINGER: Duration = Duration::from_secs(3);
 /// Bytes that clients were told to come back for, and that are fetched meanwhile.
 const MAX_PROMISED: usize = 16;
+/// A want this short is for about one block.
+const BRIEF: u64 = 256 << 10;
 /// Clients whose limits are remembered. Any more are served as if they had none.
 const MAX_CLIENTS: usize = 64;
 
@@ -52,6 +54,8 @@ pub(crate) struct Demand {
 pub(crate) struct Need {
     /// The bytes that it wants by unicast.
     pub wants: Vec<Range<u64>>,
+    /// Since when those have been queueing behind others', unless they are urgent.
+    pub queued: Option<Instant>,
     /// The bytes that its client is waiting for, or will ask for next. A slow client waits for none.
     pub awaited: u64,
     /// Whether it has yet to get its first byte.
@@ -131,11 +135,13 @@ impl Demand {
         self.needs.values().any(|need| need.is_beginning)
     }
 
-    /// Shortest first, so that a long range does not starve a response that needs one block.
+    /// Brief ones first, so that no response is silent for long, and then the rest in their turn.
     pub fn wants(&self) -> Vec<Range<u64>> {
-        let mut ranges: Vec<_> = self.needs.values().flat_map(|need| need.wants.clone()).collect();
+        let mut needs = Vec::from_iter(self.needs.values());
+        needs.sort_by_key(|need| need.queued);
+        let mut ranges: Vec<_> = needs.iter().flat_map(|need| need.wants.clone()).collect();
         ranges.extend(self.promised.iter().map(|offset| *offset..offset + 1));
-        ranges.sort_by_key(|range| range.end - range.start);
+        ranges.sort_by_key(|range| BRIEF.min(range.end - range.start));
         ranges
     }
 
@@ -193,6 +199,20 @@ mod tests {
     use super::*;
 
     const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn a_long_want_is_not_overtaken_by_later_slices_and_an_urgent_one_by_none() {
+        let (mut demand, now) = (Demand::new(100 * MIB), Instant::now());
+        let wants = [(1, Some(3)), (9 * MIB, None), (8 * MIB, Some(1)), (MIB, Some(2))];
+        for (bytes, second) in wants.into_iter().rev() {
+            let (id, queued) = (demand.join(), second.map(|it| now + Duration::from_secs(it)));
+            demand.change(id, |need| {
+                need.wants.push(0..bytes);
+                need.queued = queued;
+            });
+        }
+        assert_eq!(demand.wants(), wants.map(|(bytes, _)| 0..bytes));
+    }
 
     #[test]
     fn an_object_is_fetched_whole_once_half_of_what_it_lacks_is_asked_for() {

@@ -239,9 +239,9 @@ impl Lease {
         self.change(|need| need.awaited = awaited);
     }
 
-    /// Replaces the ranges that this response wants by unicast, and its client's limit.
-    pub fn set_wants(&self, wants: Vec<Range<u64>>, cap_bps: Option<u64>) {
-        self.change(|need| (need.wants, need.cap_bps) = (wants, cap_bps));
+    /// Replaces the ranges that this response wants by unicast, their turn, and its client's limit.
+    pub fn set_wants(&self, wants: Vec<Range<u64>>, queued: Option<Instant>, cap_bps: Option<u64>) {
+        self.change(|need| (need.wants, need.queued, need.cap_bps) = (wants, queued, cap_bps));
     }
 
     pub fn set_beginning(&self, is_beginning: bool) {

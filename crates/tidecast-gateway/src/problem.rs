@@ -66,8 +66,8 @@ impl Problem {
         match event {
             Event::Refused { reason, retry_after } => {
                 let problem = Self::Refused(reason.unwrap_or(Refusal::Overloaded));
-                let has_another_token =
-                    problem.is_about_the_token() && *retry_after == Some(Duration::ZERO);
+                let is_tokens = problem.is_about_the_token() || problem.is_about_the_console();
+                let has_another_token = is_tokens && *retry_after == Some(Duration::ZERO);
                 (!has_another_token).then_some(problem)
             }
             // These are the gateway's own doing, and pass.
@@ -114,19 +114,9 @@ impl Problem {
         self.retry_after().is_some() && !self.is_verdict()
     }
 
-    /// Whether it holds for one name only, and need not for another name of the same bytes.
-    fn is_about_the_name(&self) -> bool {
-        use Refusal::{NotEntitled, NotReleased, Replaced, UnknownTitle, Withdrawn};
-        matches!(
-            self,
-            Self::Refused(NotEntitled | NotReleased | Replaced | UnknownTitle | Withdrawn)
-        )
-    }
-
-    /// Whether it may hold for every name.
+    /// Whether it may hold for every name. A token's other faults need not, as each title may have its own.
     pub fn is_about_the_console(&self) -> bool {
-        use Refusal::{BadToken, Revoked, TokenExpired, TokenNotYetValid};
-        matches!(self, Self::Refused(BadToken | Revoked | TokenExpired | TokenNotYetValid))
+        *self == Self::Refused(Refusal::Revoked)
     }
 
     /// Whether another token, or time, may mend it.
@@ -136,9 +126,12 @@ impl Problem {
 
     /// Whether it is the fleet's word on the title or the console, and not on one edge's state.
     pub fn is_verdict(&self) -> bool {
-        self.is_about_the_name()
-            || self.is_about_the_console()
-            || *self == Self::Refused(Refusal::Lost)
+        use Refusal::{Lost, NotReleased, Replaced, Revoked, UnknownTitle, Withdrawn};
+        self.is_about_the_token()
+            || matches!(
+                self,
+                Self::Refused(Lost | NotReleased | Replaced | Revoked | UnknownTitle | Withdrawn)
+            )
     }
 
     /// Whether edges have been dialled, and none has made a sound.

@@ -20,7 +20,7 @@ use crate::token_scope::Scope;
 
 /// How long a download whose token was refused waits for another, without dialling any edge.
 pub const RENEWAL_WAIT: Duration = Duration::from_secs(30);
-/// How many tokens that renew each other are kept, and how many tokens or titles in all.
+/// How many tokens of one scope are kept, and how many tokens or titles in all.
 const KEPT: usize = 8;
 const KEPT_IN_ALL: usize = 1024;
 /// An edge refuses a console that renews more often.
@@ -101,11 +101,11 @@ impl Tokens {
         let number = all.last().map_or(0, |newest| newest.number + 1);
         let same = all.extract_if(.., |held| *held.text == *text).next();
         let scope = Arc::new(Scope::of(text));
-        let renewed = Vec::from_iter((0..all.len()).filter(|at| scope.renews(&all[*at].scope)));
+        let alike = Vec::from_iter((0..all.len()).filter(|at| all[*at].scope == scope));
         // A login service's error text is no JWT, and must not push out a token that is only untried.
         let worth = |it: &Held| (it.expires.is_some(), !it.is_doubted, it.is_jwt());
-        match renewed.iter().min_by_key(|at| worth(&all[**at])) {
-            Some(least) if renewed.len() >= KEPT => drop(all.remove(*least)),
+        match alike.iter().min_by_key(|at| worth(&all[**at])) {
+            Some(least) if alike.len() >= KEPT => drop(all.remove(*least)),
             _ if all.len() >= KEPT_IN_ALL => drop(all.remove(0)),
             _ => {}
         }
@@ -291,7 +291,12 @@ impl Token {
     /// will not mend.
     pub fn refused(&mut self, now: Time, reason: Refusal, has_begun: bool) -> Option<Duration> {
         let is_early = reason == Refusal::TokenNotYetValid;
-        let shown = self.shown.clone().filter(|_| reason.needs_another_token() || is_early)?;
+        // A newer token may be for another identity than the revoked one.
+        let is_outdated = |shown: &Held| reason == Refusal::Revoked && self.has_newer(now, shown);
+        let shown = self
+            .shown
+            .clone()
+            .filter(|it| reason.needs_another_token() || is_early || is_outdated(it))?;
         if self.is_renewed {
             return Some(Duration::ZERO);
         }
@@ -339,26 +344,33 @@ impl Token {
         self.accepted.clone().into_iter().chain(self.tokens.held().clone())
     }
 
+    fn has_newer(&self, now: Time, than: &Held) -> bool {
+        let is_usable = |it: &Held| !it.is_doubted && !self.is_out(now, it) && self.may_allow(it);
+        self.tokens.held().iter().any(|it| it.number > than.number && is_usable(it))
+    }
+
+    fn is_out(&self, now: Time, held: &Held) -> bool {
+        self.refused.iter().any(|(it, again)| *it == held.number && again.is_none_or(|at| now < at))
+    }
+
+    fn may_allow(&self, held: &Held) -> bool {
+        self.title.as_ref().is_none_or(|title| held.scope.may_allow(title))
+    }
+
     fn best(&self, now: Time) -> Option<Held> {
-        let is_out = |held: &Held| {
-            self.refused
-                .iter()
-                .any(|(it, again)| *it == held.number && again.is_none_or(|at| now < at))
-        };
         let all = self.tokens.held();
         let is_newest = |held: &Held| all.last().is_some_and(|it| it.number == held.number);
-        let may_allow = |held: &Held| self.title.as_ref().is_none_or(|it| held.scope.may_allow(it));
-        let possible = all.iter().filter(|held| is_newest(held) || may_allow(held));
+        let possible = all.iter().filter(|held| is_newest(held) || self.may_allow(held));
         // Each vain trial costs a handshake, so its title's own tokens go first. So does the newest
         // until an edge has refused it any title, so that the application hears of a wrong one.
         let is_likely = |held: &Held| {
             let is_own = match held.scope.lists_titles() {
-                true => may_allow(held),
+                true => self.may_allow(held),
                 false => self.scope.as_ref().is_none_or(|own| *own == held.scope),
             };
             is_newest(held) && !held.is_limited || is_own && held.expires.is_none_or(|at| now < at)
         };
-        let usable = self.accepted.iter().chain(possible).filter(|held| !is_out(held));
+        let usable = self.accepted.iter().chain(possible).filter(|held| !self.is_out(now, held));
         usable.max_by_key(|held| (!held.is_doubted, is_likely(held), held.number)).cloned()
     }
 

@@ -226,6 +226,25 @@ fn another_titles_token_costs_one_vain_trial_and_not_one_for_each_download() {
 }
 
 #[test]
+fn a_revocation_is_final_only_once_no_newer_token_may_allow_the_title() {
+    let (tokens, first) = with_game_served();
+    tokens.renew(&jwt("{}"));
+    give(&tokens, &["other"]);
+    let mut download = download_of("game", &tokens, 0);
+    refuse(&mut download, NotEntitled);
+    assert_eq!(refuse(&mut download, Refusal::Revoked), (first, AT_ONCE));
+    assert_eq!(refuse(&mut download, Refusal::Revoked), (jwt("{}"), None));
+}
+
+#[test]
+fn a_wider_token_replaces_none_before_an_edge_has_accepted_it() {
+    let (tokens, titles) = (Tokens::default(), ["a", "b", "c", "d", "e", "f", "g", "h"]);
+    let own = titles.map(|title| give(&tokens, &[title]));
+    give(&tokens, &titles);
+    assert_eq!(trials(&tokens, ("a", 0), &own[0]), Some(2));
+}
+
+#[test]
 fn a_token_that_names_no_key_issuer_or_title_is_still_lost_to_those_of_another_key() {
     let nameless = |serial| jwt(&format!(r#"{{"jti":{serial}}}"#));
     let tokens = Tokens::new(&nameless(0));
