@@ -53,6 +53,9 @@ pub(super) struct Authenticator {
 struct Delay {
     previous: Option<f64>,
     run: Option<Run>,
+    /// Whether this run closely followed the last. In a gap, a queue may have emptied unseen.
+    is_fresh: bool,
+    last_arrival: Time,
 }
 
 struct Run {
@@ -103,7 +106,7 @@ impl Authenticator {
                 Some(true) => {
                     let delay = self.delay.note(packet, packet_time).min(by.lateness());
                     // With little to look back on, it looks ahead. False packets there can cost only one run.
-                    let ahead = if self.delay.previous.is_none() { RUN_PACKETS } else { 0 };
+                    let ahead = if self.delay.is_fresh { 0 } else { RUN_PACKETS };
                     let next = self.waiting.iter().skip(1).take(ahead);
                     let delay = next.fold(delay, |least, (it, _)| least.min(it.lateness()));
                     if packet.beat_its_key(delay) { Verdict::True } else { Verdict::TooLate }
@@ -145,8 +148,10 @@ impl Delay {
             run.packets >= RUN_PACKETS && (packet.arrived - run.began).as_secs_f64() >= lasts
         };
         if let Some(run) = self.run.take_if(is_over) {
-            self.previous = Some(run.least);
+            (self.previous, self.is_fresh) = (Some(run.least), true);
         }
+        let gap = packet.arrived - std::mem::replace(&mut self.last_arrival, packet.arrived);
+        self.is_fresh &= gap.as_secs_f64() < RUN_PACKETS as f64 * lasts;
         let run =
             self.run.get_or_insert(Run { began: packet.arrived, packets: 0, least: f64::MAX });
         (run.packets, run.least) = (run.packets + 1, run.least.min(packet.lateness()));
@@ -162,6 +167,16 @@ mod tests {
         let (arrived, interval) = (Time(Duration::from_millis(due + delay)), due / 50);
         let due = Duration::from_millis(due);
         Packet { arrived, layer: 0, number: 0, interval, due, tag: Tag::default() }
+    }
+
+    #[test]
+    fn a_forgery_that_is_first_after_a_gap_is_judged_by_the_packets_that_follow() {
+        let mut path = Delay::default();
+        let mut looks_ahead = |dues: std::ops::Range<u64>| {
+            dues.step_by(10).for_each(|due| _ = path.note(&packet(due, 120), 0.01));
+            !path.is_fresh
+        };
+        assert_eq!([0..500, 3000..3020, 3020..3200].map(&mut looks_ahead), [false, true, false]);
     }
 
     #[test]
