@@ -16,12 +16,14 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use crate::stall::STALL;
-use crate::tuning::{CLOCK_DRIFT, DOUBT, HEAVY_LOSS, SAMPLE};
+use crate::tuning::{CLOCK_DRIFT, DOUBT, HEAVY_LOSS, LONG_QUEUE, SAMPLE};
 
 /// The path is judged at intervals of at least this long, in which a sample's packets were due.
 const INTERVAL: Duration = Duration::from_millis(400);
 /// Seconds of delay that are a queue. Within these bounds, that is the time for a sample's packets.
 const QUEUE: RangeInclusive<f64> = 0.015..=0.03;
+/// Under this share gets through a link that has collapsed.
+const TRICKLE: f64 = 0.1;
 
 /// Rates are in packets a second.
 #[derive(Default)]
@@ -33,12 +35,15 @@ pub(crate) struct Breaker {
     /// The share that is lost with no queue, which is no sign of overload.
     own_loss: f64,
     /// It trips at 1. That takes three severe intervals, since an outage makes two, or else
-    /// [`STALL`] of milder ones, which outlasts a console's own overshoot and its slow leave.
+    /// [`STALL`] of milder ones, which outlasts a console's own overshoot and its slow leave. A
+    /// trickle behind a queue is no outage, so that takes only two.
     heat: f64,
     /// Whether the edge says that a link is jammed.
     is_link_jammed: bool,
     /// How much longer the trip is put down to a link, as the edge has confirmed it.
     blame: Duration,
+    /// Whether the latest packet met a long queue.
+    has_long_queue: bool,
     /// How much longer it rests, once it is no longer open.
     rest: Duration,
     /// Since when the edge has owed an acknowledgement.
@@ -70,6 +75,7 @@ struct Interval {
 impl Breaker {
     /// Counts a channel packet that came so many seconds after it was due.
     pub fn note_packet(&mut self, lateness: f64) {
+        self.has_long_queue = self.base.is_some_and(|it| lateness - it > LONG_QUEUE.as_secs_f64());
         let Interval { came, least_lateness: least, .. } = &mut self.interval;
         (*came, *least) = (*came + 1.0, Some(least.map_or(lateness, |it| it.min(lateness))));
     }
@@ -94,6 +100,11 @@ impl Breaker {
 
     pub fn is_open(&self) -> bool {
         matches!(self.state, State::Open { .. })
+    }
+
+    /// Whether the channel's last packets showed a queue that overflows.
+    pub fn is_path_full(&self) -> bool {
+        (self.is_open() || self.heat > 0.0) && self.has_long_queue
     }
 
     pub fn is_resting(&self) -> bool {
@@ -142,14 +153,16 @@ impl Breaker {
         let has_queue = self.has_queue(interval);
         let loss = if self.state == State::Closed { HEAVY_LOSS } else { HEAVY_LOSS / 2.0 };
         // With no queue it may be a policer, but chance on a lossy line must not pass for one. With
-        // no packet at all it is an outage.
+        // no packet at all it is an outage, unless the last ones showed an overload.
         let is_overloaded = (has_queue && came < (1.0 - loss) * (1.0 - self.own_loss) * due)
-            || (came > 0.0 && came + f64::from(SAMPLE.1) < HEAVY_LOSS * due);
+            || ((came > 0.0 || self.is_path_full())
+                && came + f64::from(SAMPLE.1) < HEAVY_LOSS * due);
         let warmth = length.div_duration_f64(STALL).min(1.0);
         if self.state == State::Closed && !has_queue && !is_overloaded && came > 0.0 {
             self.own_loss += warmth * ((1.0 - came / due.max(came)) - self.own_loss);
         }
         self.heat += match is_overloaded {
+            true if has_queue && came + 2.0 < TRICKLE * due => 1.0 / 1.7,
             true if came < HEAVY_LOSS * due => 1.0 / 2.9,
             true => warmth,
             false if came == 0.0 && due > 0.0 => 0.0,
@@ -269,6 +282,14 @@ mod tests {
             play(&mut breaker, tenths, 0.2, |rate| rate / 2.0);
             assert!(breaker.is_open());
         }
+    }
+
+    #[test]
+    fn a_collapse_that_soon_lets_none_of_its_packets_through_trips_it() {
+        let mut breaker = calm();
+        play(&mut breaker, 3, 0.5, |_| 10.0);
+        play(&mut breaker, 10, 0.0, |_| 0.0);
+        assert!(breaker.is_open() && breaker.is_path_full());
     }
 
     #[test]

@@ -429,6 +429,10 @@ impl DownloadState {
         self.transfer.iter_mut().for_each(|transfer| transfer.breaker.unanswered_since = since);
     }
 
+    pub(crate) fn is_path_full(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.breaker.is_path_full())
+    }
+
     pub(crate) fn is_breaker_open(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.breaker.is_open())
     }
@@ -464,8 +468,8 @@ impl DownloadState {
         let last_block = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
         // The slow probes that follow a rest take most of the time that a silence may last.
         let is_news = rest.is_some() || now - last_block >= 2 * WORTH_TELLING;
-        if is_news && !self.is_told_to_wait(now) {
-            let (reason, rest) = (Some(Refusal::Overloaded), rest.unwrap_or_default());
+        let (reason, rest) = (Some(Refusal::Overloaded), rest.unwrap_or_default());
+        if is_news && now + rest >= self.stall.waiting_since && !self.is_told_to_wait(now) {
             self.outbox.event(Event::Refused { reason, retry_after: Some(rest) });
             self.stall.wait(now, rest);
         }

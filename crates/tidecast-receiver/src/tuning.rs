@@ -18,6 +18,8 @@ pub const PACKETS: u32 = 300;
 pub const TRAIN: Duration = Duration::from_micros(400);
 /// A delay of this long, and of this many packets' time, is a queue and not jitter.
 pub const QUEUE: (f64, f64) = (0.007, 2.5);
+/// A queue this long is no burst's, and no slow line's single packet.
+pub const LONG_QUEUE: Duration = millis(100);
 /// Two quartz clocks drift apart by less than this, so the path's least delay may rise as fast.
 pub const CLOCK_DRIFT: f64 = 2e-4;
 /// Samples are kept for this long, which outlasts the 10 s between two of BBR's pauses.

@@ -4,7 +4,9 @@ use tidecast_sim::{Breach, Trial};
 
 #[test]
 fn a_crowd_is_kept_told_on_a_collapsed_link_where_it_once_was_not() {
-    assert_eq!(Trial::Collapse.run(29, false).err(), None);
+    for seed in [29, 9000023, 9000094, 9000104, 9000111, 9000121] {
+        assert_eq!(Trial::Collapse.run(seed, false).err(), None, "{seed}");
+    }
 }
 
 #[test]
@@ -29,12 +31,6 @@ fn a_line_can_still_stay_slow_after_trouble() {
     assert_still_fails(Trial::Recovery, &[2024, 2128], |it| {
         matches!(it, Breach::NoRecovery { .. })
     });
-}
-
-#[test]
-fn a_link_that_collapses_can_still_break_promise_3_at_60_kbits_or_more() {
-    let seeds = [9000094, 9000104, 9000111];
-    assert_still_fails(Trial::Collapse, &seeds, |it| matches!(it, Breach::Silence { .. }));
 }
 
 #[test]

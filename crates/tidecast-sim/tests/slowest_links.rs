@@ -25,6 +25,34 @@ fn longest_silence(scenario: Scenario) -> Duration {
     run(&Scenario { mode, symmetric: true, ..scenario }, false).unwrap().longest_silence
 }
 
+/// Each seed's longest silence of five consoles on unicast, which are too few to show a jam.
+fn silences_of_a_few(left_bps: f64) -> [Duration; 5] {
+    [0, 1, 2, 3, 4].map(|seed| {
+        let mode = Mode::Measured { until: Duration::from_secs(210) };
+        let mut scenario =
+            Scenario { seed, length: 40 << 20, mode, symmetric: true, ..Scenario::steady(3, 5) };
+        scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
+        let factor = left_bps / scenario.provider.backbone_bps as f64;
+        let [at, lasts] = [6, 300].map(Duration::from_secs);
+        let trouble = Trouble::Backbone(Change::Rate { factor });
+        scenario.faults.push(Fault { at, lasts, trouble });
+        run(&scenario, false).unwrap().longest_silence
+    })
+}
+
+#[test]
+fn a_few_consoles_are_answered_through_their_own_flood_of_unicast() {
+    let silences = silences_of_a_few(200e3);
+    assert!(silences.iter().all(|it| *it < Duration::from_secs(10)), "{silences:?}");
+}
+
+/// A known issue: their data keeps 3 s of queue full, and drops nearly all the answers.
+#[test]
+fn a_link_that_collapses_can_still_break_promise_3_at_60_kbits_or_more() {
+    let silences = silences_of_a_few(60e3);
+    assert!(silences.iter().any(|it| *it > Duration::from_secs(10)), "{silences:?}");
+}
+
 /// A known issue: the crowd's own probes and complaints leave no room for the refusals.
 #[test]
 fn a_link_with_under_1_kbit_for_each_console_still_breaks_promise_3() {

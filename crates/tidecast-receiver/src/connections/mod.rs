@@ -23,7 +23,7 @@ use crate::download::DownloadState;
 use crate::event::{Event, Wait};
 use crate::outbox::{Command, Failure};
 use crate::stall::{HOPELESS, LONGEST_SILENCE, PATIENCE, SHORT_PATIENCE, STALL};
-use crate::tuning::DOUBT;
+use crate::tuning::{DOUBT, LONG_QUEUE};
 
 /// How long one handshake may take before it is abandoned.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
@@ -77,12 +77,21 @@ struct Attempt {
 struct Current {
     connection: Connection,
     heard: Time,
+    least_round_trip: Duration,
     /// Whether the tunnel that carried it has ended, and nothing has been acknowledged since.
     has_lost_tunnel: bool,
     /// Frames that had been sent at the last transmit, of those that must be acknowledged.
     requests: u64,
     /// Packets of data in a row, when the last came, and how many there were at the last prompt answer.
     run: (u32, Time, u32),
+}
+
+impl Current {
+    /// Whether its edge is still heard, through a long queue. The smoothed round trip shows only a part of a new one.
+    fn is_queued(&self, now: Time) -> bool {
+        now - self.heard < PATIENCE
+            && self.connection.round_trip() > self.least_round_trip + 2 * LONG_QUEUE
+    }
 }
 
 impl Connections {
@@ -129,6 +138,8 @@ impl Connections {
             self.current.as_mut().filter(|current| current.connection.handle() == handle)
         {
             current.heard = arrived;
+            current.least_round_trip =
+                current.least_round_trip.min(current.connection.round_trip());
             // Smaller ones may be QUIC's repeats, which a congested edge sends to every console.
             if datagram.len() >= DATA_BYTES {
                 self.retries.on_data(arrived);
@@ -277,6 +288,8 @@ impl Connections {
         };
         download.note_wait(now, wait);
         self.dialer.persists = !self.is_served && self.retries.doubts_line(now);
+        self.dialer.is_path_full =
+            download.is_path_full() || self.current.as_ref().is_some_and(|it| it.is_queued(now));
         self.dialer.silence = now - download.last_news();
         while now >= self.uplink_free {
             let pace = match self.retries.has_reserve(now) {
@@ -435,6 +448,7 @@ impl Connections {
                     download.connected(now);
                     download.tell_application(Event::Connected(edge));
                     self.current = Some(Current {
+                        least_round_trip: attempt.round_trip(),
                         connection: attempt,
                         heard: now,
                         has_lost_tunnel: false,

@@ -129,6 +129,8 @@ pub const FEW: usize = 8;
 pub const OUTAGE_ONE_IN: usize = 8;
 /// A link is jammed when one in so many of the consoles below it is deaf.
 pub const JAM_ONE_IN: u32 = 3;
+/// This much unacknowledged data is several packets, which QUIC repeats for as long as they are lost.
+pub const BACKLOG_BITS: u64 = 8 * 6000;
 /// How long consoles are told to hold off, and how often. They are told twice, as one may be lost.
 pub const HOLD: Duration = millis(6000);
 pub const REMINDER: Duration = millis(2500);

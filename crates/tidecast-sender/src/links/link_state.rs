@@ -251,8 +251,10 @@ impl LinkState {
         if self.is_jammed() {
             self.slow_start.get_or_insert_default();
         }
-        let (is_jammed, wanted_bps) = (self.is_jammed(), self.own.demand_bps.min(self.unicast_bps));
-        self.slow_start.take_if(|it| it.review(elapsed, is_jammed) >= wanted_bps && !is_jammed);
+        // Consoles that are held off ask for nothing, so their demand is no guide.
+        let is_jammed = self.is_jammed();
+        self.slow_start
+            .take_if(|it| it.review(elapsed, is_jammed) >= self.unicast_bps && !is_jammed);
     }
 
     fn divide(&mut self, now: Time) {

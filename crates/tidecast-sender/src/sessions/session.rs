@@ -29,7 +29,9 @@ use super::silence::{Contact, hold_off};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{BURST, HOLD, JOIN_COST, PATIENCE, RECHECK, SWEEP, UNASKED_KEY_LEAD};
+use crate::base::tuning::{
+    BACKLOG_BITS, BURST, HOLD, JOIN_COST, PATIENCE, RECHECK, SWEEP, UNASKED_KEY_LEAD,
+};
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
 use crate::links::{Asking, Attachment, Branch, Class, Needs, Opening, Reception, Relayed};
@@ -302,6 +304,11 @@ impl Session {
             self.turn.owed_bits = 0;
         }
         has_sent
+    }
+
+    /// Whether much of its data is still unacknowledged, when its connection has acknowledged so much.
+    pub fn has_backlog(&self, acknowledged_bits: u64) -> bool {
+        self.turn.acknowledged_bits + self.turn.owed_bits > acknowledged_bits + BACKLOG_BITS
     }
 
     /// When its own rate allows its next turn of unicast, if it has fetches waiting.

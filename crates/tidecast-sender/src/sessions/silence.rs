@@ -25,6 +25,10 @@ pub(super) struct Contact {
     /// one of its links. Trying harder would then only jam that link further.
     pub is_deaf: bool,
     pub is_link_jammed: bool,
+    /// Until when its data is taken to flood its path. One packet that gets through does not end that.
+    flooded_until: Time,
+    /// Until when it is called, as it has complained meanwhile.
+    owed_until: Time,
     /// Until when it is sent no data for that reason.
     pub jammed_until: Time,
     /// Until when its circuit breaker's last trip is a sign of a jam.
@@ -47,6 +51,8 @@ impl Contact {
             heard: now,
             is_deaf,
             is_link_jammed,
+            flooded_until: Time::default(),
+            owed_until: Time::default(),
             jammed_until,
             tripped_until: Time::default(),
             sent_in_flood,
@@ -62,6 +68,11 @@ impl Contact {
         self.expected = interval.clamp(PROMPT_REPORTS, CALM_REPORTS);
     }
 
+    /// Notes that it is deaf, with much data unacknowledged.
+    pub fn note_flood_of_data(&mut self, now: Time) {
+        self.flooded_until = now + PROMPT_REPORTS;
+    }
+
     pub fn note_trip(&mut self, now: Time) {
         self.tripped_until = now + HOLD;
     }
@@ -69,7 +80,8 @@ impl Contact {
     /// Whether it is a sign that one of its links is jammed. One that holds off answers so seldom
     /// that a lossy line would make it seem deaf, and the jam would never end.
     pub fn shows_jam(&self, now: Time) -> bool {
-        now < self.tripped_until || (self.is_deaf && now >= self.jammed_until)
+        now < self.tripped_until
+            || ((self.is_deaf || now < self.flooded_until) && now >= self.jammed_until)
     }
 
     /// Stops its data, and returns what to tell it.
@@ -147,7 +159,7 @@ impl Silence {
         let silent = contact.is_silent(now);
         let held = now < contact.held_until;
         let is_jammed =
-            contact.is_link_jammed && (contact.is_deaf || silent || now < contact.tripped_until);
+            contact.is_link_jammed && (contact.is_deaf || silent || contact.shows_jam(now));
         let outage = std::mem::take(&mut contact.sent_in_flood)
             || is_jammed
             || (silent && now < self.outage_until)
@@ -169,15 +181,27 @@ impl Silence {
             return Verdict::Hold;
         }
         if silent && !outage && !held {
-            if !std::mem::replace(&mut contact.is_called, true) {
-                self.to_call.push_back(session_id);
-            }
+            self.begin_calls(session_id, contact);
             if now - contact.told >= REMINDER {
                 contact.told = now;
                 return Verdict::Tell(call());
             }
         }
         Verdict::Nothing
+    }
+
+    /// A console has complained. One answer would be lost in a flood of its data, so it gets many.
+    pub fn hear_complaint(&mut self, now: Time, session_id: SessionId, contact: &mut Contact) {
+        if now < contact.flooded_until {
+            contact.owed_until = now + PROMPT_REPORTS / 2;
+            self.begin_calls(session_id, contact);
+        }
+    }
+
+    fn begin_calls(&mut self, session_id: SessionId, contact: &mut Contact) {
+        if !std::mem::replace(&mut contact.is_called, true) {
+            self.to_call.push_back(session_id);
+        }
     }
 
     /// An outage lingers so that stragglers can come back. Those that are heard hold off less long.
@@ -219,11 +243,12 @@ impl Silence {
         session_id: SessionId,
         contact: &mut Contact,
     ) -> Option<Notice> {
-        contact.is_called &=
-            contact.is_silent(now) && now >= self.outage_until.max(contact.held_until);
+        let is_silent = contact.is_silent(now);
+        contact.is_called &= (is_silent || now < contact.owed_until)
+            && now >= self.outage_until.max(contact.held_until);
         contact.is_called.then(|| {
             self.to_call.push_back(session_id);
-            call()
+            if is_silent { call() } else { refusal(Refusal::Busy, PROMPT_REPORTS) }
         })
     }
 

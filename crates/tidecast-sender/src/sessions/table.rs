@@ -247,6 +247,9 @@ impl SessionTable {
                 return;
             }
             (Some(Entry::Admitted(session)), message) => {
+                if let Message::Own(Request::Stalled(_)) = message {
+                    self.silence.hear_complaint(moment.now, session_id, &mut session.contact);
+                }
                 session.standing(context, connections.time_of_day()).and_then(|()| {
                     session
                         .hear(message, context, &mut |reply| connections.tell(session_id, &reply))

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::Availability;
 use tidecast_wire::time::Time;
 
-use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, LONGEST_SILENCE, PATIENCE, ROUND};
+use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, LONGEST_SILENCE, PATIENCE, ROUND, STALL};
 use crate::{Failure, Wait};
 
 /// A console that full edges turn away asks again when the edge tells it to, and no sooner than
@@ -78,6 +78,8 @@ pub(crate) struct Dialer {
     probes_pass: bool,
     /// Whether the line may be what loses the probes, so that a few would not be enough.
     pub persists: bool,
+    /// Whether the way to the fleet is overfull. Another edge would then be no better.
+    pub is_path_full: bool,
     /// How long the application has had neither a block nor a refusal.
     pub silence: Duration,
     rng: SmallRng,
@@ -127,6 +129,7 @@ impl Dialer {
             last_full: None,
             probes_pass,
             persists: false,
+            is_path_full: false,
             silence: Duration::ZERO,
             rng,
         };
@@ -241,6 +244,7 @@ impl Dialer {
         if let Availability::Full(named) = availability {
             // Other edges are asked at once the first time, as one full edge says little of them.
             (self.is_queueing, search.asks_from, search.invited) = (true, now, None);
+            self.was_crowded_out |= self.is_path_full;
             self.last_full = std::mem::replace(&mut self.was_crowded_out, true).then_some(index);
             self.last_full?;
             let named =
@@ -392,8 +396,11 @@ impl Dialer {
         let answered =
             self.usable().filter_map(|(index, edge)| Some((edge.dialled, index, edge.answered?)));
         if let Some((_, index, ready)) = answered.min() {
-            let gap = handshakes.checked_sub(1).map_or(Duration::ZERO, doubled);
-            return Some((index, ready.max(last + gap.min(QUEUE_REST))));
+            let gap = match need {
+                Need::Replacement if self.is_path_full => STALL,
+                _ => handshakes.checked_sub(1).map_or(Duration::ZERO, doubled).min(QUEUE_REST),
+            };
+            return Some((index, ready.max(last + gap)));
         }
         let gap = match (need, handshakes) {
             (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,

@@ -160,6 +160,10 @@ impl SessionTable {
         session.contact.is_deaf = !is_swamped
             && connections.is_deaf(session_id, now)
             && !session.contact.may_be_gone(now);
+        if session.contact.is_deaf && session.has_backlog(connections.acknowledged_bits(session_id))
+        {
+            session.contact.note_flood_of_data(now);
+        }
         let verdict = self.silence.review(now, session_id, &mut session.contact);
         if now < session.contact.jammed_until {
             connections.expect_silence(session_id, session.contact.jammed_until);
