@@ -205,6 +205,9 @@ impl<'a> Driver<'a> {
                     self.client.handle_unicast(datagram.arrived, datagram.from, datagram.bytes);
                 }
             })?;
+            for (server, error) in self.streams.take_failures() {
+                self.client.handle_stream_error(server, &error);
+            }
             self.streams.receive(&mut |stream, bytes| match bytes {
                 Some([]) => self.client.handle_connected(stream),
                 _ => {

@@ -26,7 +26,11 @@ pub(crate) struct Streams {
     /// Wakes the thread that owns this.
     waker: Waker,
     open: BTreeMap<StreamId, Stream>,
+    failures: (Sender<Failure>, Receiver<Failure>),
 }
+
+/// A server, and why its stream failed.
+type Failure = (SocketAddr, io::Error);
 
 struct Stream {
     sent: Sender<Vec<u8>>,
@@ -44,7 +48,11 @@ struct Pump {
 
 impl Streams {
     pub fn new(waker: Waker) -> Self {
-        Self { waker, open: BTreeMap::new() }
+        Self { waker, open: BTreeMap::new(), failures: mpsc::channel() }
+    }
+
+    pub fn take_failures(&mut self) -> impl Iterator<Item = Failure> {
+        self.failures.1.try_iter()
     }
 
     /// Returns the stream if it could not be opened.
@@ -88,9 +96,11 @@ impl Streams {
         let (sent, received, waker) = (mpsc::channel(), mpsc::sync_channel(BATCH.1), Waker::new()?);
         let (own_waker, owners_waker) = (waker.clone(), self.waker.clone());
         let pump = Pump { sent: sent.1, own_waker, received: received.0, owners_waker };
+        let failures = self.failures.0.clone();
         thread::Builder::new().name("tidecast-https".into()).spawn(move || {
             if let Err(error) = pump.run(to, tls) {
                 tracing::debug!(%to, %error, "an HTTPS connection has ended");
+                let _owner_has_gone = failures.send((to, error));
             }
             drop(pump.received);
             pump.owners_waker.wake();

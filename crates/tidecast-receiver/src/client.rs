@@ -141,6 +141,14 @@ impl Client {
         tunnels.receive(now, (stream, bytes), connections, streams);
     }
 
+    /// Takes in why a stream to `server` failed, so that the application can hear of a bad certificate.
+    pub fn handle_stream_error(&mut self, server: SocketAddr, error: &std::io::Error) {
+        let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+        if let Some(rustls::Error::InvalidCertificate(_)) = cause {
+            self.connections.distrust_tunnel(server);
+        }
+    }
+
     /// The next thing to do with a stream.
     pub fn poll_stream(&mut self) -> Option<StreamCommand> {
         self.streams.commands.pop_front()

@@ -81,7 +81,7 @@ pub enum Event {
 #[non_exhaustive]
 pub enum Wait {
     /// The fleet is down, or the way to it is.
-    #[error("no edge answers{}", if *foreign > 0 { ", except some of another fleet or version" } else { "" })]
+    #[error("no edge answers{}", if *foreign > 0 { ", except some of another fleet or version, or with an expired certificate" } else { "" })]
     NoAnswer {
         /// Edges that did answer, with a certificate or a version that the console can't accept.
         foreign: usize,

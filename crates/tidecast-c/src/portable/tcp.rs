@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, Write};
+use std::net::SocketAddr;
 
 use rustls::ClientConnection;
 use tidecast_receiver::{Client, StreamCommand, StreamId};
@@ -17,6 +18,7 @@ pub(super) struct Connections {
 }
 
 struct Connection {
+    server: SocketAddr,
     tls: ClientConnection,
     is_connected: bool,
     /// TLS starts only once there is something to send.
@@ -38,6 +40,7 @@ impl Connections {
                             self.open.insert(
                                 id,
                                 Connection {
+                                    server: to,
                                     tls,
                                     is_connected: false,
                                     has_request: false,
@@ -112,8 +115,9 @@ impl Connections {
         step: impl FnOnce(&mut ClientConnection, &mut Client) -> io::Result<()>,
     ) {
         if let Some(it) = self.open.get_mut(&id).filter(|it| !it.is_closing)
-            && step(&mut it.tls, client).is_err()
+            && let Err(error) = step(&mut it.tls, client)
         {
+            client.handle_stream_error(it.server, &error);
             (it.is_connected, it.is_closing) = (false, true);
             client.handle_stream(now, id, None);
         }

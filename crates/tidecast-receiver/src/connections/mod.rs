@@ -377,9 +377,9 @@ impl Connections {
         if availability != Availability::Open && self.is_moving_to(now, edge) {
             return self.give_up_handshakes(now, edge);
         }
-        if availability != Availability::Open && self.dialer.has_rejected(edge) {
-            return;
-        }
+        // It may be another fleet's, so its word to wait counts only after a handshake.
+        let availability =
+            if self.dialer.has_rejected(edge) { Availability::Open } else { availability };
         let rest = self.dialer.answered(now, edge, availability);
         if let Availability::Full(named) = availability {
             self.turned_away = Some(rest.map(|rest| rest.min(named)));

@@ -57,6 +57,10 @@ impl Connections {
         }
     }
 
+    pub fn distrust_tunnel(&mut self, edge: SocketAddr) {
+        self.dialer.distrust_tunnel(edge);
+    }
+
     /// The tunnel to an edge has ended.
     pub fn lose(&mut self, now: Time, edge: SocketAddr) {
         self.give_up_handshakes(now, edge);

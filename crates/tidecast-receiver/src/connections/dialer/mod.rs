@@ -94,6 +94,7 @@ struct Edge {
     rejected: Option<Time>,
     /// Whether it gets no turn for that. It may be renewed or upgraded, so it misses only one round.
     is_shunned: bool,
+    has_bad_tunnel: bool,
 }
 
 struct Search {
@@ -142,8 +143,15 @@ impl Dialer {
         let known = self.edges.len();
         for &address in addresses {
             if self.edge(address).is_none() && self.edges.len() < MAX_EDGES {
-                let (dialled, answered, rejected, is_shunned) = Default::default();
-                self.edges.push(Edge { address, dialled, answered, rejected, is_shunned });
+                let (dialled, answered, rejected, is_shunned, has_bad_tunnel) = Default::default();
+                self.edges.push(Edge {
+                    address,
+                    dialled,
+                    answered,
+                    rejected,
+                    is_shunned,
+                    has_bad_tunnel,
+                });
             }
         }
         self.edges[known..].shuffle(&mut self.rng);
@@ -153,7 +161,9 @@ impl Dialer {
     pub fn set_need(&mut self, now: Time, need: Option<Need>) {
         for edge in &mut self.edges {
             edge.rejected.take_if(|at| need.is_none() || now - *at >= REJECTION);
-            edge.is_shunned = edge.rejected.is_some_and(|at| now - at < ROUND);
+            edge.has_bad_tunnel &= need.is_some();
+            edge.is_shunned = edge.rejected.is_some()
+                && edge.rejected.max(edge.dialled).is_some_and(|at| now - at < ROUND);
         }
         if self.search.as_ref().map(|search| search.need) == need {
             return;
@@ -190,7 +200,11 @@ impl Dialer {
                 (self.next_probed, search.next_probe) =
                     if self.probes_pass { (index + 1, now + 2 * FIRST_GAP) } else { (index, now) };
             }
-            (search.handshakes, search.last_handshake) = (search.handshakes + 1, now);
+            // Another try at a rejected edge must not put off the others' turns.
+            edge.is_shunned = edge.rejected.is_some();
+            if !edge.is_shunned {
+                (search.handshakes, search.last_handshake) = (search.handshakes + 1, now);
+            }
             (edge.dialled, edge.answered) = (Some(now), None);
             return Some(Call::Handshake(edge.address));
         }
@@ -287,7 +301,7 @@ impl Dialer {
         let is_first =
             |it: &&Search| it.invited.is_some_and(|at| now < at + PATIENCE + 2 * FIRST_GAP);
         let first = self.search.as_ref().filter(is_first).and_then(|it| it.last_open);
-        let edges = self.unrejected();
+        let edges = self.edges.iter().map(|edge| edge.address);
         let edges = edges.filter(|edge| doubts_udp || first.is_none_or(|first| first == *edge));
         if is_due || self.has_failed(now) { edges.collect() } else { Vec::new() }
     }
@@ -324,15 +338,20 @@ impl Dialer {
     ) -> Option<Failure> {
         let index = self.edge(address)?;
         let edge = &mut self.edges[index];
-        (edge.rejected, edge.is_shunned, edge.answered) = (Some(now), true, None);
+        (edge.is_shunned, edge.answered) = (true, None);
         // It has cost the fleet nothing, so the next handshake need not wait.
-        if let Some(search) = &mut self.search {
+        if let (None, Some(search)) = (edge.rejected.replace(now), &mut self.search) {
             search.handshakes = search.handshakes.saturating_sub(1);
         }
-        self.unrejected().next().is_none().then_some(failure)
+        self.edges.iter().all(|edge| edge.rejected.is_some()).then_some(failure)
     }
 
-    /// Whether this may be an edge of another fleet, whose word to wait counts for nothing.
+    /// An edge's certificate was not acceptable over TCP. That fails no download, since it may be a
+    /// captive portal's, but the application is told.
+    pub fn distrust_tunnel(&mut self, address: SocketAddr) {
+        self.edge(address).into_iter().for_each(|index| self.edges[index].has_bad_tunnel = true);
+    }
+
     pub fn has_rejected(&self, address: SocketAddr) -> bool {
         self.edge(address).is_some_and(|index| self.edges[index].rejected.is_some())
     }
@@ -376,7 +395,8 @@ impl Dialer {
         if self.is_queueing && now < search.asks_from + PATIENCE {
             return None;
         }
-        let foreign = self.edges.len() - self.unrejected().count();
+        let foreign =
+            self.edges.iter().filter(|it| it.rejected.is_some() || it.has_bad_tunnel).count();
         Some(if self.edges.is_empty() {
             Wait::NoAddress
         } else if search.any_answered && search.handshakes > 1 && !self.is_queueing {
@@ -413,10 +433,6 @@ impl Dialer {
 
     fn usable(&self) -> impl Iterator<Item = (usize, &Edge)> {
         self.edges.iter().enumerate().filter(|(_, edge)| !edge.is_shunned)
-    }
-
-    fn unrejected(&self) -> impl Iterator<Item = SocketAddr> {
-        self.edges.iter().filter(|edge| edge.rejected.is_none()).map(|edge| edge.address)
     }
 
     fn edge(&self, address: SocketAddr) -> Option<usize> {

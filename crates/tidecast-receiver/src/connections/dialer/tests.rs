@@ -281,3 +281,30 @@ fn rejections_add_up_to_a_failure_only_within_one_search() {
         assert_eq!(dialer.rejected(later, address(1), Failure::Incompatible).is_some(), fails);
     }
 }
+
+#[test]
+fn a_foreign_edge_puts_off_neither_the_turn_of_one_that_answers_no_probe_nor_its_own_tunnel() {
+    let mut dialer = Dialer::new(&[0, 1].map(address), 1);
+    let mut blind = 0;
+    for now in (0..700).map(|tenth| Time(Duration::from_millis(100 * tenth))) {
+        dialer.set_need(now, Some(Need::Connection));
+        match dialer.dial(now, Pace::Steady) {
+            Some(Call::Handshake(edge)) if edge == address(1) => blind += 1,
+            Some(Call::Handshake(edge)) => _ = dialer.rejected(now, edge, Failure::Incompatible),
+            Some(Call::Probe(edge)) if edge == address(0) => {
+                dialer.answered(now, edge, Availability::Open);
+            }
+            _ => {}
+        }
+        assert_eq!(dialer.edges_to_tunnel_to(now, true).len(), 2);
+    }
+    assert!(blind >= 3, "{blind}");
+}
+
+#[test]
+fn a_bad_certificate_over_tcp_is_told() {
+    let mut dialer = Dialer::new(&[address(0)], 1);
+    dialer.set_need(Time::default(), Some(Need::Connection));
+    dialer.distrust_tunnel(address(0));
+    assert_eq!(dialer.finding(Time(ROUND)), Some(Wait::NoAnswer { foreign: 1 }));
+}
