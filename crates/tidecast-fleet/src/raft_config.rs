@@ -13,8 +13,10 @@ pub const LEADER_LEASE: Duration = Duration::from_millis(600);
 pub const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a slow disk may take over a vote.
 pub const SLOW_VOTE_TIMEOUT: Duration = Duration::from_secs(10);
-/// For entries and snapshots, to an edge that stays up.
+/// For entries, to an edge that stays up.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+/// A snapshot can have hundreds of megabytes, and one that is cut off starts again.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_hours(1);
 
 pub fn raft_config() -> openraft::Config {
     openraft::Config {
@@ -34,7 +36,22 @@ pub fn raft_config() -> openraft::Config {
         max_payload_entries: 32,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(SNAPSHOT_EVERY),
         max_in_snapshot_log_to_keep: 64,
-        install_snapshot_timeout: TRANSFER_TIMEOUT.as_millis() as u64,
+        install_snapshot_timeout: SNAPSHOT_TIMEOUT.as_millis() as u64,
         ..Default::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::network::RPCOption;
+
+    use super::*;
+    use crate::limits::MAX_REVOKED;
+
+    #[test]
+    fn a_snapshot_of_the_most_revocations_has_time_to_cross_a_slow_link() {
+        let limit = RPCOption::new(raft_config().install_snapshot_timeout()).soft_ttl();
+        let (bytes, bits_a_second) = (320 * MAX_REVOKED as u64, 2_000_000);
+        assert!(limit.as_secs() * bits_a_second > 8 * bytes);
     }
 }
