@@ -17,6 +17,19 @@ A time limit in the config was rejected, as it only narrows the window. So was a
 
 **Cost.** A new fleet no longer starts with no command at all. An operator who also uses a copy of the fleet's folder from before it grew repeats the first founding in every input, and gets a second fleet that stands down as above.
 
+**Why that can't be fixed.** Take a fleet of one edge, and a backup of its folder. In one run, the fleet never grows, and loses both its machine and the operator's. In another, it grows to three, loses the same two machines, and the other two edges are out of reach.
+In both, the operator installs the edge from the backup and runs the same commands, at the same time. Every file, clock and packet is the same, so the edge and the commands do the same. In the first run they must found a fleet, as that is the documented restore.
+So they do in the second. Only something that outlives both machines, and that `add-edge` had changed, could tell. That is the other edges, which stand the second fleet down as soon as they reach it.
+
+We weighed these on paper, and each only moves the question.
+
+| Idea | Why it does not help |
+|---|---|
+| The folder notes that its fleet was founded, and a second founding needs a flag | The first run needs the flag too, and the operator knows no more in the second |
+| The folder knows that it is a copy, by its inode | It is a copy in both runs. A folder that is only moved before its first command would also stop working |
+| Consoles' receipts | No console need come. One that does shows that a fleet existed, which is true in both runs |
+| Dial addresses that the fleet may have grown to | The edges are out of reach |
+
 **A contradicted edge's titles.** These were left as they are. The edge's marks hold the fleet, and `restore` binds each lost name to its bytes and asks for it to be published again. Passing titles on unasked could bring back one that the other history withdrew.
 
 **Tests.** `a_reinstalled_founder_that_is_cut_off_founds_nothing_and_joins_when_it_can` and `a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_calls`, which now needs the old folder too.
