@@ -11,3 +11,8 @@
 **Cost.** A capped download never measures more of its line than its cap, so the line is taken to be at least the slowest on sale. Where it is slower, unicast's congestion control has to find that out.
 
 **Tests.** `a_waiting_download_has_what_the_holders_own_cap_leaves_of_the_line`, which fails without the fix.
+
+## The other way round
+
+The tester of this fix found that a small title under its own cap of 10 kbit/s cut the holder from 3.7 to 1.2 Mbit/s, by asking for room that it could not use. A download now asks for no more than its cap.
+`the_holder_makes_no_more_room_than_a_waiting_downloads_own_cap_lets_it_use` fails without that.

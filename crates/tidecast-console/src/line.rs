@@ -174,7 +174,9 @@ impl Line {
 
 impl Place {
     /// Only the holder gives the line away, so it never has two holders.
-    pub fn exchange(&self, now: Time, claim: Claim) -> Grant {
+    pub fn exchange(&self, now: Time, mut claim: Claim) -> Grant {
+        claim.line_use.wanted_bps =
+            claim.line_use.wanted_bps.min(claim.cap_bps.unwrap_or(u64::MAX));
         let mut shared = self.line.shared();
         if claim.stands_aside && shared.holder == Some(self.id) {
             shared.release(now);
@@ -457,6 +459,16 @@ mod tests {
             (claim.line_use.lacks_wanted, claim.line_use.wanted_bps) = (true, 12_000_000);
             assert_eq!(other.exchange(now, claim).turn, Turn::Waiting { borrowed_bps });
         }
+    }
+
+    #[test]
+    fn the_holder_makes_no_more_room_than_a_waiting_downloads_own_cap_lets_it_use() {
+        let (line, now) = (Line::new(), Time::default());
+        let [holder, other] = [(); 2].map(|()| line.join(now, Waker::new().unwrap()));
+        let line_use = LineUse { lacks_wanted: true, wanted_bps: 12_000_000, ..LineUse::default() };
+        other.exchange(now, Claim { cap_bps: Some(10_000), line_use, ..Claim::default() });
+        let turn = holder.exchange(now, Claim { is_ready: true, ..Claim::default() }).turn;
+        assert_eq!(turn, Turn::Own { others_want_bps: 10_000, carried_bps: 0 });
     }
 
     #[test]
