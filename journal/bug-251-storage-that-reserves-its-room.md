@@ -16,12 +16,12 @@
 
 That was still counted twice, since a sink can't tell the library of it. The same tester also read that rows which another download had locked counted as room that could be had, so unused ones went for a title that still did not fit.
 
-**Fix.** Nothing is deleted as a download starts. Other objects' rows go once the blocks have taken half of the room that there was, or a write is about to fail, and only if those that can be locked make the title fit.
+**Fix.** Nothing is deleted as a download starts. Other objects' rows go once the blocks have taken half of the room that there was, or have taken some and the next would not fit, and only if those that can be locked make the title fit.
 Blocks that have their room, or go to another disk, take none. If `open` needs room, the title's own rows now go last.
 
 **What was rejected.** Waiting for `write` to fail and calling it again would be exact, but applications were told that an error ends the download. Waiting until the disk is full would fail a storage that buffers its writes.
 
-**Cost.** A title whose rows don't fit beside the other rows now comes by unicast, even if those go later. Other rows can still go for a reserved title if the disk has no room for one more write.
+**Cost.** A title whose rows don't fit beside the other rows now comes by unicast, even if those go later.
 
 **Tests.** `room_that_an_earlier_run_reserved_is_not_asked_for_again` and `rows_that_are_in_use_count_as_no_room`. Each fails with its part of the fix taken out. `another_objects_rows_go_only_if_that_makes_this_one_fit` called a function that is gone, and now writes a title instead.
 
@@ -31,8 +31,17 @@ Blocks that have their room, or go to another disk, take none. If `open` needs r
 
 The next tester of the clients found that every run still failed if `open` had part of the room: the old version's file, or what a failed `fallocate` keeps on ext4. The library took `open` to need the whole title.
 
-**Fix.** If a sink doesn't say what it needs, unused rows go one file at a time, oldest first, and `open` is tried after each. None go if their disk has room for the whole title, or is smaller than it.
+**Fix.** The disk is measured before `open`. A sink that doesn't say what it needs is taken to have the room of the longest paused title already. If the title could fit so, unused rows go, oldest first, and `open` is tried again.
 
-**Cost.** Rows can now go for a title that then does not fit. A bare error does not tell the two cases apart, and the other choice fails for ever. A Rust sink can name its need in `DiskFull`.
+**What failed.** The first form deleted rows whenever `open` failed on a disk that was larger than the title. A tester then lost every paused title's rows by asking for one that could not fit.
 
-**Test.** The sink of `rows_go_for_a_sink_that_reserves_only_if_that_makes_it_fit` now keeps what it got, and that test fails without the fix.
+**What can't be fixed.** A storage with a paused title of 40 MB fails to reserve 150 MB, where 120 MB would be free without any rows. If it is reusing that title's file, the rows must go. If it has made a new file, they should stay.
+The library sees the same calls, error and disk in both cases, and deletes them, so that no run fails for ever. A Rust sink can name its need in `DiskFull`. This is a known issue.
+
+**Tests.** `rows_go_for_a_larger_version_in_the_paused_ones_file`, which fails without the fix. The sink of `rows_go_for_a_sink_that_reserves_only_if_that_makes_it_fit` now keeps what it got.
+
+## Two more, from the tester of these fixes
+
+- A storage that writes only in `finish`, or reserves at its first `write`, failed in every run, since the library never saw its blocks take room. Waiting to delete rows had caused that. Rows now also go when a download ends with a full disk,
+  if that makes the title fit. The cost is one failed run for such a storage, and for any storage on a disk that is already full. Only the tester's script covers `finish`.
+- A title on another disk deleted rows when the temporary folder's disk was full, and so did a `get` that failed on another disk. Blocks must now be seen to take room, and a `FileSink` says which disk it is on. `no_rows_go_for_a_title_on_another_disk` fails without that.

@@ -14,7 +14,7 @@ use tidecast_wire::message::ALPN;
 use crate::application::{Application, Jobs};
 use crate::driver::{Driver, Observer, WAS_TUNNELLED};
 use crate::resolver::Resolver;
-use crate::scratch::remove_temporary;
+use crate::scratch::{Shortfall, remove_temporary};
 use crate::storage::{KeptRows, Settings};
 use crate::streams::Streams;
 use crate::{
@@ -53,6 +53,7 @@ pub struct Download {
     hurries_all_wanted: bool,
     settings: Settings,
     observer: Observer,
+    shortfall: Option<Shortfall>,
 }
 
 /// A finished download.
@@ -125,6 +126,7 @@ impl Download {
             on_one_thread: false,
             hurries_all_wanted: false,
             observer: Box::new(|_| {}),
+            shortfall: None,
         }
     }
 
@@ -217,6 +219,11 @@ impl Download {
             {
                 Error::Cancelled
             }
+            Error::Sink(full) if full.is_disk_full() => {
+                // A sink that takes its room all at once gave no warning. The next run will fit.
+                self.shortfall.map(Shortfall::make_up);
+                full.into()
+            }
             error => error,
         })
     }
@@ -300,6 +307,7 @@ impl Download {
         } else {
             application.serve(network)?
         };
+        self.shortfall = application.shortfall;
         let rows = application.close()?;
         Ok((outcome?, rows))
     }

@@ -43,6 +43,11 @@ pub trait Sink {
         Ok(None)
     }
 
+    /// Any file on the disk that the blocks go to, so that no temporary rows are deleted for it on another.
+    fn disk(&self) -> Option<&File> {
+        None
+    }
+
     /// Reads back the blocks that the sink holds, so that each stands in for as many coded rows.
     ///
     /// With `None`, a generation that was partly held before this download is received whole, but
@@ -107,4 +112,13 @@ pub enum SinkError {
     /// Anything else.
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl SinkError {
+    pub(crate) fn is_disk_full(&self) -> bool {
+        match self {
+            Self::DiskFull { .. } => true,
+            Self::Io(error) => crate::room::is_disk_full(error),
+        }
+    }
 }

@@ -14,7 +14,7 @@ use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 
 use crate::room::{is_disk_full, is_out_of_room};
-use crate::scratch::{clear_temporary, has_temporary, open_temporary};
+use crate::scratch::{Shortfall, has_temporary, open_temporary, temporary_room};
 use crate::worker::{Inputs, Order, Task, Wake, Worker, Yield};
 use crate::{
     BlockReader, BlockSet, Generation, Layout, Need, ProvenBlock, ReceivedRow, Scratch, Sink,
@@ -59,6 +59,7 @@ pub struct Storage {
     old_versions: Vec<Arc<dyn BlockReader>>,
     /// The generation that is being searched, if the search goes by generations.
     searching: Option<Generation>,
+    pub(crate) shortfall: Shortfall,
 }
 
 /// Scratch space that is to be told when the sink has finished.
@@ -89,7 +90,7 @@ impl Storage {
         settings: &Settings,
         wake: Wake,
     ) -> Result<Self, SinkError> {
-        let (held, coding) = (open_sink(sink, &layout.stored())?, Coding::new(&layout));
+        let ((held, room), coding) = (open_sink(sink, &layout.stored())?, Coding::new(&layout));
         let (mut missing, mut missing_bytes) = (vec![0; coding.generations() as usize], 0u64);
         for block in (0..layout.blocks()).filter(|block| !held.contains(*block)) {
             missing[coding.generation_of(block) as usize] += 1;
@@ -98,7 +99,7 @@ impl Storage {
         let (mut scratch, mut old_versions) = (None, Vec::new());
         if missing_bytes > 0 {
             old_versions = [sink.old_versions(), settings.old_versions.clone()].concat();
-            scratch = open_scratch(sink, &layout, missing_bytes, settings.uses_channels)?;
+            scratch = open_scratch(sink, &layout, settings.uses_channels)?;
         }
         let mut row_bytes = vec![0; missing.len()];
         if let Some(scratch) = &scratch {
@@ -135,6 +136,10 @@ impl Storage {
             writer: sink.span_writer(),
             old_versions,
             searching: None,
+            shortfall: Shortfall {
+                object: layout.object(),
+                bytes: missing_bytes.saturating_sub(room),
+            },
         };
         if !storage.has_old_versions() {
             storage.check_room_for_rows();
@@ -448,14 +453,18 @@ impl Storage {
 }
 
 /// Opens the sink, and again for as long as it finds no room and temporary rows make way.
-fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<BlockSet, SinkError> {
-    let opened = sink.open(layout);
+/// Returns its blocks, and the room that those rows' disk had before, since a sink may reserve some as it opens.
+fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<(BlockSet, u64), SinkError> {
+    let room = temporary_room(sink.disk());
+    let opened = sink.open(layout).map(|held| (held, room));
     let needed = match &opened {
         Err(SinkError::DiskFull { needed }) => Some(*needed),
-        Err(SinkError::Io(error)) if is_disk_full(error) => None,
+        Err(error) if error.is_disk_full() => None,
         _ => return opened,
     };
-    if clear_temporary(layout, needed) { open_sink(sink, layout) } else { opened }
+    let bytes = needed.unwrap_or(layout.length()).saturating_sub(room);
+    let shortfall = Shortfall { object: layout.object(), bytes };
+    if shortfall.make_up_to_open(needed.is_some()) { open_sink(sink, layout) } else { opened }
 }
 
 /// The sink's scratch space, or else a temporary file. A download that uses no channels opens it too,
@@ -463,13 +472,12 @@ fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<BlockSet, SinkError
 fn open_scratch(
     sink: &mut dyn Sink,
     layout: &Layout,
-    missing_bytes: u64,
     uses_channels: bool,
 ) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
     match sink.scratch(layout) {
         Ok(Some(scratch)) => Ok(Some(scratch)),
         Ok(None) if uses_channels || has_temporary() => {
-            let opened = open_temporary(layout, missing_bytes)
+            let opened = open_temporary(layout)
                 .inspect_err(|error| tracing::warn!(%error, "the temporary folder can't be used"));
             Ok(opened.ok().map(|file| Arc::new(file) as _))
         }

@@ -432,6 +432,10 @@ impl Sink for FileSink {
         Ok(Some(self.open_rows(layout)?))
     }
 
+    fn disk(&self) -> Option<&File> {
+        Some(self.partial.file())
+    }
+
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
         Some(Arc::new(self.reader()))
     }

@@ -98,7 +98,7 @@ impl ScratchFile {
     pub fn remove_leftover(path: impl AsRef<Path>, object: ObjectId) {
         if path.as_ref().exists()
             && let Ok(file) = WorkFile::lock(path.as_ref().to_owned())
-            && named_in(&file).is_some_and(|(named, _)| named == object)
+            && named_in(file.file()).is_some_and(|(named, _)| named == object)
         {
             file.remove();
         }
@@ -154,7 +154,7 @@ impl ScratchFile {
 
     /// Deletes other objects' rows if they alone keep the blocks from fitting. Blocks may have their room
     /// already, or go to another disk, so that waits until they have taken half of what there was, or
-    /// a write is about to fail.
+    /// have taken some and the next would not fit.
     fn displace_others(&self, need: &Need) -> io::Result<bool> {
         let Some(first_room) = self.first_room else { return Ok(false) };
         let (file, free) = (&self.rows.file, self.rows.file.free_bytes()?);
@@ -168,6 +168,9 @@ impl ScratchFile {
         }
         if room > first_room / 2 && self.drop_decoded(need)? {
             return Ok(true);
+        }
+        if room.saturating_add(MARGIN / 2) > first_room {
+            return Ok(false);
         }
         self.has_disk_to_itself.store(false, Relaxed);
         Ok(remove_all(others, file.file()))

@@ -11,7 +11,9 @@ mod temporary;
 use std::io;
 
 pub use file::ScratchFile;
-pub(crate) use temporary::{clear_temporary, has_temporary, open_temporary, remove_temporary};
+pub(crate) use temporary::{
+    Shortfall, has_temporary, open_temporary, remove_temporary, temporary_room,
+};
 
 use tidecast_wire::code::{HashList, Loader};
 

@@ -77,7 +77,7 @@ struct Tail {
 impl Rows {
     /// Keeps the rows that `file` has of this object, or of an earlier version of the same length.
     pub fn open(file: WorkFile, layout: &Layout) -> io::Result<Self> {
-        let named = named_in(&file);
+        let named = named_in(file.file());
         let (format, coding) = (Format::new(layout), Coding::new(layout));
         let other = named.filter(|named| *named != (layout.object(), layout.length()));
         let old_hashes =
@@ -491,9 +491,9 @@ impl Region {
 }
 
 /// The hash and length of the object that a file has rows of.
-pub fn named_in(file: &WorkFile) -> Option<(ObjectId, u64)> {
+pub fn named_in(file: &File) -> Option<(ObjectId, u64)> {
     let mut header = [0; HEADER_LEN];
-    file.file().read_exact_at(&mut header, 0).ok().and(format::read_header(&header))
+    file.read_exact_at(&mut header, 0).ok().and(format::read_header(&header))
 }
 
 /// The size of each buffer, if so many generations share `memory`.

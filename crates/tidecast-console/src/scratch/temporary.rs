@@ -2,6 +2,9 @@
 //!
 //! It is a file named after the object, in a folder that only this user can read, so that a download
 //! resumes from it. `/var/tmp` is the default, since `/tmp` is often held in memory.
+//!
+//! Another object's rows go early only if no download is using them, the sink has shown that it lacks
+//! room on this disk, by filling it or by failing, and the title can fit without them.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
@@ -9,25 +12,18 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::fstatvfs;
 use rustix::process::geteuid;
 
 use super::ScratchFile;
+use super::rows::named_in;
 use crate::work_file::{WorkFile, naming};
-use crate::{Layout, room};
+use crate::{Layout, ObjectId, room};
 
 /// The rows of a download that has not been resumed for this long are deleted.
 const ABANDONED: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// Opens the object's file, for a sink that lacks `missing_bytes`.
-pub fn open_temporary(layout: &Layout, missing_bytes: u64) -> io::Result<ScratchFile> {
-    open(layout).or_else(|error| match room::is_disk_full(&error) {
-        true if clear_temporary(layout, Some(missing_bytes)) => open(layout),
-        _ => Err(error),
-    })
-}
-
-fn open(layout: &Layout) -> io::Result<ScratchFile> {
+/// Opens the object's file.
+pub fn open_temporary(layout: &Layout) -> io::Result<ScratchFile> {
     let (folder, name) = (folder(), layout.object().to_string());
     make_private(&folder)?;
     let is_abandoned = |file: &Stored| file.changed.elapsed().is_ok_and(|age| age > ABANDONED);
@@ -49,23 +45,52 @@ pub fn remove_temporary(layout: &Layout) {
     ScratchFile::remove_leftover(folder().join(layout.object().to_string()), layout.object());
 }
 
-/// Deletes unused rows if they alone keep the `needed` bytes from fitting, and returns whether any went.
-/// A sink that doesn't say what it needs may have nearly all of its room, so the oldest file goes then.
-pub fn clear_temporary(layout: &Layout, needed: Option<u64>) -> bool {
-    let folder = folder();
-    let lacking = || {
-        let disk = make_private(&folder).and_then(|()| File::open(&folder))?;
-        let (size, free) = (fstatvfs(&disk)?, room::free_bytes(&disk)?);
-        let could_fit = layout.length() <= size.f_blocks.saturating_mul(size.f_frsize);
-        let bytes = needed
-            .map_or(u64::from(could_fit && free < layout.length()), |it| it.saturating_sub(free));
-        io::Result::Ok((disk, bytes))
-    };
-    let Some(Ok((disk, bytes))) = has_temporary().then(lacking) else { return false };
-    let mut files = stored_in(&folder);
-    // Those that it is about to resume from go last.
-    files.sort_by_key(|file| file.path.ends_with(layout.object().to_string()));
-    remove_all(unused_among(files, bytes), &disk)
+/// What a sink may lack of the room on the folder's disk. That is only a guess until the sink has failed,
+/// since it may have reserved room in an earlier run, or use another disk.
+#[derive(Clone, Copy)]
+pub struct Shortfall {
+    pub object: ObjectId,
+    pub bytes: u64,
+}
+
+impl Shortfall {
+    /// Deletes other objects' unused rows if that makes up for it, and returns whether any went.
+    pub fn make_up(self) -> bool {
+        let (own, others): (Vec<_>, _) =
+            stored_in(&folder()).into_iter().partition(|it| self.owns(it));
+        // Its own make way as its blocks come.
+        Self::clear(others, self.bytes.saturating_sub(own.iter().map(|it| it.bytes).sum()))
+    }
+
+    /// The same for a sink that could not open, so that its own rows may have to go too. Unless it
+    /// `is_exact`, the sink may be using a file that has the room of a paused version.
+    pub fn make_up_to_open(self, is_exact: bool) -> bool {
+        let mut files = stored_in(&folder());
+        files.sort_by_key(|file| self.owns(file));
+        let length = |it: &Stored| Some(named_in(&File::open(&it.path).ok()?)?.1);
+        let reserved = files.iter().filter(|_| !is_exact).filter_map(length).max().unwrap_or(0);
+        self.bytes > 0 && Self::clear(files, self.bytes.saturating_sub(reserved).max(1))
+    }
+
+    fn owns(self, file: &Stored) -> bool {
+        file.path.ends_with(self.object.to_string())
+    }
+
+    fn clear(files: Vec<Stored>, bytes: u64) -> bool {
+        open_folder().is_some_and(|disk| remove_all(unused_among(files, bytes), &disk))
+    }
+}
+
+/// The room that is left on the folder's disk. No rows can be in the way if there is no folder, or if
+/// the blocks are known to go to another `disk`.
+pub fn temporary_room(disk: Option<&File>) -> u64 {
+    let device = |file: &File| file.metadata().ok().map(|found| found.dev());
+    let folder = open_folder().filter(|it| disk.is_none_or(|disk| device(disk) == device(it)));
+    folder.and_then(|it| room::free_bytes(&it).ok()).unwrap_or(u64::MAX)
+}
+
+fn open_folder() -> Option<File> {
+    has_temporary().then(|| make_private(&folder()).and_then(|()| File::open(folder())))?.ok()
 }
 
 /// Returns whether any went, once `disk` has their room back.
@@ -153,15 +178,16 @@ mod tests {
     use tidecast_wire::proof::{lone_block_hash, prove_all};
 
     use super::*;
+    use crate::scratch::format::header;
     use crate::storage::{Settings, Storage};
-    use crate::{BlockSet, Need, ObjectId, ProvenBlock, Scratch, Sink, SinkError};
+    use crate::{BlockSet, Need, ProvenBlock, Scratch, Sink, SinkError};
 
     /// Takes all of a title's room as it opens, and keeps what it got if it fails.
-    struct Reserving(PathBuf);
+    struct Reserving(File);
 
     impl Sink for Reserving {
         fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
-            fs::write(&self.0, vec![1; layout.length() as usize])?;
+            self.0.write_all_at(&vec![1; layout.length() as usize], 0)?;
             Ok(BlockSet::empty(layout.blocks()))
         }
 
@@ -176,7 +202,7 @@ mod tests {
 
     #[test]
     fn rows_go_for_a_sink_that_reserves_only_if_that_makes_it_fit() {
-        let [title, rows] = ["title", "rows"].map(|name| folder().join(name));
+        let rows = folder().join("rows");
         let settings = Settings { uses_channels: false, threads: 1, old_versions: Vec::new() };
         make_private(&folder()).unwrap();
         for (mebibytes, opens, stays) in [(5, true, true), (11, false, true), (7, true, false)] {
@@ -185,7 +211,7 @@ mod tests {
                 fs::write(&rows, vec![1; 4 << 20]).unwrap();
                 let layout = Layout::new(ObjectId([1; 32]), mebibytes << 20, 16).unwrap();
                 let opened = Storage::open(
-                    &mut Reserving(title.clone()),
+                    &mut Reserving(tempfile::tempfile_in(folder()).unwrap()),
                     layout,
                     &settings,
                     Arc::new(|| ()),
@@ -216,24 +242,70 @@ mod tests {
         }
     }
 
+    /// Stores 7 MiB by unicast, and makes up its shortfall if it fails, as a download does.
+    fn store(file: File, uses_channels: bool) -> bool {
+        let (bytes, mut sink) = (vec![1; 7 << 20], Growing(file.into()));
+        let layout = Layout::new(lone_block_hash(&bytes), 7 << 20, 16).unwrap();
+        let mut storage = open(&mut sink, layout, uses_channels).unwrap();
+        let mut blocks = prove_all(&layout, &bytes).unwrap().into_iter();
+        let stored = blocks.try_for_each(|block| storage.take(&mut sink, block));
+        stored.inspect_err(|_| _ = storage.shortfall.make_up()).is_ok()
+    }
+
+    fn open(
+        sink: &mut dyn Sink,
+        layout: Layout,
+        uses_channels: bool,
+    ) -> Result<Storage, SinkError> {
+        let settings = Settings { uses_channels, threads: 1, old_versions: Vec::new() };
+        Storage::open(sink, layout, &settings, Arc::new(|| ()))
+    }
+
+    /// Runs `test` while the folder is a disk of 10 MiB, with so many MiB of the rows of an object of
+    /// 4 MiB. Returns whether they stayed.
+    fn rows_stay(mebibytes: u64, test: impl FnOnce(&dyn Fn() -> File) + Send) -> bool {
+        let (rows, mut stayed) = (folder().join("rows"), false);
+        make_private(&folder()).unwrap();
+        with_private_mounts(|| {
+            mount_small_disk(&folder());
+            let mut bytes = header(&Layout::new(ObjectId([2; 32]), 4 << 20, 16).unwrap()).to_vec();
+            bytes.resize((mebibytes as usize) << 20, 1);
+            fs::write(&rows, bytes).unwrap();
+            test(&|| tempfile::tempfile_in(folder()).unwrap());
+            stayed = rows.exists();
+        });
+        stayed
+    }
+
     #[test]
     fn rows_go_for_blocks_that_come_by_unicast_even_if_they_fill_the_disk() {
-        let bytes = vec![1; 7 << 20];
-        let layout = Layout::new(lone_block_hash(&bytes), 7 << 20, 16).unwrap();
-        make_private(&folder()).unwrap();
-        for (mebibytes, uses_channels) in [(4, true), (4, false), (10, true)] {
-            with_private_mounts(|| {
-                mount_small_disk(&folder());
-                fs::write(folder().join("rows"), vec![1; mebibytes << 20]).unwrap();
-                let mut sink = Growing(tempfile::tempfile_in(folder()).unwrap().into());
-                let settings = Settings { uses_channels, threads: 1, old_versions: Vec::new() };
-                let mut storage =
-                    Storage::open(&mut sink, layout, &settings, Arc::new(|| ())).unwrap();
-                for block in prove_all(&layout, &bytes).unwrap() {
-                    storage.take(&mut sink, block).unwrap();
-                }
-            });
+        for uses_channels in [true, false] {
+            assert!(!rows_stay(4, |file| assert!(store(file(), uses_channels))));
         }
+        assert!(!rows_stay(10, |file| assert!(store(file(), true) || store(file(), true))));
+    }
+
+    #[test]
+    fn no_rows_go_for_a_title_on_another_disk() {
+        assert!(rows_stay(10, |_| assert!(store(tempfile::tempfile().unwrap(), true))));
+        let other = tempfile::tempdir().unwrap();
+        assert!(rows_stay(8, |_| {
+            mount_small_disk(other.path());
+            fs::write(other.path().join("filler"), vec![1; 8 << 20]).unwrap();
+            let mut sink = crate::FileSink::new(other.path().join("game")).unwrap();
+            let layout = Layout::new(ObjectId([1; 32]), 5 << 20, 16).unwrap();
+            assert!(open(&mut sink, layout, true).is_err());
+        }));
+    }
+
+    #[test]
+    fn rows_go_for_a_larger_version_in_the_paused_ones_file() {
+        assert!(!rows_stay(3, |file| {
+            let mut sink = Reserving(file());
+            sink.0.write_all_at(&vec![1; 4 << 20], 0).unwrap();
+            let layout = Layout::new(ObjectId([1; 32]), 9 << 20, 16).unwrap();
+            assert!(open(&mut sink, layout, false).is_ok());
+        }));
     }
 
     fn mount_small_disk(folder: &Path) {

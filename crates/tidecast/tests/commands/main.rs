@@ -25,5 +25,6 @@ mod revocations;
 mod setup;
 mod several_titles;
 mod sources;
+mod temporary_rows;
 mod tokens;
 mod upgrade;
