@@ -43,5 +43,8 @@ The library sees the same calls, error and disk in both cases, and deletes them,
 ## Two more, from the tester of these fixes
 
 - A storage that writes only in `finish`, or reserves at its first `write`, failed in every run, since the library never saw its blocks take room. Waiting to delete rows had caused that. Rows now also go when a download ends with a full disk,
-  if that makes the title fit. The cost is one failed run for such a storage, and for any storage on a disk that is already full. Only the tester's script covers `finish`.
+  if that makes the title fit. The cost is one failed run for such a storage, and for any storage on a disk that is already full.
 - A title on another disk deleted rows when the temporary folder's disk was full, and so did a `get` that failed on another disk. Blocks must now be seen to take room, and a `FileSink` says which disk it is on. `no_rows_go_for_a_title_on_another_disk` fails without that.
+
+`a_paused_titles_rows_go_just_when_the_next_title_fits_only_without_them` now runs six kinds of storage against a fleet. It fails without the first of these fixes, and at once found that rows went
+for a title that fitted, if its storage reserved at the first write. That is mended too.

@@ -159,14 +159,15 @@ impl ScratchFile {
         let Some(first_room) = self.first_room else { return Ok(false) };
         let (file, free) = (&self.rows.file, self.rows.file.free_bytes()?);
         let room = free.saturating_add(file.taken());
-        if room > first_room / 2 && free >= need.now.saturating_add(MARGIN) {
+        let is_filling = room <= first_room / 2 && first_room < self.layout.length();
+        if !is_filling && free >= need.now.saturating_add(MARGIN) {
             return Ok(false);
         }
         let others = unused_beside(file, need.in_all.saturating_sub(room));
         if others.is_empty() {
             return Ok(false);
         }
-        if room > first_room / 2 && self.drop_decoded(need)? {
+        if !is_filling && self.drop_decoded(need)? {
             return Ok(true);
         }
         if room.saturating_add(MARGIN / 2) > first_room {
