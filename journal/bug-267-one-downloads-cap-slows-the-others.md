@@ -16,3 +16,6 @@
 
 The tester of this fix found that a small title under its own cap of 10 kbit/s cut the holder from 3.7 to 1.2 Mbit/s, by asking for room that it could not use. A download now asks for no more than its cap.
 `the_holder_makes_no_more_room_than_a_waiting_downloads_own_cap_lets_it_use` fails without that.
+
+The same tester saw a title of 1 MB, under its own cap of 20 kbit/s, keep the line from a large one for 72 s. A title of up to 2 MiB needs no turn, so it now gives the line up if its cap makes it take over 5 s.
+`a_tiny_title_that_its_own_cap_slows_holds_no_other_up` fails without that. Larger titles still take turns, whatever their caps.

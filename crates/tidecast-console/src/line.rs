@@ -26,6 +26,8 @@ const FRUITLESS: Duration = Duration::from_secs(20);
 const MUCH_SMALLER: u64 = 2;
 /// A title with this little left interrupts none. It is fetched as if all of it were wanted.
 pub(crate) const TINY_BYTES: u64 = 2 << 20;
+/// Nor does it hold another up, if its own cap makes it take longer than this.
+const TINY_SECONDS: u64 = 5;
 /// Downloads that may be connected beside the holder. The edge's other places are left for
 /// connections that are closing, and for those that have outlasted their slot.
 const CONNECTION_SLOTS: usize = 4;
@@ -241,8 +243,10 @@ impl Drop for Place {
 impl Shared {
     fn choose_holder(&mut self, now: Time) {
         let rank = |(id, member): (&u64, &Member)| {
-            let Claim { priority, bytes_left, .. } = member.claim;
+            let Claim { priority, bytes_left, cap_bps, .. } = member.claim;
+            let is_slow = cap_bps.is_some_and(|cap| 8 * bytes_left / TINY_SECONDS > cap);
             let size = match self.holder {
+                Some(_) if bytes_left <= TINY_BYTES && is_slow => u64::MAX,
                 Some(holder) if holder == *id => bytes_left / MUCH_SMALLER,
                 Some(_) if bytes_left <= TINY_BYTES => u64::MAX,
                 _ => bytes_left,
@@ -469,6 +473,21 @@ mod tests {
         other.exchange(now, Claim { cap_bps: Some(10_000), line_use, ..Claim::default() });
         let turn = holder.exchange(now, Claim { is_ready: true, ..Claim::default() }).turn;
         assert_eq!(turn, Turn::Own { others_want_bps: 10_000, carried_bps: 0 });
+    }
+
+    #[test]
+    fn a_tiny_title_that_its_own_cap_slows_holds_no_other_up() {
+        for (cap_bps, gives_way) in [(Some(20_000), true), (Some(20_000_000), false), (None, false)]
+        {
+            let (line, now) = (Line::new(), Time::default());
+            let [tiny, large] = [(); 2].map(|()| line.join(now, Waker::new().unwrap()));
+            let claim = Claim { is_ready: true, bytes_left: 30 << 20, ..Claim::default() };
+            let [_, turn] = [(); 2].map(|()| {
+                tiny.exchange(now, Claim { bytes_left: 1 << 20, cap_bps, ..claim });
+                large.exchange(now, claim).turn
+            });
+            assert_eq!(matches!(turn, Turn::Own { .. }), gives_way);
+        }
     }
 
     #[test]
