@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `an_emptied_partial_file_costs_no_rows_whatever_runs_next`, which fails without the fix.
+
+**What the fix broke.** With the record lost too, the rows of the very version that was installed stayed for good. Their own header now says whose they are. `the_rows_of_the_installed_version_go_though_their_record_is_lost` fails without that.

@@ -32,6 +32,7 @@ use tidecast_wire::code::Coding;
 use writer::Writer;
 
 use crate::room::{self, Demand, Plan, Room};
+use crate::scratch::named_in;
 use crate::work_file::{WorkFile, naming};
 use crate::{
     BlockReader, BlockSet, Control, Layout, ObjectId, ProvenBlock, Scratch, ScratchFile, Sink,
@@ -187,6 +188,7 @@ impl FileSink {
         self.state = State::Adopted(found.into());
         // To check the version that is installed must not end the download of the next.
         let pending = self.record.layout().map(|pending| pending.object());
+        let pending = pending.or_else(|| Some(named_in(&File::open(self.rows_path()).ok()?)?.0));
         if self.partial.is_empty() || pending == Some(layout.object()) {
             self.remove_rows();
             self.partial.remove();

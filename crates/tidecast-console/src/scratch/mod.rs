@@ -11,6 +11,7 @@ mod temporary;
 use std::io;
 
 pub use file::ScratchFile;
+pub(crate) use rows::named_in;
 pub(crate) use temporary::{
     Shortfall, has_temporary, open_temporary, remove_temporary, temporary_room,
 };

@@ -96,3 +96,12 @@ fn an_emptied_partial_file_costs_no_rows_whatever_runs_next() {
         assert!(complete(&next, folder.path()) <= next.rows() - 100 + SURPLUS, "{then}");
     }
 }
+
+#[test]
+fn the_rows_of_the_installed_version_go_though_their_record_is_lost() {
+    let (title, folder) = (Title::new(8 * SPAN), TempDir::new().unwrap());
+    Run::in_folder(&title, folder.path()).receive(0, 100);
+    std::fs::remove_file(folder.path().join("game.resume")).unwrap();
+    std::fs::write(folder.path().join("game"), &title.bytes).unwrap();
+    assert_eq!(complete(&title, folder.path()), 0);
+}
