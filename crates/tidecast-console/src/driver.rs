@@ -285,6 +285,11 @@ impl<'a> Driver<'a> {
             () if needs_any && cap_bps.is_some_and(|cap| cap < LEAST_ALLOWED_BPS) => {
                 Some(Wait::Cap)
             }
+            () if self.is_searching
+                && (self.streams.lacks_thread || self.resolver.lacks_thread) =>
+            {
+                Some(Wait::NoThread)
+            }
             () => None,
         });
         grant

@@ -33,6 +33,8 @@ pub(crate) struct Resolver {
     /// When the client got the first family's.
     first_given: Option<Time>,
     is_ipv6_first: bool,
+    /// Whether the last lookup could not be started.
+    pub lacks_thread: bool,
 }
 
 struct Name {
@@ -64,6 +66,7 @@ impl Resolver {
             first_found,
             first_given,
             is_ipv6_first,
+            lacks_thread: false,
         }
     }
 
@@ -135,6 +138,7 @@ impl Resolver {
             };
             name.is_being_looked_up =
                 thread::Builder::new().name("tidecast-dns".into()).spawn(lookup).is_ok();
+            self.lacks_thread = !name.is_being_looked_up;
         }
     }
 }

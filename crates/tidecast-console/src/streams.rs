@@ -23,6 +23,8 @@ const BATCH: (usize, usize) = (256 << 10, 8);
 const LINGER: Duration = Duration::from_millis(100);
 
 pub(crate) struct Streams {
+    /// Whether the last one could not be started.
+    pub lacks_thread: bool,
     /// Wakes the thread that owns this.
     waker: Waker,
     open: BTreeMap<StreamId, Stream>,
@@ -48,7 +50,7 @@ struct Pump {
 
 impl Streams {
     pub fn new(waker: Waker) -> Self {
-        Self { waker, open: BTreeMap::new(), failures: mpsc::channel() }
+        Self { lacks_thread: false, waker, open: BTreeMap::new(), failures: mpsc::channel() }
     }
 
     pub fn take_failures(&mut self) -> impl Iterator<Item = Failure> {
@@ -59,7 +61,10 @@ impl Streams {
     pub fn obey(&mut self, command: StreamCommand) -> Result<(), StreamId> {
         match command {
             StreamCommand::Open(id, to, tls, name) => {
-                self.open.insert(id, self.connect(to, *tls, name).map_err(|_| id)?);
+                let stream = self.connect(to, *tls, name);
+                self.lacks_thread =
+                    stream.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock);
+                self.open.insert(id, stream.map_err(|_| id)?);
             }
             // One that has ended says so when it is read.
             StreamCommand::Send(id, bytes) => {

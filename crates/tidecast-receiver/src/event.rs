@@ -115,6 +115,9 @@ pub enum Wait {
     /// What the application's caps leave it is less than an edge can keep to.
     #[error("the cap on its rate leaves it under 1 kbit/s")]
     Cap,
+    /// No edge has answered, and the console could not look up a name or try HTTPS.
+    #[error("can't start a thread to look for edges, as under a limit on processes")]
+    NoThread,
 }
 
 /// The likeliest reason that multicast does not arrive while unicast does.

@@ -20,8 +20,13 @@ const LABELS: &str = "security.";
 const UNLISTED: [&str; 5] =
     [ACL, "system.nfs4_acl", "system.cifs_acl", "system.ntfs_acl", "system.ntfs_security"];
 /// These decide no reader. They vouch for the old bytes, give those privileges, or ask for audits.
-const NOT_PASSED_ON: [&str; 4] =
-    ["security.ima", "security.evm", "security.capability", "system.nfs4_sacl"];
+const NOT_PASSED_ON: [&str; 5] = [
+    "security.ima",
+    "security.evm",
+    "security.capability",
+    "security.SMACK64EXEC",
+    "system.nfs4_sacl",
+];
 /// The longest value that Linux lets an attribute have, and the longest list of them.
 const LONGEST: usize = 64 << 10;
 /// The tag of an ACL's entry for the file's group.

@@ -85,18 +85,32 @@ fn a_limit_on_memory_or_on_files_or_a_full_standard_error_aborts_nothing() {
     }
 }
 
+/// The limit spares root, so it runs as a user of its own who may use root's files.
+fn get_with_threads(work: &Workdir, limit: u32, timeout: &str) -> std::process::Output {
+    let mut get = Command::new("setpriv");
+    get.arg(format!("--reuid={}", 3_000_000 + rustix::thread::gettid().as_raw_nonzero().get()));
+    get.args(["--inh-caps=+dac_override", "--ambient-caps=+dac_override", "prlimit"]);
+    get.args([&format!("--nproc={limit}"), env!("CARGO_BIN_EXE_tidecast")]);
+    get.args("get --fleet fleet patch -o copy --timeout".split(' ')).arg(timeout);
+    get.current_dir(work.path("")).output().unwrap()
+}
+
+#[test]
+fn a_limit_on_processes_that_leaves_none_for_https_is_not_blamed_on_the_edges() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        work.run("init --dir fleet --backbone 1Gbit --slowest-line 8Mbit --fastest-line 16Mbit 127.0.0.2");
+        let said = String::from_utf8(get_with_threads(&work, 4, "10s").stderr).unwrap();
+        assert!(said.contains("can't start a thread to look for edges"), "{said}");
+    });
+}
+
 #[test]
 fn under_any_limit_on_processes_get_finishes_or_names_the_cause() {
     let (work, _up) = Workdir::with_fleet();
     let object = work.publish("patch", 20_000_000);
-    // The limit spares root, so it runs as a user of its own who may use root's files.
-    let user = format!("--reuid={}", 3_000_000 + std::process::id());
     let finishes = |limit: &u32| {
-        let mut get = Command::new("setpriv");
-        get.args([&user, "--inh-caps=+dac_override", "--ambient-caps=+dac_override", "prlimit"]);
-        get.args([&format!("--nproc={limit}"), env!("CARGO_BIN_EXE_tidecast")]);
-        get.args("get --fleet fleet patch -o copy".split(' ')).current_dir(work.path(""));
-        let output = get.output().unwrap();
+        let output = get_with_threads(&work, *limit, "60s");
         let said = String::from_utf8_lossy(&output.stderr);
         let is_clear = output.status.code() == Some(1) && said.contains("limit on processes");
         assert!(output.status.success() || is_clear, "{limit}: {said}");
