@@ -16,3 +16,14 @@
 collapse of bug 87. That is a known issue, as promise 5 names the other order.
 
 **Tests.** `a_waiting_console_is_told_within_10_s_of_the_release_and_keeps_its_place_until_there_is_time`, which fails without the fix. It replaces a test that demanded the refusal, and keeps that one's times.
+
+## The order of promise 5 was tried
+
+In a trial build, a strained shard refused joins, and only a swamped one refused newcomers. A stand-in whose join was refused ordered six blocks, and asked again every 5 s. 20,000 came to a shard with a tenth of a core.
+
+| After 60 s | Members | Calls to hold off | Blocks for each of the 20,000 |
+|---|---|---|---|
+| Newcomers are refused first | 2,503 | 1,728 | 2.7 kbit/s |
+| Joins are refused first | 273 | 9,282 | 1.2 kbit/s |
+
+That is one run each. The trial's shard stayed strained, so no join was granted after the first seconds, and unicast brought less too. It was not kept, and the known issue stays.
