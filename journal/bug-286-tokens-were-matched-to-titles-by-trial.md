@@ -40,3 +40,4 @@ An earlier test had asserted that only eight tokens for other titles are kept. `
 
 - **A revoked identity's token hid a good one.** This came with the rule. A title's own token went before a newer one with no list, and its revocation was final. It now is only if no newer token may allow the title. The test is `a_revocation_is_final_only_once_no_newer_token_may_allow_the_title`.
 - **A damaged token for eight titles pushed out one of theirs.** Until an edge has accepted it, a token now pushes out only those of its very scope. The test is `a_wider_token_replaces_none_before_an_edge_has_accepted_it`.
+- **Sixteen expired tokens were tried before a good older one**, which cut a response. Those that have expired by the console's clock now go last. The test is `tokens_that_seem_to_have_expired_are_tried_after_one_that_does_not`.

@@ -32,3 +32,15 @@ Found by the tester of that fix. Beside eight clients of a cache on 10 Mbit/s, a
 
 Only wants of about one block still go first. Urgent ranges come next, and the rest take turns of 2 MiB in order of arrival. The cost is that a long urgent range holds slices up.
 `a_long_want_is_not_overtaken_by_later_slices_and_an_urgent_one_by_none` covers the order.
+
+## Room that never ended
+
+The same tester found two more faults that the budget had hidden.
+
+- **Four clients left half of a line idle.** The layers were measured while slices had half of the line, and then gave up half of that. What they lack of the line's known rate now counts as room already.
+  The line of 10 Mbit/s carried 9.4, against 4.6. The test is `layers_that_were_measured_beside_wanted_blocks_do_not_make_room_twice`.
+  We first put the room on top of the layers once it had lasted 10 s, which left two clients 6 Mbit/s. Doing so at once filled the line, but one client's slices took 10 s.
+- **A small title took 46 s beside twelve clients.** Room was shared by the bytes asked for. Neither side's claim now counts for more than the whole room, and it took 8 s, against 4 s with the old budget.
+  The test is `waiting_titles_can_have_half_of_the_room_however_much_the_holder_wants`.
+
+The four runs of the table then gave 6.5, 7.4, 6.6 and 38 s. A slice gets its head early only if its blocks are late. A fleet that is full still gives it 503.

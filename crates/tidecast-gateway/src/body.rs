@@ -159,6 +159,7 @@ impl Writer {
         let ((chunks, body), now, object) = (mpsc::channel(1), Instant::now(), lease.object());
         let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
         let is_slice = matches!(&ranges[..], [one] if is_slice(one, object.layout.length()));
+        object.demand().is_between_slices = is_slice && ranges[0].end < object.layout.length();
         let wanted_from =
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);

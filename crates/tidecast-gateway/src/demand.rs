@@ -43,6 +43,8 @@ pub(crate) struct Demand {
     promised: Vec<u64>,
     /// Whether it fetches only wanted ranges, so that other titles get their first bytes.
     pub makes_way: bool,
+    /// Whether the last request was for a slice that another would follow.
+    pub is_between_slices: bool,
     short_ranges_left: u64,
     /// The latest is last.
     runs: Vec<Run>,
@@ -84,6 +86,7 @@ impl Demand {
             lingers_until: now,
             promised: Vec::new(),
             makes_way: false,
+            is_between_slices: false,
             short_ranges_left: (length / SHORT_RANGES.0).max(SHORT_RANGES.1),
             runs: Vec::new(),
             limits: HashMap::new(),

@@ -111,7 +111,7 @@ impl Problem {
 
     /// Whether the bytes are only late.
     pub fn is_delay(&self) -> bool {
-        self.retry_after().is_some() && !self.is_verdict()
+        matches!(self, Self::Opening | Self::NoFirstBlock | Self::Refused(Refusal::Busy))
     }
 
     /// Whether it may hold for every name. A token's other faults need not, as each title may have its own.

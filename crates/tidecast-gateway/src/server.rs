@@ -248,7 +248,7 @@ impl Gateway {
         self.metrics.cut_responses.inc();
     }
 
-    /// Small titles soon make way for others, so a burst of them is not turned away before `deadline`.
+    /// Other titles may soon make way, so a request is not turned away before `deadline`.
     pub(crate) async fn lease(
         self: &Arc<Self>,
         name: &Name,
@@ -263,7 +263,9 @@ impl Gateway {
             // Making room for a title may take a slow disk a long time.
             let lease = timeout_at(deadline + RETRY, lease).await.or(Err(Problem::Opening))?;
             match lease.map_err(|failed| Problem::Local(failed.to_string()))? {
-                Err(Problem::TooManyTitles) if Instant::now() + RETRY < deadline => {
+                Err(Problem::TooManyTitles | Problem::StoreInUse)
+                    if Instant::now() + RETRY < deadline =>
+                {
                     sleep(RETRY).await
                 }
                 outcome => return outcome,

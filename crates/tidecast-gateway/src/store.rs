@@ -35,6 +35,8 @@ const MAX_OPEN: usize = 256;
 /// ended after the second time.
 const IN_USE: Duration = Duration::from_secs(3);
 const IDLE_STOPS: Duration = Duration::from_secs(30);
+/// No other object takes the room of one whose next slice may be asked for within this time.
+const NEXT_SLICE: Duration = Duration::from_secs(5);
 /// While requests for this many objects wait for a first byte, review after review, those bytes have
 /// the whole line. The share that channels leave would have most of them refused.
 const CROWD: usize = 6;
@@ -139,7 +141,12 @@ impl Store {
             object.demand().makes_way = is_crowded && was_crowded;
             object.steer();
             let idle = object.idle_since().map_or(Duration::ZERO, |since| since.elapsed());
-            if idle < IN_USE {
+            let is_deleted = object.is_finished() && !self.folder.join(hash).join(FILE).exists();
+            if is_deleted && !idle.is_zero() {
+                // It takes its room on the disk for as long as it is open.
+                entry.close();
+                entry.bytes = OVERHEAD_BYTES;
+            } else if idle < IN_USE {
                 entry.used = SystemTime::now();
                 let folder = File::open(self.folder.join(hash));
                 let _orders_evictions_only = folder.and_then(|it| it.set_modified(entry.used));
@@ -160,7 +167,7 @@ impl Store {
 
     /// Removes nothing unless that makes enough room.
     fn make_room(&self, entries: &mut Entries, bytes: u64) -> Result<(), Problem> {
-        let in_use = entries.values().filter(|entry| entry.last_used().is_none());
+        let in_use = entries.values().filter(|it| it.last_used().is_none() || it.awaits_slice());
         if in_use.map(Entry::charge).sum::<u64>() + bytes > self.limit {
             return Err(Problem::StoreInUse);
         }
@@ -209,6 +216,11 @@ impl Entry {
     fn last_used(&self) -> Option<SystemTime> {
         let Some(object) = &self.open else { return Some(self.used) };
         Some(SystemTime::now() - object.idle_since()?.elapsed())
+    }
+
+    fn awaits_slice(&self) -> bool {
+        let Some(demand) = self.open.as_ref().map(|object| object.demand()) else { return false };
+        demand.is_between_slices && demand.idle_since().is_some_and(|at| at.elapsed() < NEXT_SLICE)
     }
 
     fn close(&mut self) {

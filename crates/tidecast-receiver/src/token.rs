@@ -5,6 +5,7 @@
 //! given since. Only its own renewals ever replace a token, since any other may be for other titles.
 //! Each download's [`Token`] shows the newest that no edge has refused it.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -66,6 +67,8 @@ pub(crate) struct Token {
     title: Option<Name>,
     scope: Option<Arc<Scope>>,
     guess_life: GuessLife,
+    /// The numbers of the tokens that seemed to have expired at the last hello. They are tried late.
+    stale: BTreeSet<u64>,
     /// The number of the last token that no edge had judged, from when its guess counts, and that expiry.
     guess: Option<(u64, Time, Option<Time>)>,
     /// The last that was accepted for this download. Another title's may not be for this one.
@@ -160,6 +163,7 @@ impl Token {
         Self {
             tokens: Tokens::new(text),
             guess_life: |_| None,
+            stale: BTreeSet::new(),
             guess: None,
             title: None,
             scope: None,
@@ -182,6 +186,8 @@ impl Token {
     }
 
     pub fn for_hello(&mut self, now: Time) -> String {
+        let stale = self.candidates().filter(|held| (self.guess_life)(&held.text).is_none());
+        self.stale = stale.map(|held| held.number).collect();
         let newest = || self.tokens.held().last().cloned().expect("a console has a token");
         let best = self.best(now).unwrap_or_else(newest);
         self.is_renewed = false;
@@ -363,15 +369,19 @@ impl Token {
         let possible = all.iter().filter(|held| is_newest(held) || self.may_allow(held));
         // Each vain trial costs a handshake, so its title's own tokens go first. So does the newest
         // until an edge has refused it any title, so that the application hears of a wrong one.
+        let is_news = |held: &Held| is_newest(held) && !held.is_limited;
         let is_likely = |held: &Held| {
             let is_own = match held.scope.lists_titles() {
                 true => self.may_allow(held),
                 false => self.scope.as_ref().is_none_or(|own| *own == held.scope),
             };
-            is_newest(held) && !held.is_limited || is_own && held.expires.is_none_or(|at| now < at)
+            is_news(held) || is_own && held.expires.is_none_or(|at| now < at)
         };
+        let seems_live = |held: &Held| is_news(held) || !self.stale.contains(&held.number);
         let usable = self.accepted.iter().chain(possible).filter(|held| !self.is_out(now, held));
-        usable.max_by_key(|held| (!held.is_doubted, is_likely(held), held.number)).cloned()
+        usable
+            .max_by_key(|held| (!held.is_doubted, seems_live(held), is_likely(held), held.number))
+            .cloned()
     }
 
     /// One that is too long for a message goes empty, so that the edge refuses the token and not the console.

@@ -44,7 +44,7 @@ pub(crate) struct Transfer {
     is_by_unicast: bool,
     pub layers_in_reach: u8,
     lent_bps: f64,
-    /// The room for wanted blocks that comes on top of the layers, until the line has been measured.
+    /// The room for wanted blocks that comes on top of the layers.
     extra_bps: f64,
     estimate: PathEstimate,
     next_turn: Time,
@@ -359,14 +359,18 @@ impl Transfer {
         }
         // Layers make room for wanted blocks, unless unicast already has most of the line.
         let makes_room = self.rate.line_bps().is_some() && !self.rate.leaves_line_to_unicast();
-        let (room_bps, _) = wanted.room(self.rate.available_bps().min(cap(allowed)));
-        let room_bps = if makes_room { room_bps } else { 0.0 };
+        let [available_bps, line_bps] =
+            [self.rate.available_bps(), self.line_bps().max(self.lines.0)]
+                .map(|it| it.min(cap(allowed)));
+        let (room_bps, extra_bps) =
+            if makes_room { wanted.split_room(available_bps, line_bps) } else { (0.0, 0.0) };
         let most_bps = if room_bps > 0.0 { self.rate.available_bps() } else { f64::MAX };
         let kept = if self.fetches.awaited_hash_bytes() > 0 { HASH_SHARE } else { MARGIN };
         let is_unmeasured = self.rate.line_bps().is_none() && !self.rate.leaves_line_to_unicast();
-        self.extra_bps =
-            if is_unmeasured { wanted.room(self.lines.0.min(cap(allowed))).0 } else { 0.0 };
-        let limit_bps = most_bps.min((1.0 - kept) * cap(allowed)) - room_bps - self.extra_bps;
+        let extra_bps =
+            if is_unmeasured { wanted.room(self.lines.0.min(cap(allowed))).0 } else { extra_bps };
+        self.extra_bps = if extra_bps > 0.0 { extra_bps + room_bps } else { 0.0 };
+        let limit_bps = most_bps.min((1.0 - kept) * cap(allowed) - extra_bps) - room_bps;
         let menu = self.menu(now, limit_bps);
 
         let is_active = wanted.has_line() && !allowed.paused;

@@ -151,12 +151,26 @@ impl Wanted {
         }
     }
 
+    /// How the room is made: what layers give up of their `available_bps`, and what comes on top.
+    ///
+    /// With no budget, blocks may have been flowing whenever the layers were measured. What those then
+    /// lack of the `line_bps` is room already, and to take it again would leave the line half idle.
+    pub fn split_room(&self, available_bps: f64, line_bps: f64) -> (f64, f64) {
+        let lacked_bps = (line_bps - available_bps).clamp(0.0, available_bps);
+        let spare_bps = if self.hurries_all { lacked_bps } else { 0.0 };
+        let (room_bps, _) = self.room(available_bps + spare_bps);
+        ((room_bps - spare_bps).max(0.0), room_bps.min(spare_bps))
+    }
+
     /// What channels are to leave of `available_bps`, which is no more than beside another download, and
     /// the share of that which is other titles'.
     pub fn room(&self, available_bps: f64) -> (f64, f64) {
         let Turn::Own { others_want_bps, .. } = self.turn else { return (0.0, 0.0) };
-        let asked_bps = self.room.0 + others_want_bps as f64;
-        (asked_bps.min(available_bps * FAIR_SHARE), others_want_bps as f64 / asked_bps.max(1.0))
+        // Asking for more than there is wins neither side a larger share.
+        let most_bps = available_bps * FAIR_SHARE;
+        let [own_bps, others_bps] =
+            [self.room.0, others_want_bps as f64].map(|it| it.min(most_bps));
+        ((own_bps + others_bps).min(most_bps), others_bps / (own_bps + others_bps).max(1.0))
     }
 }
 
@@ -199,6 +213,30 @@ mod tests {
         assert_eq!(blocks, [BLOCKS - 1, 0, 1, 2]);
         blocks.into_iter().for_each(|block| ledger.add_block(block));
         assert!(wanted.next_blocks(&layout(), &ledger, 9).is_empty() && !wanted.lacks_any());
+    }
+
+    fn wanting_much(others_want_bps: u64) -> Wanted {
+        let turn = Turn::Own { others_want_bps, carried_bps: 0 };
+        let mut wanted = Wanted { turn, hurries_all: true, ..Wanted::default() };
+        wanted.ask_for_room(Time::default(), 100 << 20);
+        wanted
+    }
+
+    #[test]
+    fn layers_that_were_measured_beside_wanted_blocks_do_not_make_room_twice() {
+        let split = |available_bps| {
+            let (given_bps, extra_bps) = wanting_much(0).split_room(available_bps, 10e6);
+            [given_bps, extra_bps].map(|bps| (bps / 1e6).round())
+        };
+        assert_eq!(
+            [10e6, 7e6, 5e6, 1e6].map(split),
+            [[5.0, 0.0], [2.0, 3.0], [0.0, 5.0], [0.0, 1.0]]
+        );
+    }
+
+    #[test]
+    fn waiting_titles_can_have_half_of_the_room_however_much_the_holder_wants() {
+        assert_eq!(wanting_much(16_000_000).room(10e6).1, 0.5);
     }
 
     #[test]

@@ -245,6 +245,13 @@ fn a_wider_token_replaces_none_before_an_edge_has_accepted_it() {
 }
 
 #[test]
+fn tokens_that_seem_to_have_expired_are_tried_after_one_that_does_not() {
+    let guess_life: GuessLife = |text| (text == "long").then_some(Duration::MAX);
+    let mut token = Token { guess_life, ..renewed(&["long", "short", "newest"]) };
+    assert_eq!([(); 3].map(|()| refuse(&mut token, TokenExpired).0), ["newest", "long", "short"]);
+}
+
+#[test]
 fn a_token_that_names_no_key_issuer_or_title_is_still_lost_to_those_of_another_key() {
     let nameless = |serial| jwt(&format!(r#"{{"jti":{serial}}}"#));
     let tokens = Tokens::new(&nameless(0));

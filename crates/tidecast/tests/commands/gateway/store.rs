@@ -10,6 +10,14 @@ use tidecast_testing::{system, with_private_mounts};
 use super::{Gateway, stored};
 use crate::harness::{Workdir, wait_for};
 
+/// Gives the store a disk of this size, and returns its path.
+fn mount_store(work: &Workdir, size: &str) -> String {
+    let store = work.path("store").display().to_string();
+    fs::create_dir(&store).unwrap();
+    system(&format!("mount -t tmpfs -o size={size} tmpfs {store}"));
+    store
+}
+
 #[test]
 fn the_store_keeps_to_its_size() {
     let (work, _up) = Workdir::with_fleet();
@@ -41,9 +49,7 @@ fn a_full_disk_is_cleared_only_for_a_title_that_then_fits() {
         let (work, _up) = Workdir::with_fleet();
         let [old, new] = ["old", "new"].map(|name| work.publish(name, 4_000_000));
         work.publish("huge", 8_000_000);
-        let store = work.path("store").display().to_string();
-        fs::create_dir(&store).unwrap();
-        system(&format!("mount -t tmpfs -o size=6m tmpfs {store}"));
+        let store = mount_store(&work, "6m");
         let gateway = Gateway::start(&work, "");
         gateway.fetch("old");
         let huge = gateway.request("huge", &[]);
@@ -61,9 +67,7 @@ fn a_disk_that_fills_costs_no_whole_title_and_makes_room_for_a_running_download(
         let (work, _up) = Workdir::with_fleet();
         let [old, _] = ["old", "kept"].map(|name| work.publish(name, 8_000_000));
         let new = work.publish("new", 6_000_000);
-        let store = work.path("store").display().to_string();
-        fs::create_dir(&store).unwrap();
-        system(&format!("mount -t tmpfs -o size=40m tmpfs {store}"));
+        let store = mount_store(&work, "40m");
         let fill = || {
             io::copy(&mut io::repeat(0), &mut File::create(work.path("store/other")).unwrap())
                 .unwrap_err()
@@ -107,6 +111,36 @@ fn a_store_that_a_cleaner_has_been_through_is_used_again() {
     drop(gateway);
     fs::remove_file(work.path("store/tidecast-gateway.lock")).unwrap();
     Gateway::start(&work, "").fetch("patch");
+}
+
+#[test]
+fn a_deleted_title_gives_its_room_back() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        let [deleted, _] = ["deleted", "next"].map(|name| work.publish(name, 4_000_000));
+        let store = mount_store(&work, "6m");
+        let mut gateway = Gateway::start(&work, "");
+        gateway.fetch("deleted");
+        gateway.process.wait_to_print("downloaded");
+        fs::remove_dir_all(work.path("store").join(deleted)).unwrap();
+        wait_for("room", || gateway.request("next", &[]).status == 200);
+        system(&format!("umount --lazy {store}"));
+    });
+}
+
+#[test]
+fn a_title_is_not_evicted_between_two_of_its_slices() {
+    let (work, _up) = Workdir::with_fleet();
+    let [sliced, _] = ["sliced", "next"].map(|name| work.publish(name, 4_000_000));
+    let gateway = Gateway::start(&work, "--store-size 6MB");
+    gateway.fetch("sliced");
+    let slice = || assert_eq!(gateway.request("sliced", &["-r", "0-65535"]).status, 206);
+    slice();
+    let mut next = work.spawn(&mut gateway.curl("next", &["--fail", "-o", "copy"]));
+    while next.is_running() {
+        slice();
+    }
+    assert!(!next.end().success() && stored(&work, &sliced));
 }
 
 #[test]
