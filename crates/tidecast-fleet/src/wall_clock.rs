@@ -102,6 +102,7 @@ impl WallClock {
         }
         let majority = all.len() / 2 + 1;
         let (earliest, latest) = match heard.len() {
+            _ if all.len() == 1 => (own.own, own.own),
             // It admits no console now, but must not shut out the edges that it will need.
             1 => middle(all.iter().map(WallReading::remembered)),
             few if few < majority => middle(heard.iter().map(WallReading::remembered)),

@@ -80,8 +80,12 @@ async fn read(node: &Node) -> Result<TimedReading, Unavailable> {
     let QuorumRead { index, reading } = ask_leader(node, Request::Read, lead_read(node)).await?;
     let answered = tidecast_net::now();
     // One machine's clocks may be wrong.
-    if !node.mesh.clocks.wall.hears_another(answered) && node.membership().voter_ids().count() > 1 {
-        return Err(Unavailable::NoTime);
+    if !node.mesh.clocks.wall.hears_another(answered) {
+        if node.membership().voter_ids().count() > 1 {
+            return Err(Unavailable::NoTime);
+        }
+        // The only voter goes by its own, and not by an edge that began to join and stopped.
+        node.mesh.clocks.wall.retain(|_| false);
     }
     if timeout(APPLY_TIMEOUT, node.applied.reach(index)).await.is_err() || !node.gate.caught_up() {
         return Err(Unavailable::Recovering);

@@ -248,6 +248,26 @@ async fn a_wrong_clock_stays_outvoted_when_the_third_edge_is_removed() {
 }
 
 #[tokio::test]
+async fn an_edge_that_is_left_alone_goes_by_its_wall_clock_and_not_its_memory() {
+    let listener = Listener::new();
+    listener.hear(1, 1, 0);
+    assert_eq!(listener.hear(2, 1, 0), [1, 1]);
+    listener.0.retain(|_| false);
+    assert_eq!(listener.0.seconds_ahead(listener.1), 0);
+}
+
+/// A known issue: this looks just as if the other machine had been paused for a day.
+#[tokio::test]
+async fn one_of_two_machines_that_boots_with_a_wrong_clock_still_puts_the_time_in_doubt() {
+    let Listener(clock, now, wrong) = Listener::new();
+    let right = wrong - Duration::from_hours(24);
+    clock.hear(EdgeId(1), WallReading { own: right, settled: Some(right) }, now);
+    let (earliest, latest) = clock.bounds(now).into_inner();
+    assert_eq!(earliest, UNIX_EPOCH + right);
+    assert!(latest >= UNIX_EPOCH + wrong, "the issue is fixed");
+}
+
+#[tokio::test]
 async fn a_memory_that_missed_a_pause_puts_the_time_behind_no_clock() {
     let Listener(clock, now, right) = Listener::new();
     let hour = Duration::from_hours(1);
