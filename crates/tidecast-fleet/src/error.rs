@@ -128,6 +128,11 @@ pub enum Rejection {
         "the fleet can undo the revocations of {MAX_REVOKED} consoles, and these would pass that"
     )]
     TooManyUndone,
+    /// The change would fill the leader's disk, and the others are likely to be as full.
+    #[error(
+        "the edges' disks are too full for a change this large: free room, or withdraw a title, and run this again"
+    )]
+    DisksTooFull,
     /// The list of token keys is full.
     #[error("a fleet can trust {MAX_TOKEN_KEYS} token keys, and these would pass that")]
     TooManyTokenKeys,

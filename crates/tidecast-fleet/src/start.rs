@@ -103,7 +103,9 @@ async fn start(
         disks: Arc::default(),
     };
     let applied = Applied::default();
-    let machine = StateMachine::new(store.clone(), clock.clone(), applied.clone());
+    let log_file = config.data_dir.join(disk::FILE_NAME);
+    let machine =
+        StateMachine::new(store.clone(), log_file.clone(), clock.clone(), applied.clone());
     let settings = Arc::new(raft_config().validate().map_err(cant_start)?);
     let raft =
         Raft::new(id, settings, network.clone(), store, machine).await.map_err(cant_start)?;
@@ -120,7 +122,7 @@ async fn start(
         owners_edges: Mutex::default(),
         raft,
         store,
-        log_file: config.data_dir.join(disk::FILE_NAME),
+        log_file,
         disk_failure: opened.failure.clone(),
         mesh,
         gate,

@@ -3,6 +3,8 @@
 //! All edges make a snapshot at the same entry, and their disks are equally full. If each waited for room,
 //! the fleet would stop. The file keeps its entries instead, which say the same.
 
+use std::path::Path;
+
 use super::contents::Write;
 use super::types::LogId;
 
@@ -10,6 +12,21 @@ use super::types::LogId;
 const SMALL: usize = 1 << 20;
 /// The room that a snapshot must leave for entries.
 const SPARE: u64 = 8 << 20;
+
+/// The free bytes on a file's disk.
+pub fn room_beside(file: &Path) -> u64 {
+    rustix::fs::statvfs(file).map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize)
+}
+
+/// redb gives a value a page whose size is a power of two.
+pub fn snapshot_fits(bytes: usize, room: impl FnOnce() -> u64) -> bool {
+    bytes <= SMALL || room() >= bytes.next_power_of_two() as u64 + SPARE
+}
+
+/// The last of a disk is kept for small entries, such as key epochs and the withdrawal that frees room.
+pub fn entry_fits(bytes: usize, room: impl FnOnce() -> u64) -> bool {
+    bytes <= SMALL / 16 || room() >= bytes as u64 + 2 * SPARE
+}
 
 #[derive(Default)]
 pub struct Compaction {
@@ -23,11 +40,7 @@ impl Compaction {
     /// What to write in place of `write`, on a disk with so much `room`.
     pub fn fit(&mut self, write: Write, room: impl FnOnce() -> u64) -> Vec<Write> {
         match &write {
-            // redb gives a value a page whose size is a power of two.
-            Write::OwnSnapshot(bytes)
-                if bytes.len() > SMALL
-                    && room() < bytes.len().next_power_of_two() as u64 + SPARE =>
-            {
+            Write::OwnSnapshot(bytes) if !snapshot_fits(bytes.len(), room) => {
                 tracing::warn!(
                     bytes = bytes.len(),
                     "the disk has no room to compact the fleet log"
@@ -52,6 +65,12 @@ impl Compaction {
 mod tests {
     use super::*;
     use crate::log::types::{NOBODY, Vote};
+
+    #[test]
+    fn the_last_of_a_disk_takes_only_small_entries() {
+        assert!(entry_fits(1000, || 0) && entry_fits(600_000, || 32 << 20));
+        assert!(!entry_fits(600_000, || 16 << 20));
+    }
 
     #[test]
     fn entries_stay_in_the_file_until_it_has_a_snapshot_of_them() {

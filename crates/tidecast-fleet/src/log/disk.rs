@@ -14,7 +14,7 @@ use redb::Database;
 use tidecast_wire::ids::EdgeId;
 use tokio::sync::{mpsc, oneshot, watch};
 
-use super::compaction::Compaction;
+use super::compaction::{Compaction, room_beside};
 use super::contents::{Contents, Write};
 use super::freshness::{Freshness, LastWrite};
 use super::rows::{self, Fault, Stored};
@@ -121,7 +121,7 @@ impl Writer {
         let (mut waiting, mut compaction) = (Vec::new(), Compaction::default());
         while queue.blocking_recv_many(&mut waiting, QUEUE) > 0 {
             let (writes, synced): (Vec<_>, Vec<_>) = waiting.drain(..).unzip();
-            let fit = |write| compaction.fit(write, || self.room());
+            let fit = |write| compaction.fit(write, || room_beside(&self.path));
             let batch = Vec::from_iter(writes.into_iter().flat_map(fit));
             while let Err(fault) = self.commit(&batch) {
                 let cause = format!("can't write the fleet log {}: {fault}", self.path.display());
@@ -137,10 +137,6 @@ impl Writer {
             batch.into_iter().for_each(|write| self.stored.contents.apply(write));
             synced.into_iter().for_each(|synced| synced());
         }
-    }
-
-    fn room(&self) -> u64 {
-        rustix::fs::statvfs(&self.path).map_or(u64::MAX, |disk| disk.f_bavail * disk.f_frsize)
     }
 
     fn commit(&mut self, batch: &[Write]) -> Result<(), Fault> {

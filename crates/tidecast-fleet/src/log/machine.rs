@@ -1,6 +1,7 @@
 //! openraft's state machine. It lives in memory, and is rebuilt from the last snapshot and the log.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
 
 use super::applied::Applied;
+use super::compaction::{room_beside, snapshot_fits};
 use super::contents::Write;
 use super::snapshot::{self, Snapshot};
 use super::state::State;
@@ -20,18 +22,22 @@ use super::types::{LogId, Types};
 use crate::clock::Clock;
 use crate::codec::Malformed;
 
+/// About what a revoked console adds to a snapshot.
+const BYTES_A_REVOCATION: usize = 320;
+
 #[derive(Clone)]
 pub struct StateMachine {
     applied: Applied,
     clock: Arc<Clock>,
     store: LogStore,
+    file: PathBuf,
     /// Held while a snapshot is saved, so that one being built can't overwrite a newer one being installed.
     saving: Arc<Mutex<()>>,
 }
 
 impl StateMachine {
-    pub fn new(store: LogStore, clock: Arc<Clock>, applied: Applied) -> Self {
-        Self { applied, clock, store, saving: Arc::default() }
+    pub fn new(store: LogStore, file: PathBuf, clock: Arc<Clock>, applied: Applied) -> Self {
+        Self { applied, clock, store, file, saving: Arc::default() }
     }
 
     fn current(&self) -> State {
@@ -82,6 +88,12 @@ impl RaftStateMachine<Types> for StateMachine {
             }
         }
         Ok(())
+    }
+
+    /// An edge whose disk is as full could not take a snapshot either, so the entries must stay at hand for it.
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<Self> {
+        let bytes = self.applied.state.borrow().catalogue.revoked.len() * BYTES_A_REVOCATION;
+        (force || snapshot_fits(bytes, || room_beside(&self.file))).then(|| self.clone())
     }
 
     async fn get_snapshot_builder(&mut self) -> Self {

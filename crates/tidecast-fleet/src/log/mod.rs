@@ -4,7 +4,7 @@ pub mod applied;
 pub mod boot_witness;
 mod checked_file;
 pub mod command;
-mod compaction;
+pub mod compaction;
 pub mod contents;
 pub mod disk;
 pub mod fact;

@@ -13,6 +13,7 @@ use super::{currency, hold, membership};
 use crate::error::{Error, Rejection};
 use crate::leader::{RETRY, ask_leader, commit, prepare_to_append};
 use crate::log::command::{Command, EncodedCommand, Outcome, Position};
+use crate::log::compaction::{entry_fits, room_beside};
 use crate::log::types::{Addresses, FleetId};
 use crate::node::Node;
 use crate::protocol::{Change, Request, Unavailable, ask, poll};
@@ -81,6 +82,9 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavail
                 return Ok(Err(Rejection::NeedsUpgrade(outdated)));
             }
             let mut outcome = match still_needed(node, command) {
+                Some(command) if !entry_fits(command.0.len(), || room_beside(&node.log_file)) => {
+                    Err(Rejection::DisksTooFull)
+                }
                 Some(command) => commit(node, command).await?,
                 None => Ok(node.applied.state.borrow().position()),
             };
