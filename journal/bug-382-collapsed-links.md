@@ -6,7 +6,7 @@ The [sweeps of bug 88](bug-88-silences-and-sweeps.md) found it. It is now rarer,
 
 | Cause | Fix |
 |---|---|
-| A link of 60 kbit/s passes five packets a second. A console on few layers often got none in an interval, took that for an outage, and kept 1.5 Mbit/s on the link for 3 s more | An empty interval counts as an overload if the last packet met a long queue. A trickle behind a queue trips the breaker in two intervals, not three |
+| A link of 60 kbit/s passes five packets a second. A console on few layers often got none in an interval, took that for an outage, and kept 1.5 Mbit/s on the link for 3 s more | An empty interval counts as an overload if the queue had just leapt. Any long queue was tried first, and tripped on an outage that followed a probe. A trickle behind a queue trips the breaker in two intervals, not three |
 | Probes were answered before the jam was known. The handshakes that followed offered the link seven times its rate | Behind a long queue, a console waits 4.5 s for each handshake, and believes the first edge that says it is full |
 | An answer to a probe that named no wait cut short the 6 s that a hold had named | It is not passed on |
 | Under eight consoles never show a jam. Their unicast lost 95% of its packets, and each complaint got one answer | A deaf console with data outstanding is called for 1 s after a complaint |

@@ -42,8 +42,10 @@ pub(crate) struct Breaker {
     is_link_jammed: bool,
     /// How much longer the trip is put down to a link, as the edge has confirmed it.
     blame: Duration,
-    /// Whether the latest packet met a long queue.
-    has_long_queue: bool,
+    /// Seconds of queue that the latest packet met, and that the last before this interval did.
+    queues: (f64, f64),
+    /// Whether this overload began with a leap in the queue and few packets, as no outage does.
+    has_collapsed: bool,
     /// How much longer it rests, once it is no longer open.
     rest: Duration,
     /// Since when the edge has owed an acknowledgement.
@@ -75,7 +77,7 @@ struct Interval {
 impl Breaker {
     /// Counts a channel packet that came so many seconds after it was due.
     pub fn note_packet(&mut self, lateness: f64) {
-        self.has_long_queue = self.base.is_some_and(|it| lateness - it > LONG_QUEUE.as_secs_f64());
+        self.queues.0 = lateness - self.base.unwrap_or(lateness);
         let Interval { came, least_lateness: least, .. } = &mut self.interval;
         (*came, *least) = (*came + 1.0, Some(least.map_or(lateness, |it| it.min(lateness))));
     }
@@ -104,7 +106,7 @@ impl Breaker {
 
     /// Whether the channel's last packets showed a queue that overflows.
     pub fn is_path_full(&self) -> bool {
-        (self.is_open() || self.heat > 0.0) && self.has_long_queue
+        self.has_collapsed || self.is_open() && self.queues.0 > LONG_QUEUE.as_secs_f64()
     }
 
     pub fn is_resting(&self) -> bool {
@@ -153,10 +155,13 @@ impl Breaker {
         let has_queue = self.has_queue(interval);
         let loss = if self.state == State::Closed { HEAVY_LOSS } else { HEAVY_LOSS / 2.0 };
         // With no queue it may be a policer, but chance on a lossy line must not pass for one. With
-        // no packet at all it is an outage, unless the last ones showed an overload.
+        // no packet at all it is an outage, unless the last ones showed a collapse.
         let is_overloaded = (has_queue && came < (1.0 - loss) * (1.0 - self.own_loss) * due)
-            || ((came > 0.0 || self.is_path_full())
+            || ((came > 0.0 || self.has_collapsed)
                 && came + f64::from(SAMPLE.1) < HEAVY_LOSS * due);
+        let leap = self.queues.0 - std::mem::replace(&mut self.queues.1, self.queues.0);
+        let is_sudden = came < HEAVY_LOSS * due && leap > LONG_QUEUE.as_secs_f64();
+        self.has_collapsed = is_overloaded && (self.has_collapsed || is_sudden);
         let warmth = length.div_duration_f64(STALL).min(1.0);
         if self.state == State::Closed && !has_queue && !is_overloaded && came > 0.0 {
             self.own_loss += warmth * ((1.0 - came / due.max(came)) - self.own_loss);
@@ -290,6 +295,14 @@ mod tests {
         play(&mut breaker, 3, 0.5, |_| 10.0);
         play(&mut breaker, 10, 0.0, |_| 0.0);
         assert!(breaker.is_open() && breaker.is_path_full());
+    }
+
+    #[test]
+    fn an_outage_just_after_its_own_overshoot_does_not_trip_it() {
+        let mut breaker = calm();
+        play(&mut breaker, 12, 0.5, |rate| rate / 2.0);
+        play(&mut breaker, 100, 0.0, |_| 0.0);
+        assert!(!breaker.is_open() && !breaker.is_path_full());
     }
 
     #[test]
