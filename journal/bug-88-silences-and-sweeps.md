@@ -52,5 +52,5 @@ none of 30 misses a key, shakes hands again or is refused a join, and all are ba
 Each of the two tests on kernel multicast ran ten times, on two cores that other work shared.
 
 - `shaped_lines_with_slow_leaves_are_served_by_multicast` passed every time.
-- `a_tcp_download_keeps_its_share_of_the_line` failed once, beside a build and an audit. One home left TCP 29.2%, where the bound is 30%. The cause was not found.
+- `a_tcp_download_keeps_its_share_of_the_line` failed once, beside a build and an audit. One home left TCP 29.2%, where the bound is 30%. Its likeliest cause is [bug 385](bug-385-rival-taken-to-have-ended.md).
 - `shared-homes` and `relay-morning` were not run again, for want of cores.

@@ -1,8 +1,8 @@
-//! Known issues of rate control. Each test fails once its issue is mended.
+//! Lines that rate control finds hard to share. Each test of a known issue fails once that is mended.
 
 use std::time::Duration;
 
-use tidecast_fabric::{LineKind, Rival};
+use tidecast_fabric::{LineCounters, LineKind, Rival};
 use tidecast_sim::bench::{Size, play};
 use tidecast_sim::{Mode, Scenario, run};
 
@@ -12,15 +12,41 @@ const fn ms(millis: u64) -> Duration {
 
 /// A console's stretch on such a line of 24 Mbit/s, and its rival's share of that.
 fn stretch_and_rival(line: LineKind) -> (f64, f64) {
+    let (stretch, counters) = download(0, 24_000_000, LineKind { delay: ms(20), ..line });
+    (stretch, counters.rival_share)
+}
+
+fn download(seed: u64, rate_bps: u64, line: LineKind) -> (f64, LineCounters) {
     let mode = Mode::Measured { until: Duration::from_secs(200) };
-    let mut scenario = Scenario { length: 48 << 20, mode, ..Scenario::steady(1, 1) };
+    let mut scenario = Scenario { seed, length: 48 << 20, mode, ..Scenario::steady(1, 1) };
     let (provider, customer) = (&mut scenario.provider, &mut scenario.customers[0]);
     (provider.slowest_line_bps, provider.fastest_line_bps) = (8_000_000, 50_000_000);
-    (customer.rate_bps, customer.line) = (24_000_000, LineKind { delay: ms(20), ..line });
+    (customer.rate_bps, customer.line) = (rate_bps, line);
     let outcome = run(&scenario, false).unwrap();
     assert_eq!(outcome.breaches, []);
-    let bits = 24e6 * outcome.took[0].unwrap().as_secs_f64();
-    (bits / 8.0 / scenario.length as f64, outcome.lines[0].rival_share)
+    let bits = rate_bps as f64 * outcome.took[0].unwrap().as_secs_f64();
+    (bits / 8.0 / scenario.length as f64, outcome.lines[0])
+}
+
+#[test]
+fn another_download_whose_queue_is_partly_hidden_is_not_taken_to_have_ended() {
+    for (seed, rate_bps) in [(1, 17_654_321), (5, 13_271_605)] {
+        let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
+        let [buffer, batch, delay, leave_delay] = [20, 1, 1, 2000].map(ms);
+        let line =
+            LineKind { bucket, buffer, batch, delay, leave_delay, rival, ..LineKind::default() };
+        let share = download(seed, rate_bps, line).1.rival_share;
+        assert!(share > 0.35, "{share} in seed {seed}");
+    }
+}
+
+#[test]
+fn a_policed_line_is_not_taken_for_the_link_before_it() {
+    let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
+    let line = LineKind { bucket, buffer: ms(0), delay: ms(20), rival, ..LineKind::default() };
+    // The title is 40,000 packets.
+    let drops = download(0, 24_000_000, line).1.queue_drops;
+    assert!(drops < 4000, "{drops}");
 }
 
 #[test]

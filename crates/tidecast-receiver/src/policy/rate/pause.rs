@@ -42,10 +42,13 @@ impl RateController {
         }
         self.learn_leaves(gateway, has_emptied.then_some(search.last.is_prompt(view.age)));
         let was_lossy = search.start.is_some_and(|start| start.loss > 0.0);
-        let is_busy = has_emptied
-            || view.samples.queued(threshold) > 0.0
-            || was_lossy
-            || view.gauge.is_lossy(&view.window, LOSS);
+        let has_queue = has_emptied || view.samples.queued(threshold) > 0.0;
+        let is_busy = has_queue || was_lossy || view.gauge.is_lossy(&view.window, LOSS);
+        // A policer adds no delay, and passes trains at the speed of the link before it. Had the
+        // line been that fast, the search would have won more of it.
+        let first_bps = search.start.and_then(|start| start.carried_bps).unwrap_or_default();
+        let has_gained = first_bps < FULL * search.most_bps;
+        search.train_bps.take_if(|bps| !has_queue && !has_gained && *bps > 2.0 * search.most_bps);
         let hidden = search.start.map_or(0.0, |start| start.lateness - latest.base());
         // Unless its own line made a queue, the loss may be a full link's.
         if !has_emptied {

@@ -33,7 +33,7 @@ pub(super) struct Start {
     pub lateness: f64,
     pub loss: f64,
     /// What got through when the line was first full, if it has been.
-    carried_bps: Option<f64>,
+    pub carried_bps: Option<f64>,
 }
 
 impl RateController {

@@ -38,9 +38,11 @@ impl RateController {
         let carried = reading.carried.powi(if beliefs.is_alone_rough { 4 } else { 1 });
         let fair_bps = FAIR_SHARE * beliefs.alone_bps / carried.max(MOSTLY);
         let has_rival = view.has_rival(reading);
-        // The clocks' drift may have hidden part of its queue again.
-        let least_queue = gauge.threshold() / if has_rival { 2.0 } else { 1.0 };
-        let is_idle = looked(!is_lossy).is_some_and(|it| it.queued(least_queue) == 0.0);
+        // The clocks' drift may have hidden part of its queue again. Unlike jitter, the rest shows often.
+        let is_idle = looked(!is_lossy).is_some_and(|it| {
+            let jitter = if has_rival { 0.0 } else { 1.0 - FULL };
+            gauge.queued(&it) == 0.0 && it.queued(gauge.threshold() / 2.0) <= jitter
+        });
         let is_overflowing =
             looked(reading.carried < HEAVY_LOSS).is_some_and(|it| gauge.is_overflowing(&it));
         if is_idle {
