@@ -89,7 +89,9 @@ fn keys_go_before_the_socket_on_a_shard_that_has_no_time_for_both() {
 /// A known issue. A key is made 14 s before its use, and this shard takes longer to come round.
 #[test]
 fn members_still_miss_keys_on_a_shard_that_has_no_time_to_send_them() {
-    assert!(keyed_in_time(&[5]) < 500 && keyed_in_time(&[5, 21]) == 500);
+    let keyed = keyed_in_time(&[5, 11]);
+    assert!((1..500).contains(&keyed), "{keyed}");
+    assert_eq!(keyed_in_time(&[5, 11, 26]), 500, "the rest get it late");
 }
 
 #[test]
