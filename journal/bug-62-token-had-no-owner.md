@@ -31,4 +31,4 @@ every renewal warned of. For such a clock, a token that an edge refuses as expir
 
 **On the way.** The first form used `serde_json`. Its comparisons with integers broke type inference in the library's own tests, as they would in applications, so the claim is found by its name.
 
-**Tests.** The last three unit tests of `token.rs`, and that of `expiry.rs`. They were not run on the old code. The run of `get` failed there, and now warns 60 s ahead.
+**Tests.** The last three unit tests of `token.rs`, and that of `expiry.rs`. Each fails with its part of the fix taken out. The run of `get` failed on the old code, and now warns 60 s ahead.
