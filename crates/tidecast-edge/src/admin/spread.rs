@@ -79,17 +79,20 @@ impl<'a> Spread<'a> {
 
     /// Sends the file wherever it is needed. It ends only if the file itself fails.
     async fn supply(&self, source: &SourceFile) -> tidecast_store::Error {
-        let mut changes = self.copies.subscribe();
+        let (mut changes, mut in_vain) = (self.copies.subscribe(), BTreeMap::new());
         loop {
-            let target = changes.borrow_and_update().upload_target();
+            let target = changes.borrow_and_update().upload_target(&in_vain);
             let Some((edge, runs)) = target else {
                 let _ = timeout(RETRY, changes.changed()).await;
                 continue;
             };
+            let copy = || self.copies.borrow().edges[&edge].clone();
+            let before = copy();
             if let Err(error) = self.upload(source, edge, runs).await {
                 return error;
             }
             sleep(RETRY).await;
+            *in_vain.entry(edge).or_default() += u32::from(copy() == before);
         }
     }
 
@@ -202,8 +205,8 @@ impl Copies {
     }
 
     /// The edge that lacks least and what it lacks, unless too few edges have room or they can
-    /// supply each other.
-    fn upload_target(&self) -> Option<(EdgeId, Runs)> {
+    /// supply each other. One that has had more uploads `in_vain`, as with a bad disk, comes last.
+    fn upload_target(&self, in_vain: &BTreeMap<EdgeId, u32>) -> Option<(EdgeId, Runs)> {
         let all = self.layout.blocks();
         let lacks = |state: &CopyState| match state {
             CopyState::Filling { blocks } if *blocks < all => {
@@ -215,7 +218,9 @@ impl Copies {
         let supplied = self.able().any(|(_, state, _)| lacks(state).is_none())
             && self.grew.elapsed() < PEERS_WAIT;
         let lacking = self.able().filter_map(|(edge, state, _)| Some((edge, lacks(state)?)));
-        let least = lacking.min_by_key(|(_, runs)| runs.iter().map(Range::len).sum::<usize>());
+        let least = lacking.min_by_key(|(edge, runs)| {
+            (in_vain.get(edge).unwrap_or(&0), runs.iter().map(Range::len).sum::<usize>())
+        });
         least.filter(|_| !supplied && self.able().count() >= self.needed())
     }
 
@@ -262,5 +267,25 @@ impl Copies {
             Ok(CopyState::Failed { cause }) | Err(cause) => format!("edge {edge}: {cause}"),
         });
         edges.collect::<Vec<_>>().join("; ")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::ids::ObjectId;
+
+    use super::*;
+
+    #[test]
+    fn an_edge_that_gains_nothing_from_an_upload_makes_way_for_the_others() {
+        let layout = Layout::new(ObjectId([1; 32]), 1 << 20, 16).unwrap();
+        let edges = [(0, 9), (1, 2), (2, 3)]
+            .map(|(id, blocks)| (EdgeId(id), Ok(CopyState::Filling { blocks })));
+        let (copies, mut in_vain) =
+            (Copies { layout, edges: edges.into(), grew: Instant::now() }, BTreeMap::new());
+        for expected in [0, 2, 1, 0].map(EdgeId) {
+            assert_eq!(copies.upload_target(&in_vain).unwrap().0, expected);
+            *in_vain.entry(expected).or_default() += 1;
+        }
     }
 }
