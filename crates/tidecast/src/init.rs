@@ -8,7 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use tidecast_net::Network;
 use tidecast_trust::units::Rate;
-use tidecast_trust::{ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_trust::{
+    ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer,
+};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::ids::EdgeId;
@@ -17,6 +19,8 @@ use tidecast_wire::mtu::Mtu;
 use crate::{note, say};
 
 const METRICS_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9433);
+const CONSOLE_PORT: u16 = 4433;
+const PEER_PORT: u16 = 4435;
 
 #[derive(Args)]
 pub struct Init {
@@ -68,10 +72,10 @@ pub struct Init {
 #[derive(Args)]
 pub struct Ports {
     /// The UDP port for consoles
-    #[arg(long, value_name = "PORT", default_value_t = 4433)]
+    #[arg(long, value_name = "PORT", default_value_t = CONSOLE_PORT)]
     console_port: u16,
     /// The UDP port for other edges and admin commands
-    #[arg(long, value_name = "PORT", default_value_t = 4435)]
+    #[arg(long, value_name = "PORT", default_value_t = PEER_PORT)]
     peer_port: u16,
     /// Where metrics and the health check are served, with no authentication
     /// [default: as on the fleet's other edges, or else 127.0.0.1:9433]
@@ -129,6 +133,18 @@ impl Init {
 }
 
 impl Ports {
+    /// What `add-edge` must be given to make an edge with these addresses.
+    pub fn arguments_for(edge: &Peer) -> String {
+        let (console, peer) = (edge.console_address.port(), edge.peer_address.port());
+        let words = [
+            Some(edge.console_address.ip().to_string()),
+            edge.ipv6_address.map(|address| format!("+{}", address.ip())),
+            (console != CONSOLE_PORT).then(|| format!(" --console-port {console}")),
+            (peer != PEER_PORT).then(|| format!(" --peer-port {peer}")),
+        ];
+        words.into_iter().flatten().collect()
+    }
+
     /// An edge on `host`. Unless told otherwise, it serves metrics the way that `sibling` does.
     pub fn on(&self, host: &str, sibling: Option<&EdgeConfig>) -> Result<EdgeSpec> {
         let (ip, ipv6) = resolve(host)?;
@@ -178,5 +194,17 @@ fn resolve(hosts: &str) -> Result<(IpAddr, Option<IpAddr>)> {
         ref several => {
             bail!("{hosts} has the addresses {several:?}: give the one to use, or IPV4+IPV6")
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_advice_to_add_an_edge_again_has_all_its_addresses() {
+        let ports = Ports { console_port: 443, peer_port: PEER_PORT, metrics_listen: None };
+        let edge = ports.on("192.0.2.1+2001:db8::1", None).unwrap().peer(EdgeId(3));
+        assert_eq!(Ports::arguments_for(&edge), "192.0.2.1+2001:db8::1 --console-port 443");
     }
 }

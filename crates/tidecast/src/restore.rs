@@ -11,10 +11,11 @@ use clap::Args;
 use tidecast_edge::admin::{
     self, Advice, Client, Fact, Lift, MAX_ADVICE, Showing, Subject, TitleStatus,
 };
-use tidecast_trust::{Certificate, FleetDir, Peer, Role};
+use tidecast_trust::{Certificate, FleetDir, Role};
 use tidecast_wire::ids::EdgeId;
 
 use crate::advice::Wording;
+use crate::init::Ports;
 use crate::output::counted;
 use crate::record::{Admins, Change, Entry, Record, is_named_admin, quieten_old_lifts};
 use crate::titles::{held_until, seconds};
@@ -93,7 +94,7 @@ impl Restore {
         lines.extend(
             (advice.len() == MAX_ADVICE).then(|| "The rest is listed once that is done".into()),
         );
-        lines.extend(missing_edges(&folder, &client)?);
+        lines.extend(changed_edges(&folder, &advice, &client)?);
         lines.iter().try_for_each(|line| say!("{line}"))?;
         if news.is_empty() && lines.is_empty() {
             say!("Every change that this folder records is in the fleet")?;
@@ -178,17 +179,17 @@ fn make_good(
     news: &mut Vec<String>,
 ) -> Result<()> {
     let mut unread = Ok(());
-    let mut read = |entry: &Entry| entry.read().map_err(|error| unread = Err(error)).ok();
+    let mut read = |facts: Result<Vec<Fact>>| facts.map_err(|error| unread = Err(error)).ok();
     let (mut marks, mut facts) = (Vec::new(), Vec::new());
     for entry in lost {
-        let Some(its) = read(entry) else { continue };
+        let Some(its) = read(entry.read_lost(client)) else { continue };
         marks.push(entry.mark);
         facts.extend(its.into_iter().map(|fact| fact.confirmed(entry.seen)));
     }
     let (intents, mut presumed) = (record.interrupted()?, Vec::new());
     let mut settled = Vec::from_iter(intents.iter().filter(|intent| intent.is_made()));
     for intent in intents.iter().filter(|intent| !intent.is_made()) {
-        let Some(facts) = read(intent) else { continue };
+        let Some(facts) = read(intent.read()) else { continue };
         let rest = unless_overtaken(intent, facts, client, news)?;
         presumed.extend(rest.into_iter().map(|fact| fact.interrupted(intent.mark, intent.seen)));
         settled.push(intent);
@@ -306,17 +307,22 @@ fn may_have_last_copy(edge: EdgeId, status: &admin::Status) -> bool {
         && status.titles.iter().any(is_nowhere_else)
 }
 
-/// A backup has the edges that the fleet had then. Only the fleet's own folder adds any.
-fn missing_edges(folder: &FleetDir, client: &Client) -> Result<Vec<String>> {
+/// A backup has the edges that the fleet had then. Only the fleet's own folder knows those that it has now.
+fn changed_edges(folder: &FleetDir, advice: &[Advice], client: &Client) -> Result<Vec<String>> {
     if folder.admin_certificate()?.holder != Role::Admin.name() {
         return Ok(Vec::new());
     }
-    let members = client.members()?;
-    let missing = folder.edges().iter().filter(|edge| !members.knows(edge.id));
-    let line = |edge: &Peer| {
-        format!("To do: add-edge {}, which was edge {}", edge.console_address.ip(), edge.id)
-    };
-    Ok(missing.map(line).collect())
+    let (members, roster) = (client.members()?, folder.roster());
+    let missing = roster.edges.iter().filter(|edge| !members.knows(edge.id));
+    let additions = missing.map(|edge| {
+        format!("To do: add-edge {}, which was edge {}", Ports::arguments_for(edge), edge.id)
+    });
+    // No removal was recorded before 0.4.
+    let is_back =
+        |id: &&EdgeId| roster.has_left(**id) && !advice.contains(&Advice::RemoveEdge(**id));
+    let removals =
+        members.edges.keys().filter(is_back).map(|id| format!("To do: remove-edge {id}"));
+    Ok(additions.chain(removals).collect())
 }
 
 /// Tells a held fleet that it has these folders' records. Returns the folders that it lacks, and the resume

@@ -148,6 +148,12 @@ impl Ban {
         Self { mark, until, began: Some(Place::default()) }
     }
 
+    /// Its copy in the record of the command with this mark. A lift that names [`UNMARKED`] may have meant
+    /// another old ban, so it must not cancel the copy.
+    pub fn taken_over(self, mark: u64) -> Self {
+        if self.mark == UNMARKED { Self::old(mark, self.until) } else { self }
+    }
+
     /// Whether it is from before 0.4.
     pub fn is_old(&self) -> bool {
         self.mark == UNMARKED || self.began == Some(Place::default())

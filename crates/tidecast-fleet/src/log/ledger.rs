@@ -4,6 +4,7 @@
 //! order of the records, nor a repeat, nor an interruption can lose one.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 
 use immutable_chunkmap::map::MapS;
 use immutable_chunkmap::set::SetS;
@@ -36,6 +37,10 @@ pub struct Ledger {
 pub struct Account {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bans: Vec<Ban>,
+    /// The sum of the marks that [`MANY`] stands for. A command must name it too, or one that began in a lost
+    /// history could lift bans that it never saw.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    sum_of_many: Option<NonZeroU64>,
     /// The marks that lost lifts have named.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     undone: BTreeSet<u64>,
@@ -116,8 +121,17 @@ impl Account {
         self.has(MANY) || lifted.undoes.len() >= MAX_BANS
     }
 
+    /// Whether a lost lift names every ban. What [`MANY`] stood for then is not what it stands for now.
+    pub fn is_named_by(&self, lifted: &Lifted) -> bool {
+        self.is_within(&lifted.undoes) && !self.has(MANY)
+    }
+
     pub fn is_within(&self, marks: &BTreeSet<u64>) -> bool {
-        self.bans.iter().all(|ban| marks.contains(&ban.mark))
+        self.bans.iter().copied().chain(self.sum_of_many()).all(|ban| marks.contains(&ban.mark))
+    }
+
+    pub fn sum_of_many(&self) -> Option<Ban> {
+        self.sum_of_many.filter(|_| self.has(MANY)).map(|sum| Ban::new(sum.get(), None))
     }
 
     /// Adds a command's ban. The oldest can make room, at the price of [`Self::has_lost_count`].
@@ -133,6 +147,10 @@ impl Account {
         let stands = !self.undone.contains(&ban.mark);
         if stands {
             let has_room = self.bans.len() < MAX_BANS || self.has(ban.mark);
+            if !has_room {
+                self.sum_of_many =
+                    NonZeroU64::new(self.sum_of_many.map_or(0, u64::from).wrapping_add(ban.mark));
+            }
             self.add(if has_room { ban } else { Ban { mark: MANY, ..ban } });
         }
         stands

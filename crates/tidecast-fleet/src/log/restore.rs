@@ -195,8 +195,11 @@ impl State {
             Lift::SetNetwork => (Lift::SetNetwork, None),
             _ => return None,
         };
-        let is_last = account.is_within(&lifted.undoes);
-        if is_last && (lifted.is_sure || account.bans.is_empty()) {
+        // Only the guard knows of a key that was removed before 0.4.
+        let is_banned = !account.bans.is_empty()
+            || matches!(lift, Lift::AddTokenKey(..))
+                && self.guard.last_edit(&lift.subject().to_string()) > 0;
+        if account.is_named_by(lifted) && (lifted.is_sure || !is_banned) {
             return Some(Advice::Redo { lift, release_at });
         }
         // A key's account keeps every removal.

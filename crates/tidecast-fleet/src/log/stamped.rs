@@ -62,7 +62,8 @@ impl State {
                 .into_iter()
                 .for_each(|ban| account.add(ban));
         }
-        let undone = Vec::from_iter(account.undone().filter(|_| is_shut_out));
+        let undone =
+            Vec::from_iter(account.undone().filter(|_| is_shut_out).chain(account.sum_of_many()));
         let edited = self.guard.last_edit(&subject.to_string());
         Standing { bans: [account.bans, undone].concat(), is_shut_out, edited }
     }

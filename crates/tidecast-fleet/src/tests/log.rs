@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 
 use openraft::EntryPayload;
-use tidecast_wire::catalogue::Title;
+use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{EdgeId, Name};
+use tidecast_wire::network_map::{NetworkMap, Relay};
+use tidecast_wire::relay::RelayKey;
 use tidecast_wire::token::{PublicKey, TokenKey};
 
 use super::cluster::{name, title_of};
@@ -27,6 +29,8 @@ pub enum Wish {
     Withdraw(Name),
     AddKey(TokenKey),
     RemoveKey(u8),
+    /// A map with these relays.
+    SetNetwork(Vec<u8>),
 }
 
 /// A command that has read what it needs and written its intent.
@@ -40,6 +44,28 @@ pub struct Call {
 
 pub fn key(number: u8, title_prefix: Option<&str>) -> TokenKey {
     TokenKey { title_prefix: title_prefix.map(name), ..PublicKey::EdDSA(vec![number; 32]).into() }
+}
+
+fn map_with(relays: Vec<u8>) -> NetworkMap {
+    let bps = 100_000_000;
+    let provider = Provider {
+        slowest_line_bps: bps,
+        fastest_line_bps: bps,
+        backbone_bps: bps,
+        narrowest_link_bps: bps,
+    };
+    let map = NetworkMap::simplest(&provider).unwrap();
+    let relays = Vec::from_iter(relays.into_iter().map(|number| Relay {
+        name: name(&number.to_string()),
+        link: map.indices().start,
+        address: ([192, 0, 2, number], 443).into(),
+        rate_bps: bps,
+        key: RelayKey([number; 32]),
+        title_prefix: None,
+        ipv6_address: None,
+        origin: None,
+    }));
+    map.with_relays(relays).unwrap()
 }
 
 impl Log {
@@ -98,6 +124,13 @@ impl Log {
             Wish::RemoveKey(number) => {
                 let id = key(number, None).id();
                 (ban(Subject::TokenKey(id)), Edit::RemoveTokenKey(id))
+            }
+            Wish::SetNetwork(relays) => {
+                let (map, present) = (map_with(relays), &self.0.catalogue.network);
+                let dropped = present.iter().flat_map(|present| present.relays_narrowed_by(&map));
+                let bans = dropped.flat_map(|key| ban(Subject::Network(Some(key))));
+                let facts = bans.chain([Fact::lift(Lift::SetNetwork, &[])]).collect();
+                (facts, Edit::SetNetwork(map.into()))
             }
         };
         let undoes = facts.iter().flat_map(|fact| match fact {

@@ -5,13 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use tidecast_wire::relay::RelayKey;
 
 use super::cluster::name;
 use super::log::{Call, Log, Wish, key};
 use crate::log::command::Command;
-use crate::{Advice, Edit, Fact, Lift, Subject};
+use crate::{Advice, Ban, Edit, Fact, Lift, Showing, Subject, UNMARKED};
 
+const RELAYS: [u8; 2] = [1, 2];
 const FOLDERS: usize = 3;
+const ADMINS: [&str; FOLDERS] = ["admin", "admin-ana", "admin-bo"];
 
 /// A log, and the commands that it has made or been told of.
 #[derive(Clone)]
@@ -31,6 +34,8 @@ struct File {
     mark: u64,
     facts: Vec<Fact>,
     is_intent: bool,
+    /// The commands whose bans it has taken over.
+    covers: BTreeSet<u64>,
 }
 
 struct World {
@@ -45,14 +50,32 @@ struct World {
     live: BTreeMap<(Subject, u64), Option<u64>>,
     lifted: BTreeSet<(Subject, u64)>,
     made: BTreeSet<u64>,
+    runs_0_3: bool,
+    made_by_0_3: BTreeSet<u64>,
+    /// Such a lift is newer than any ban of 0.3, even one that it did not know of, so it may be advised.
+    lifted_by_0_4: BTreeSet<Subject>,
 }
 
 impl World {
     fn new(seed: u64) -> Self {
         let now = Branch { log: Log::new(), known: BTreeSet::new() };
-        let (folders, running, late, live, lifted, made) = Default::default();
+        let (folders, running, late, live, lifted, made, made_by_0_3, lifted_by_0_4) =
+            Default::default();
         let (random, backups) = (StdRng::seed_from_u64(seed), vec![now.clone()]);
-        Self { random, now, backups, folders, running, late, live, lifted, made }
+        Self {
+            random,
+            now,
+            backups,
+            folders,
+            running,
+            late,
+            live,
+            lifted,
+            made,
+            runs_0_3: false,
+            made_by_0_3,
+            lifted_by_0_4,
+        }
     }
 
     fn wish(&mut self) -> Wish {
@@ -70,16 +93,37 @@ impl World {
         }
     }
 
+    fn map(&mut self) -> Wish {
+        Wish::SetNetwork(RELAYS.into_iter().filter(|_| self.random.random()).collect())
+    }
+
+    fn run(&mut self, wish: Wish) {
+        let command = self.begin(wish);
+        self.finish(command);
+    }
+
     fn begin(&mut self, wish: Wish) -> Running {
-        let (call, after) =
+        let (call, mut after) =
             (self.now.log.begin(wish, self.random.random()), self.now.known.clone());
+        // It has seen a release time of 0.3 that a publish passed on with no mark.
+        for ((subject, mark), until) in self.live.iter().filter(|(_, until)| until.is_some()) {
+            let is_seen = self.made_by_0_3.contains(mark)
+                && self.now.log.0.standing(subject).bans.contains(&Ban::new(UNMARKED, *until));
+            after.extend(is_seen.then_some(mark));
+        }
         Running { call, folder: self.random.random_range(0..FOLDERS), after }
     }
 
     /// Returns whether the log took it.
     fn send(&mut self, Running { call, after, .. }: &Running) -> bool {
         let before = self.now.log.0.catalogue.clone();
-        if self.now.log.send(call).is_err() {
+        let log = &mut self.now.log;
+        let outcome = match self.runs_0_3 {
+            true => (log.apply(Command::Edits(vec![(call.stamp.seen, call.edit.clone())])))
+                .and_then(|()| log.apply(Command::Mark(vec![call.mark]))),
+            false => log.send(call),
+        };
+        if outcome.is_err() {
             assert_eq!(self.now.log.0.catalogue, before, "a refused edit changed something");
             return false;
         }
@@ -93,10 +137,27 @@ impl World {
                     }
                 }
                 Fact::Ban(..) => {}
-                Fact::Lift(_) => {
-                    self.lifted.extend(after.iter().map(|mark| (fact.subject(), *mark)))
+                Fact::Lift(lift) => {
+                    let named = self.folders[0].iter().filter(|it| lift.undoes.contains(&it.mark));
+                    let after = after.iter().chain(named.flat_map(|file| &file.covers));
+                    self.lifted.extend(after.map(|mark| (fact.subject(), *mark)));
+                    self.lifted_by_0_4.extend((!self.runs_0_3).then(|| fact.subject()));
                 }
             }
+        }
+        if let (Edit::SetNetwork(map), true) = (&call.edit, is_first) {
+            for relay in map.relays() {
+                self.lifted
+                    .extend(after.iter().map(|mark| (Subject::Network(Some(relay.key)), *mark)));
+            }
+        }
+        // A late copy of a revocation gives way to an undo in another history too.
+        if let (Edit::Revoke(_), [fact]) = (&call.edit, &call.facts[..])
+            && self.lifted_by_0_4.contains(&fact.subject())
+            && !is_first
+            && !self.is_in_force(&fact.subject(), None)
+        {
+            self.lifted.insert((fact.subject(), call.mark));
         }
         self.live.retain(|ban, _| !self.lifted.contains(ban));
         self.now.known.insert(call.mark);
@@ -110,7 +171,99 @@ impl World {
     }
 
     fn file(&mut self, Running { call, folder, .. }: &Running, is_intent: bool) {
-        self.folders[*folder].push(File { mark: call.mark, facts: call.facts.clone(), is_intent });
+        let facts = if self.runs_0_3 { self.facts_of_0_3(call) } else { call.facts.clone() };
+        self.folders[*folder].push(File {
+            mark: call.mark,
+            facts,
+            is_intent,
+            covers: BTreeSet::new(),
+        });
+    }
+
+    /// What a restore reads in the file that 0.3 wrote once the call was made.
+    fn facts_of_0_3(&self, Call { mark, facts, edit, .. }: &Call) -> Vec<Fact> {
+        let lift = |lift| Fact::lift(lift, &[Ban::new(UNMARKED, None)]).unsure();
+        let ban = |subject, until| Fact::Ban(subject, Ban::old(*mark, until));
+        match (edit, &facts[0]) {
+            (Edit::Publish(name, _) | Edit::Reschedule(name, _), _) => {
+                let title = &self.now.log.0.catalogue.titles[name];
+                let release = title.release_at.into_iter().flat_map(|time| {
+                    [
+                        lift(Lift::Reschedule(name.clone(), time)),
+                        ban(Subject::Release(name.clone()), Some(time)),
+                    ]
+                });
+                release
+                    .chain([lift(Lift::Publish(name.clone(), title.layout.object(), None))])
+                    .collect()
+            }
+            (Edit::SetNetwork(_), _) => {
+                vec![ban(Subject::Network(None), None), lift(Lift::SetNetwork)]
+            }
+            (_, Fact::Ban(subject, _)) => vec![ban(subject.clone(), None)],
+            (_, Fact::Lift(lifted)) => vec![lift(lifted.lift.clone())],
+        }
+    }
+
+    /// An admin leaves, and the folder is lost once the first has taken over the fleet's bans.
+    fn revoke_admin(&mut self, folder: usize) {
+        self.show_all();
+        let (state, mark) = (&self.now.log.0, self.random.random());
+        let mut subjects = BTreeSet::from_iter(state.subjects());
+        subjects.extend(state.catalogue.revoked.into_iter().cloned().map(Subject::Console));
+        let (keys, mut facts) = (state.catalogue.token_keys.as_ref().unwrap(), Vec::new());
+        subjects.extend(keys.keys().copied().map(Subject::TokenKey));
+        for (name, title) in state.catalogue.titles.iter() {
+            subjects.extend([Subject::Title, Subject::Release].map(|of| of(name.clone())));
+            facts.push(Fact::lift(Lift::Publish(name.clone(), title.layout.object(), None), &[]));
+        }
+        for subject in subjects {
+            let bans = state.standing(&subject).bans;
+            match &subject {
+                Subject::TokenKey(id) if let Some(key) = keys.get(id) => {
+                    facts.push(Fact::lift(Lift::AddTokenKey(*id, Some(key.clone().into())), &bans));
+                }
+                Subject::Network(_) => facts.push(Fact::ban(subject, UNMARKED)),
+                _ => facts.extend(
+                    bans.into_iter().map(|ban| Fact::Ban(subject.clone(), ban.taken_over(mark))),
+                ),
+            }
+        }
+        let relays = RELAYS.map(|number| Subject::Network(Some(RelayKey([number; 32]))));
+        let absent = relays.into_iter().filter(|relay| self.is_in_force(relay, None));
+        facts.extend(absent.map(|relay| Fact::ban(relay, mark)));
+        let covers = self.now.known.clone();
+        self.now.log.apply(Command::Mark(vec![mark])).unwrap();
+        self.folders[0].push(File { mark, facts, is_intent: false, covers });
+        self.folders[folder].clear();
+        self.late.retain(|command| command.folder != folder);
+    }
+
+    /// Runs `restore` with one folder, and returns whether that ended the hold.
+    fn restore(&mut self, folder: usize, asks_to_resume: bool) -> bool {
+        self.show(folder, false);
+        let showing = Showing {
+            shown: vec![ADMINS[folder].into()],
+            admins: ADMINS.iter().filter(|_| folder == 0).map(|it| it.to_string()).collect(),
+            resume_without: asks_to_resume.then(Vec::new),
+            ..Showing::default()
+        };
+        self.now.log.edit(Edit::Show(showing)).unwrap();
+        let records = &self.now.log.0.records;
+        let resumes = records.resume_without.is_some() && records.unshown().next().is_none();
+        resumes && self.now.log.edit(Edit::Resume).is_ok()
+    }
+
+    fn knows_every_ban(&self) -> bool {
+        self.live.keys().all(|(_, mark)| self.now.known.contains(mark))
+    }
+
+    /// Whether the edges would keep their copies. Every title has the same bytes.
+    fn keeps_copies(&self) -> bool {
+        let state = &self.now.log.0;
+        state.catalogue.titles.is_empty()
+            || state.catalogue.titles.values().any(|title| !title.withdrawn)
+            || state.objects_in_doubt().next().is_some()
     }
 
     fn show(&mut self, folder: usize, is_interrupted: bool) {
@@ -127,12 +280,19 @@ impl World {
         facts.sort_by_key(Fact::precedence);
         // A later lift comes after whatever it can see, as it does a release time that a publish passed on.
         let told = facts[..most].iter().flat_map(|fact| match fact {
+            // A map may have dropped several relays.
+            Fact::Ban(Subject::Network(_), _) if is_interrupted => Vec::new(),
             Fact::Ban(subject, ban) => vec![(subject.clone(), ban.mark)],
+            // An addition of a key passes on the removals that it names.
+            Fact::Lift(it) if matches!(it.lift, Lift::AddTokenKey(..)) => {
+                it.undoes.iter().map(|mark| (fact.subject(), *mark)).collect()
+            }
             Fact::Lift(_) => Vec::new(),
         });
         known.extend(told.map(|(_, mark)| mark));
         log.take_back(facts, most);
         if !is_interrupted {
+            known.extend(lost.iter().flat_map(|file| &file.covers));
             let confirmed = lost.iter().filter(|file| !file.is_intent);
             log.apply(Command::Mark(confirmed.map(|file| file.mark).collect())).unwrap();
         }
@@ -164,6 +324,9 @@ impl World {
                 log.run(Wish::Publish(name.clone(), None)).unwrap();
                 log.0.catalogue.titles[name].release_at >= until
             }
+            Subject::Network(Some(key)) => {
+                catalogue.network.iter().all(|map| map.relay(*key).is_none())
+            }
             _ => unreachable!("the model has no such ban"),
         }
     }
@@ -177,8 +340,9 @@ impl World {
         }
         for advice in self.now.log.0.advice() {
             let Advice::Redo { lift, .. } = advice else { continue };
-            let undoes = known.iter().any(|((subject, _), until)| {
+            let undoes = known.iter().any(|((subject, mark), until)| {
                 *subject == lift.subject()
+                    && !(self.made_by_0_3.contains(mark) && self.lifted_by_0_4.contains(subject))
                     && !matches!(lift, Lift::Reschedule(_, time) if Some(time) >= **until)
             });
             assert!(!undoes, "seed {seed} advises {lift:?} against a newer ban");
@@ -198,9 +362,37 @@ impl World {
             _ => None,
         });
         let Some(wish) = wish else { return false };
-        let command = self.begin(wish);
-        self.finish(command);
+        self.run(wish);
         true
+    }
+
+    fn step(&mut self, seed: u64) {
+        let (wish, folder) = (self.wish(), self.random.random_range(0..FOLDERS));
+        let command = self.begin(wish);
+        self.running.shuffle(&mut self.random);
+        self.late.shuffle(&mut self.random);
+        match self.random.random_range(0..24) {
+            0..8 => self.finish(command),
+            8 | 9 => self.running.push(command),
+            10 | 11 => self.running.pop().into_iter().for_each(|it| self.finish(it)),
+            12 | 13 => {
+                self.file(&command, true);
+                self.random.random::<bool>().then(|| self.send(&command));
+                self.late.push(command);
+            }
+            14 => self.late.pop().iter().for_each(|command| _ = self.send(command)),
+            15 => self.backups.push(self.now.clone()),
+            16 => self.lose(),
+            17 | 18 => self.show(folder, false),
+            19 => self.show(folder, true),
+            20 => self.now.log.edit(Edit::Resume).unwrap(),
+            21 | 22 => _ = self.follow_advice(),
+            _ => {
+                self.lose();
+                self.show_all();
+                assert!(self.knows_every_ban(), "seed {seed}: a ban is in no record");
+            }
+        }
     }
 
     /// All that consoles can tell.
@@ -218,37 +410,65 @@ fn no_history_loses_a_ban_or_is_advised_to_undo_one() {
     for seed in 0..400 {
         let mut world = World::new(seed);
         for _ in 0..80 {
-            let (wish, folder) = (world.wish(), world.random.random_range(0..FOLDERS));
-            let command = world.begin(wish);
-            world.running.shuffle(&mut world.random);
-            world.late.shuffle(&mut world.random);
-            match world.random.random_range(0..24) {
-                0..8 => world.finish(command),
-                8 | 9 => world.running.push(command),
-                10 | 11 => world.running.pop().into_iter().for_each(|it| world.finish(it)),
-                12 | 13 => {
-                    world.file(&command, true);
-                    world.random.random::<bool>().then(|| world.send(&command));
-                    world.late.push(command);
-                }
-                14 => world.late.pop().iter().for_each(|command| _ = world.send(command)),
-                15 => world.backups.push(world.now.clone()),
-                16 => world.lose(),
-                17 | 18 => world.show(folder, false),
-                19 => world.show(folder, true),
-                20 => world.now.log.edit(Edit::Resume).unwrap(),
-                21 | 22 => _ = world.follow_advice(),
-                _ => {
-                    world.lose();
-                    world.show_all();
-                    let recorded = |(_, mark): &(_, u64)| world.now.known.contains(mark);
-                    assert!(world.live.keys().all(recorded), "seed {seed}: a ban is in no record");
-                }
-            }
+            world.step(seed);
             checked += world.check(seed);
         }
     }
     assert!(checked > 10_000, "only {checked} bans were checked");
+}
+
+#[test]
+fn nor_does_one_with_an_upgrade_maps_power_cuts_daily_lists_and_admins_who_leave() {
+    const ONCE_FAILED: [u64; 4] = [449, 1345, 115_877, 4_004_173];
+    let (mut checked, mut resumes) = (0, 0);
+    for seed in (0..400).chain(ONCE_FAILED) {
+        let mut world = World { runs_0_3: true, ..World::new(seed) };
+        for _ in 0..world.random.random_range(0..16_u64) {
+            let (wish, map) = (world.wish(), world.map());
+            match world.random.random_range(0..8) {
+                0 => world.backups.push(world.now.clone()),
+                1 => world.run(map),
+                _ => world.run(wish),
+            }
+        }
+        (world.runs_0_3, world.made_by_0_3) = (false, world.made.clone());
+        for _ in 0..80 {
+            let (wish, map) = (world.wish(), world.map());
+            let folder = world.random.random_range(0..FOLDERS);
+            match world.random.random_range(0..32) {
+                0..3 => world.run(map),
+                3 => (0..18).for_each(|_| world.run(wish.clone())),
+                4 => world.now.log = world.now.log.restored(),
+                5 if folder > 0 => world.revoke_admin(folder),
+                6 => {
+                    world.show_all();
+                    let titles = &world.now.log.0.catalogue.titles;
+                    let was_listed = titles.values().any(|title| !title.withdrawn);
+                    world.lose();
+                    world.show_all();
+                    // An interrupted withdrawal may be made, and a folder that is gone takes its publishes with it.
+                    let withdraws = |it: &Fact| matches!(it, Fact::Ban(Subject::Title(_), _));
+                    let is_excused = world.folders.iter().flatten().any(|file| {
+                        !file.covers.is_empty()
+                            || file.is_intent && file.facts.iter().any(withdraws)
+                    });
+                    assert!(
+                        !was_listed || is_excused || world.keeps_copies(),
+                        "seed {seed} deletes a title"
+                    );
+                }
+                draw @ 7..14 => {
+                    if world.restore(folder, draw < 10) {
+                        assert!(world.knows_every_ban(), "seed {seed} resumed without a ban");
+                        resumes += 1;
+                    }
+                }
+                _ => world.step(seed),
+            }
+            checked += world.check(seed);
+        }
+    }
+    assert!(checked > 10_000 && resumes > 200, "only {checked} bans and {resumes} resumes");
 }
 
 #[test]
@@ -259,8 +479,7 @@ fn following_the_advice_brings_back_exactly_what_was_lost() {
         for _ in 0..3 {
             for _ in 0..world.random.random_range(0..20) {
                 let wish = world.wish();
-                let command = world.begin(wish);
-                world.finish(command);
+                world.run(wish);
                 if world.random.random_ratio(1, 8) {
                     world.backups.push(world.now.clone());
                 }

@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use tidecast_edge::admin::{Client, Fact, Place, Subject};
+use tidecast_edge::admin::{Client, Fact, Lift, Place, Subject};
 use tidecast_trust::read_text;
 
 pub use self::admins::{Admins, is_named_admin};
@@ -155,6 +155,20 @@ impl Entry {
     pub fn read(&self) -> Result<Vec<Fact>> {
         Change::parse(&read_text(&self.path)?, self.mark)
             .with_context(|| format!("{} is not a recorded change", self.path.display()))
+    }
+
+    /// The same for a change that the fleet has lost, whose bans may depend on what the fleet has now.
+    pub fn read_lost(&self, client: &Client) -> Result<Vec<Fact>> {
+        let mut facts = self.read()?;
+        if facts.is_empty()
+            && let Change::OnlyRelays(kept) = serde_json::from_str(&read_text(&self.path)?)?
+        {
+            for relay in client.network()?.relays().iter().filter(|it| !kept.contains(&it.key)) {
+                facts.push(Fact::ban(Subject::Network(Some(relay.key)), self.mark));
+                facts.push(Fact::lift(Lift::SetNetwork, &[]));
+            }
+        }
+        Ok(facts)
     }
 
     /// Whether an intent is known to have taken effect.

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Error, Result};
-use tidecast_edge::admin::{Client, Fact, Lift, Subject, UNMARKED};
+use tidecast_edge::admin::{Advice, Client, Fact, Lift, Subject, UNMARKED};
 
 use super::{Change, Record};
 
@@ -16,11 +16,17 @@ impl Record {
         let mut subjects = BTreeSet::from_iter(client.subjects()?);
         subjects.extend(client.revocations()?.into_iter().map(|it| Subject::Console(it.console)));
         subjects.extend(keys.keys().copied().map(Subject::TokenKey));
-        let mut facts = Vec::new();
+        let (mut facts, mark) = (Vec::new(), rand::random());
         for title in titles {
             subjects.extend([Subject::Title, Subject::Release].map(|of| of(title.name.clone())));
             let object = title.object.parse().map_err(Error::msg)?;
             facts.push(Fact::lift(Lift::Publish(title.name, object, None), &[]));
+        }
+        for advice in client.advice()? {
+            // A lost title's name stays bound to its bytes.
+            if let Advice::Redo { lift: lift @ Lift::Publish(..), .. } = advice {
+                facts.push(Fact::lift(lift, &[]));
+            }
         }
         let subjects = Vec::from_iter(subjects);
         for (subject, standing) in subjects.iter().zip(client.standings(&subjects)?) {
@@ -34,10 +40,16 @@ impl Record {
                     Fact::lift(Lift::SetNetwork, &[]),
                 ]),
                 Subject::Edge(_) => facts.push(Fact::ban(subject.clone(), UNMARKED)),
-                _ => facts
-                    .extend(standing.bans.into_iter().map(|ban| Fact::Ban(subject.clone(), ban))),
+                _ => facts.extend(
+                    standing
+                        .bans
+                        .into_iter()
+                        .map(|ban| Fact::Ban(subject.clone(), ban.taken_over(mark))),
+                ),
             }
         }
-        self.add(&[], client, &Change::Facts(facts))
+        self.add(&[], client, &Change::Facts(facts))?;
+        let relays = client.network()?.relays().iter().map(|relay| relay.key).collect();
+        self.add(&[], client, &Change::OnlyRelays(relays))
     }
 }

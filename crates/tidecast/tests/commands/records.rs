@@ -3,6 +3,8 @@
 use std::fs;
 use std::path::PathBuf;
 
+use rustix::process::Signal;
+
 use crate::backups::while_stopped;
 use crate::harness::Workdir;
 use crate::relays::LINKS;
@@ -376,4 +378,39 @@ fn the_bans_of_a_folder_that_was_replaced_outlast_its_certificate() {
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
     let told = work.run("restore --fleet fleet --record ana");
     assert!(told.contains("Withdrew recalled again"), "{told}");
+}
+
+#[test]
+fn a_takeover_keeps_out_a_relay_that_the_log_never_saw_dropped() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup-before");
+    fs::write(work.path("map"), format!("{LINKS}{}", relay())).unwrap();
+    work.run("network set --fleet ana map");
+    // Like a log of 0.3 in which ana has dropped the relay, this one keeps no trace of it.
+    let up = while_stopped(&work, up, &[0, 1, 2], "mv $data $backup; mv $backup-before $data");
+    work.run("restore --fleet fleet --resume --without admin-ana");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
+    assert!(work.run("restore --fleet fleet --resume").contains("To do: set the network map"));
+    assert!(!work.run("network show --fleet fleet").contains("stolen"));
+}
+
+#[test]
+fn an_edge_whose_removal_0_3_did_not_record_is_listed_for_removal() {
+    let (work, up) = Workdir::with_fleet();
+    let mut up = while_stopped(&work, up, &[0, 1], "cp -a $data $backup");
+    work.run("remove-edge --fleet fleet 2");
+    fs::remove_dir_all(work.path("fleet/changes")).unwrap();
+    assert!(up.stop(Signal::INT).success());
+    for id in 0..2 {
+        work.tool("cp", &["-a", &format!("backup-{id}/."), &format!("fleet/edge-{id}/data")]);
+    }
+    let mut up = work.start("up --dir fleet");
+    up.wait_to_print("Still waiting");
+    work.run("continue-without --fleet fleet 2");
+    up.wait_to_print("The fleet is up");
+    assert!(work.run("restore --fleet fleet").contains("To do: remove-edge 2"));
+    work.run("remove-edge --fleet fleet 2");
+    assert!(!work.run("restore --fleet fleet").contains("To do"));
 }

@@ -142,11 +142,13 @@ fn an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next() {
     let (work, up) = Workdir::with_fleet();
     work.run("certificate issue-admin --fleet fleet ana --dir ana");
     work.run("revoke --fleet ana thief");
+    work.write("patch", 1000);
+    work.run("publish --fleet ana patch --name patch");
     let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
     work.run("certificate revoke --fleet fleet admin-ana");
     work.run("restore --fleet fleet --record ana --resume");
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
-    work.run("restore --fleet fleet --resume");
+    assert!(work.run("restore --fleet fleet --resume").contains("To do: publish patch"));
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
 }
 
