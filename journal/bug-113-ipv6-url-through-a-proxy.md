@@ -11,3 +11,5 @@
 **A second look.** There is still no newer release. The same host goes into the `CONNECT` line, where it needs its brackets, and it fails to parse before any TLS setting is used. So neither another spelling of the URL nor a verifier of our own helps.
 
 **Test.** `tests/known-issues/clients/ipv6-url-fails-through-proxy.py`.
+
+**A third look.** reqwest and hyper-util still have no newer release. A connector layer can't read or change the address, so the only way left is to make the tunnel here, hand it to reqwest over a local socket, and follow redirects by hand. That was not tried.

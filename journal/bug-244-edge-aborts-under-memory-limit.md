@@ -40,5 +40,6 @@ Precoding and an edge's threads take about 39 MiB for each core, so the check no
 
 **Cost.** None of those single runs was slower. One title of 400 MiB took 1.89 s, against 1.76 and 1.92 s before. On one line of 10 Mbit/s, 40 titles took 81 s against 142 s, and a hotfix beside six larger ones took 6 s against 5 s.
 More than four publishers who each have a slow line of their own now share four lines' worth at one edge, which was not measured.
+A tester then saw two bytes wait 29 s behind 60 slow uploads. Titles of up to 1 MiB now have a queue of their own. A larger one still waits half a second for each upload ahead of it, at each turn.
 
-**Tests.** The test above now publishes 64 titles at once, and the edge aborts without the fix. `turns::tests` has the queue.
+**Tests.** Another test publishes 24 titles on up to four cores. The test above now publishes 64 titles at once, and the edge aborts without the fix. `turns::tests` has the queue.

@@ -12,4 +12,7 @@
 
 The same tester then found that an admin who was revoked during a hold was awaited in every later one. A resume with the fleet's own folder now takes over revoked admins' bans too.
 
-**Tests.** In `resuming`: `an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next` and `a_folder_that_0_3_revoked_or_replaced_is_awaited_until_its_bans_are_taken_over`.
+A second tester found that a folder which was given up, and shown later, was then forgotten. Showing it now lists it again. An expired certificate that has a successor is struck off like a revoked one,
+and revoking an admin in a hold cancels any resume that is waiting.
+
+**Tests.** The expired certificate has only the tester's script. In `resuming`: `a_revoked_admins_resume_is_dropped_and_her_record_is_kept_though_it_is_shown_late`, `an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next` and `a_folder_that_0_3_revoked_or_replaced_is_awaited_until_its_bans_are_taken_over`.

@@ -74,7 +74,7 @@ impl Hold {
 
     /// Waits for a turn to [`receive`](Self::receive), and calls `moved` now and then while other uploads get on.
     pub async fn turn(&self, moved: impl FnMut()) -> Turn<'_> {
-        self.object.disk.turns.upload(moved).await
+        self.object.disk.turns.upload(self.object.layout().length(), moved).await
     }
 
     /// Takes these blocks from a [`SourceFile::send`](crate::SourceFile::send), or as many as the turn allows.

@@ -12,12 +12,15 @@ use tokio::time::{Instant, timeout};
 const UPLOADS: usize = 4;
 /// After this long an upload makes way for one that waits, so that no hotfix waits for a large title.
 const TURN: Duration = Duration::from_secs(2);
+/// Titles of up to this length have a queue of their own.
+const SMALL: u64 = 1 << 20;
 /// Threads that make room for copies, check them and seal them.
 const THREADS: usize = 8;
 
 #[derive(Debug)]
 pub(crate) struct Turns {
     uploads: Semaphore,
+    small_uploads: Semaphore,
     /// Each upload that waits has a clone.
     waiting: Arc<()>,
     /// How many turns have brought blocks.
@@ -38,6 +41,7 @@ impl Turns {
         let (waiting, fruitful) = Default::default();
         Self {
             uploads: Semaphore::new(UPLOADS),
+            small_uploads: Semaphore::new(UPLOADS),
             waiting,
             fruitful,
             threads: Semaphore::new(THREADS).into(),
@@ -45,8 +49,9 @@ impl Turns {
     }
 
     /// Waits for a turn to upload, and calls `moved` now and then while other uploads get on.
-    pub async fn upload(&self, mut moved: impl FnMut()) -> Turn<'_> {
-        let (_waiting, mut permit) = (self.waiting.clone(), pin!(self.uploads.acquire()));
+    pub async fn upload(&self, length: u64, mut moved: impl FnMut()) -> Turn<'_> {
+        let queue = if length <= SMALL { &self.small_uploads } else { &self.uploads };
+        let (_waiting, mut permit) = (self.waiting.clone(), pin!(queue.acquire()));
         loop {
             let before = self.fruitful.load(Relaxed);
             if let Ok(permit) = timeout(TURN, &mut permit).await {
@@ -94,16 +99,19 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_upload_makes_way_only_for_one_that_waits_and_that_hears_only_of_progress() {
         let (turns, news) = (Turns::new(), Cell::new(0));
-        let mut taken = join_all((0..UPLOADS).map(|_| turns.upload(|| ()))).await;
+        let mut taken = join_all((0..UPLOADS).map(|_| turns.upload(SMALL + 1, || ()))).await;
         sleep(TURN).await;
         assert!(!taken[0].is_over());
 
-        let (mut next, mut last) =
-            (pin!(turns.upload(|| ())), pin!(turns.upload(|| news.set(news.get() + 1))));
+        let (mut next, mut last) = (
+            pin!(turns.upload(SMALL + 1, || ())),
+            pin!(turns.upload(SMALL + 1, || news.set(news.get() + 1))),
+        );
         assert!(
             timeout(TURN, &mut next).await.is_err() && timeout(3 * TURN, &mut last).await.is_err()
         );
         assert!(taken[0].is_over() && news.get() == 0);
+        assert!(timeout(TURN, turns.upload(SMALL, || ())).await.is_ok());
         taken.remove(0).end(true);
         let next = next.await;
         assert!(!next.is_over());

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use serde::Serialize;
-use tidecast_edge::admin::{Client, Step};
+use tidecast_edge::admin::{Client, Showing, Step};
 use tidecast_trust::units::Span;
 use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, Role, Serial};
 use tidecast_wire::ids::EdgeId;
@@ -255,7 +255,7 @@ impl IssueAdmin {
         );
         let mut admins = Admins::of(&fleet)?;
         let new = fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate();
-        admins.folders.retain(|it| Some(it) != old.as_ref());
+        admins.retire(|it| Some(it) == old.as_ref());
         admins.folders.extend(new.clone());
         admins.save()?;
         report_renewal(new)?;
@@ -327,8 +327,10 @@ impl Revoke {
             self.fleet.record().take_over(&client).context(
                 "the certificate is revoked, but this folder has no copy of its holder's bans yet: run this again",
             )?;
-            if has_all {
-                admins.save()?;
+            match has_all {
+                true => admins.save()?,
+                // It may have been this admin's.
+                false => _ = client.show(Showing { cancels_resume: true, ..Showing::default() })?,
             }
         }
         if serials.is_empty() {

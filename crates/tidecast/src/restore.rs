@@ -42,7 +42,11 @@ type ResumeWithout = Option<Vec<String>>;
 impl Restore {
     pub fn run(self) -> Result<()> {
         let (client, folder) = (self.fleet.client()?, self.fleet.open()?);
-        if folder.mend_peer_lists().unwrap_or(false) {
+        if self
+            .fleet
+            .open_to_change()
+            .is_ok_and(|(it, _lock)| it.mend_peer_lists().unwrap_or(false))
+        {
             note!(
                 "An edge.toml in this folder lacked some of the edges, and is mended. Install each edge-N again"
             );
@@ -61,6 +65,9 @@ impl Restore {
         let made = folders.iter().try_for_each(|folder| {
             let record = Record::of(folder.path());
             let lost = record.hold_if_lost(&client).map_err(advise_if_shut_out)?;
+            if !lost.is_empty() {
+                list_again(&self.fleet, folder).ok();
+            }
             make_good(&record, &client, &lost, &mut news)
         });
         // This gives each edge the folder's revoked certificates, which the other admins wait for.
@@ -106,7 +113,7 @@ impl Restore {
                 note!("Warning: any lost ban in the record of {unshown} is not in force");
             }
             // If this fails, as in a read-only folder, the next hold only waits for them again.
-            take_over_revoked(&folder, &client).ok();
+            take_over_revoked(&self.fleet, &client).ok();
             return Ok(say!("The fleet serves consoles")?);
         }
         if resume_without.is_some() {
@@ -135,10 +142,23 @@ impl Restore {
 }
 
 /// Once a fleet has resumed, it has all of a revoked admin's bans that it will get.
-fn take_over_revoked(folder: &FleetDir, client: &Client) -> Result<()> {
-    let mut admins = Admins::of(folder)?;
-    if admins.strike_revoked(folder)? {
+fn take_over_revoked(fleet: &FleetOption, client: &Client) -> Result<()> {
+    let (folder, _lock) = fleet.open_to_change()?;
+    let mut admins = Admins::of(&folder)?;
+    if admins.strike_revoked(&folder)? {
         Record::of(folder.path()).take_over(client)?;
+        admins.save()?;
+    }
+    Ok(())
+}
+
+/// A retired folder that has lost changes may have been given up, so its bans must be taken over again.
+fn list_again(fleet: &FleetOption, other: &FleetDir) -> Result<()> {
+    let ((folder, _lock), certificate) = (fleet.open_to_change()?, other.admin_certificate()?);
+    let (mut admins, revoked) = (Admins::of(&folder)?, folder.revocations()?);
+    if revoked.contains(&certificate.serial) && admins.retired.contains(&certificate) {
+        admins.retired.retain(|it| *it != certificate);
+        admins.folders.push(certificate);
         admins.save()?;
     }
     Ok(())
@@ -340,9 +360,7 @@ fn show(
     for folder in folders {
         // A folder that has lost its key still has a record. A publisher's copy is not the fleet's own folder.
         let own = folder.admin_certificate().ok();
-        showing
-            .shown
-            .extend(own.filter(|it| is_named_admin(it) || folder.lists_certificates()).map(name));
+        showing.shown.extend(own.filter(|it| is_named_admin(it) || folder.is_whole()).map(name));
         let (admins, issued) = (Admins::of(folder)?.folders, folder.certificates(&[])?);
         let retired = issued.into_iter().filter(|it| is_named_admin(it) && !admins.contains(it));
         showing.retired.extend(retired.map(name));

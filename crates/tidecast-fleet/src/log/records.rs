@@ -17,6 +17,9 @@ pub struct Showing {
     pub retired: Vec<String>,
     /// If it asks the fleet to resume, the admins whose records it gives up.
     pub resume_without: Option<Vec<String>>,
+    /// Whether it takes back any resume that is waiting.
+    #[serde(default)]
+    pub cancels_resume: bool,
 }
 
 /// What a fleet has been told since it was held.
@@ -30,13 +33,17 @@ pub struct Records {
 }
 
 impl Records {
-    pub(super) fn note(&mut self, Showing { shown, admins, retired, resume_without }: Showing) {
+    pub(super) fn note(
+        &mut self,
+        Showing { shown, admins, retired, resume_without, cancels_resume }: Showing,
+    ) {
         self.folders.retain(|folder, is_shown| *is_shown || !retired.contains(folder));
         for admin in admins.into_iter().chain([Role::Admin.name()]) {
             self.folders.entry(admin).or_default();
         }
         self.folders.extend(shown.into_iter().map(|admin| (admin, true)));
-        self.resume_without = resume_without.or(self.resume_without.take());
+        self.resume_without =
+            resume_without.or(self.resume_without.take()).filter(|_| !cancels_resume);
     }
 
     /// The folders that have not been shown.

@@ -64,9 +64,10 @@ impl FleetDir {
         Ok(all)
     }
 
-    /// Whether it knows which certificates were issued, as a publisher's copy does not. Version 1 kept no list.
-    pub fn lists_certificates(&self) -> bool {
-        [RECORD, AUTHORITY_KEY].iter().any(|name| self.path.join(name).exists())
+    /// Whether it has any file that only `init` writes, as a publisher's copy does not.
+    pub fn is_whole(&self) -> bool {
+        [AUTHORITY_CERTIFICATE, AUTHORITY_KEY].iter().any(|name| self.path.join(name).exists())
+            || self.edge_configs().next().is_some()
     }
 
     /// Records certificates that the folder did not issue, so that they can be revoked by name.

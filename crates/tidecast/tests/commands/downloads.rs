@@ -136,16 +136,38 @@ fn an_edge_under_a_limit_on_memory_precodes_or_does_not_start() {
         let _edge = start("--as=310400000");
         work.wait_until_serving(0);
         work.publish("patch", 96_000_000);
-        let names = Vec::from_iter((0..64).map(|number| format!("title-{number}")));
-        for name in &names {
-            fs::write(work.path(name), name).unwrap();
-            work.tool("truncate", &["-s", "8M", name]);
-        }
-        let publish = |name| work.start(&format!("publish --fleet fleet {name} --name {name}"));
-        Vec::from_iter(names.iter().map(publish)).iter_mut().for_each(|it| it.succeed());
+        publish_at_once(&work, 64, "8M");
         work.tool("sed", &["-i", "1i threads = 12", "fleet/edge-0/edge.toml"]);
         start("--as=310400000").wait_to_print("needs 736.00 MiB");
     });
+}
+
+#[test]
+fn the_least_memory_for_its_cores_is_enough_for_an_edge_that_precodes_on_all_it_may() {
+    in_private_network(|| {
+        let (work, allowed) = (Workdir::new(), rustix::thread::sched_getaffinity(None).unwrap());
+        let cores = (0..1024).filter(|core| allowed.is_set(*core)).take(4);
+        let cores = Vec::from_iter(cores.map(|core| core.to_string()));
+        work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2");
+        let (mut edge, limit) =
+            (Command::new("taskset"), format!("--as={}", (256 + 40 * cores.len()) << 20));
+        edge.args(["-c", &cores.join(","), "prlimit", &limit, env!("CARGO_BIN_EXE_tidecast")]);
+        let _edge = work.spawn(
+            edge.args(["edge", "--config", "fleet/edge-0/edge.toml"]).current_dir(work.path("")),
+        );
+        work.wait_until_serving(0);
+        publish_at_once(&work, 24, "40M");
+    });
+}
+
+fn publish_at_once(work: &Workdir, count: usize, size: &str) {
+    let names = Vec::from_iter((0..count).map(|number| format!("title-{number}")));
+    for name in &names {
+        fs::write(work.path(name), name).unwrap();
+        work.tool("truncate", &["-s", size, name]);
+    }
+    let publish = |name| work.start(&format!("publish --fleet fleet {name} --name {name}"));
+    Vec::from_iter(names.iter().map(publish)).iter_mut().for_each(|it| it.succeed());
 }
 
 /// The bytes that `get` says came by multicast and by unicast.

@@ -122,14 +122,20 @@ fn a_folder_that_0_3_revoked_or_replaced_is_awaited_until_its_bans_are_taken_ove
 #[test]
 fn no_copy_of_the_fleets_own_folder_makes_it_forget_an_admin() {
     let (work, up) = Workdir::with_fleet();
-    for (copy, files) in [("desk", ""), ("old", " fleet/certificates.toml")] {
+    for (copy, files) in [("desk", ""), ("old", " fleet/authority.pem")] {
         fs::create_dir(work.path(copy)).unwrap();
         let arguments = format!("fleet/fleet.toml fleet/admin.pem fleet/admin.key{files} {copy}");
         work.tool("cp", &Vec::from_iter(arguments.split(' ')));
     }
+    fs::write(work.path("old/admins.json"), r#"{"folders":[],"retired":[]}"#).unwrap();
     work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("status --fleet ana");
+    for copy in ["desk", "old"] {
+        // It notes the certificates that the edges have seen before it fails.
+        work.refuse(&format!("certificate renew --fleet {copy} edge-0"), "authority.key");
+    }
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
-    work.refuse("restore --fleet desk --resume", "the record of admin,");
+    work.refuse("restore --fleet desk --resume", "the record of admin and");
     for folder in ["fleet", "desk", "old"] {
         work.refuse(&format!("restore --fleet {folder} --resume"), "the record of admin-ana");
     }
@@ -149,6 +155,23 @@ fn an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next() {
     work.run("restore --fleet fleet --record ana --resume");
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
     assert!(work.run("restore --fleet fleet --resume").contains("To do: publish patch"));
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
+
+#[test]
+fn a_revoked_admins_resume_is_dropped_and_her_record_is_kept_though_it_is_shown_late() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("certificate issue-admin --fleet fleet ana --dir laptop");
+    work.run("revoke --fleet ana thief");
+    let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.refuse("restore --fleet laptop --resume --without admin-ana", "the record of admin,");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    assert!(work.run("restore --fleet fleet").contains("serves no console yet"));
+    work.run("restore --fleet fleet --resume --without admin-ana");
+    work.run("restore --fleet fleet --record ana --resume");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet --resume");
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
 }
 

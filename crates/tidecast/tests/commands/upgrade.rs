@@ -74,6 +74,24 @@ fn an_upgrade_in_place_is_not_held_within_max_outage() {
 }
 
 #[test]
+fn an_upgrade_that_stops_every_edge_waits_for_each_admin_that_0_3_had() {
+    in_private_network(|| {
+        let work = unpack(3);
+        let _edges = spawn_edges(&work);
+        wait_for("the fleet to be held", || work.status()["hold"] == "long_outage");
+        work.refuse("restore --fleet fleet --resume", "and admin-ben");
+        work.refuse(
+            "restore --fleet fleet --resume --without admin-ben",
+            "the record of admin-ana",
+        );
+        assert!(work.run("restore --fleet ana").contains("The fleet serves consoles"));
+        work.run("certificate revoke --fleet fleet --superseded");
+        (0..3).for_each(|edge| work.wait_until_serving(edge));
+        check_catalogue(&work);
+    });
+}
+
+#[test]
 fn an_old_log_is_held_however_new_its_file_looks() {
     in_private_network(|| {
         let work = unpack(2);
