@@ -327,3 +327,41 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [301](bug-301-crowd-starves-relays-consoles.md) | A crowd that dialled a busy relay starved its consoles |
 | [302](bug-302-late-console-keeps-dead-relay.md) | A console that was always late never left a dead relay |
 | [303](bug-303-slow-line-keeps-changing-source.md) | A console on a very slow line keeps changing source |
+| [320](bug-320-one-memory-settled-the-time.md) | One machine's memory settled the time in favour of its own clock |
+| [321](bug-321-fleet-time-from-a-paused-edge.md) | The fleet took its time from one edge that had been paused or slewed |
+| [322](bug-322-leader-that-cant-be-called.md) | A leader that could call the others, but not be called, stopped the fleet |
+| [323](bug-323-three-restores-that-did-not-finish.md) | Three restores did not finish, or left the backup unused |
+| [324](bug-324-paused-drain.md) | A `drain` that was paused acted on locks that had lapsed |
+| [325](bug-325-revocations-outgrow-disk-and-memory.md) | Many revocations outgrew the edges' disks and memory |
+| [326](bug-326-snapshot-never-crosses-a-slow-link.md) | A large snapshot never crossed a slow link |
+| [340](bug-340-without-the-owners-folder.md) | `--without admin` silently gave up every other admin's bans |
+| [341](bug-341-copy-of-the-fleets-folder.md) | A copy of the fleet's folder resumed without the other admins |
+| [342](bug-342-admin-revoked-under-0-3.md) | `--resume` did not wait for an admin who was revoked under 0.3 |
+| [343](bug-343-renewal-strands-a-backup.md) | Renewing certificates made the backup of a replaced edge useless |
+| [344](bug-344-new-fleet-takes-old-log.md) | A new fleet on the old hosts took the old fleet's log |
+| [345](bug-345-new-edge-loses-settings.md) | A new edge did not get the fleet's settings |
+| [346](bug-346-killed-while-writing-an-intent.md) | A command that was killed while it wrote its intent left no warning |
+| [347](bug-347-fleet-grown-under-0-1.md) | A fleet that grew under 0.1 could not start from empty disks |
+| [348](bug-348-held-fleet-refuses-remove-edge.md) | A held fleet refused the `remove-edge` that `restore` had listed |
+| [349](bug-349-up-waits-in-silence.md) | `up` waited in silence for edges that could not start |
+| [350](bug-350-bad-disk-blocks-publish.md) | One edge's bad disk made `publish` fail |
+| [351](bug-351-what-wider-histories-found.md) | Six faults that wider random histories found |
+| [352](bug-352-advice-about-edges.md) | `restore` gave incomplete advice about edges |
+| [360](bug-360-silent-under-a-cap.md) | A download was silent while it waited for its turn or its cap |
+| [361](bug-361-emptied-partial-file.md) | An emptied partial file cost all of its rows |
+| [362](bug-362-labels-and-special-bits.md) | A replaced file lost its label, some kinds of ACL, and part of its mode |
+| [363](bug-363-limit-on-processes.md) | `get` panicked under a limit on processes |
+| [364](bug-364-slow-open-hides-expiry.md) | A token ran out while the old file was being read |
+| [380](bug-380-breaker-trips-for-ever.md) | A line that could not carry the lowest layer tripped its breaker for ever |
+| [381](bug-381-udp-fails-upstream-only.md) | Homes whose UDP failed only on the way up went without data for a minute |
+| [382](bug-382-collapsed-links.md) | Silence on links that collapse |
+| [383](bug-383-forgery-after-a-gap.md) | A late forgery could pass just after a console joined again |
+| [384](bug-384-bad-certificate-over-tcp.md) | A home that blocks UDP heard "no edge answers" when a certificate had expired |
+| [385](bug-385-rival-taken-to-have-ended.md) | A console took another download to have ended, and then took its share |
+| [400](bug-400-cleared-store-cut-responses.md) | Clearing a gateway's store cut its responses |
+| [401](bug-401-lacked-titles-took-every-question.md) | Titles that an edge lacked took all of a gateway's questions |
+| [402](bug-402-slow-edge-kept-the-questions.md) | A slow edge kept a gateway's questions |
+| [403](bug-403-twins-expired-token.md) | One name's expired token cut the response of another |
+| [404](bug-404-next-token-doubled-the-questions.md) | Another title's token doubled the cost of every question |
+| [405](bug-405-deleted-title-kept-the-disk-full.md) | A deleted title kept a gateway's disk full |
+| [406](bug-406-title-was-evicted-between-slices.md) | A title was evicted between two of its slices |
