@@ -361,9 +361,8 @@ fn show(
         // A folder that has lost its key still has a record. A publisher's copy is not the fleet's own folder.
         let own = folder.admin_certificate().ok();
         showing.shown.extend(own.filter(|it| is_named_admin(it) || folder.is_whole()).map(name));
-        let (admins, issued) = (Admins::of(folder)?.folders, folder.certificates(&[])?);
-        let retired = issued.into_iter().filter(|it| is_named_admin(it) && !admins.contains(it));
-        showing.retired.extend(retired.map(name));
+        let Admins { folders: admins, retired, .. } = Admins::of(folder)?;
+        showing.retired.extend(retired.into_iter().map(name));
         showing.admins.extend(admins.into_iter().map(name));
     }
     let records = client.show(showing)?;
