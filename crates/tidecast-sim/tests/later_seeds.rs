@@ -19,6 +19,11 @@ fn a_console_whose_line_cannot_carry_the_one_layer_finishes_by_unicast() {
     assert_eq!(Trial::Faults.run(9101003, false).err(), None);
 }
 
+#[test]
+fn a_trickle_of_multicast_is_tested_again_soon_whatever_the_last_test_was() {
+    assert_eq!(Trial::Faults.run(9302290, false).err(), None);
+}
+
 /// Fails once all the seeds of a known issue pass, or if any has another kind of breach.
 fn assert_still_fails(trial: Trial, seeds: &[u64], is_known: fn(&Breach) -> bool) {
     let breaches = Vec::from_iter(seeds.iter().filter_map(|seed| trial.run(*seed, false).err()));

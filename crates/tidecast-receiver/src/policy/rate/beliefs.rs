@@ -49,6 +49,8 @@ pub(super) struct Beliefs {
     /// Whether the last limit showed as loss alone, and when to test next if it is multicast's alone.
     pub is_policed: bool,
     pub cap_test: Doubt,
+    /// The same if only a trickle comes, which must not wait as long.
+    pub trickle_test: Doubt,
     pub ceiling: Option<Ceiling>,
 }
 

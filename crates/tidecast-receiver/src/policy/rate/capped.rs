@@ -61,12 +61,14 @@ impl RateController {
         let is_suspected =
             beliefs.is_policed && is_low || self.has_no_less() && is_starved(within_bps);
         let was_never_better = self.line_bps().is_some_and(is_starved);
-        if self.now < beliefs.cap_test.at || !(was_never_better || is_suspected && spare_unicast) {
+        let test = if is_starved(within_bps) { beliefs.trickle_test } else { beliefs.cap_test };
+        if self.now < test.at || !(was_never_better || is_suspected && spare_unicast) {
             return false;
         }
         let (stage, pause) =
             if is_starved(within_bps) { (Stage::Fill, DOUBT) } else { (Stage::Test, 8 * DOUBT) };
         self.beliefs.cap_test.put_off(self.now, pause);
+        self.beliefs.trickle_test.put_off(self.now, DOUBT);
         // A moment's loss or queue can fail a test, so it takes two to believe in a line slower than any on sale.
         if stage == Stage::Test
             && within_bps < FULL * self.slowest_line_bps
