@@ -48,3 +48,10 @@ The library sees the same calls, error and disk in both cases, and deletes them,
 
 `a_paused_titles_rows_go_just_when_the_next_title_fits_only_without_them` now runs six kinds of storage against a fleet. It fails without the first of these fixes, and at once found that rows went
 for a title that fitted, if its storage reserved at the first write. That is mended too.
+
+## And two from the next tester
+
+- An overlay has another device number than the disk that it writes to, so in a container `get` no longer cleared rows that were in its way. Two file systems with the same figures now count as one disk.
+  `an_overlay_is_on_the_disk_that_it_writes_to` fails without that.
+- A title's own rows fail every run of a storage that reserves at its first `write`. This stays a known issue. The library sees the same when the title's disk is full and the rows are on another,
+  and to delete them then would throw a whole download away for nothing.

@@ -12,6 +12,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use rustix::fs::fstatvfs;
 use rustix::process::geteuid;
 
 use super::ScratchFile;
@@ -85,8 +86,12 @@ impl Shortfall {
 /// the blocks are known to go to another `disk`.
 pub fn temporary_room(disk: Option<&File>) -> u64 {
     let device = |file: &File| file.metadata().ok().map(|found| found.dev());
-    let folder = open_folder().filter(|it| disk.is_none_or(|disk| device(disk) == device(it)));
-    folder.and_then(|it| room::free_bytes(&it).ok()).unwrap_or(u64::MAX)
+    // An overlay or a subvolume has a device number of its own, and its disk's figures.
+    let figures = |file: &File| fstatvfs(file).map(|it| (it.f_blocks, it.f_bfree, it.f_ffree));
+    let is_same = |one, other| device(one) == device(other) || figures(one) == figures(other);
+    let folder = open_folder();
+    let folder = folder.as_ref().filter(|it| disk.is_none_or(|disk| is_same(disk, it)));
+    folder.and_then(|it| room::free_bytes(it).ok()).unwrap_or(u64::MAX)
 }
 
 fn open_folder() -> Option<File> {
@@ -296,6 +301,20 @@ mod tests {
             let layout = Layout::new(ObjectId([1; 32]), 5 << 20, 16).unwrap();
             assert!(open(&mut sink, layout, true).is_err());
         }));
+    }
+
+    #[test]
+    fn an_overlay_is_on_the_disk_that_it_writes_to() {
+        let (lower, root) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        rows_stay(4, |_| {
+            let [disk, lower, at] =
+                [&folder(), lower.path(), root.path()].map(|it| it.display().to_string());
+            system(&format!("mkdir {disk}/upper {disk}/work"));
+            system(&format!(
+                "mount -t overlay -o lowerdir={lower},upperdir={disk}/upper,workdir={disk}/work none {at}"
+            ));
+            assert_eq!(temporary_room(Some(&File::open(at).unwrap())), temporary_room(None));
+        });
     }
 
     #[test]
