@@ -16,6 +16,8 @@ Each edge now keeps its highest number outside `data_dir`, and a leader learns t
 That clears four months of lost epochs, or twelve days of a fast clock with restarts. Two restores of one backup with no witness, which each run for a day, overlap about once in 180 times, by arithmetic.
 It costs each edge one small write with no sync every 10 s. The test is `a_restore_repeats_no_epoch_number_that_is_ahead_of_the_clock`, which replaces the one that asserted the bug.
 
+The tester of the fix flipped a bit in that file, which took the numbers past the last leap. The file now has the number twice: see `a_witnessed_epoch_that_has_rotted_is_ignored`.
+
 Reading that code showed that a clock over 136 years ahead set the number to 2<sup>32</sup> - 1, and consoles drop the packets of any higher epoch. The clock now counts for 2<sup>31</sup> at most:
 see `a_clock_that_is_centuries_ahead_leaves_epoch_numbers_that_consoles_take`.
 

@@ -8,6 +8,9 @@
 
 **Fix.** A leader also gives way if a majority have not asked it for a read in 8 s, or if it has entries and has committed none in that time.
 
-**Cost.** Such a fault still stops the fleet for about 10 s. Disks that take over 8 s for an entry now cause an election.
+**Cost.** Such a fault still stops the fleet for about 10 s.
 
 **Test.** `a_leader_that_can_call_but_not_be_called_gives_way`. Only the tester's script covers the small packets.
+
+**What the tester of the fix found.** One stall of all disks for 11 s deposed the leader, and no edge served for 12 to 14 s. A leader that commits nothing now asks a question that fills a packet and needs no disk, and stays if a majority answer.
+Only the tester's script covers this.

@@ -56,7 +56,10 @@ impl WallReading {
     fn vote(&self, clocks: &[Duration]) -> Duration {
         let error = |clock: &Duration| clock.abs_diff(self.remembered());
         let nearest = clocks.iter().copied().min_by_key(error);
-        nearest.filter(|clock| error(clock) < AGREEMENT).unwrap_or(self.own)
+        // A short pause does not make up for a long step.
+        nearest
+            .filter(|clock| error(clock) < AGREEMENT.max(error(&self.own) / 10))
+            .unwrap_or(self.own)
     }
 }
 
@@ -125,12 +128,14 @@ impl WallClock {
         if self.hears_another(now) { earliest } else { earliest.min(UNIX_EPOCH + self.own(now)) }
     }
 
-    /// Whether an edge's clock may be behind, as it is after a pause. Nothing, if that edge is silent.
-    pub fn may_be_behind(&self, edge: EdgeId, now: Time) -> Option<bool> {
-        let latest = *self.bounds(now).end();
-        let (reading, taken) = *self.readings.lock().unwrap().get(&edge)?;
-        let age = Some(now - taken).filter(|age| *age <= SILENT_AFTER)?;
-        Some(UNIX_EPOCH + reading.own + age + AGREEMENT <= latest)
+    /// Whether these edges are all heard, and their wall clocks agree with this one's, so that none shows a pause.
+    pub fn agrees_with(&self, mut edges: impl Iterator<Item = EdgeId>, now: Time) -> bool {
+        let (own, readings) = (self.own(now), self.readings.lock().unwrap());
+        let agrees = |(reading, taken): &(WallReading, Time)| {
+            now - *taken <= SILENT_AFTER
+                && reading.after(now - *taken).own.abs_diff(own) < AGREEMENT
+        };
+        edges.all(|edge| readings.get(&edge).is_some_and(agrees))
     }
 
     /// The later bound since 2026, for numbers that must not recur after a rollback. It has a limit, so that a clock

@@ -134,6 +134,9 @@ async fn lock(fleet: &FleetDir, edge: EdgeId) -> Answer<(EdgeId, Locked, Lock)> 
 
 /// Why the fleet can't do without an edge now.
 fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
+    if status.voters.is_empty() {
+        return Some("no edge that has the fleet's log answers".into());
+    }
     let others = || status.voters.iter().filter(move |voter| **voter != edge);
     let needed =
         majority(if step == Step::Remove { others().count() } else { status.voters.len() });

@@ -37,15 +37,17 @@ impl WitnessFile {
         }
     }
 
+    /// The number has 32 bits, and is written twice to show rot.
     pub fn read_epoch(&self) -> Option<u64> {
-        self.number_in(&self.epoch_path())
+        let both = self.number_in(&self.epoch_path())?;
+        (both == both.rotate_left(32)).then_some(both >> 32)
     }
 
     /// In place and with no sync, as it changes every 10 s and only needs to be roughly right.
     pub fn write_epoch(&self, sequence: u64) -> io::Result<()> {
         let mut options = File::options();
         let options = options.write(true).create(true).truncate(false).mode(0o600);
-        options.open(self.epoch_path())?.write_all(self.line(sequence).as_bytes())
+        options.open(self.epoch_path())?.write_all(self.line(sequence << 32 | sequence).as_bytes())
     }
 
     fn epoch_path(&self) -> PathBuf {

@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use rand::rngs::OsRng;
 use rand::{Rng, TryRngCore};
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::receipt::ReceiptKey;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::FleetTime;
@@ -113,7 +114,7 @@ async fn commit_next(node: &Node) -> Result<(), Unavailable> {
 /// If it is behind the numbers that are known, it is wrong or once was, and says nothing of a lost log. The
 /// number then leaps, by a random amount, as the same backup may be restored again.
 fn unused_sequence(next: u64, witnessed: u64, by_clock: u64, is_held: bool) -> u64 {
-    let known = next.max(witnessed.min(LAST_LEAP) + 1);
+    let known = next.max(witnessed + 1);
     match (is_held || known > next) && by_clock < known && known < LAST_LEAP {
         true => known + rand::random_range(LEAP..4 * LEAP),
         false => known.max(by_clock),
@@ -128,25 +129,34 @@ fn fresh_secret() -> Secret {
 /// A leader that has only just restarted takes the time from edges that have not. Returns false
 /// only if a quorum say that they have none, since a new era cuts short the keys that consoles hold.
 ///
-/// An edge whose wall clock is behind counts as having none. It may have been paused with all its clocks.
+/// A minority may have been paused with all their clocks. Their time counts only if the wall clocks all agree.
 pub async fn fetch_time(node: &Node) -> Result<bool, Unavailable> {
-    let mut have_none = vec![node.id.edge];
+    let (mut have_none, mut have_it) = (vec![node.id.edge], Vec::new());
+    let are_quorum =
+        |edges: &[EdgeId]| is_quorum(&node.membership(), |it| edges.contains(&it.edge));
+    let mut is_trusted = false;
     for _ in 0..FETCH_ROUNDS {
-        let asked = tidecast_net::now();
+        let (asked, mut readings) = (tidecast_net::now(), Vec::new());
         let answers = node.mesh.reachable().into_iter().map(async |edge| {
             (edge, ask(&node.mesh, edge, &Request::Clock, POLL_TIMEOUT).await, tidecast_net::now())
         });
         for (edge, answer, answered) in join_all(answers).await {
-            match (answer, node.mesh.clocks.wall.may_be_behind(edge, tidecast_net::now())) {
-                (Ok(reading), Some(false)) => {
-                    node.clock.adjust(&TimedReading { asked, reading, answered })
+            match answer {
+                Ok(reading) => {
+                    have_it.push(edge);
+                    readings.push(TimedReading { asked, reading, answered });
                 }
-                (Ok(_), Some(true)) | (Err(Unavailable::NoTime), _) => have_none.push(edge),
-                _ => {}
+                Err(Unavailable::NoTime) => have_none.push(edge),
+                Err(_) => {}
             }
         }
+        let all = have_it.iter().chain(&have_none).copied();
+        is_trusted =
+            are_quorum(&have_it) || node.mesh.clocks.wall.agrees_with(all, tidecast_net::now());
+        readings.iter().filter(|_| is_trusted).for_each(|reading| node.clock.adjust(reading));
     }
-    let is_sure = is_quorum(&node.membership(), |voter| have_none.contains(&voter.edge));
+    have_none.extend(have_it.iter().filter(|_| !is_trusted));
+    let is_sure = are_quorum(&have_none);
     let has_time = fleet_time(node).is_some();
     (is_sure || has_time).then_some(has_time).ok_or(Unavailable::NoTime)
 }

@@ -14,7 +14,7 @@ use crate::log::command::Command;
 use crate::log::types::NodeId;
 use crate::node::{Judgement, Node, Waking};
 use crate::protocol::Unavailable;
-use crate::recovery::survey::{Report, reason_to_hold, some_majority, vouchers};
+use crate::recovery::survey::{Report, is_quorum, reason_to_hold, some_majority, vouchers};
 
 /// Edges that were rolled back along with the leader have seen their own clocks jump within this time.
 const OTHERS_WAKE: Duration = Duration::from_secs(3);
@@ -87,11 +87,13 @@ fn excuse_lone_jump(node: &Node, reports: &mut [Report]) {
 
 /// Drops a leader's time if a survey shows that it may have been paused. Too few edges may have kept the time
 /// for their datagrams to show that, and those that have none are about to take the leader's.
-fn check_time(node: &Node, others: &[Report]) {
+fn check_time(node: &Node, reports: &[Report]) {
     let now = tidecast_net::now();
-    others.iter().for_each(|report| node.clock.compare(report.id.edge, report.time, now, 1));
-    if others.iter().all(|report| report.time.is_none())
-        && node.mesh.clocks.wall.may_be_behind(node.id.edge, now) == Some(true)
+    reports[1..].iter().for_each(|report| node.clock.compare(report.id.edge, report.time, now, 1));
+    let has_time = |voter: &NodeId| reports.iter().any(|r| r.id == *voter && r.time.is_some());
+    if reports[0].time.is_some()
+        && !is_quorum(&reports[0].membership, has_time)
+        && !node.mesh.clocks.wall.agrees_with(reports.iter().map(|report| report.id.edge), now)
     {
         node.clock.void();
     }
@@ -101,7 +103,7 @@ async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     let began = tidecast_net::now();
     let (term, sessions) = (node.metrics(|now| now.current_term), node.mesh.latest_sessions());
     let (reachable, mut reports) = (node.mesh.reachable(), survey(node).await?);
-    check_time(node, &reports[1..]);
+    check_time(node, &reports);
     if !node.has_woken_since(began - OTHERS_WAKE) {
         excuse_lone_jump(node, &mut reports);
     }

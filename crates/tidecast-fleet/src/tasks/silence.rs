@@ -6,8 +6,10 @@ use std::time::Duration;
 use openraft::Instant as _;
 use tokio::time::{Instant, sleep};
 
+use crate::log::command::EncodedCommand;
 use crate::log::types::NodeId;
 use crate::node::Node;
+use crate::protocol::{Request, poll};
 use crate::recovery::survey::is_quorum;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -18,7 +20,7 @@ const SILENCE: Duration = Duration::from_secs(3);
 
 /// Pings show at once that too few edges are in reach, whatever their disks do. An edge that is in reach may
 /// still be of no use, as when it has lost its disk, and only time shows that. Answers to heartbeats are not enough:
-/// entries must be committed too, and the followers' own calls must get through.
+/// entries and the followers' own calls must get through too.
 pub async fn keep_silent_without_quorum(node: Arc<Node>) {
     while node.leads().await {
         let mut in_reach_since = Instant::now();
@@ -33,7 +35,10 @@ pub async fn keep_silent_without_quorum(node: Arc<Node>) {
             let answered = node.metrics(|metrics| metrics.last_quorum_acked);
             let waited = answered.map_or(Duration::MAX, |at| at.elapsed());
             let before = std::mem::replace(&mut committed, node.store.contents().committed);
-            if committed != before || committed == node.store.last_log_id() {
+            if committed != before
+                || committed == node.store.last_log_id()
+                || kept_up.elapsed() > PATIENCE / 4 && reaches_with_full_packets(&node).await
+            {
                 kept_up = Instant::now();
             }
             let waited = waited.max(kept_up.elapsed()).max(since_a_quorum_called(&node));
@@ -45,6 +50,16 @@ pub async fn keep_silent_without_quorum(node: Arc<Node>) {
         node.store.elections.set_silent(false);
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// Whether a quorum answer a question that fills a packet and needs no disk. If it is their disks that hold
+/// entries up, another leader would do no better.
+async fn reaches_with_full_packets(node: &Node) -> bool {
+    let question = Request::Understands(EncodedCommand(vec![0; 2000].into()));
+    let answers = poll::<bool>(&node.mesh, &question).await;
+    let answered =
+        |voter: &NodeId| *voter == node.id || answers.iter().any(|it| it.0 == voter.edge);
+    is_quorum(&node.membership(), answered)
 }
 
 /// Followers ask for a quorum read several times a second.

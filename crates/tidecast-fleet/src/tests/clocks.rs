@@ -8,6 +8,7 @@ use tidecast_wire::time::Time;
 
 use super::cluster::{Cluster, until};
 use super::contradictions::until_waiting_for;
+use crate::log::witness_file::WitnessFile;
 use crate::protocol::Unavailable;
 use crate::tasks::epochs::fetch_time;
 use crate::wall_clock::{WallClock, WallReading};
@@ -46,7 +47,7 @@ async fn start_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
 }
 
 #[tokio::test]
-async fn a_wrong_wall_clock_never_counts_even_with_an_edge_down() {
+async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_restarts() {
     async fn wrong_by(seconds: i64, way: &str) {
         let mut cluster = with_edge_0_ahead_by(seconds).await;
         until("the wrong clock is outvoted", || all_know_the_time(&cluster)).await;
@@ -174,7 +175,7 @@ async fn a_leader_that_gets_no_answer_about_the_time_starts_no_new_era() {
 
 #[tokio::test]
 async fn edges_that_restart_take_no_time_from_one_that_was_paused() {
-    async fn pause(is_leader: bool, restarts: usize) {
+    async fn pause(is_leader: bool, restarts: usize, wall_ahead: i64) {
         let mut cluster = Cluster::start(3).await;
         cluster.stop(0..3).await;
         cluster.set_clocks(&[0, 1, 2], 0);
@@ -194,14 +195,20 @@ async fn edges_that_restart_take_no_time_from_one_that_was_paused() {
         cluster.kill(others[..restarts].to_vec()).await;
         until("it hears no one", || cluster.edge(paused).status().reachable.is_empty()).await;
         cluster.edge(paused).node.clock.lose(Duration::from_secs(5));
-        cluster.set_clocks(&[paused], -5);
+        cluster.set_clocks(&[paused], wall_ahead - 5);
         cluster.run(others[..restarts].to_vec()).await;
         cluster.heal();
         cluster.settle().await;
         let time = cluster.edge(others[0]).fleet_time(later).unwrap();
         assert!(right - time < Duration::from_secs(1), "{is_leader}, {restarts}");
     }
-    tokio::join!(pause(false, 2), pause(true, 2), pause(true, 1));
+    tokio::join!(
+        pause(false, 2, 0),
+        pause(true, 2, 0),
+        pause(true, 1, 0),
+        pause(false, 2, 60),
+        pause(true, 2, 60)
+    );
 }
 
 /// What edge 0, whose clock is right, makes of the others' readings. Times are seconds from now.
@@ -254,6 +261,19 @@ async fn an_edge_that_is_left_alone_goes_by_its_wall_clock_and_not_its_memory() 
     assert_eq!(listener.hear(2, 1, 0), [1, 1]);
     listener.0.retain(|_| false);
     assert_eq!(listener.0.seconds_ahead(listener.1), 0);
+}
+
+#[tokio::test]
+async fn a_wrong_clock_with_no_memory_beside_it_settles_nothing() {
+    let listener = Listener::new();
+    listener.hear(1, 0, 0);
+    assert_eq!(listener.hear(2, 1, 20), [0, 0]);
+    let Listener(clock, now, right) = listener;
+    let wrong = right + Duration::from_hours(24);
+    clock.hear(EdgeId(1), WallReading { own: wrong, settled: None }, now);
+    let (earliest, latest) = clock.bounds(now).into_inner();
+    assert!(earliest < UNIX_EPOCH + right + Duration::from_hours(1));
+    assert_eq!(latest, UNIX_EPOCH + wrong);
 }
 
 /// A known issue: this looks just as if the other machine had been paused for a day.
@@ -432,8 +452,8 @@ async fn start_ahead_by(cluster: &mut Cluster, seconds: i64) -> u64 {
     cluster.edge(0).status().epoch.unwrap()
 }
 
-fn lose_witnessed_epoch(cluster: &Cluster) {
-    std::fs::remove_file(cluster.configs[&0].witness_file.with_added_extension("epoch")).unwrap();
+fn witnessed_epoch(cluster: &Cluster) -> std::path::PathBuf {
+    cluster.configs[&0].witness_file.with_added_extension("epoch")
 }
 
 async fn stop_once_witnessed(cluster: &mut Cluster) -> u64 {
@@ -454,11 +474,22 @@ async fn a_restore_repeats_no_epoch_number_that_is_ahead_of_the_clock() {
         let used = stop_once_witnessed(&mut cluster).await;
         cluster.restore(&[0], &backup);
         if !has_witness {
-            lose_witnessed_epoch(&cluster);
+            std::fs::remove_file(witnessed_epoch(&cluster)).unwrap();
         }
         assert!(start_ahead_by(&mut cluster, 0).await > used);
     }
     tokio::join!(restore(TWO_DAYS, true), restore(TWO_DAYS, false), restore(0, true));
+}
+
+#[test]
+fn a_witnessed_epoch_that_has_rotted_is_ignored() {
+    let cluster = Cluster::prepare(1);
+    let (file, path) = (WitnessFile::of(&cluster.configs[&0]), witnessed_epoch(&cluster));
+    file.write_epoch(0x1000).unwrap();
+    assert_eq!(file.read_epoch(), Some(0x1000));
+    let text = std::fs::read_to_string(&path).unwrap();
+    std::fs::write(path, text.replace("1000\n", "3000\n")).unwrap();
+    assert_eq!(file.read_epoch(), None);
 }
 
 /// A known issue: nothing that is left says that those numbers were used.
@@ -471,7 +502,7 @@ async fn a_rollback_of_whole_machines_to_before_a_fast_clock_still_repeats_its_e
     let used = start_ahead_by(&mut cluster, TWO_DAYS).await;
     stop_once_witnessed(&mut cluster).await;
     cluster.restore(&[0], &backup);
-    lose_witnessed_epoch(&cluster);
+    std::fs::remove_file(witnessed_epoch(&cluster)).unwrap();
     // It counts up from there, and so comes to them.
     assert!(start_ahead_by(&mut cluster, 0).await < used, "the issue is fixed");
 }
