@@ -20,3 +20,6 @@ The last two need the new call, so they were not seen to fail. The tester's scri
 
 **What the tester of the fix found.** The first fix doubted only an edge whose wall clock was behind the fleet's. That missed one whose clock had been ahead, and two paused edges beside one right one.
 The time of any minority now counts only if all the running edges' wall clocks agree. So with an edge of three down, a leader whose clock is stepped forward now starts a new era too.
+
+On the way, `it_does_so_even_if_its_term_goes_on` failed once under load: followers whose elections it had turned off stayed current. By our reading, recovery turned those on again as it ended, just after the edge had caught up.
+The tests' fleet now counts as settled only once recovery has ended. We did not reproduce that failure.

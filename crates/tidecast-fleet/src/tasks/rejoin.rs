@@ -111,10 +111,10 @@ pub async fn rejoin(node: Arc<Node>) {
         node.set_wait(wait.or(is_unfounded.then_some(Wait::Owner)));
         sleep(SURVEY_EVERY).await;
     }
-    node.stored.lock().unwrap().take();
     if !may_campaign {
         node.raft.runtime_config().elect(!node.gate.is_shut());
     }
+    node.stored.lock().unwrap().take();
 }
 
 /// The edges that this one's log has or has had.

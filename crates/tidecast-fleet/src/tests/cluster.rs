@@ -289,7 +289,9 @@ impl Cluster {
                 let hears = edges.iter().all(|edge| {
                     *edge == status.edge.0 || status.reachable.contains(&EdgeId(*edge))
                 });
-                status.epoch.is_some() && votes && hears
+                // Recovery may turn elections on as it ends, which would undo a test's own setting.
+                let has_recovered = node.stored.lock().unwrap().is_none();
+                status.epoch.is_some() && votes && hears && has_recovered
             });
             if let [(Some(leader), ..)] = Vec::from_iter(views)[..]
                 && serving
