@@ -42,10 +42,8 @@ type ResumeWithout = Option<Vec<String>>;
 impl Restore {
     pub fn run(self) -> Result<()> {
         let (client, folder) = (self.fleet.client()?, self.fleet.open()?);
-        if self
-            .fleet
-            .open_to_change()
-            .is_ok_and(|(it, _lock)| it.mend_peer_lists().unwrap_or(false))
+        if folder.has_stale_peer_list()
+            && self.fleet.open_to_change().is_ok_and(|(it, _lock)| it.update_peer_lists().is_ok())
         {
             note!(
                 "An edge.toml in this folder lacked some of the edges, and is mended. Install each edge-N again"
@@ -143,6 +141,11 @@ impl Restore {
 
 /// Once a fleet has resumed, it has all of a revoked admin's bans that it will get.
 fn take_over_revoked(fleet: &FleetOption, client: &Client) -> Result<()> {
+    // An ordinary resume must not wait for a command that has the folder's lock.
+    let folder = fleet.open()?;
+    if !Admins::of(&folder)?.strike_revoked(&folder)? {
+        return Ok(());
+    }
     let (folder, _lock) = fleet.open_to_change()?;
     let mut admins = Admins::of(&folder)?;
     if admins.strike_revoked(&folder)? {
@@ -154,9 +157,13 @@ fn take_over_revoked(fleet: &FleetOption, client: &Client) -> Result<()> {
 
 /// A retired folder that has lost changes may have been given up, so its bans must be taken over again.
 fn list_again(fleet: &FleetOption, other: &FleetDir) -> Result<()> {
-    let ((folder, _lock), certificate) = (fleet.open_to_change()?, other.admin_certificate()?);
-    let (mut admins, revoked) = (Admins::of(&folder)?, folder.revocations()?);
-    if revoked.contains(&certificate.serial) && admins.retired.contains(&certificate) {
+    let certificate = other.admin_certificate()?;
+    if !fleet.open()?.revocations()?.contains(&certificate.serial) {
+        return Ok(());
+    }
+    let (folder, _lock) = fleet.open_to_change()?;
+    let mut admins = Admins::of(&folder)?;
+    if admins.retired.contains(&certificate) {
         admins.retired.retain(|it| *it != certificate);
         admins.folders.push(certificate);
         admins.save()?;

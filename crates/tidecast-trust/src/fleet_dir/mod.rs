@@ -290,10 +290,9 @@ impl FleetDir {
         self.save()
     }
 
-    /// Gives the configs the edges that 0.1 added without telling them. Returns whether it had to.
-    pub fn mend_peer_lists(&self) -> Result<bool, Error> {
-        let is_stale = self.edge_configs().any(|path| config_edits::lacks_any(&path, self.edges()));
-        is_stale.then(|| self.update_peer_lists()).transpose().map(|_| is_stale)
+    /// Whether a config lacks an edge, as after `add-edge` of 0.1.
+    pub fn has_stale_peer_list(&self) -> bool {
+        self.edge_configs().any(|path| config_edits::lacks_any(&path, self.edges()))
     }
 
     /// Records that the whole fleet now uses another network, as a local one does on each start.
@@ -320,7 +319,7 @@ impl FleetDir {
     }
 
     /// Edges with empty disks found a fleet of the edges that their configs list, so those must be current.
-    fn update_peer_lists(&self) -> Result<(), Error> {
+    pub fn update_peer_lists(&self) -> Result<(), Error> {
         self.edge_configs()
             .try_for_each(|path| config_edits::set_peers(&path, self.edges(), self.next_edge_id()))
     }
