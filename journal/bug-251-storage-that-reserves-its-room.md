@@ -55,3 +55,4 @@ for a title that fitted, if its storage reserved at the first write. That is men
   `an_overlay_is_on_the_disk_that_it_writes_to` fails without that.
 - A title's own rows fail every run of a storage that reserves at its first `write`. This stays a known issue. The library sees the same when the title's disk is full and the rows are on another,
   and to delete them then would throw a whole download away for nothing.
+  Other titles' rows can block such a storage's update in place, since the library can't know how much room the old version has. That is in the same known issue.
