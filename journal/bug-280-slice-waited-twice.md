@@ -10,7 +10,7 @@ Found by running the cases of earlier releases again. It came with the fix of [b
 
 **Cost.** None.
 
-**Test.** `a_slices_wait_for_its_first_byte_counts_toward_its_wait_for_channels`. It reads a new line of the log, so it was not run on the old code.
+**Test.** `a_slices_wait_for_its_first_byte_counts_toward_its_wait_for_channels`. It fails if a slice's wait outlasts the wait for its first byte.
 
 ## A slice got 503
 

@@ -10,11 +10,11 @@ Found by the third tester of the clients and connectors.
 
 **Cost.** Writing a narrower token to the file does not take away a title that the gateway has served. Its old token's expiry, a revocation or a restart does.
 
-**Test.** `a_titles_next_download_has_its_token_until_that_expires`. It uses a new function, so it was not run on the old code.
+**Test.** `a_titles_next_download_has_its_token_until_that_expires`. It fails if a download begins without its title's token.
 
 ## One title's token dropped another's renewal
 
 Found by the tester of the second fixes to the gateway. A title's renewal was still untried when the next title's token was accepted, which replaced it, so its response was cut when its first token expired.
 Where tokens serve several titles, an untried one now stays until an edge has judged it, or eight newer ones have come. The cost is that a title which no token allows may take up to eight handshakes to be refused.
 
-The case passes. `one_titles_token_does_not_replace_the_untried_renewal_of_another` was not run on the old code.
+The case passes. `one_titles_token_does_not_replace_the_untried_renewal_of_another` fails with the fix taken out.

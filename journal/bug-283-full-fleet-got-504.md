@@ -10,4 +10,4 @@ Found by the third tester of the clients and connectors.
 
 **Cost.** None.
 
-**Tests.** `a_full_edge_counts_even_if_it_names_no_time` and `a_full_edge_is_not_called_silent_while_its_console_rests`. They were not run on the old code.
+**Tests.** `a_full_edge_counts_even_if_it_names_no_time` and `a_full_edge_is_not_called_silent_while_its_console_rests`. Each fails with its fix taken out.

@@ -15,4 +15,4 @@ A request that has only queued no longer borrows a refusal that is about another
 
 **A lead from the same report.** A question about a title that edges lack gives way after 8 s, but any other hindrance began that time again, so three such names could take every place. The time now runs from the first such refusal. This was read, and not shown on the real programs.
 
-**Tests.** `a_request_that_ends_while_older_tokens_are_tried_is_told_of_the_token` and `a_title_that_edges_lack_makes_way_whatever_else_holds_it_up`. They use new functions, so they were not run on the old code.
+**Tests.** `a_request_that_ends_while_older_tokens_are_tried_is_told_of_the_token` and `a_title_that_edges_lack_makes_way_whatever_else_holds_it_up`. Each fails with its fix taken out. [Bug 286](bug-286-tokens-were-matched-to-titles-by-trial.md) turned the first one's 403 into 503, and [bug 401](bug-401-lacked-titles-took-every-question.md) showed the lead on the real programs.

@@ -15,8 +15,8 @@ A renewal for a title that has been served is not replaced by a token that leave
 
 **Cost.** A request that no token allows can get 503 before it gets 403, if many tokens must be tried on a slow line.
 
-**Tests.** `a_titles_token_or_its_renewal_comes_second_after_any_number_for_other_titles` and `a_renewal_that_one_title_has_used_stays_for_its_other_title`. They were not run on the old code, where the tester's three cases failed.
-`a_request_that_ends_while_older_tokens_are_tried_is_told_of_the_token` had asserted the false 403, and now asserts 503.
+**Tests.** `a_titles_token_or_its_renewal_comes_second_after_any_number_for_other_titles` and `a_renewal_that_one_title_has_used_stays_for_its_other_title`. Both fail if no token's claims are read, as do the tests of the next section.
+`a_request_that_ends_while_older_tokens_are_tried_is_told_of_the_token` had asserted the false 403, and now asserts 503. A second reader found it as strict: it fails if the trial is not noted, or if the next connection clears it.
 
 ## Only a renewal replaces a token
 
@@ -37,6 +37,8 @@ A renewal that has no list and another scope is used only once the old token exp
 An earlier test had asserted that only eight tokens for other titles are kept. `few_renewals_are_kept_and_only_so_many_tokens_in_all` has the new bounds.
 
 ## What the tester of that rule found
+
+Each test fails with its fix taken out.
 
 - **A revoked identity's token hid a good one.** This came with the rule. A title's own token went before a newer one with no list, and its revocation was final. It now is only if no newer token may allow the title. The test is `a_revocation_is_final_only_once_no_newer_token_may_allow_the_title`.
 - **A damaged token for eight titles pushed out one of theirs.** Until an edge has accepted it, a token now pushes out only those of its very scope. The test is `a_wider_token_replaces_none_before_an_edge_has_accepted_it`.

@@ -44,3 +44,5 @@ The same tester found two more faults that the budget had hidden.
   The test is `waiting_titles_can_have_half_of_the_room_however_much_the_holder_wants`.
 
 The four runs of the table then gave 6.5, 7.4, 6.6 and 38 s. A slice gets its head early only if its blocks are late. A fleet that is full still gives it 503.
+
+Each test on this page fails with its fix taken out. For the first, that was the budget.

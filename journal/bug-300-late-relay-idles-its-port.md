@@ -23,7 +23,7 @@ That is enough to fill the backbone, whose peak was 29.7 Mbit/s in both. Why tho
 
 **Cost.** A relay that runs late sends larger bursts. One that lacks the CPU for its consoles' bytes loses them to the edges, as before.
 
-**Tests.** `a_full_relay_fills_its_port_however_seldom_its_thread_runs` fails without the fix. The plan's `homes_without_multicast_wait_for_their_link_until_it_has_relays` was not run on the old code.
+**Tests.** `a_full_relay_fills_its_port_however_seldom_its_thread_runs` fails without the fix. The plan's `homes_without_multicast_wait_for_their_link_until_it_has_relays` does too.
 
 ## One that left stayed away for long
 
@@ -36,4 +36,4 @@ With a relay's port cut to a twelfth of what its six homes take for 3 s, they we
 
 **Still open.** A failure may cost a console 3 s in all. One that has spent those waiting for two dead relays makes no early try, which `a_relay_that_is_slow_for_3_s_beside_two_dead_ones_still_loses_its_console_for_long` asserts.
 
-**Test.** `a_relay_that_is_slow_for_3_s_loses_its_console_for_no_longer_than_a_dead_one`.
+**Test.** `a_relay_that_is_slow_for_3_s_loses_its_console_for_no_longer_than_a_dead_one`. It fails with the fix taken out.

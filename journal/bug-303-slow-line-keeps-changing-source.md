@@ -40,4 +40,4 @@ At 150 kbit/s, orders moved 4 to 6 times, against 8 to 17, and the longest silen
 **Still open.** The first try comes before the line is known. At 60 kbit/s with a queue of 1 s and UDP blocked, the console then hears nothing for its first 12.5 s.
 `tests/known-issues/clients/first-relay-silences-slow-home.py` shows it.
 
-**Tests.** `a_slow_line_that_pauses_has_its_console_try_the_relay_about_once_a_minute` and `an_edge_that_is_silent_or_has_nothing_to_spare_keeps_no_console_from_its_relay`.
+**Tests.** `a_slow_line_that_pauses_has_its_console_try_the_relay_about_once_a_minute` and `an_edge_that_is_silent_or_has_nothing_to_spare_keeps_no_console_from_its_relay`. Both tests fail with their fixes taken out.

@@ -10,4 +10,4 @@ A tester of the gateway left it as a lead.
 
 **Cost.** None, beside fetching again what was deleted.
 
-**Test.** `a_response_outlasts_the_clearing_of_the_store`.
+**Test.** `a_response_outlasts_the_clearing_of_the_store`. It fails with the fix taken out.

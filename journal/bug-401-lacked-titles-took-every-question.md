@@ -10,4 +10,4 @@ It was a lead of [bug 284](bug-284-old-tokens-hid-403.md), whose fix only limite
 
 **Cost.** While questions queue, a title that only some edges lack waits for the others.
 
-**Test.** `a_title_that_edges_lack_yields_at_once_to_a_later_one_and_then_stays_behind_it`.
+**Test.** `a_title_that_edges_lack_yields_at_once_to_a_later_one_and_then_stays_behind_it`. It fails with the fix taken out.

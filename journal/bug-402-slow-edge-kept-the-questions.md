@@ -11,4 +11,4 @@ An edge that was only stopped for 250 ms at a time did no harm, as another was d
 
 **Cost.** In a home that is far from every edge, those questions can spend time on dead edges.
 
-**Test.** `questions_that_queue_leave_a_slow_edge_for_a_quicker_one`.
+**Test.** `questions_that_queue_leave_a_slow_edge_for_a_quicker_one`. It fails with the fix taken out.

@@ -13,4 +13,4 @@ Found by the tester of clients.
 **Test.** `a_name_is_served_though_the_token_of_another_with_its_bytes_expires`.
 
 **The same mistake elsewhere.** One title's expired or bad token took back the answers for all titles, which a full fleet would not have renewed. Only a revocation does so now, and the others run out within the lockout.
-That was read, and not shown on the real programs. `one_titles_expired_token_takes_back_no_other_titles_answer` covers it.
+That was read, and not shown on the real programs. `one_titles_expired_token_takes_back_no_other_titles_answer` covers it. Both tests fail with their fixes taken out.

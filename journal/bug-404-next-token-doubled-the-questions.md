@@ -10,4 +10,4 @@ Found by the tester of clients.
 
 **Cost.** If that token lists no titles and is of another key, the titles that it does allow take it up only when their own expire.
 
-**Test.** `another_titles_token_costs_one_vain_trial_and_not_one_for_each_download`.
+**Test.** `another_titles_token_costs_one_vain_trial_and_not_one_for_each_download`. It fails with the fix taken out.

@@ -10,4 +10,4 @@ Found by the tester of the fourth fixes to the gateway.
 
 **Cost.** The gateway looks for each open title's file once a second.
 
-**Test.** `a_deleted_title_gives_its_room_back`.
+**Test.** `a_deleted_title_gives_its_room_back`. It fails with the fix taken out.

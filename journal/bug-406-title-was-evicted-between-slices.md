@@ -10,4 +10,4 @@ Found by the tester of the fourth fixes to the gateway.
 
 **Cost.** That request's 503 comes after 9 s, and not at once. A cache that pauses for over 5 s between slices can still lose its title to another.
 
-**Test.** `a_title_is_not_evicted_between_two_of_its_slices`.
+**Test.** `a_title_is_not_evicted_between_two_of_its_slices`. It fails with the fix taken out.

@@ -25,4 +25,4 @@ The first 5 s, in which the crowd grows from one to five, carried 43, since a ti
 
 **Cost.** While a crowd grows fast on a full link, each of its relayed consoles renews up to once a second, and not once in five.
 
-**Test.** `tickets_fit_their_link_again_soon_after_a_crowd_has_come_and_are_then_left_alone`. It names the new message, so it was not run on the old code.
+**Test.** `tickets_fit_their_link_again_soon_after_a_crowd_has_come_and_are_then_left_alone`. It fails if the edge asks for no renewal.
