@@ -11,3 +11,6 @@ A tester of the gateway left it as a lead.
 **Cost.** None, beside fetching again what was deleted.
 
 **Test.** `a_response_outlasts_the_clearing_of_the_store`. It fails with the fix taken out.
+
+**Still open.** The next tester found that a response whose client has paused holds the deleted file open. On a disk with no room for a second copy, the other responses are then cut. No fix was tried.
+`tests/known-issues/clients/cleared-store-on-tight-disk-cuts-response.py` shows it.

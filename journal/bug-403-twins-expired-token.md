@@ -8,7 +8,10 @@ Found by the tester of clients.
 
 **Fix.** Any verdict on another name's download has a response start its own. The case passes.
 
-**Cost.** A response of the first name that still needs blocks is then cut at once, and does not wait 30 s for a late renewal.
+**On the way.** The next tester found that the first name's response was then cut, even if a renewal came within its 30 s. It now joins the new download.
+The test is `a_response_waits_for_a_late_renewal_though_its_twin_takes_the_download_over`.
+
+**Cost.** None.
 
 **Test.** `a_name_is_served_though_the_token_of_another_with_its_bytes_expires`.
 

@@ -159,7 +159,7 @@ impl Writer {
         let ((chunks, body), now, object) = (mpsc::channel(1), Instant::now(), lease.object());
         let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
         let is_slice = matches!(&ranges[..], [one] if is_slice(one, object.layout.length()));
-        object.demand().is_between_slices = is_slice && ranges[0].end < object.layout.length();
+        lease.set_followed(is_slice && ranges[0].end < object.layout.length());
         let wanted_from =
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
@@ -358,13 +358,18 @@ impl Writer {
                 (self.lease.object(), state.failure.as_ref().or(state.hindrance.as_ref()));
             let lacks = |range: &Range<u64>| proven_until(&state.reader, range.start) < range.end;
             let is_mendable = |it: &&Problem| {
-                **it == Problem::Cleared || it.is_verdict() && object.name != self.name
+                **it == Problem::Restarting || it.is_verdict() && object.name != self.name
             };
             let Some(problem) = problem.filter(is_mendable).filter(|_| self.rest.iter().any(lacks))
             else {
                 return Ok(state);
             };
-            object.fail(problem.clone());
+            // The other name's responses may yet get a renewal.
+            object.fail(if problem.is_about_the_token() {
+                Problem::Restarting
+            } else {
+                problem.clone()
+            });
             self.lease =
                 self.gateway.lease(&self.name, self.layout, Instant::now() + PATIENCE).await?;
         }

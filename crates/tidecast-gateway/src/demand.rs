@@ -43,8 +43,8 @@ pub(crate) struct Demand {
     promised: Vec<u64>,
     /// Whether it fetches only wanted ranges, so that other titles get their first bytes.
     pub makes_way: bool,
-    /// Whether the last request was for a slice that another would follow.
-    pub is_between_slices: bool,
+    /// When a slice last ended that another would follow.
+    pub last_slice: Option<Instant>,
     short_ranges_left: u64,
     /// The latest is last.
     runs: Vec<Run>,
@@ -62,6 +62,8 @@ pub(crate) struct Need {
     pub awaited: u64,
     /// Whether it has yet to get its first byte.
     pub is_beginning: bool,
+    /// Whether it is a slice that another would follow.
+    pub is_followed: bool,
     /// The most that its client lets the line carry.
     pub cap_bps: Option<u64>,
 }
@@ -86,7 +88,7 @@ impl Demand {
             lingers_until: now,
             promised: Vec::new(),
             makes_way: false,
-            is_between_slices: false,
+            last_slice: None,
             short_ranges_left: (length / SHORT_RANGES.0).max(SHORT_RANGES.1),
             runs: Vec::new(),
             limits: HashMap::new(),
@@ -112,7 +114,9 @@ impl Demand {
         if self.is_whole(progress) {
             self.lingers_until = self.last_left + LINGER;
         }
-        self.needs.remove(&id);
+        if self.needs.remove(&id).is_some_and(|need| need.is_followed) {
+            self.last_slice = Some(self.last_left);
+        }
     }
 
     /// Since when nobody has been reading the object.

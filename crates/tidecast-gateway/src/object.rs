@@ -90,7 +90,7 @@ impl Object {
             if let Err(error) = filled {
                 let is_gone = matches!(&error, Error::Sink(SinkError::Io(it)) if it.kind() == ErrorKind::NotFound);
                 let was_open = this.state.borrow().reader.is_some();
-                let problem = if is_gone && was_open { Problem::Cleared } else { error.into() };
+                let problem = if is_gone && was_open { Problem::Restarting } else { error.into() };
                 tracing::info!(title = this.name.as_str(), %problem, "a download ended early");
                 this.fail(problem);
             }
@@ -242,6 +242,10 @@ impl Lease {
     /// Replaces the ranges that this response wants by unicast, their turn, and its client's limit.
     pub fn set_wants(&self, wants: Vec<Range<u64>>, queued: Option<Instant>, cap_bps: Option<u64>) {
         self.change(|need| (need.wants, need.queued, need.cap_bps) = (wants, queued, cap_bps));
+    }
+
+    pub fn set_followed(&self, is_followed: bool) {
+        self.change(|need| need.is_followed = is_followed);
     }
 
     pub fn set_beginning(&self, is_beginning: bool) {

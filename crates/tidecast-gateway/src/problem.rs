@@ -52,8 +52,10 @@ pub(crate) enum Problem {
     NoFirstBlock,
     #[error("the newest token was refused, and earlier ones are still being tried")]
     TryingTokens,
-    #[error("the title's files were deleted while it was downloading")]
-    Cleared,
+    #[error(
+        "the download must begin again, as its files were deleted or its name's token was refused"
+    )]
+    Restarting,
     #[error("the download was stopped")]
     Stopped,
     #[error("{0}")]
@@ -97,7 +99,7 @@ impl Problem {
             | Self::Opening
             | Self::NoFirstBlock
             | Self::TryingTokens
-            | Self::Cleared
+            | Self::Restarting
             | Self::Stopped => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unreachable(_) => StatusCode::GATEWAY_TIMEOUT,
             Self::TooLarge { .. } | Self::DiskFull { .. } => StatusCode::INSUFFICIENT_STORAGE,

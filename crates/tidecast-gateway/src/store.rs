@@ -219,8 +219,8 @@ impl Entry {
     }
 
     fn awaits_slice(&self) -> bool {
-        let Some(demand) = self.open.as_ref().map(|object| object.demand()) else { return false };
-        demand.is_between_slices && demand.idle_since().is_some_and(|at| at.elapsed() < NEXT_SLICE)
+        let last = self.open.as_ref().and_then(|object| object.demand().last_slice);
+        last.is_some_and(|at| at.elapsed() < NEXT_SLICE)
     }
 
     fn close(&mut self) {
@@ -234,7 +234,8 @@ fn least_used(
     pick: impl Fn(&Entry) -> bool,
 ) -> Option<(String, &mut Entry)> {
     let idle = entries.iter_mut().filter(|(_, entry)| pick(entry) && entry.last_used().is_some());
-    idle.min_by_key(|(_, entry)| entry.last_used()).map(|(hash, entry)| (hash.clone(), entry))
+    idle.min_by_key(|(_, entry)| (entry.awaits_slice(), entry.last_used()))
+        .map(|(hash, entry)| (hash.clone(), entry))
 }
 
 /// Closes an unread object, if no more may be open.

@@ -202,6 +202,23 @@ fn a_name_is_served_though_the_token_of_another_with_its_bytes_expires() {
 }
 
 #[test]
+fn a_response_waits_for_a_late_renewal_though_its_twin_takes_the_download_over() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("first", 16_000_000);
+    work.run("publish --fleet fleet first --name twin");
+    issue_token(&work, "den --title first --valid-for 12s");
+    let mut gateway = Gateway::start(&work, "--max-rate 4Mbit");
+    let mut first = gateway.begin("first", &[]);
+    issue_token(&work, "den --title twin");
+    gateway.process.wait_to_print("been renewed");
+    let _twin = gateway.begin("twin", &[]);
+    gateway.process.wait_to_print("a download ended early");
+    issue_token(&work, "den --title first");
+    first.succeed();
+    assert_eq!(work.hash("first.copy"), hash);
+}
+
+#[test]
 fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
     in_private_network(|| {
         let work = Workdir::new();

@@ -139,6 +139,7 @@ fn a_title_is_not_evicted_between_two_of_its_slices() {
     let mut next = work.spawn(&mut gateway.curl("next", &["--fail", "-o", "copy"]));
     while next.is_running() {
         slice();
+        assert_eq!(gateway.request("sliced", &["-r", "-65536"]).status, 206);
     }
     assert!(!next.end().success() && stored(&work, &sliced));
 }
