@@ -8,11 +8,11 @@
 
 **Fix.** It now has every named admin's certificate. `certificate revoke --superseded` takes over the fleet's bans, and strikes all revoked certificates off the list.
 
-**Cost.** Unless that command has been run in the upgraded fleet, its first resume needs those folders or `--without`. That goes for a folder that 0.3 renewed in place too, since 0.3 did not note which folder got a certificate.
+**Cost.** Unless that command has been run in the upgraded fleet, a resume needs those folders or `--without`. That goes for a folder that 0.3 renewed in place too, since 0.3 did not note which folder got a certificate.
 
 The same tester then found that an admin who was revoked during a hold was awaited in every later one. A resume with the fleet's own folder now takes over revoked admins' bans too.
 
-A second tester found that a folder which was given up, and shown later, was then forgotten. Showing it now lists it again. An expired certificate that has a successor is struck off like a revoked one,
+A second tester found that a folder which was given up, and shown later, was then forgotten. A resume now retires only folders that were shown, and showing a retired one lists it again. An expired certificate that has a successor is struck off like a revoked one,
 and revoking an admin in a hold cancels any resume that is waiting.
 
 **Tests.** The expired certificate has only the tester's script. In `resuming`: `a_revoked_admins_resume_is_dropped_and_her_record_is_kept_though_it_is_shown_late`, `an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next` and `a_folder_that_0_3_revoked_or_replaced_is_awaited_until_its_bans_are_taken_over`.

@@ -19,3 +19,10 @@ It no longer expects copies to be kept after an interrupted withdrawal or a take
 
 **Tests.** `restores::nor_does_one_with_an_upgrade_maps_power_cuts_daily_lists_and_admins_who_leave`, which then passed on 30,000 fresh seeds. It has its own model of a takeover, so the real one is tried by
 `records::a_takeover_keeps_out_a_relay_that_the_log_never_saw_dropped` and `resuming::an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next`.
+
+## More that a takeover missed
+
+A tester then found that a relay or a token key that was narrowed under 0.3 came back wide, and that a key removed under 0.2 came back. A takeover now records each relay's prefix and each key's settings too.
+The test above has the narrowed key, and only the tester's scripts have the other two.
+
+**What is left.** The name of a title that was withdrawn and then lost is not copied, as no call gives its bytes. No fix was tried. `records::a_takeover_still_frees_the_name_of_a_title_that_was_withdrawn_and_then_lost` shows it.

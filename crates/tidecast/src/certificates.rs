@@ -317,7 +317,7 @@ impl Revoke {
             is_named_admin(&it.certificate)
                 || edge_of(&it.certificate).is_none() && it.state != State::Superseded
         };
-        let lists_revoked = admins.strike_revoked(&fleet)?;
+        let lists_revoked = admins.strike_revoked(&fleet, |_| true)?;
         if chosen().any(strands_a_record)
             || self.superseded && lists_revoked
             || serials.iter().any(|it| chosen().all(|known| known.certificate.serial != *it))

@@ -111,7 +111,7 @@ impl Restore {
                 note!("Warning: any lost ban in the record of {unshown} is not in force");
             }
             // If this fails, as in a read-only folder, the next hold only waits for them again.
-            take_over_revoked(&self.fleet, &client).ok();
+            hold.inspect(|_| _ = take_over_revoked(&self.fleet, &unshown, &client));
             return Ok(say!("The fleet serves consoles")?);
         }
         if resume_without.is_some() {
@@ -139,16 +139,17 @@ impl Restore {
     }
 }
 
-/// Once a fleet has resumed, it has all of a revoked admin's bans that it will get.
-fn take_over_revoked(fleet: &FleetOption, client: &Client) -> Result<()> {
+/// A fleet that has resumed has all the bans of each revoked folder that it was shown.
+fn take_over_revoked(fleet: &FleetOption, unshown: &str, client: &Client) -> Result<()> {
+    let was_shown = |it: &Certificate| !unshown.contains(&name(it.clone()));
     // An ordinary resume must not wait for a command that has the folder's lock.
     let folder = fleet.open()?;
-    if !Admins::of(&folder)?.strike_revoked(&folder)? {
+    if !Admins::of(&folder)?.strike_revoked(&folder, was_shown)? {
         return Ok(());
     }
     let (folder, _lock) = fleet.open_to_change()?;
     let mut admins = Admins::of(&folder)?;
-    if admins.strike_revoked(&folder)? {
+    if admins.strike_revoked(&folder, was_shown)? {
         Record::of(folder.path()).take_over(client)?;
         admins.save()?;
     }
@@ -359,10 +360,6 @@ fn show(
     resume_without: ResumeWithout,
     client: &Client,
 ) -> Result<(Vec<String>, ResumeWithout)> {
-    let name = |it: Certificate| match is_named_admin(&it) {
-        true => format!("{} (certificate {})", it.holder, it.serial),
-        false => it.holder,
-    };
     let mut showing = Showing { resume_without, ..Showing::default() };
     for folder in folders {
         // A folder that has lost its key still has a record. A publisher's copy is not the fleet's own folder.
@@ -379,6 +376,14 @@ fn show(
         unshown.push("others (any admin whom only the fleet's own folder lists)".into());
     }
     Ok((unshown, records.resume_without))
+}
+
+/// What a folder is called in the log and to the operator.
+fn name(certificate: Certificate) -> String {
+    match is_named_admin(&certificate) {
+        true => format!("{} (certificate {})", certificate.holder, certificate.serial),
+        false => certificate.holder,
+    }
 }
 
 fn gives_up(resume_without: &ResumeWithout, folder: &str) -> bool {

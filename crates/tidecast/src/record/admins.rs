@@ -42,13 +42,17 @@ impl Admins {
 
     /// Retires the folders whose certificates are revoked, or have expired and have a successor. Their bans
     /// must be taken over before that is saved.
-    pub fn strike_revoked(&mut self, fleet: &FleetDir) -> Result<bool> {
+    pub fn strike_revoked(
+        &mut self,
+        fleet: &FleetDir,
+        may_go: impl Fn(&Certificate) -> bool,
+    ) -> Result<bool> {
         let (revoked, all) = (fleet.revocations()?, self.folders.clone());
         let lasts = |it: &Certificate| it.time_left(SystemTime::now()).is_some();
-        Ok(self.retire(|it| {
-            revoked.contains(&it.serial)
-                || !lasts(it) && all.iter().any(|other| other.holder == it.holder && lasts(other))
-        }))
+        let is_replaced = |it: &Certificate| {
+            !lasts(it) && all.iter().any(|other| other.holder == it.holder && lasts(other))
+        };
+        Ok(self.retire(|it| may_go(it) && (revoked.contains(&it.serial) || is_replaced(it))))
     }
 
     pub fn save(&self) -> Result<()> {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_edge::admin::{Ban, Fact, Lift, Subject, UNMARKED};
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::relay::RelayKey;
-use tidecast_wire::token::Fingerprint;
+use tidecast_wire::token::{Fingerprint, TokenKey};
 
 /// A change to the fleet.
 #[derive(Serialize, Deserialize)]
@@ -16,8 +16,12 @@ pub enum Change {
     Facts(Vec<Fact>),
     /// Both admins' folders have this, so that each can tell a new fleet before it has changed anything.
     AdminAdded(String),
-    /// The map's relays at a takeover, since the log does not know which were dropped before 0.4.
-    OnlyRelays(BTreeSet<RelayKey>),
+    /// What the fleet trusted at a takeover, since the log does not know what was dropped or narrowed before 0.4.
+    /// Each relay has its title prefix.
+    Trusted {
+        relays: Vec<(RelayKey, Option<Name>)>,
+        keys: Vec<TokenKey>,
+    },
 
     // Only the records of 0.2 and 0.3 hold the rest.
     Revoked(Vec<ConsoleId>),
@@ -64,7 +68,7 @@ impl Change {
         let lift = |lift| Fact::lift(lift, &any).unsure();
         Ok(match serde_json::from_str(text)? {
             Self::Facts(facts) => facts,
-            Self::AdminAdded(_) | Self::OnlyRelays(_) => Vec::new(),
+            Self::AdminAdded(_) | Self::Trusted { .. } => Vec::new(),
             Self::Revoked(list) => list.into_iter().map(Subject::Console).map(ban).collect(),
             Self::Unrevoked(list) => list.into_iter().map(Lift::Unrevoke).map(lift).collect(),
             Self::Listed { name, object, release_at } => {

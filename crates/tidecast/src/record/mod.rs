@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use tidecast_edge::admin::{Client, Fact, Lift, Place, Subject};
+use tidecast_edge::admin::{Ban, Client, Fact, Lift, Place, Standing, Subject, UNMARKED};
 use tidecast_trust::read_text;
 
 pub use self::admins::{Admins, is_named_admin};
@@ -161,11 +161,26 @@ impl Entry {
     pub fn read_lost(&self, client: &Client) -> Result<Vec<Fact>> {
         let mut facts = self.read()?;
         if facts.is_empty()
-            && let Change::OnlyRelays(kept) = serde_json::from_str(&read_text(&self.path)?)?
+            && let Change::Trusted { relays, keys } = serde_json::from_str(&read_text(&self.path)?)?
         {
-            for relay in client.network()?.relays().iter().filter(|it| !kept.contains(&it.key)) {
+            for relay in client
+                .network()?
+                .relays()
+                .iter()
+                .filter(|it| !relays.contains(&(it.key, it.title_prefix.clone())))
+            {
                 facts.push(Fact::ban(Subject::Network(Some(relay.key)), self.mark));
                 facts.push(Fact::lift(Lift::SetNetwork, &[]));
+            }
+            for (id, _) in client.token_keys()?.into_iter().filter(|(_, key)| !keys.contains(key)) {
+                // One that another admin has added since the loss is newer than the takeover.
+                let is_older = |it: &Standing| {
+                    it.edited == 0
+                        || it.bans.iter().all(Ban::is_old) && keys.iter().any(|key| key.id() == id)
+                };
+                if client.standings(&[Subject::TokenKey(id)])?.iter().all(is_older) {
+                    facts.push(Fact::ban(Subject::TokenKey(id), UNMARKED));
+                }
             }
         }
         Ok(facts)

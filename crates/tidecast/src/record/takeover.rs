@@ -49,7 +49,8 @@ impl Record {
             }
         }
         self.add(&[], client, &Change::Facts(facts))?;
-        let relays = client.network()?.relays().iter().map(|relay| relay.key).collect();
-        self.add(&[], client, &Change::OnlyRelays(relays))
+        let relays =
+            client.network()?.relays().iter().map(|it| (it.key, it.title_prefix.clone())).collect();
+        self.add(&[], client, &Change::Trusted { relays, keys: keys.into_values().collect() })
     }
 }

@@ -387,13 +387,38 @@ fn a_takeover_keeps_out_a_relay_that_the_log_never_saw_dropped() {
     let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup-before");
     fs::write(work.path("map"), format!("{LINKS}{}", relay())).unwrap();
     work.run("network set --fleet ana map");
-    // Like a log of 0.3 in which ana has dropped the relay, this one keeps no trace of it.
+    work.tool("openssl", &["genpkey", "-algorithm", "ed25519", "-out", "red.key"]);
+    work.tool("openssl", &["pkey", "-in", "red.key", "-pubout", "-out", "red.pub"]);
+    work.run("token-key add --fleet ana red.pub --platform stolen");
+    // Like a log of 0.3 in which ana has dropped the relay and narrowed the key, this one has no ban of either.
     let up = while_stopped(&work, up, &[0, 1, 2], "mv $data $backup; mv $backup-before $data");
     work.run("restore --fleet fleet --resume --without admin-ana");
+    work.run("token-key add --fleet fleet red.pub --platform red --title-prefix red-");
     work.run("certificate revoke --fleet fleet admin-ana");
     let _up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
     assert!(work.run("restore --fleet fleet --resume").contains("To do: set the network map"));
     assert!(!work.run("network show --fleet fleet").contains("stolen"));
+    assert!(!work.run("token-key list --fleet fleet").contains("stolen"));
+}
+
+/// An open bug. No call gives a takeover the bytes of a name that is only bound and banned.
+#[test]
+fn a_takeover_still_frees_the_name_of_a_title_that_was_withdrawn_and_then_lost() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.write("first", 1000);
+    work.run("publish --fleet ana first --name patch");
+    work.run("withdraw --fleet ana patch");
+    let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet --record ana --resume");
+    work.write("second", 2000);
+    work.refuse("publish --fleet fleet second --name patch", "never changes its bytes");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    work.run("token-key rotate --fleet fleet");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet --resume");
+    work.run("publish --fleet fleet second --name patch");
+    work.run("get --fleet fleet patch -o copy");
 }
 
 #[test]

@@ -188,3 +188,13 @@ fn a_copy_of_a_folder_that_made_its_own_changes_is_still_not_awaited() {
     work.run("restore --fleet laptop");
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
 }
+
+/// An open bug. 0.3 did not note which folder got a certificate.
+#[test]
+fn a_folder_that_0_3_renewed_in_place_is_still_awaited_twice() {
+    let (work, up) = Workdir::with_fleet();
+    (0..2).for_each(|_| _ = work.run("certificate issue-admin --fleet fleet ana --dir ana"));
+    fs::remove_file(work.path("fleet/admins.json")).unwrap();
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.refuse("restore --fleet fleet --record ana --resume", "the record of admin-ana");
+}
