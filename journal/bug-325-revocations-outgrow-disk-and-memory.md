@@ -14,6 +14,7 @@
 
 **What the tester of the fix found.** An edge that had been away was sent the snapshot, had no room for it, and never caught up. Edges now put off making one whose estimated size does not fit, so the leader still has the entries to send.
 A long list of revocations could also fill every disk by itself. A leader now refuses an entry of over 64 KiB that would leave it under 16 MiB: see `the_last_of_a_disk_takes_only_small_entries`. Only the tester's script covers the first.
+At first only the leader's disk counted, so one tight disk refused a list beside two healthy ones. The tester of the commands found that, and only that tester's scripts cover it. The leader now asks the others, and refuses only if no majority has room.
 
 **What is left.** The tester measured 600 MB of memory for a million revocations, and 1,270 MB during a snapshot. An edge whose `ulimit` is lower aborts. Each console is in three tables, and sharing one would change every snapshot.
 That was not tried. The manual now counts this memory, and `tests/known-issues/clients/revocations-abort-edge-under-limit.py` shows the abort.

@@ -128,7 +128,7 @@ pub enum Rejection {
         "the fleet can undo the revocations of {MAX_REVOKED} consoles, and these would pass that"
     )]
     TooManyUndone,
-    /// The change would fill the leader's disk, and the others are likely to be as full.
+    /// The change would fill disks that the majority needs.
     #[error(
         "the edges' disks are too full for a change this large: free room, or withdraw a title, and run this again"
     )]

@@ -35,6 +35,8 @@ pub enum Request {
     Revoking,
     /// Whether its build can read a command: `bool`.
     Understands(EncodedCommand),
+    /// Whether its disk lacks the room for an entry of so many bytes.
+    TooFullFor(usize),
     /// The operator's order to stop waiting for these edges. Whether the edge goes on because of it: `bool`.
     ContinueWithout(Vec<EdgeId>),
     /// The caller's revocation lists in PEM. The edge's own, with those merged in: `String`.

@@ -17,6 +17,7 @@ use crate::log::compaction::{entry_fits, room_beside};
 use crate::log::types::{Addresses, FleetId};
 use crate::node::Node;
 use crate::protocol::{Change, Request, Unavailable, ask, poll};
+use crate::recovery::survey::is_quorum;
 
 /// How long a change waits for a leader. It outlasts an election, and leaves time to ask another edge.
 pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -82,7 +83,7 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavail
                 return Ok(Err(Rejection::NeedsUpgrade(outdated)));
             }
             let mut outcome = match still_needed(node, command) {
-                Some(command) if !entry_fits(command.0.len(), || room_beside(&node.log_file)) => {
+                Some(command) if would_fill_disks(node, command.0.len()).await => {
                     Err(Rejection::DisksTooFull)
                 }
                 Some(command) => commit(node, command).await?,
@@ -99,6 +100,27 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavail
             Ok(outcome)
         }
     }
+}
+
+/// Whether too few of the edges that are up have room for an entry.
+async fn would_fill_disks(node: &Node, bytes: usize) -> bool {
+    if entry_fits(bytes, || 0) {
+        return false;
+    }
+    let request = Request::TooFullFor(bytes);
+    let (own, others) = tokio::join!(is_too_full(node, bytes), poll::<bool>(&node.mesh, &request));
+    let mut full = Vec::from_iter(others.into_iter().filter(|it| it.1).map(|it| it.0));
+    full.extend(own.then_some(node.id.edge));
+    let up = [node.mesh.reachable(), vec![node.id.edge]].concat();
+    !full.is_empty()
+        && !is_quorum(&node.membership(), |it| up.contains(&it.edge) && !full.contains(&it.edge))
+}
+
+/// A disk that hangs must not hold up the log's thread.
+pub async fn is_too_full(node: &Node, bytes: usize) -> bool {
+    let file = node.log_file.clone();
+    let fits = tokio::task::spawn_blocking(move || entry_fits(bytes, || room_beside(&file)));
+    matches!(timeout(REPLICATION_TIMEOUT, fits).await, Ok(Ok(false)))
 }
 
 /// Drops the edits and revocations that the log knows already, so that a retry costs it nothing.

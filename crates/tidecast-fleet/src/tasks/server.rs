@@ -71,6 +71,9 @@ async fn answer(node: &Arc<Node>, call: Call) -> Result<(), Error> {
         }
         Request::Revoking => reply(send, Ok(revocations::any_queued(node))).await,
         Request::Understands(command) => reply(send, Ok(command.decode().is_ok())).await,
+        Request::TooFullFor(bytes) => {
+            reply(send, Ok(changes::is_too_full(node, bytes).await)).await
+        }
         Request::ContinueWithout(edges) => reply(send, Ok(rejoin::give_up(node, &edges))).await,
         Request::Redial => {
             certificates::redial(node, from).await;
