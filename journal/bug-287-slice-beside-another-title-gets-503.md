@@ -24,7 +24,7 @@ These are single runs through nginx, with slices of 1 MiB. The line in the last 
 
 **Cost.** A cache takes more by unicast, as the table shows. Channels keep about half of the line once they have begun. On a line that is too slow, a slice's body can be silent for over 10 s after its head.
 
-**Tests.** `many_slices_at_once_all_end_before_channels_would_bring_them` and `a_slice_whose_first_block_is_late_is_not_refused`.
+**Tests.** `many_slices_at_once_all_end_before_channels_would_bring_them`, `many_slices_all_end_while_another_title_has_the_line` and `a_slice_whose_first_block_is_late_is_not_refused`.
 
 ## Slices starved a longer range
 
@@ -45,4 +45,4 @@ The same tester found two more faults that the budget had hidden.
 
 The four runs of the table then gave 6.5, 7.4, 6.6 and 38 s. A slice gets its head early only if its blocks are late. A fleet that is full still gives it 503.
 
-Each test on this page fails with its fix taken out. For the first, that was the budget.
+Each test on this page fails with its fix taken out, which for the first was the budget. Only the one beside another title was not tried so.

@@ -118,11 +118,18 @@ impl Names {
     /// A download of `layout`, which passes on what edges tell it of `name`.
     pub fn download(self: &Arc<Self>, name: &Name, layout: Layout, multicast: bool) -> Download {
         let (names, name, mut unicast_bytes) = (self.clone(), name.clone(), 0);
+        let mut newest_key = 0;
         self.fleet.download(&name, multicast).reveal_channel_keys().observe(move |event| {
             names.hear(event);
             let renew = |service| lock(&names.answers).renew(now(), (&name, layout), service);
             match event {
-                Event::Key { ends, .. } => renew(Service::Key(*ends)),
+                Event::Key { key, ends, .. } => {
+                    if key.sequence > newest_key {
+                        newest_key = key.sequence;
+                        lock(&names.answers).hear_edge(now());
+                    }
+                    renew(Service::Key(*ends))
+                }
                 Event::Progress(progress) => {
                     if std::mem::replace(&mut unicast_bytes, progress.unicast_bytes) < unicast_bytes
                     {
@@ -291,10 +298,7 @@ impl Names {
         if let Event::Connected(edge) = event {
             self.fleet.note_edge(*edge);
         }
-        let is_answer = matches!(event, Event::Waiting(Wait::NoHandshake | Wait::NoBlocks));
-        if is_answer
-            || matches!(event, Event::Connected(_) | Event::Refused { .. } | Event::Key { .. })
-        {
+        if is_sound(event) {
             lock(&self.answers).hear_edge(now());
         }
     }
@@ -351,6 +355,12 @@ impl Question {
     }
 }
 
+/// Whether an edge has just been heard. A download says that it gets no blocks before it knows that
+/// its edge is silent, and tells of its old keys again whenever it joins a layer.
+fn is_sound(event: &Event) -> bool {
+    matches!(event, Event::Connected(_) | Event::Refused { .. } | Event::Waiting(Wait::NoHandshake))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -377,6 +387,12 @@ mod tests {
         lacked.hinder(at(1), Problem::Refused(Refusal::Filling));
         assert!(lacked.yields_to(at(2), &later));
         assert!(later.rank(at(2)) < lacked.again(at(1)).rank(at(2)));
+    }
+
+    #[test]
+    fn a_download_that_gets_no_blocks_does_not_put_off_the_start_of_an_outage() {
+        let waits = [Wait::NoHandshake, Wait::NoBlocks];
+        assert_eq!(waits.map(|wait| is_sound(&Event::Waiting(wait))), [true, false]);
     }
 
     #[test]

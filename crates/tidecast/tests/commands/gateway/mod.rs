@@ -406,11 +406,22 @@ fn a_caches_slices_end_long_before_channels_would_bring_them() {
 
 #[test]
 fn many_slices_at_once_all_end_before_channels_would_bring_them() {
+    fetch_many_slices_beside("patch");
+}
+
+#[test]
+fn many_slices_all_end_while_another_title_has_the_line() {
+    fetch_many_slices_beside("other");
+}
+
+/// The slices of `patch` must end while channels are still bringing the title that is `downloading`.
+fn fetch_many_slices_beside(downloading: &str) {
     let (work, _up) = Workdir::with_fleet();
     work.publish("patch", 130_000_000);
+    (downloading != "patch").then(|| work.publish(downloading, 130_000_000));
     let (gateway, bytes) =
         (&Gateway::start(&work, "--max-rate 24Mbit"), &fs::read(work.path("patch")).unwrap());
-    let _on_channels = gateway.begin("patch", &[]);
+    let _on_channels = gateway.begin(downloading, &[]);
     // Together they are more than a download's usual budget for hurried blocks.
     std::thread::scope(|scope| {
         for start in (1..=10).map(|index| index * (10 << 20)) {

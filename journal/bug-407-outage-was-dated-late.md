@@ -1,0 +1,13 @@
+# Bug 407: A gateway that was downloading dated an outage late
+
+Found by the tester of the fifth fixes to the gateway.
+
+**How it showed.** Clients read 20 stored titles while another downloaded, and the line was cut. About a tenth of the responses were cut too, though a response is to outlast an outage.
+
+**Cause.** Some seconds into the outage, the download joined its lowest layer again and told of its old keys. It can also say that it gets no blocks. The gateway took either for a sound from an edge, so the oldest answers no longer counted as fresh when the outage began.
+
+**Fix.** Only a new key is a sound, and word of no blocks is none. The second change alone did nothing for the case, which passes with both.
+
+**Cost.** None was found. An edge that lives and sends no blocks is still heard by its refusals.
+
+**Test.** `a_download_that_gets_no_blocks_does_not_put_off_the_start_of_an_outage` covers the second change, and was not seen to fail. The first has no test in CI.
