@@ -7,7 +7,7 @@ The [sweeps of bug 88](bug-88-silences-and-sweeps.md) found it. It is now rarer,
 | Cause | Fix |
 |---|---|
 | A link of 60 kbit/s passes five packets a second. A console on few layers often got none in an interval, took that for an outage, and kept 1.5 Mbit/s on the link for 3 s more | An empty interval counts as an overload if the queue had just leapt. Any long queue was tried first, and tripped on an outage that followed a probe. A trickle behind a queue trips the breaker in two intervals, not three |
-| Probes were answered before the jam was known. The handshakes that followed offered the link seven times its rate | Behind a long queue, a console waits 4.5 s for each handshake, and believes the first edge that says it is full |
+| Probes were answered before the jam was known. The handshakes that followed offered the link seven times its rate | Behind a long queue, a console believes the first edge that says it is full |
 | An answer to a probe that named no wait cut short the 6 s that a hold had named | It is not passed on |
 | Under eight consoles never show a jam. Their unicast lost 95% of its packets, and each complaint got one answer | A deaf console with data outstanding is called for 1 s after a complaint |
 | One packet that got through ended a console's deafness, so eight of twelve were seldom deaf at once | With data outstanding, it counts for 2 s more |
@@ -21,7 +21,10 @@ The [sweeps of bug 88](bug-88-silences-and-sweeps.md) found it. It is now rarer,
 | 44 under 60 kbit/s | 24 | 21 |
 | 5 with 300 consoles at 500 bit/s each | 5 | 4 |
 
-**Cost.** A console whose edge dies while its own line is overfull can take 4.5 s longer to move. An application may get up to 40 `Busy` events in a second. Neither was measured.
+These figures are from a build that also waited 4.5 s for each handshake behind a long queue. That wait was undone, and they were not taken again. The tester of this fix found that it kept a home with a full queue silent for 12 to 15 s when its edge died.
+In seed 9300266 of `waits`, each new tunnel began the wait afresh, so the handshake never came. The seeds in the tests pass without it.
+
+**Cost.** An application may get up to 40 `Busy` events in a second. That was not measured.
 
 ## What failed
 

@@ -8,4 +8,4 @@ Seed 9101003 of the simulation's `faults` found it, while [bug 382](bug-382-coll
 
 **Cost.** Early forgeries can cost one more run of true packets after each gap.
 
-**Test.** That seed failed without this fix and passed with it, on the build of that moment. A seed's luck changes with any other change, so `a_forgery_that_is_first_after_a_gap_is_judged_by_the_packets_that_follow` pins the rule.
+**Test.** That seed failed without this fix and passed with it, on the build of that moment. A seed's luck changes with any other change, and `the_delay_is_not_fresh_for_the_first_run_after_a_gap` pins only how a gap is noticed. No test is known to fail now if the look ahead itself is removed.

@@ -24,6 +24,18 @@ In seed 9101003, the title's one layer fills the line, and forgeries add half as
 The simulation draws release times, lost titles, tunnels and changes of address in `waits`, and large blocks on small shares in `thin`. Every run matches each refusal that has a reason to an edge's message.
 Only `thin` compares bytes kept with bytes sent. No trial draws a small MTU, which is how bug 261 escaped.
 
+## A third sweep
+
+It ran as many seeds of each trial on d4317cde, from seed 9300000, and 19 failed.
+
+| Trial | Failed | Cause |
+|---|---|---|
+| `faults` | 1 | [Bug 386](bug-386-trickle-waits-for-its-test.md) |
+| `waits` | 1 | A part of the fix of [bug 382](bug-382-collapsed-links.md), which was undone |
+| `mixed` | 1 | A late forgery passed in seed 9301761. True packets came 100 ms apart behind a queue that swung by as much, which most likely hid its lateness. No fix was tried, and it is a known issue |
+| `deaths` | 13 | Bug 63. As many fail on 1d6f8e9 |
+| `recovery` | 3 | A line stays slow after trouble. All three fail on 1d6f8e9 too |
+
 ## Each silence
 
 | Where | What was found |

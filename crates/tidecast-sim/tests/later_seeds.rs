@@ -24,6 +24,11 @@ fn a_trickle_of_multicast_is_tested_again_soon_whatever_the_last_test_was() {
     assert_eq!(Trial::Faults.run(9302290, false).err(), None);
 }
 
+#[test]
+fn a_console_whose_breaker_is_open_finds_its_edge_again_after_a_restart() {
+    assert_eq!(Trial::Waits.run(9300266, false).err(), None);
+}
+
 /// Fails once all the seeds of a known issue pass, or if any has another kind of breach.
 fn assert_still_fails(trial: Trial, seeds: &[u64], is_known: fn(&Breach) -> bool) {
     let breaches = Vec::from_iter(seeds.iter().filter_map(|seed| trial.run(*seed, false).err()));
@@ -42,4 +47,9 @@ fn a_line_can_still_stay_slow_after_trouble() {
 fn hostile_members_can_still_slow_a_short_download_by_a_third() {
     let seeds = [9000200, 9000222];
     assert_still_fails(Trial::Hostile, &seeds, |it| matches!(it, Breach::HostileCost { .. }));
+}
+
+#[test]
+fn a_late_forgery_can_still_pass_in_a_trickle_of_multicast() {
+    assert_still_fails(Trial::Mixed, &[9301761], |it| matches!(it, Breach::WrongRow { .. }));
 }

@@ -170,7 +170,7 @@ mod tests {
     }
 
     #[test]
-    fn a_forgery_that_is_first_after_a_gap_is_judged_by_the_packets_that_follow() {
+    fn the_delay_is_not_fresh_for_the_first_run_after_a_gap() {
         let mut path = Delay::default();
         let mut looks_ahead = |dues: std::ops::Range<u64>| {
             dues.step_by(10).for_each(|due| _ = path.note(&packet(due, 120), 0.01));

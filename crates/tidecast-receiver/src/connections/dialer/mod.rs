@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::Availability;
 use tidecast_wire::time::Time;
 
-use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, LONGEST_SILENCE, PATIENCE, ROUND, STALL};
+use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, LONGEST_SILENCE, PATIENCE, ROUND};
 use crate::{Failure, Wait};
 
 /// A console that full edges turn away asks again when the edge tells it to, and no sooner than
@@ -416,11 +416,8 @@ impl Dialer {
         let answered =
             self.usable().filter_map(|(index, edge)| Some((edge.dialled, index, edge.answered?)));
         if let Some((_, index, ready)) = answered.min() {
-            let gap = match need {
-                Need::Replacement if self.is_path_full => STALL,
-                _ => handshakes.checked_sub(1).map_or(Duration::ZERO, doubled).min(QUEUE_REST),
-            };
-            return Some((index, ready.max(last + gap)));
+            let gap = handshakes.checked_sub(1).map_or(Duration::ZERO, doubled);
+            return Some((index, ready.max(last + gap.min(QUEUE_REST))));
         }
         let gap = match (need, handshakes) {
             (Need::Connection, 0) if !self.is_queueing => Duration::ZERO,
