@@ -45,4 +45,4 @@ The same tester found two more faults that the budget had hidden.
 
 The four runs of the table then gave 6.5, 7.4, 6.6 and 38 s. A slice gets its head early only if its blocks are late. A fleet that is full still gives it 503.
 
-Each test on this page fails with its fix taken out, which for the first was the budget. Only the one beside another title was not tried so.
+Each test on this page fails with its fix taken out, which for the first two was the budget.

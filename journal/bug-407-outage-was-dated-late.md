@@ -10,4 +10,4 @@ Found by the tester of the fifth fixes to the gateway.
 
 **Cost.** None was found. An edge that lives and sends no blocks is still heard by its refusals.
 
-**Test.** `a_download_that_gets_no_blocks_does_not_put_off_the_start_of_an_outage` covers the second change, and was not seen to fail. The first has no test in CI.
+**Test.** `a_download_that_gets_no_blocks_does_not_put_off_the_start_of_an_outage` covers the second change, and fails without it. The first has no test in CI.
