@@ -25,4 +25,4 @@ It no longer expects copies to be kept after an interrupted withdrawal or a take
 A tester then found that a relay or a token key that was narrowed under 0.3 came back wide, and that a key removed under 0.2 came back. A takeover now records each relay's prefix and each key's settings too.
 The test above has the narrowed key, and only the tester's scripts have the other two.
 
-**What is left.** The name of a title that was withdrawn and then lost is not copied, as no call gives its bytes. No fix was tried. `records::a_takeover_still_frees_the_name_of_a_title_that_was_withdrawn_and_then_lost` shows it.
+The name of a title that was withdrawn and then lost was not copied either. That is [bug 355](bug-355-takeover-frees-a-withdrawn-name.md).

@@ -105,6 +105,9 @@ pub struct Standing {
     pub is_shut_out: bool,
     /// The index of its last edit.
     pub edited: u64,
+    /// For a title that is not listed, the fact that binds its name to its bytes as firmly as the log does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub binding: Option<Box<Fact>>,
 }
 
 /// What a restore has left to the operator.

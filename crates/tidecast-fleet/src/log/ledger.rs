@@ -64,10 +64,11 @@ impl Ledger {
         }
     }
 
-    /// Every subject that it has a ban on, but for consoles and token keys.
+    /// Every subject that it has a ban or a lost lift of, but for consoles and token keys.
     pub fn subjects(&self) -> impl Iterator<Item = Subject> {
-        let banned = self.accounts.into_iter().filter(|(_, account)| !account.bans.is_empty());
-        (banned.filter_map(|(key, _)| subject(key)))
+        let known =
+            self.accounts.into_iter().filter(|(_, it)| !it.bans.is_empty() || it.lost.is_some());
+        (known.filter_map(|(key, _)| subject(key)))
             .chain(self.narrowed_relays.iter().map(|key| Subject::Network(Some(*key))))
             .chain(self.removed_edges.iter().copied().map(Subject::Edge))
     }
@@ -99,6 +100,11 @@ impl Account {
     /// The latest release time that a ban has.
     pub fn until(&self) -> Option<u64> {
         self.bans.iter().filter_map(|ban| ban.until).max()
+    }
+
+    /// Whether its lost lift may never have taken effect.
+    pub fn is_unsure(&self) -> bool {
+        self.lost.as_ref().is_some_and(|lost| !lost.is_sure)
     }
 
     pub fn has(&self, mark: u64) -> bool {

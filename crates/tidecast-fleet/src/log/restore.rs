@@ -43,6 +43,14 @@ impl State {
         }
     }
 
+    pub(super) fn unlisted_binding(&self, subject: &Subject) -> Option<Fact> {
+        let Subject::Title(name) = subject else { return None };
+        let (object, _) = self.reserved.get(name)?;
+        let fact =
+            Fact::lift(Lift::Publish(name.clone(), *object, self.lost_block_log2(name)), &[]);
+        Some(if self.account(subject).is_unsure() { fact.unsure() } else { fact })
+    }
+
     pub fn objects_in_doubt(&self) -> impl Iterator<Item = ObjectId> {
         self.ledger.titles_in_doubt.into_iter().filter_map(|name| Some(self.binding(name)?.0))
     }
@@ -146,7 +154,7 @@ impl State {
             return self.reserve(name.clone(), object, None);
         };
         if bound != object {
-            let is_loose = account.lost.as_ref().is_some_and(|lost| !lost.is_sure);
+            let is_loose = account.is_unsure();
             let reserved = Arc::make_mut(&mut self.reserved).get_mut(name);
             account.rival = Some(Box::new(match reserved.filter(|_| is_sure && is_loose) {
                 Some((bound, _)) => std::mem::replace(bound, object),

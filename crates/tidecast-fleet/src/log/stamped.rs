@@ -65,7 +65,8 @@ impl State {
         let undone =
             Vec::from_iter(account.undone().filter(|_| is_shut_out).chain(account.sum_of_many()));
         let edited = self.guard.last_edit(&subject.to_string());
-        Standing { bans: [account.bans, undone].concat(), is_shut_out, edited }
+        let binding = self.unlisted_binding(subject).map(Box::new);
+        Standing { bans: [account.bans, undone].concat(), is_shut_out, edited, binding }
     }
 
     /// A subject that has no account may be under a ban that was made with no mark.

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Error, Result};
-use tidecast_edge::admin::{Advice, Client, Fact, Lift, Subject, UNMARKED};
+use tidecast_edge::admin::{Client, Fact, Lift, Subject, UNMARKED};
 
 use super::{Change, Record};
 
@@ -22,14 +22,10 @@ impl Record {
             let object = title.object.parse().map_err(Error::msg)?;
             facts.push(Fact::lift(Lift::Publish(title.name, object, None), &[]));
         }
-        for advice in client.advice()? {
-            // A lost title's name stays bound to its bytes.
-            if let Advice::Redo { lift: lift @ Lift::Publish(..), .. } = advice {
-                facts.push(Fact::lift(lift, &[]));
-            }
-        }
         let subjects = Vec::from_iter(subjects);
         for (subject, standing) in subjects.iter().zip(client.standings(&subjects)?) {
+            // A lost title's name stays bound to its bytes.
+            facts.extend(standing.binding.map(|fact| *fact));
             match subject {
                 Subject::TokenKey(id) if let Some(key) = keys.get(id) => {
                     let addition = Lift::AddTokenKey(*id, Some(key.clone().into()));

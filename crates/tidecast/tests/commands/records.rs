@@ -401,24 +401,79 @@ fn a_takeover_keeps_out_a_relay_that_the_log_never_saw_dropped() {
     assert!(!work.run("token-key list --fleet fleet").contains("stolen"));
 }
 
-/// An open bug. No call gives a takeover the bytes of a name that is only bound and banned.
 #[test]
-fn a_takeover_still_frees_the_name_of_a_title_that_was_withdrawn_and_then_lost() {
+fn a_takeover_keeps_the_names_of_lost_titles_whether_or_not_they_were_withdrawn() {
     let (work, up) = Workdir::with_fleet();
     work.run("certificate issue-admin --fleet fleet ana --dir ana");
     work.write("first", 1000);
-    work.run("publish --fleet ana first --name patch");
+    work.write("second", 2000);
+    let names = ["patch", "recalled-later", "wanted"];
+    let all_are_bound = || {
+        for name in names {
+            let publish = format!("publish --fleet fleet second --name {name}");
+            work.refuse(&publish, "never changes its bytes");
+        }
+    };
+    for name in names {
+        work.run(&format!("publish --fleet ana first --name {name}"));
+    }
     work.run("withdraw --fleet ana patch");
     let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
     work.run("restore --fleet fleet --record ana --resume");
-    work.write("second", 2000);
-    work.refuse("publish --fleet fleet second --name patch", "never changes its bytes");
+    work.run("withdraw --fleet ana recalled-later");
+    all_are_bound();
     work.run("certificate revoke --fleet fleet admin-ana");
     work.run("token-key rotate --fleet fleet");
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
-    work.run("restore --fleet fleet --resume");
-    work.run("publish --fleet fleet second --name patch");
+    let told = work.run("restore --fleet fleet --resume");
+    assert_eq!(names.map(|it| told.contains(&format!("publish {it}"))), [false, false, true]);
+    all_are_bound();
+    work.run("publish --fleet fleet first --name patch");
     work.run("get --fleet fleet patch -o copy");
+}
+
+#[test]
+fn an_interrupted_publish_that_was_taken_over_gives_way_to_a_confirmed_one() {
+    let (work, up) = Workdir::with_fleet();
+    for (admin, name, length) in [("ana", "stand-in", 1000), ("bob", "patch", 2000)] {
+        work.run(&format!("certificate issue-admin --fleet fleet {admin} --dir {admin}"));
+        work.write(name, length);
+        work.run(&format!("publish --fleet {admin} {name} --name {name}"));
+    }
+    // As if ana had asked for the same name, and had been killed before she was refused.
+    for file in Vec::from_iter(fs::read_dir(work.path("ana/changes")).unwrap()) {
+        let path = file.unwrap().path();
+        let text = fs::read_to_string(&path).unwrap();
+        if text.contains("stand-in") {
+            fs::write(path.with_extension("intent"), text.replace("stand-in", "patch")).unwrap();
+            fs::remove_file(path).unwrap();
+        }
+    }
+    let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    let told = work.run("restore --fleet fleet --record ana --resume --without admin-bob");
+    assert!(told.contains("To do: publish patch"), "{told}");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet --record bob --resume");
+    work.refuse("publish --fleet fleet stand-in --name patch", "never changes its bytes");
+    work.run("publish --fleet fleet patch --name patch");
+}
+
+/// An open bug. The log does not know when a relay was added, so a new one looks like one that 0.3 dropped.
+#[test]
+fn a_lost_takeover_still_drops_a_relay_that_was_added_after_the_loss() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("certificate issue-admin --fleet fleet bob --dir bob");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    fs::write(work.path("map"), format!("{LINKS}{}", relay())).unwrap();
+    work.run("network set --fleet bob map");
+    let has_relay = || work.run("network show --fleet bob").contains("stolen");
+    assert!(has_relay());
+    let told = work.run("restore --fleet fleet");
+    assert!(told.contains("Took the relay") && told.contains("set the network map"), "{told}");
+    assert!(!has_relay());
 }
 
 #[test]
