@@ -347,6 +347,9 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [350](bug-350-bad-disk-blocks-publish.md) | One edge's bad disk made `publish` fail |
 | [351](bug-351-what-wider-histories-found.md) | Six faults that wider random histories found |
 | [352](bug-352-advice-about-edges.md) | `restore` gave incomplete advice about edges |
+| [355](bug-355-takeover-frees-a-withdrawn-name.md) | Revoking an admin freed the name of a title that was withdrawn and lost |
+| [356](bug-356-takeover-confirms-an-interrupted-publish.md) | Revoking an admin recorded her interrupted publish as confirmed |
+| [357](bug-357-lost-takeover-drops-a-new-relay.md) | A lost takeover drops a relay that was added after the loss |
 | [360](bug-360-silent-under-a-cap.md) | A download was silent while it waited for its turn or its cap |
 | [361](bug-361-emptied-partial-file.md) | An emptied partial file cost all of its rows |
 | [362](bug-362-labels-and-special-bits.md) | A replaced file lost its label, some kinds of ACL, and part of its mode |
@@ -358,6 +361,7 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [383](bug-383-forgery-after-a-gap.md) | A late forgery could pass just after a console joined again |
 | [384](bug-384-bad-certificate-over-tcp.md) | A home that blocks UDP heard "no edge answers" when a certificate had expired |
 | [385](bug-385-rival-taken-to-have-ended.md) | A console took another download to have ended, and then took its share |
+| [386](bug-386-trickle-waits-for-its-test.md) | A home that caps multicast to a trickle could go minutes without unicast |
 | [400](bug-400-cleared-store-cut-responses.md) | Clearing a gateway's store cut its responses |
 | [401](bug-401-lacked-titles-took-every-question.md) | Titles that an edge lacked took all of a gateway's questions |
 | [402](bug-402-slow-edge-kept-the-questions.md) | A slow edge kept a gateway's questions |
@@ -365,3 +369,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [404](bug-404-next-token-doubled-the-questions.md) | Another title's token doubled the cost of every question |
 | [405](bug-405-deleted-title-kept-the-disk-full.md) | A deleted title kept a gateway's disk full |
 | [406](bug-406-title-was-evicted-between-slices.md) | A title was evicted between two of its slices |
+| [407](bug-407-outage-was-dated-late.md) | A gateway that was downloading dated an outage late |
