@@ -18,5 +18,5 @@ The test is `a_wrong_clock_stays_outvoted_when_the_third_edge_is_removed`.
 
 **Cost.** In that last case, a console whose token really has expired is not told so, and its application is not prompted to renew it, until the time is settled.
 
-**Tests.** `a_wrong_wall_clock_never_counts_even_with_an_edge_down` has a new step, in which both edges restart, and its steps that need a lost memory now restart the machine. `a_memory_that_missed_a_pause_puts_the_time_behind_no_clock` is new.
+**Tests.** `with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_restarts` has a new step, in which both edges restart, and its steps that need a lost memory now restart the machine. `a_memory_that_missed_a_pause_puts_the_time_behind_no_clock` is new.
 The sender's `a_token_that_has_expired_by_one_clock_of_two_gets_nothing_but_is_not_refused_for_good` replaces a test that asserted the final refusal.
