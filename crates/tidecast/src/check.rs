@@ -29,7 +29,7 @@ fn check(path: &Path) -> Result<()> {
         return check_fleet(&FleetDir::open(path)?);
     }
     let keys: toml::Table = read_toml(path)?;
-    if keys.contains_key("next_edge_id") {
+    if keys.contains_key("next_edge_id") && !keys.contains_key("peers") {
         check_fleet(&FleetDir::open(path.parent().unwrap_or(path))?)
     } else if keys.contains_key("listen") {
         let config = RelayConfig::load(path)?;

@@ -87,6 +87,9 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     let tuning = "s/^mtu = .*/mtu = 1280/; 1i max_outage = \"15m\"";
     work.tool("sed", &["-i", tuning, "fleet/edge-1/edge.toml"]);
     work.run(&format!("add-edge --fleet fleet 127.0.0.4 {ports}"));
+    // The unit runs this before each start.
+    assert!(work.run("check fleet/edge-0/edge.toml").contains("edge 0 in a fleet of 3"));
+    work.run("check fleet/fleet.toml");
     let config = std::fs::read_to_string(work.path("fleet/edge-2/edge.toml")).unwrap();
     assert!(config.contains("mtu = 1280") && config.contains("max_outage"), "{config}");
     edges.push(start_edge(&work, 2));
