@@ -56,6 +56,8 @@ struct Held {
     expires: Option<Time>,
     /// Whether an edge has last called it bad or expired. It is then tried after the others.
     is_doubted: bool,
+    /// Whether it was called bad, as a token is until its key is trusted.
+    is_bad: bool,
     /// Whether an edge has said that there is a title which it does not allow.
     is_limited: bool,
 }
@@ -75,6 +77,8 @@ pub(crate) struct Token {
     accepted: Option<Held>,
     /// Each refused token's number, and when to show it again if it was only early.
     refused: Vec<(u64, Option<Time>)>,
+    /// A refused renewal, which is shown once more when the accepted token ends. Its key may be trusted by then.
+    second_chance: Option<u64>,
     /// The last that was shown, and when another may be.
     shown: Option<Held>,
     next_renewal: Time,
@@ -118,6 +122,7 @@ impl Tokens {
             scope,
             expires: same.and_then(|it| it.expires),
             is_doubted: false,
+            is_bad: false,
             is_limited: false,
         });
     }
@@ -133,7 +138,7 @@ impl Tokens {
                 let is_replaced =
                     judged.scope.renews(&it.scope) && !(is_unsure && it.expires.is_none());
                 !is_replaced
-                    && !it.is_doubted
+                    && (!it.is_doubted || it.is_bad && it.scope.lists_titles())
                     && it.is_jwt()
                     && it.expires.is_none_or(|at| now < at)
             };
@@ -167,6 +172,7 @@ impl Token {
             guess: None,
             title: None,
             scope: None,
+            second_chance: None,
             accepted,
             refused,
             shown,
@@ -282,6 +288,9 @@ impl Token {
         self.tokens.note(now, shown);
         self.refused.retain(|(number, _)| *number > shown.number);
         (self.accepted, self.scope) = (Some(shown.clone()), Some(shown.scope.clone()));
+        let refused = self.candidates().filter(|it| self.refused.contains(&(it.number, None)));
+        let hopeful = refused.filter(|it| it.is_jwt() && !it.is_limited && self.may_allow(it));
+        self.second_chance = hopeful.map(|held| held.number).max();
     }
 
     /// An edge has warned of the token that it has in use. That corrects the console's own count.
@@ -307,7 +316,8 @@ impl Token {
             return Some(Duration::ZERO);
         }
         if matches!(reason, Refusal::BadToken | Refusal::TokenExpired) {
-            self.tokens.note(now, &Held { is_doubted: true, ..shown.clone() });
+            let is_bad = reason == Refusal::BadToken;
+            self.tokens.note(now, &Held { is_doubted: true, is_bad, ..shown.clone() });
         } else if reason == Refusal::NotEntitled
             && let Some(held) = self.tokens.held().iter_mut().find(|it| it.number == shown.number)
         {
@@ -324,6 +334,13 @@ impl Token {
             if is_early {
                 return None;
             }
+        }
+        if self.best(now).is_none()
+            && let Some(renewal) = self.second_chance.take()
+        {
+            // The ended token follows it, so that a download which fails names the first cause.
+            self.refused.retain(|(number, _)| ![renewal, shown.number].contains(number));
+            self.accepted.iter_mut().for_each(|held| held.is_doubted = true);
         }
         if self.best(now).is_some() {
             return Some(Duration::ZERO);

@@ -62,6 +62,28 @@ fn a_refused_renewal_gives_way_to_the_newest_token_before_it() {
 }
 
 #[test]
+fn a_renewal_whose_key_was_not_trusted_is_shown_once_more_when_the_old_token_ends() {
+    for end in [TokenExpired, BadToken] {
+        let mut token = renewed(&["of.old.key", "of.new.key"]);
+        assert_eq!(refuse(&mut token, BadToken), ("of.new.key".into(), AT_ONCE));
+        assert_eq!(accept(&mut token, 0, 60), "of.old.key");
+        assert_eq!(refuse(&mut token, end), ("of.old.key".into(), AT_ONCE));
+        assert_eq!(refuse(&mut token, BadToken), ("of.new.key".into(), AT_ONCE));
+        assert_eq!(refuse(&mut token, end), ("of.old.key".into(), Some(RENEWAL_WAIT)));
+    }
+}
+
+#[test]
+fn a_titles_token_whose_key_was_not_trusted_is_not_lost_to_that_of_another() {
+    let tokens = Tokens::default();
+    let own = give(&tokens, &["game"]);
+    refuse(&mut download_of("game", &tokens, 0), BadToken);
+    give(&tokens, &["other"]);
+    accept(&mut download_of("other", &tokens, 0), 0, 100);
+    assert_eq!(trials(&tokens, ("game", 0), &own), Some(2));
+}
+
+#[test]
 fn an_early_renewal_is_kept_until_the_old_token_ends() {
     let mut token = renewed(&["old", "early"]);
     assert_eq!(refuse(&mut token, TokenNotYetValid), ("early".into(), AT_ONCE));
