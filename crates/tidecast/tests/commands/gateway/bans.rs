@@ -7,6 +7,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use rustix::process::{Signal, kill_process};
+use tidecast_console::Refusal;
 use tidecast_testing::{in_private_network, system, with_private_mounts};
 
 use super::{Gateway, PARTIAL_FILE, issue_token};
@@ -78,6 +79,25 @@ fn an_old_answer_does_not_stand_in_while_an_edge_says_that_it_cannot_serve() {
     gateway.fetch("patch");
     up.children()[2..].iter().for_each(|edge| kill_process(*edge, Signal::KILL).unwrap());
     wait_for("the stored title to be refused", || gateway.status("patch") == 502);
+}
+
+#[test]
+fn a_slice_gets_503_from_a_fleet_that_has_filled_since_it_answered() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2");
+        work.tool("sed", &["-i", "1i max_connections = 1", "fleet/edge-0/edge.toml"]);
+        let _edge = work.start("edge --config fleet/edge-0/edge.toml");
+        work.wait_until_serving(0);
+        work.publish("patch", 1_000_000);
+        work.publish("slow", 30_000_000);
+        let gateway = Gateway::start(&work, "--max-rate 2Mbit");
+        assert_eq!(gateway.status("patch"), 200);
+        let _has_the_only_place = gateway.begin("slow", &["-r", "1-", "-H", "Priority: u=0"]);
+        let slice = gateway.request("patch", &["-r", "0-65535"]);
+        assert_eq!(slice.status, 503);
+        assert_eq!(slice.text().trim(), Refusal::Overloaded.to_string());
+    });
 }
 
 #[test]
