@@ -46,3 +46,8 @@ The same tester found two more faults that the budget had hidden.
 The four runs of the table then gave 6.5, 7.4, 6.6 and 38 s. A slice gets its head early only if its blocks are late. A fleet that is full still gives it 503.
 
 Each test on this page fails with its fix taken out, which for the first two was the budget.
+
+## The silence after a slice's head
+
+This is still open, and we know of no fix. Only proven bytes may be sent, a block is the least that can be proven, and a body with a `Content-Length` has no filler. So while the first block is late, the gateway can only wait or end the response.
+Ending it cuts a cache's client off, which was this bug, while nginx waits 60 s for a silent body. `a_slice_whose_first_block_is_very_late_is_still_silent_after_its_head` shows it.

@@ -12,5 +12,12 @@ A tester of the gateway left it as a lead.
 
 **Test.** `a_response_outlasts_the_clearing_of_the_store`. It fails with the fix taken out.
 
-**Still open.** The next tester found that a response whose client has paused holds the deleted file open. On a disk with no room for a second copy, the other responses are then cut. No fix was tried.
-`tests/known-issues/clients/cleared-store-on-tight-disk-cuts-response.py` shows it.
+## On a tight disk
+
+The next tester found that a response whose client had paused held the deleted file open. On a disk with no room for a second copy, the other responses were then cut.
+
+**Fix.** A download that finds its file gone takes its reader from every response, so the file closes. The tester's run now gives a whole copy.
+
+**Cost.** A response that had all of its range in the deleted file now waits for the rest to be fetched again.
+
+**Test.** `a_paused_client_keeps_no_room_for_a_download_that_was_deleted`. It fails on the old code.

@@ -10,6 +10,6 @@ Found by the tester of the fourth fixes to the gateway.
 
 **On the way.** In the first form any other request ended those 5 s, and the title could still go before an unread one. The next tester found both. The second has no test of its own.
 
-**Cost.** That request's 503 comes after 9 s, and not at once. A cache that pauses for over 5 s between slices can still lose its title to another.
+**Cost.** That request's 503 comes after 9 s, and not at once. Longer pauses are [bug 500](bug-500-paused-cache-lost-its-title.md).
 
 **Test.** `a_title_is_not_evicted_between_two_of_its_slices`. It fails with the fix taken out.

@@ -13,6 +13,7 @@ use hyper::header::HeaderValue;
 use tidecast_console::Progress;
 
 use crate::limit::Limit;
+use crate::slices::Slices;
 
 /// While the object is fetched whole, short ranges still come at once, until they add up to this
 /// share of the object, or these bytes.
@@ -43,8 +44,7 @@ pub(crate) struct Demand {
     promised: Vec<u64>,
     /// Whether it fetches only wanted ranges, so that other titles get their first bytes.
     pub makes_way: bool,
-    /// When a slice last ended that another would follow.
-    pub last_slice: Option<Instant>,
+    pub slices: Slices,
     short_ranges_left: u64,
     /// The latest is last.
     runs: Vec<Run>,
@@ -62,8 +62,8 @@ pub(crate) struct Need {
     pub awaited: u64,
     /// Whether it has yet to get its first byte.
     pub is_beginning: bool,
-    /// Whether it is a slice that another would follow.
-    pub is_followed: bool,
+    /// Its range, if that is a slice.
+    pub slice: Option<Range<u64>>,
     /// The most that its client lets the line carry.
     pub cap_bps: Option<u64>,
 }
@@ -88,7 +88,7 @@ impl Demand {
             lingers_until: now,
             promised: Vec::new(),
             makes_way: false,
-            last_slice: None,
+            slices: Slices::new(length),
             short_ranges_left: (length / SHORT_RANGES.0).max(SHORT_RANGES.1),
             runs: Vec::new(),
             limits: HashMap::new(),
@@ -114,8 +114,8 @@ impl Demand {
         if self.is_whole(progress) {
             self.lingers_until = self.last_left + LINGER;
         }
-        if self.needs.remove(&id).is_some_and(|need| need.is_followed) {
-            self.last_slice = Some(self.last_left);
+        if let Some(slice) = self.needs.remove(&id).and_then(|need| need.slice) {
+            self.slices.note(self.last_left, &slice);
         }
     }
 

@@ -19,6 +19,7 @@ mod problem;
 mod response;
 mod selection;
 mod server;
+mod slices;
 mod status;
 mod store;
 mod unread;

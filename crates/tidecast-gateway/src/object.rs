@@ -61,12 +61,12 @@ pub(crate) struct Lease {
 
 impl Object {
     /// Opens what `folder` has of the object, and downloads the rest. When the disk is full,
-    /// `make_room` says whether it has removed something toward the bytes that are needed.
+    /// `make_room` removes something toward the bytes that are needed, or says why it can't.
     pub fn start(
         (name, layout): (&Name, Layout),
         folder: PathBuf,
         (download, metrics): (impl Fn() -> Download + Send + 'static, Arc<Metrics>),
-        make_room: impl Fn(u64) -> bool + Send + 'static,
+        make_room: impl Fn(u64) -> Result<(), Problem> + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let first = download();
         first.control().set_only_wanted(true);
@@ -81,11 +81,12 @@ impl Object {
         });
         let this = object.clone();
         thread::Builder::new().name("download".into()).spawn(move || {
-            let mut filled = this.open_and_fill(&folder, first, &make_room, &metrics);
+            let make_room = |needed| this.wait_for_room(|| make_room(needed));
+            let mut filled = this.open_and_fill(&folder, first, make_room, &metrics);
             // Other downloads or programs may take the room that this one began with.
             while matches!(filled, Err(Error::Sink(SinkError::DiskFull { needed })) if make_room(needed)) {
                 let again = download().controlled_by(&this.control);
-                filled = this.open_and_fill(&folder, again, &make_room, &metrics);
+                filled = this.open_and_fill(&folder, again, make_room, &metrics);
             }
             if let Err(error) = filled {
                 let is_gone = matches!(&error, Error::Sink(SinkError::Io(it)) if it.kind() == ErrorKind::NotFound);
@@ -93,6 +94,10 @@ impl Object {
                 let problem = if is_gone && was_open { Problem::Restarting } else { error.into() };
                 tracing::info!(title = this.name.as_str(), %problem, "a download ended early");
                 this.fail(problem);
+                if is_gone {
+                    // A deleted file takes its room for as long as a paused response could read it.
+                    this.state.send_modify(|state| state.reader = None);
+                }
             }
             this.is_running.store(false, Ordering::Release);
         })?;
@@ -152,6 +157,22 @@ impl Object {
         self.is_stopped.store(true, Ordering::Relaxed);
         self.control.cancel();
         self.state.send_modify(|state| _ = state.failure.get_or_insert(problem));
+    }
+
+    /// Returns whether room was made. A title between two slices may soon give its own up.
+    fn wait_for_room(&self, make_room: impl Fn() -> Result<(), Problem>) -> bool {
+        while !self.is_stopped.load(Ordering::Relaxed) {
+            let made = make_room();
+            let hindrance = made.clone().err().filter(|it| *it == Problem::StoreInUse);
+            self.state.send_modify(|state| state.hindrance = hindrance.clone());
+            let Some(problem) = hindrance else { return made.is_ok() };
+            thread::sleep(LET_GO);
+            // Nothing is removed for a client that has gone.
+            if self.idle_since().is_some() {
+                self.fail(problem);
+            }
+        }
+        false
     }
 
     fn open(&self, folder: &Path, make_room: impl Fn(u64) -> bool) -> Result<FileSink, Error> {
@@ -244,8 +265,8 @@ impl Lease {
         self.change(|need| (need.wants, need.queued, need.cap_bps) = (wants, queued, cap_bps));
     }
 
-    pub fn set_followed(&self, is_followed: bool) {
-        self.change(|need| need.is_followed = is_followed);
+    pub fn set_slice(&self, slice: Option<Range<u64>>) {
+        self.change(|need| need.slice = slice);
     }
 
     pub fn set_beginning(&self, is_beginning: bool) {

@@ -182,9 +182,9 @@ impl Gateway {
         let is_open = |state: &State| state.reader.is_some() || state.failure.is_some();
         let _the_writer_says_why =
             timeout_at(deadline, lease.state.wait_for(is_open)).await.is_err();
-        let reader = lease.object().state().reader;
-        let lacking =
-            |range: &Range<u64>| range.end.saturating_sub(proven_until(&reader, range.start));
+        let lacking = |range: &Range<u64>| {
+            range.end.saturating_sub(proven_until(&lease.object().state().reader, range.start))
+        };
         let lacking = ranges.iter().map(lacking).sum();
 
         let is_part = matches!(selection, Selection::Ranges(_))

@@ -11,7 +11,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use tidecast_console::{Layout, Name, Room};
 
@@ -35,8 +35,6 @@ const MAX_OPEN: usize = 256;
 /// ended after the second time.
 const IN_USE: Duration = Duration::from_secs(3);
 const IDLE_STOPS: Duration = Duration::from_secs(30);
-/// No other object takes the room of one whose next slice may be asked for within this time.
-const NEXT_SLICE: Duration = Duration::from_secs(5);
 /// While requests for this many objects wait for a first byte, review after review, those bytes have
 /// the whole line. The share that channels leave would have most of them refused.
 const CROWD: usize = 6;
@@ -108,7 +106,7 @@ impl Store {
         let entry = entries.entry(hash).or_insert(entry);
         let (names, its_name) = (names.clone(), name.clone());
         let download = move || names.download(&its_name, layout, multicast);
-        let make_room = move |needed| store.upgrade().is_some_and(|store| store.free_disk(needed));
+        let make_room = move |needed| store.upgrade().ok_or(Problem::Stopped)?.free_disk(needed);
         let object = fs::create_dir_all(&folder)
             .and_then(|()| {
                 Object::start((name, layout), folder, (download, metrics.clone()), make_room)
@@ -150,7 +148,9 @@ impl Store {
                 entry.used = SystemTime::now();
                 let folder = File::open(self.folder.join(hash));
                 let _orders_evictions_only = folder.and_then(|it| it.set_modified(entry.used));
-            } else if object.has_failed() || (object.is_running() && idle > IDLE_STOPS) {
+            } else if object.has_failed()
+                || (object.is_running() && idle > IDLE_STOPS && !entry.awaits_slice())
+            {
                 entry.close();
             }
         }
@@ -178,13 +178,21 @@ impl Store {
     }
 
     /// Removes an object from a full disk, unless removing all that are unread would be too little.
-    fn free_disk(&self, needed: u64) -> bool {
+    fn free_disk(&self, needed: u64) -> Result<(), Problem> {
         let mut entries = lock(&self.entries);
         let free_bytes = self.room(&mut entries).map_or(0, |room| room.free);
-        let unread = entries.iter().filter(|(_, entry)| entry.last_used().is_some());
-        // A partial object frees less than it is charged.
-        let unread_bytes: u64 = unread.map(|(hash, _)| taken(&self.folder.join(hash))).sum();
-        free_bytes.saturating_add(unread_bytes) >= needed && self.evict(&mut entries).is_ok()
+        let (mut unread_bytes, mut awaited_bytes) = (0, 0);
+        for (hash, entry) in entries.iter().filter(|(_, entry)| entry.last_used().is_some()) {
+            let sum = if entry.awaits_slice() { &mut awaited_bytes } else { &mut unread_bytes };
+            // A partial object frees less than it is charged.
+            *sum += taken(&self.folder.join(hash));
+        }
+        let full = Problem::DiskFull { needed };
+        match needed.saturating_sub(free_bytes.saturating_add(unread_bytes)) {
+            0 => self.evict(&mut entries).or(Err(full)),
+            lacking if lacking <= awaited_bytes => Err(Problem::StoreInUse),
+            _ => Err(full),
+        }
     }
 
     /// Removes the object that has gone unread for longest.
@@ -219,8 +227,7 @@ impl Entry {
     }
 
     fn awaits_slice(&self) -> bool {
-        let last = self.open.as_ref().and_then(|object| object.demand().last_slice);
-        last.is_some_and(|at| at.elapsed() < NEXT_SLICE)
+        self.open.as_ref().is_some_and(|it| it.demand().slices.is_next_awaited(Instant::now()))
     }
 
     fn close(&mut self) {

@@ -445,6 +445,16 @@ fn a_slice_whose_first_block_is_late_is_not_refused() {
 }
 
 #[test]
+fn a_slice_whose_first_block_is_very_late_is_still_silent_after_its_head() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 100_000_000);
+    // A block takes 35 s.
+    let gateway = Gateway::start(&work, "--max-rate 30kbit");
+    let slice = gateway.request("patch", &["-r", "0-65535", "--max-time", "21"]);
+    assert_eq!((slice.status, slice.body.len()), (206, 0));
+}
+
+#[test]
 fn a_slices_wait_for_its_first_byte_counts_toward_its_wait_for_channels() {
     let (work, up) = Workdir::with_fleet();
     work.publish("patch", 60_000_000);

@@ -1,7 +1,7 @@
 //! The gateway's store: its size, its disk, and what is done to it from outside.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 
 use rustix::process::Signal;
@@ -142,6 +142,67 @@ fn a_title_is_not_evicted_between_two_of_its_slices() {
         assert_eq!(gateway.request("sliced", &["-r", "-65536"]).status, 206);
     }
     assert!(!next.end().success() && stored(&work, &sliced));
+}
+
+#[test]
+fn a_cache_that_pauses_between_slices_keeps_its_title_in_a_full_store_and_on_a_full_disk() {
+    for (disk, options) in [("60m", "--store-size 6MB"), ("6m", "")] {
+        with_private_mounts(move || {
+            let (work, _up) = Workdir::with_fleet();
+            let [sliced, _] = ["sliced", "next"].map(|name| work.publish(name, 4_000_000));
+            let store = mount_store(&work, disk);
+            let gateway = Gateway::start(&work, options);
+            gateway.fetch("sliced");
+            let slice = |name, range| assert_eq!(gateway.request(name, &["-r", range]).status, 206);
+            slice("sliced", "0-999999");
+            slice("sliced", "1000000-1999999");
+            let next = gateway.request("next", &[]);
+            assert!(next.status == 503 && next.text().contains("no room"), "{}", next.head);
+            assert!(stored(&work, &sliced));
+            slice("sliced", "2000000-");
+            gateway.fetch("next");
+            // One short range has no other title refused.
+            slice("next", "0-999999");
+            gateway.fetch("sliced");
+            system(&format!("umount --lazy {store}"));
+        });
+    }
+}
+
+#[test]
+fn a_title_that_is_done_with_is_evicted_before_an_older_one_between_two_slices() {
+    let (work, _up) = Workdir::with_fleet();
+    let hashes = ["sliced", "done", "next"].map(|name| work.publish(name, 4_000_000));
+    let gateway = Gateway::start(&work, "--store-size 10MB");
+    ["sliced", "done"].into_iter().for_each(|name| gateway.fetch(name));
+    for range in ["0-999999", "1000000-1999999"] {
+        assert_eq!(gateway.request("sliced", &["-r", range]).status, 206);
+    }
+    ["done", "next"].into_iter().for_each(|name| gateway.fetch(name));
+    assert_eq!(hashes.map(|hash| stored(&work, &hash)), [true, false, true]);
+}
+
+#[test]
+fn a_paused_client_keeps_no_room_for_a_download_that_was_deleted() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        let hash = work.publish("patch", 40_000_000);
+        let store = mount_store(&work, "48m");
+        let gateway = Gateway::start(&work, "--max-rate 24Mbit");
+        assert_eq!(gateway.request("patch", &["-r", "0-12000000"]).status, 206);
+        let mut paused = gateway.connect();
+        paused.write_all(b"GET /patch HTTP/1.0\r\n\r\n").unwrap();
+        paused.peek(&mut [0]).unwrap();
+        let mut curl = gateway.begin("patch", &[]);
+        fs::rename(work.path("store").join(&hash), work.path("store/trash")).unwrap();
+        wait_for("its deletion", || fs::remove_dir_all(work.path("store/trash")).is_ok());
+        curl.succeed();
+        assert_eq!(work.hash("patch.copy"), hash);
+        let mut late = Vec::new();
+        io::copy(&mut paused, &mut late).unwrap();
+        assert!(late.ends_with(&fs::read(work.path("patch")).unwrap()));
+        system(&format!("umount --lazy {store}"));
+    });
 }
 
 #[test]

@@ -1,0 +1,17 @@
+# Bug 500: A cache with a slow client lost its title
+
+It is what the fix of [bug 406](bug-406-title-was-evicted-between-slices.md) left.
+
+**How it showed.** A client read a title through nginx at 120 kB/s, from a store with room for one. A request for another evicted it, and nginx cut the client off. On a full disk, no pause was needed.
+
+**Cause.** nginx asks for a slice only once its client has taken the last, which took longer than the 5 s that a title was kept. And only `--store-size` heeded those 5 s.
+
+**Fix.** The gateway notes runs of adjoining slices. One that has not reached the title's end keeps its room for a minute, which is as long as nginx waits for a client.
+A full disk has the same rule, and a request that it holds up gets 503, not 507. That client now gets its title, and the other is served after it.
+
+**Cost.** If such a client gives up part way, a title that needs its room gets 503 for up to a minute. A download whose disk fills can no longer take that room either.
+
+**Tests.** `a_cache_that_pauses_between_slices_keeps_its_title_in_a_full_store_and_on_a_full_disk` fails on the old code. `a_client_is_awaited_for_a_minute_unless_it_has_had_the_last_slice` has the rule.
+
+**Still open.** A cache does not say that its client has gone, so some pause must end the wait. After one slice alone that is still 5 s, or any short range would have other titles refused.
+`a_cache_that_pauses_after_its_first_slice_or_for_a_minute_is_still_not_awaited` asserts both.
