@@ -36,7 +36,7 @@ The next tester of the clients found that every run still failed if `open` had p
 **What failed.** The first form deleted rows whenever `open` failed on a disk that was larger than the title. A tester then lost every paused title's rows by asking for one that could not fit.
 
 **What can't be fixed.** A storage with a paused title of 40 MB fails to reserve 150 MB, where 120 MB would be free without any rows. If it is reusing that title's file, the rows must go. If it has made a new file, they should stay.
-The library sees the same calls, error and disk in both cases, and deletes them, so that no run fails for ever. A Rust sink can name its need in `DiskFull`. This is a known issue.
+The library sees the same calls, error and disk in both cases, and deletes them, so that no run fails for ever. A Rust sink can name its need in `DiskFull`. This is a known issue, which [bug 460](bug-460-rows-go-on-a-guess.md) narrows.
 
 **Tests.** `rows_go_for_a_larger_version_in_the_paused_ones_file`, which fails without the fix. The sink of `rows_go_for_a_sink_that_reserves_only_if_that_makes_it_fit` now keeps what it got.
 

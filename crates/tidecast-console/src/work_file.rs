@@ -38,9 +38,7 @@ impl WorkFile {
         let file = options.open(&path).or_else(|_| options.create(true).mode(mode).open(&path));
         let in_use =
             || io::Error::new(ErrorKind::ResourceBusy, "another download is writing to it");
-        // Another user's lock can be seen by anyone who may read the file.
-        let is_locked = |it: File| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock));
-        if file.is_err() && File::open(&path).is_ok_and(is_locked) {
+        if file.is_err() && is_in_use(&path) {
             return Err(in_use());
         }
         let file = file.map_err(naming("can't write", &path))?;
@@ -49,6 +47,14 @@ impl WorkFile {
             Err(TryLockError::Error(error)) => Err(naming("can't lock", &path)(error)),
             Err(TryLockError::WouldBlock) => Err(in_use()),
         }
+    }
+
+    /// Keeps downloads from a file that none is using, so that it can be removed. The lock is a shared
+    /// one, which does not count as use.
+    pub fn hold_unused(path: PathBuf) -> Option<Self> {
+        path.symlink_metadata().ok().filter(|found| found.is_file() && found.nlink() == 1)?;
+        let file = File::open(&path).ok().filter(|file| file.try_lock_shared().is_ok())?;
+        Some(Self { path, file: file.into() })
     }
 
     /// Removes an empty file, unless it is seen to be in use. The lock of another user's private file
@@ -155,6 +161,11 @@ impl Drop for WorkFile {
         }
         let _ = self.file.unlock();
     }
+}
+
+/// Whether a download has it locked. Anyone who may read the file can see that.
+pub fn is_in_use(path: &Path) -> bool {
+    File::open(path).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 fn open_direct(path: &Path, open: &File, options: &mut OpenOptions) -> Option<File> {

@@ -129,14 +129,44 @@ fn a_program_runs_as_the_same_user_and_group_as_before_or_as_its_caller() {
 fn a_label_is_passed_on_or_the_download_is_refused() {
     with_old_file(PLAYER, 0o644, |path| {
         // Samba keeps a file's ACL in the second, which only root may set.
-        let names = ["security.selinux", "security.NTACL", "security.ima"];
+        let names = ["security.selinux", "security.NTACL", "security.ima", "security.SMACK64EXEC"];
         let label = b"system_u:object_r:games_data_t:s0\0";
         names.iter().for_each(|name| setxattr(path, *name, label, XattrFlags::empty()).unwrap());
         assert!(replace_as(PLAYER, path).unwrap_err().contains("security.NTACL"));
         replace_as(ROOT, path).unwrap();
         let is_kept = |name| getxattr(path, name, &mut [0; 64]) == Ok(label.len());
-        assert_eq!(names.map(is_kept), [true, true, false]);
+        assert_eq!(names.map(is_kept), [true, true, false, false]);
     });
+}
+
+/// Linux lets only a member of the group set that bit, and takes it away at anyone else's write too.
+#[test]
+fn a_user_outside_the_group_keeps_a_folders_group_but_no_set_group_id_bit() {
+    with_old_file((PLAYER.0, 999), 0o2755, |path| {
+        system(&format!("chgrp 999 {}", path.parent().unwrap().display()));
+        system(&format!("chmod g+s {}", path.parent().unwrap().display()));
+        replace_as(PLAYER, path).unwrap();
+        let found = path.metadata().unwrap();
+        assert_eq!((found.gid(), found.mode() & 0o7777), (999, 0o755));
+    });
+}
+
+/// A known issue.
+#[test]
+fn a_partial_file_that_root_left_can_still_block_the_owner_until_it_is_deleted() {
+    for has_label in [false, true] {
+        with_old_file(PLAYER, 0o644, |path| {
+            let partial = path.with_extension("partial");
+            fs::write(&partial, "ne").unwrap();
+            if has_label {
+                chown(&partial, Some(PLAYER.0), Some(PLAYER.1)).unwrap();
+                setxattr(&partial, "security.NTACL", b"root", XattrFlags::empty()).unwrap();
+            }
+            assert!(replace_as(PLAYER, path).unwrap_err().contains("game.partial"));
+            fs::remove_file(partial).unwrap();
+            replace_as(PLAYER, path).unwrap();
+        });
+    }
 }
 
 #[test]

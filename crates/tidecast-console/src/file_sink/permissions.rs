@@ -115,11 +115,14 @@ impl Permissions {
         }
         let Self { owner, group, mode, .. } = self;
         let names = self.acl.iter().map(|_| "an ACL").chain(self.attributes.keys().map(|it| &**it));
-        let why = format!(
+        let mut why = format!(
             "this user can't give a new file the old one's permissions (user {owner}, group {group}, mode \
              {mode:o}{}), so other users would be able to read it. Download it as its owner or as root",
             String::from_iter(names.map(|name| format!(", {name}")))
         );
+        if !file.is_empty() {
+            why += &format!(". If another user left {}, delete that", file.path().display());
+        }
         Err(io::Error::new(ErrorKind::PermissionDenied, why))
     }
 

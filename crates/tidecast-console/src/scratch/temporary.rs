@@ -10,6 +10,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::fstatvfs;
@@ -17,28 +18,41 @@ use rustix::process::geteuid;
 
 use super::ScratchFile;
 use super::rows::named_in;
-use crate::work_file::{WorkFile, naming};
+use crate::work_file::{WorkFile, is_in_use, naming};
 use crate::{Layout, ObjectId, room};
 
 /// The rows of a download that has not been resumed for this long are deleted.
 const ABANDONED: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A download waits 5 s in all for its rows, since the process that holds them may be frozen.
+const LOCK_TRIES: u32 = 1000;
+const LOCK_PAUSE: Duration = Duration::from_millis(5);
 
 /// Opens the object's file.
 pub fn open_temporary(layout: &Layout) -> io::Result<ScratchFile> {
-    let (folder, name) = (folder(), layout.object().to_string());
-    make_private(&folder)?;
-    let is_abandoned = |file: &Stored| file.changed.elapsed().is_ok_and(|age| age > ABANDONED);
-    let abandoned = stored_in(&folder).into_iter().filter(is_abandoned);
-    abandoned.flat_map(|file| WorkFile::lock(file.path)).for_each(|unused| unused.remove());
-    let file = match WorkFile::lock(folder.join(name)) {
-        // Another download of the same object has it, so this one's rows get no lasting name.
-        Err(error) if error.kind() == ErrorKind::ResourceBusy => {
-            let name = format!("{:016x}", rand::random::<u64>());
-            WorkFile::lock(folder.join(name)).inspect(WorkFile::remove)?
-        }
-        file => file?,
-    };
+    make_private(&folder())?;
+    abandoned().for_each(|unused| unused.remove());
+    let file = lock_own(&folder().join(layout.object().to_string()))?;
     ScratchFile::in_file(file, layout)?.among_others()
+}
+
+fn abandoned() -> impl Iterator<Item = WorkFile> {
+    let is_old = |file: &Stored| file.changed.elapsed().is_ok_and(|age| age > ABANDONED);
+    stored_in(&folder()).into_iter().filter(is_old).flat_map(|it| WorkFile::hold_unused(it.path))
+}
+
+/// Waits for any other object's download that is deciding whether to delete these rows.
+fn lock_own(path: &Path) -> io::Result<WorkFile> {
+    for _ in 0..LOCK_TRIES {
+        match WorkFile::lock(path.to_owned()) {
+            Ok(deleted) if !deleted.is_at(path) => {}
+            Err(error) if error.kind() == ErrorKind::ResourceBusy && is_in_use(path) => break,
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => thread::sleep(LOCK_PAUSE),
+            outcome => return outcome,
+        }
+    }
+    // Another download of the same object has it, so this one's rows get no lasting name.
+    let name = format!("{:016x}", rand::random::<u64>());
+    WorkFile::lock(path.with_file_name(name)).inspect(WorkFile::remove)
 }
 
 /// Deletes what a crash has left of an object that is now stored.
@@ -63,14 +77,24 @@ impl Shortfall {
         Self::clear(others, self.bytes.saturating_sub(own.iter().map(|it| it.bytes).sum()))
     }
 
-    /// The same for a sink that could not open, so that its own rows may have to go too. Unless it
-    /// `is_exact`, the sink may be using a file that has the room of a paused version.
+    /// The same for a sink that could not open, so that its own rows may have to go too.
     pub fn make_up_to_open(self, is_exact: bool) -> bool {
         let mut files = stored_in(&folder());
         files.sort_by_key(|file| self.owns(file));
+        self.bytes > 0
+            && (Self::clear(files, self.bytes)
+                || (!is_exact && self.clear_replaced_version())
+                || open_folder().is_some_and(|disk| remove_all(abandoned().collect(), &disk)))
+    }
+
+    /// The sink may lack less than it seems to, by using the file of a paused version. That is a guess,
+    /// so it costs only that version's rows, and only if they are just what would be in the way.
+    fn clear_replaced_version(self) -> bool {
+        let mut files = stored_in(&folder());
         let length = |it: &Stored| Some(named_in(&File::open(&it.path).ok()?)?.1);
-        let reserved = files.iter().filter(|_| !is_exact).filter_map(length).max().unwrap_or(0);
-        self.bytes > 0 && Self::clear(files, self.bytes.saturating_sub(reserved).max(1))
+        let lacking = |it: &Stored| self.bytes.checked_sub(length(it)?);
+        files.retain(|it| lacking(it).is_some_and(|bytes| (1..=it.bytes).contains(&bytes)));
+        Self::clear(files, 1)
     }
 
     fn owns(self, file: &Stored) -> bool {
@@ -160,11 +184,11 @@ fn stored_in(folder: &Path) -> Vec<Stored> {
 /// Locks the first of `files` that no download is using, until they take `bytes`. With too few it gives none.
 fn unused_among(files: Vec<Stored>, mut bytes: u64) -> Vec<WorkFile> {
     let mut unused = Vec::new();
-    // A download that starts can't have its rows while they are locked, so none is locked in vain.
+    // A download that starts has to wait while its rows are locked.
     if files.iter().map(|file| file.bytes).sum::<u64>() >= bytes {
         for file in files {
             if bytes > 0
-                && let Ok(locked) = WorkFile::lock(file.path)
+                && let Some(locked) = WorkFile::hold_unused(file.path)
             {
                 unused.push(locked);
                 bytes = bytes.saturating_sub(file.bytes);
@@ -325,6 +349,66 @@ mod tests {
             let layout = Layout::new(ObjectId([1; 32]), 9 << 20, 16).unwrap();
             assert!(open(&mut sink, layout, false).is_ok());
         }));
+    }
+
+    /// Adds 2 MiB of the rows of an object of 2 MiB.
+    fn pause_another() -> PathBuf {
+        let mut bytes = header(&Layout::new(ObjectId([3; 32]), 2 << 20, 16).unwrap());
+        bytes.resize(2 << 20, 1);
+        let path = folder().join("another");
+        fs::write(&path, bytes).map(|()| path).unwrap()
+    }
+
+    /// Whether a title of this size opens in `file`, which has the room of `reserved` MiB already.
+    fn reserves(file: File, reserved: usize, mebibytes: u64) -> bool {
+        file.write_all_at(&vec![1; reserved << 20], 0).unwrap();
+        let layout = Layout::new(ObjectId([1; 32]), mebibytes << 20, 16).unwrap();
+        open(&mut Reserving(file), layout, false).is_ok()
+    }
+
+    #[test]
+    fn no_rows_go_on_a_guess_that_would_cost_a_second_title_its_own() {
+        assert!(rows_stay(3, |file| {
+            let another = pause_another();
+            assert!(!reserves(file(), 0, 13) && another.exists());
+        }));
+    }
+
+    #[test]
+    fn no_rows_go_on_a_guess_that_does_not_explain_the_failure() {
+        assert!(rows_stay(1, |file| {
+            // In the paused title's file, it would have fitted.
+            fs::write(folder().join("paused"), vec![1; 4 << 20]).unwrap();
+            let _in_use = WorkFile::lock(folder().join("paused")).unwrap();
+            assert!(!reserves(file(), 0, 8));
+        }));
+    }
+
+    #[test]
+    fn abandoned_rows_go_though_they_keep_the_sink_from_opening() {
+        assert!(!rows_stay(2, |file| {
+            let rows = folder().join("rows");
+            File::open(rows).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+            assert!(reserves(file(), 8, 9));
+        }));
+    }
+
+    #[test]
+    fn a_download_gets_its_rows_though_another_is_deciding_whether_to_delete_them() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("rows");
+        for they_go in [false, true] {
+            fs::write(&path, "rows").unwrap();
+            let unused = unused_among(stored_in(folder.path()), 1);
+            thread::scope(|scope| {
+                let resumed = scope.spawn(|| lock_own(&path).unwrap());
+                thread::sleep(Duration::from_millis(50));
+                unused.into_iter().filter(|_| they_go).for_each(|it| it.remove());
+                let rows = resumed.join().unwrap();
+                assert_eq!([rows.is_at(&path), rows.is_empty()], [true, they_go]);
+                assert!(!lock_own(&path).unwrap().is_at(&path));
+            });
+        }
     }
 
     fn mount_small_disk(folder: &Path) {
