@@ -58,6 +58,8 @@ struct Held {
     is_doubted: bool,
     /// Whether it was called bad, as a token is until its key is trusted.
     is_bad: bool,
+    /// An edge has called it early, so it is tried after the others until then.
+    early_until: Time,
     /// Whether an edge has said that there is a title which it does not allow.
     is_limited: bool,
 }
@@ -123,6 +125,7 @@ impl Tokens {
             expires: same.and_then(|it| it.expires),
             is_doubted: false,
             is_bad: false,
+            early_until: Time::default(),
             is_limited: false,
         });
     }
@@ -277,6 +280,7 @@ impl Token {
         };
         (shown.expires, shown.is_doubted, self.is_renewed) =
             (Some(now + left.min(LONGEST_LIFE)), false, false);
+        shown.early_until = Time::default();
         if let Some(title) = &self.title {
             let mut by_title = self.tokens.by_title();
             by_title.retain(|(other, _)| other != title);
@@ -318,10 +322,13 @@ impl Token {
         if matches!(reason, Refusal::BadToken | Refusal::TokenExpired) {
             let is_bad = reason == Refusal::BadToken;
             self.tokens.note(now, &Held { is_doubted: true, is_bad, ..shown.clone() });
-        } else if reason == Refusal::NotEntitled
-            && let Some(held) = self.tokens.held().iter_mut().find(|it| it.number == shown.number)
+        } else if let Some(held) =
+            self.tokens.held().iter_mut().find(|it| it.number == shown.number)
         {
-            held.is_limited = true;
+            held.is_limited |= reason == Refusal::NotEntitled;
+            if is_early {
+                held.early_until = now + EARLY_PAUSE;
+            }
         }
         let expires = self.candidates().filter_map(|held| held.expires).max().unwrap_or(now);
         let again = is_early.then(|| now + EARLY_PAUSE.max((expires - now) / 2));
@@ -397,7 +404,9 @@ impl Token {
         let seems_live = |held: &Held| is_news(held) || !self.stale.contains(&held.number);
         let usable = self.accepted.iter().chain(possible).filter(|held| !self.is_out(now, held));
         usable
-            .max_by_key(|held| (!held.is_doubted, seems_live(held), is_likely(held), held.number))
+            .max_by_key(|it| {
+                (!it.is_doubted, now >= it.early_until, seems_live(it), is_likely(it), it.number)
+            })
             .cloned()
     }
 

@@ -248,6 +248,15 @@ fn another_titles_token_costs_one_vain_trial_and_not_one_for_each_download() {
 }
 
 #[test]
+fn an_early_renewal_costs_a_vain_trial_now_and_then_and_not_one_for_each_download() {
+    let (tokens, old) = with_game_served();
+    let early = give(&tokens, &["game"]);
+    refuse(&mut download_of("game", &tokens, 0), TokenNotYetValid);
+    let shown = [1, 2].map(|second| download_of("game", &tokens, second).for_hello(at(second)));
+    assert_eq!(shown, [old, early]);
+}
+
+#[test]
 fn a_revocation_is_final_only_once_no_newer_token_may_allow_the_title() {
     let (tokens, first) = with_game_served();
     tokens.renew(&jwt("{}"));
