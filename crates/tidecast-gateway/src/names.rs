@@ -107,7 +107,10 @@ impl Names {
                 }
                 Standing::Fresh(Err(problem)) => return Err(problem),
                 Standing::Unknown if began.elapsed() >= PATIENCE => {
-                    return Err(self.hindrance(name));
+                    let problem = self.hindrance(name);
+                    if began.elapsed() >= patience_with(&problem) {
+                        return Err(problem);
+                    }
                 }
                 Standing::Unknown => {}
             }
@@ -349,6 +352,15 @@ impl Question {
     }
 }
 
+/// How long a response that has begun waits for an answer. The gateway's own queue passes, though it
+/// has every name at once when an outage ends.
+fn patience_with(hindrance: &Problem) -> Duration {
+    match hindrance {
+        Problem::TooManyTitles | Problem::TryingTokens => RENEWAL,
+        _ => PATIENCE,
+    }
+}
+
 /// Whether an edge has just been heard. A download says that it gets no blocks before it knows that
 /// its edge is silent, and tells of its old keys again whenever it joins a layer.
 fn is_sound(event: &Event, newest_key: &mut u64) -> bool {
@@ -419,6 +431,12 @@ mod tests {
         question.connected();
         let (problem, _) = question.hindrance.unwrap();
         assert_eq!((problem.status().as_u16(), problem), (503, Problem::TryingTokens));
+    }
+
+    #[test]
+    fn a_running_response_waits_longer_for_the_gateways_own_queue_than_for_a_full_fleet() {
+        let hindrances = [Problem::TooManyTitles, Problem::Refused(Refusal::Overloaded)];
+        assert_eq!(hindrances.map(|it| patience_with(&it).as_secs()), [30, 8]);
     }
 
     #[test]
