@@ -89,7 +89,7 @@ impl Answers {
     ) {
         let fresh_until = match &outcome {
             Ok(_) => asked + FRESH,
-            Err(problem) if problem.is_about_the_token() && asked < self.token_changed => now,
+            Err(problem) if problem.depends_on_the_token() && asked < self.token_changed => now,
             Err(Problem::Refused(reason)) if reason.needs_another_token() => now + FRESH,
             Err(_) => now + REFUSAL_FRESH,
         };
@@ -123,7 +123,7 @@ impl Answers {
 
     pub fn token_changed(&mut self, now: Time) {
         self.token_changed = now;
-        self.by_name.retain(|_, it| !it.outcome.as_ref().is_err_and(Problem::is_about_the_token));
+        self.by_name.retain(|_, it| !it.outcome.as_ref().is_err_and(Problem::depends_on_the_token));
     }
 
     /// An edge has made a sound, even if only to say that it can't serve.

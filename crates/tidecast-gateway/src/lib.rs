@@ -22,6 +22,7 @@ mod server;
 mod slices;
 mod status;
 mod store;
+mod token_source;
 mod unread;
 
 pub use fleet::Fleet;

@@ -68,8 +68,8 @@ impl Problem {
         match event {
             Event::Refused { reason, retry_after } => {
                 let problem = Self::Refused(reason.unwrap_or(Refusal::Overloaded));
-                let is_tokens = problem.is_about_the_token() || problem.is_about_the_console();
-                let has_another_token = is_tokens && *retry_after == Some(Duration::ZERO);
+                let has_another_token =
+                    problem.depends_on_the_token() && *retry_after == Some(Duration::ZERO);
                 (!has_another_token).then_some(problem)
             }
             // These are the gateway's own doing, and pass.
@@ -124,6 +124,11 @@ impl Problem {
     /// Whether another token, or time, may mend it.
     pub fn is_about_the_token(&self) -> bool {
         matches!(self, Self::Refused(it) if it.needs_another_token() || *it == Refusal::TokenNotYetValid)
+    }
+
+    /// Whether another token, which may be of another identity, could get another answer.
+    pub fn depends_on_the_token(&self) -> bool {
+        self.is_about_the_token() || self.is_about_the_console()
     }
 
     /// Whether it is the fleet's word on the title or the console, and not on one edge's state.

@@ -25,6 +25,7 @@ use crate::object::{Lease, State};
 use crate::problem::Problem;
 use crate::selection::{self, Selection};
 use crate::status::Metrics;
+use crate::token_source::TokenSource;
 use crate::unread::Ends;
 use crate::{Fleet, Store, response};
 
@@ -47,6 +48,7 @@ pub struct Gateway {
     pub(crate) names: Arc<Names>,
     store: Arc<Store>,
     hosts: Hosts,
+    token_source: TokenSource,
     pub(crate) metrics: Arc<Metrics>,
 }
 
@@ -55,7 +57,8 @@ impl Gateway {
     /// and the names in `hosts`.
     pub fn new(fleet: Fleet, store: Store, hosts: Vec<String>) -> Arc<Self> {
         let (names, metrics) = (Names::new(fleet).into(), Metrics::new().into());
-        Arc::new(Self { names, store: store.into(), hosts: Hosts(hosts), metrics })
+        let (hosts, token_source) = (Hosts(hosts), TokenSource::default());
+        Arc::new(Self { names, store: store.into(), hosts, token_source, metrics })
     }
 
     /// Answers requests until the future is dropped.
@@ -79,9 +82,15 @@ impl Gateway {
         }
     }
 
-    /// Replaces the token, for the downloads that are running too.
-    pub fn renew_token(&self, token: String) {
-        self.names.renew_token(&token);
+    /// Takes up each token that `changed` gives, for running downloads too, until the future is dropped.
+    pub async fn follow_token(&self, mut changed: impl FnMut() -> Option<String>) {
+        let look = || {
+            if let Some(token) = changed() {
+                self.names.renew_token(&token);
+                tracing::info!("the token has been renewed");
+            }
+        };
+        self.token_source.follow(look).await
     }
 
     /// Ends every download, and gives them up to `patience` to save what they have.
@@ -164,7 +173,9 @@ impl Gateway {
             ));
         }
         let name = selection::name(head.uri.path())?;
-        let (asked, layout) = (Instant::now(), self.names.resolve(&name).await?);
+        let asked = Instant::now();
+        self.token_source.catch_up().await;
+        let layout = self.names.resolve(&name).await?;
         let etag = response::etag(&layout);
         let selection = selection::select(&head.method, &head.headers, &etag, layout.length())?;
         let (mut response, pieces) = response::selected(&layout, &selection);

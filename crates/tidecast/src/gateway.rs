@@ -98,12 +98,14 @@ impl Gateway {
         }
         let serving = tokio::spawn(gateway.clone().serve(listener));
         say!("Serving http://{address}/ from {}", folder.display())?;
-        while !interrupt.happened() {
-            tokio::time::sleep(TICK).await;
-            if let Some(token) = token_file.changed() {
-                tracing::info!("the token has been renewed");
-                gateway.renew_token(token);
+        let interrupted = async {
+            while !interrupt.happened() {
+                tokio::time::sleep(TICK).await;
             }
+        };
+        tokio::select! {
+            () = interrupted => {}
+            () = gateway.follow_token(|| token_file.changed_now()) => {}
         }
         serving.abort();
         gateway.stop(LAST_WRITES).await;

@@ -24,12 +24,14 @@ impl TokenFile {
         &self.token
     }
 
-    /// Its token, if that is a new one. It may be called often. A file that is missing or empty is
-    /// being rewritten, and a pipe can be read only once.
+    /// Like [`Self::changed_now`], but it may be called often.
     pub fn changed(&mut self) -> Option<String> {
-        if self.read_at.elapsed() < READ_INTERVAL {
-            return None;
-        }
+        (self.read_at.elapsed() >= READ_INTERVAL).then(|| self.changed_now())?
+    }
+
+    /// Its token, if that is a new one. A file that is missing or empty is being rewritten, and a
+    /// pipe can be read only once.
+    pub fn changed_now(&mut self) -> Option<String> {
         self.read_at = Instant::now();
         let token = self.path.is_file().then(|| read(&self.path))?.ok()?;
         (std::mem::replace(&mut self.token, token) != self.token).then(|| self.token.clone())

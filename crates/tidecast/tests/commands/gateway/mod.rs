@@ -491,6 +491,20 @@ fn its_status_and_metrics_tell_what_it_has_done() {
 }
 
 #[test]
+fn a_request_that_follows_its_token_at_once_is_served() {
+    let (work, _up) = Workdir::with_fleet();
+    let names = ["a", "b", "c", "d", "e", "f"];
+    names.iter().for_each(|name| drop(work.publish(name, 1000)));
+    issue_token(&work, "den --title other");
+    let gateway = Gateway::start(&work, "");
+    for name in names {
+        assert_eq!(gateway.status(name), 403);
+        issue_token(&work, &format!("den --title {name}"));
+        gateway.fetch(name);
+    }
+}
+
+#[test]
 fn a_download_outlives_its_first_token() {
     let (work, _up) = Workdir::with_fleet();
     let hash = work.publish("patch", 20_000_000);

@@ -1,0 +1,40 @@
+//! Looks for a new token before each request, since a launcher writes a title's token and then asks at once.
+
+use std::convert::Infallible;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tokio::sync::{Notify, oneshot};
+use tokio::time::timeout;
+
+use crate::lock;
+
+/// How often it looks unasked, and the longest that a request waits for a look.
+const INTERVAL: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct TokenSource {
+    waiting: Mutex<Vec<oneshot::Sender<Infallible>>>,
+    asked: Notify,
+}
+
+impl TokenSource {
+    /// Never ends. Only its caller's thread waits for a slow `look`.
+    pub async fn follow(&self, mut look: impl FnMut()) {
+        loop {
+            let waiting = std::mem::take(&mut *lock(&self.waiting));
+            look();
+            drop(waiting);
+            let _or_it_is_time = timeout(INTERVAL, self.asked.notified()).await;
+        }
+    }
+
+    /// Waits for a look that begins after this call.
+    pub async fn catch_up(&self) {
+        let (waiting, looked) = oneshot::channel();
+        lock(&self.waiting).push(waiting);
+        self.asked.notify_one();
+        let _or_the_last_token_serves = timeout(PATIENCE, looked).await;
+    }
+}

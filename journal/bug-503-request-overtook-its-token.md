@@ -1,0 +1,13 @@
+# Bug 503: A request overtook its token
+
+Found by the tester of clients. 0.3 has it too.
+
+**How it showed.** A launcher wrote a title's token and asked for the title at once. 11 of 12 such requests got 403.
+
+**Cause.** The gateway read the file only every 400 ms.
+
+**Fix.** Each request for a title waits for a new look at the file, for 0.5 s at most. A new token also ends a kept refusal of a revoked identity, which had lasted a second longer.
+
+**Cost.** One read of the file for each request, or for each group that come together.
+
+**Test.** `a_request_that_follows_its_token_at_once_is_served`. It fails on the old code.
