@@ -8,6 +8,7 @@
 mod caches;
 mod fill;
 mod https;
+mod known_edges;
 mod repeats;
 mod run;
 mod stock;

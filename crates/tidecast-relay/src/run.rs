@@ -25,6 +25,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::caches::Caches;
 use crate::fill::Filler;
 use crate::https::Chunks;
+use crate::known_edges;
 use crate::repeats::Repeats;
 use crate::stock::Stock;
 use crate::uplink::Uplink;
@@ -159,6 +160,9 @@ async fn serve(
         }
     };
 
+    let edges_file = config.data_dir.join("edges");
+    let edges = known_edges::recall(&edges_file);
+    tokio::spawn(known_edges::keep(edges_file, lease.clone()));
     let uplink = Uplink {
         profile: on(reporting),
         credential: credential.clone(),
@@ -171,7 +175,7 @@ async fn serve(
     let filler = Filler { profile: on(filling), lease, credential, sockets, stock };
     let (stops, runtime) = ([stop.clone(), stop.clone()], tokio::runtime::Handle::current());
     let [stop_uplink, stop_filler] = stops;
-    threads.push(spawn("uplink", move || uplink.run(sockets, &stop_uplink))?);
+    threads.push(spawn("uplink", move || uplink.run(sockets, edges, &stop_uplink))?);
     threads.push(spawn("fill", move || {
         let _context = runtime.enter();
         filler.run(&stop_filler)

@@ -48,9 +48,14 @@ struct Stay {
 }
 
 impl Uplink {
-    /// Stays with each edge for as long as that answers.
-    pub fn run(self, sockets: &dyn Sockets, stop: &AtomicBool) -> io::Result<()> {
-        let (mut learned, mut left, mut last_complaint) = (Vec::new(), None, String::new());
+    /// Stays with each edge for as long as that answers. It begins with those that it had `learned`.
+    pub fn run(
+        self,
+        sockets: &dyn Sockets,
+        mut learned: Vec<SocketAddr>,
+        stop: &AtomicBool,
+    ) -> io::Result<()> {
+        let (mut left, mut last_complaint) = (None, String::new());
         while !stop.load(Relaxed) {
             // A slow name server must not cost it its lease, so names wait until the learned edges have failed.
             let named = self.profile.edges.iter().filter(|_| left.is_none()).flat_map(addresses);

@@ -166,6 +166,24 @@ fn a_relay_fills_several_titles_at_once_and_survives_power_cuts() {
 }
 
 #[test]
+fn a_restarted_relay_finds_edges_that_its_profile_does_not_name() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        bridge.on_new_host(RELAYS[0], || {
+            let mut relay = start_relay(&work, RELAYS[0]);
+            wait_for("its note of the edges", || work.path("relay-5/data/edges").exists());
+            relay.stop(Signal::KILL);
+            let profile = work.path("relay-5/console.toml");
+            let old = fs::read_to_string(&profile).unwrap().replace("192.0.2.1:", "192.0.2.9:");
+            assert!(old.contains("192.0.2.9:"));
+            fs::write(profile, old).unwrap();
+            let relay = start_relay(&work, RELAYS[0]);
+            wait_for("a lease", || relay.printed().contains("reporting to an edge"));
+        });
+    });
+}
+
+#[test]
 fn a_relay_listens_on_every_address_of_both_families() {
     in_private_network(|| {
         let work = Workdir::new();
