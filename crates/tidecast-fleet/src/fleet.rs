@@ -242,7 +242,8 @@ impl Fleet {
     pub async fn members(&self) -> Result<Members, Error> {
         let state = self.current().await?;
         let edges = state.membership.nodes().map(|(node, addresses)| (node.edge, addresses.peer));
-        Ok(Members { edges: edges.collect(), removed: state.removed.clone() })
+        let owners_edges = self.node.owners_edges.lock().unwrap().clone();
+        Ok(Members { edges: edges.collect(), removed: state.removed.clone(), owners_edges })
     }
 
     /// Takes note of the edges in the fleet's own folder. Edges whose disks are all empty, or may all be old, wait for this.

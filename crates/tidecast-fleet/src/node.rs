@@ -1,6 +1,6 @@
 //! One edge's part in the fleet: the state that its tasks share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
@@ -52,6 +52,8 @@ pub struct Node {
     pub revocations_under_way: Arc<()>,
     pub freshness: Arc<Freshness>,
     pub witness_file: WitnessFile,
+    /// The marks for which its witness file or a receipt has held the fleet, until that hold ends.
+    pub lost_marks: Mutex<BTreeSet<u64>>,
     /// The highest epoch number in any log that this machine has had.
     pub highest_epoch: AtomicU64,
     /// Consoles' receipts for changes that the log lacks. One is enough to hold the fleet.

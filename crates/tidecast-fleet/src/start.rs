@@ -120,6 +120,7 @@ async fn start(
         configured: config.peers.iter().map(|peer| (peer.id, peer.into())).collect(),
         next_edge_id: config.next_edge_id,
         owners_edges: Mutex::default(),
+        lost_marks: Mutex::default(),
         raft,
         store,
         log_file,
@@ -161,6 +162,7 @@ async fn start(
     tokio::spawn(membership::reconcile(node.clone()));
     tokio::spawn(revocations::submit_queued(node.clone(), pending_revocations));
     tokio::spawn(witnesses::keep_file(node.clone()));
+    tokio::spawn(witnesses::forget_lost_marks(node.clone()));
     tokio::spawn(witnesses::keep_epoch(node.clone()));
     tokio::spawn(witnesses::submit_receipts(node.clone(), pending_receipts));
     Ok((node, inbox))

@@ -47,6 +47,9 @@ pub struct FleetStatus {
     pub contradicted: bool,
     /// Why the fleet is held, if it is.
     pub hold: Option<HoldReason>,
+    /// The marks of the lost changes that its witness file or a console has shown in this hold.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_marks: BTreeSet<u64>,
     /// What keeps this edge from taking part, in words.
     pub waiting_for: Option<String>,
     /// The key epoch in use. With none, this edge has no lease.
@@ -82,8 +85,10 @@ impl FleetStatus {
         let applied = node.applied.state.borrow().position().index;
         let hold = node.applied.state.borrow().hold().filter(|_| caught_up);
         let expected = *node.applied.expected_hold.lock().unwrap();
+        let lost_marks = node.lost_marks.lock().unwrap().clone();
         Self {
             edge: node.id.edge,
+            lost_marks,
             fleet_id: node.store.fleet().map(|fleet| format!("{:016x}", fleet.0)),
             hold: hold.or(expected.filter(|_| !caught_up && !node.gate.is_shut())),
             leader: leader

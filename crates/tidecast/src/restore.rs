@@ -28,7 +28,7 @@ pub struct Restore {
     /// Also take the record in this other admin's folder, as for one whose certificate is revoked
     #[arg(long = "record", value_name = "DIR")]
     records: Vec<PathBuf>,
-    /// Let the fleet serve consoles once every admin's folder has been shown. Every change that is in no record is given up
+    /// Let the fleet serve consoles once every admin's folder has been shown, and each lost change that an edge knows of is back
     #[arg(long)]
     resume: bool,
     /// Resume though this admin's folder has not been shown, as in admin-ana. Its lost bans are given up
@@ -118,8 +118,9 @@ impl Restore {
             let waits = format!(
                 "stays held until it has been shown the record of {}, which may have lost bans. Run \
                  `tidecast restore` with each such folder, and the last will resume the fleet unless one has \
-                 a lost change. To give up a folder's lost bans, add --without and its admin to --resume",
-                awaited.join(" and ")
+                 a lost change. To give up a folder's lost bans, name it, as in `--resume --without {}`",
+                awaited.join(" and "),
+                admin_of(awaited[0])
             );
             ensure!(!self.resume, "the fleet {waits}");
             return Ok(say!("The fleet {waits}")?);
@@ -221,6 +222,11 @@ fn make_good(
         let rest = unless_overtaken(intent, facts, client, news)?;
         presumed.extend(rest.into_iter().map(|fact| fact.interrupted(intent.mark, intent.seen)));
         settled.push(intent);
+    }
+    if !settled.is_empty() {
+        // These did take effect, and the fleet must not wait for another folder to show them.
+        let witnessed = witnessed_marks(client);
+        marks.extend(settled.iter().map(|it| it.mark).filter(|mark| witnessed.contains(mark)));
     }
     quieten_old_lifts(&mut facts);
     facts.extend(presumed.clone());
@@ -337,10 +343,12 @@ fn may_have_last_copy(edge: EdgeId, status: &admin::Status) -> bool {
 
 /// A backup has the edges that the fleet had then. Only the fleet's own folder knows those that it has now.
 fn changed_edges(folder: &FleetDir, advice: &[Advice], client: &Client) -> Result<Vec<String>> {
-    if folder.admin_certificate()?.holder != Role::Admin.name() {
-        return Ok(Vec::new());
-    }
-    let (members, roster) = (client.members()?, folder.roster());
+    let mut members = client.members()?;
+    let (roster, whose) = match is_named_admin(&folder.admin_certificate()?) {
+        true => (members.owners_edges.take(), ", with the fleet's own folder"),
+        false => (Some(folder.roster()), ""),
+    };
+    let Some(roster) = roster else { return Ok(Vec::new()) };
     let missing = roster.edges.iter().filter(|edge| !members.knows(edge.id));
     let additions = missing.map(|edge| {
         format!("To do: add-edge {}, which was edge {}", Ports::arguments_for(edge), edge.id)
@@ -350,7 +358,7 @@ fn changed_edges(folder: &FleetDir, advice: &[Advice], client: &Client) -> Resul
         |id: &&EdgeId| roster.has_left(**id) && !advice.contains(&Advice::RemoveEdge(**id));
     let removals =
         members.edges.keys().filter(is_back).map(|id| format!("To do: remove-edge {id}"));
-    Ok(additions.chain(removals).collect())
+    Ok(additions.chain(removals).map(|line| line + whose).collect())
 }
 
 /// Tells a held fleet that it has these folders' records. Returns the folders that it lacks, and the resume
@@ -375,7 +383,20 @@ fn show(
     if unshown.contains(&owner) && gives_up(&records.resume_without, &owner) {
         unshown.push("others (any admin whom only the fleet's own folder lists)".into());
     }
+    // If a folder is given up, the change may be that folder's.
+    if unshown.is_empty() && !client.unmarked(&witnessed_marks(client))?.is_empty() {
+        unshown.push(
+            "others (an edge knows of a lost change that must be in a copy or a newer folder)"
+                .into(),
+        );
+    }
     Ok((unshown, records.resume_without))
+}
+
+/// The lost changes that the edges' witness files and consoles' receipts have shown. They don't say who made them.
+fn witnessed_marks(client: &Client) -> Vec<u64> {
+    let reports = client.status().edges.into_iter().filter_map(|edge| edge.report);
+    reports.flat_map(|report| report.fleet.lost_marks).collect()
 }
 
 /// What a folder is called in the log and to the operator.
@@ -387,5 +408,9 @@ fn name(certificate: Certificate) -> String {
 }
 
 fn gives_up(resume_without: &ResumeWithout, folder: &str) -> bool {
-    resume_without.iter().flatten().any(|admin| folder.split(' ').next() == Some(admin))
+    resume_without.iter().flatten().any(|admin| admin == admin_of(folder))
+}
+
+fn admin_of(folder: &str) -> &str {
+    folder.split_once(' ').map_or(folder, |(admin, _)| admin)
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use openraft::rt::WatchReceiver;
 use openraft::{ChangeMembers, RaftMetrics};
 use serde::{Deserialize, Serialize};
+use tidecast_trust::Roster;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep};
 
@@ -36,6 +37,9 @@ pub struct Members {
     pub edges: BTreeMap<EdgeId, SocketAddr>,
     /// Those that were taken out.
     pub removed: BTreeSet<EdgeId>,
+    /// The edges in the fleet's own folder, if that has called the edge that answers.
+    #[serde(default)]
+    pub owners_edges: Option<Roster>,
 }
 
 impl Members {

@@ -22,6 +22,7 @@ pub async fn check_file(node: &Node) {
     let lacks = |mark: &u64| !node.applied.state.borrow().has_mark(*mark);
     if let Some(mark) = node.witness_file.read().filter(lacks) {
         tracing::error!("the fleet's log lacks a change that this edge once had");
+        node.lost_marks.lock().unwrap().insert(mark);
         hold(node, Command::HoldUnlessMarked(vec![mark])).await;
     }
 }
@@ -39,6 +40,17 @@ pub async fn keep_file(node: Arc<Node>) -> Option<()> {
             .await
             .ok()?;
         written = Some(mark);
+    }
+}
+
+/// Forgets the lost changes at the end of each hold, as the operator has given up any that are still lost.
+pub async fn forget_lost_marks(node: Arc<Node>) -> Option<()> {
+    node.applied.caught_up.subscribe().wait_for(|caught_up| *caught_up).await.ok()?;
+    let mut states = node.applied.state.subscribe();
+    loop {
+        states.wait_for(|state| state.catalogue.held).await.ok()?;
+        states.wait_for(|state| !state.catalogue.held).await.ok()?;
+        node.lost_marks.lock().unwrap().clear();
     }
 }
 
@@ -61,7 +73,11 @@ pub async fn keep_epoch(node: Arc<Node>) -> Option<()> {
 pub async fn submit_receipts(node: Arc<Node>, mut receipts: mpsc::Receiver<Receipt>) {
     while let Some(receipt) = receipts.recv().await {
         keep_while_leaderless(&node, receipt.mark).await;
+        node.lost_marks.lock().unwrap().insert(receipt.mark);
         hold(&node, Command::HoldForReceipt(receipt)).await;
+        if !node.applied.state.borrow().catalogue.held {
+            node.lost_marks.lock().unwrap().remove(&receipt.mark);
+        }
     }
 }
 

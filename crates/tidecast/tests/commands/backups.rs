@@ -134,6 +134,7 @@ fn roll_back_under_a_console(resumes: bool) {
         [0, 1, 2].map(|id| work.start(&format!("edge --config fleet/edge-{id}/edge.toml")));
     get.wait_to_print("restored from a backup");
     assert_eq!(work.status()["hold"], "lost_changes");
+    work.refuse("restore --fleet fleet --resume", "the record of others (");
 }
 
 #[test]

@@ -17,7 +17,7 @@ fn changes(work: &Workdir) -> Vec<PathBuf> {
 }
 
 /// Runs a command, and leaves the record as if it had been killed before it heard the fleet's answer.
-fn interrupt(work: &Workdir, command: &str) {
+pub fn interrupt(work: &Workdir, command: &str) {
     work.run(command);
     let file = changes(work).pop().unwrap();
     fs::rename(&file, file.with_extension("intent")).unwrap();
@@ -479,6 +479,7 @@ fn a_lost_takeover_still_drops_a_relay_that_was_added_after_the_loss() {
 #[test]
 fn an_edge_whose_removal_0_3_did_not_record_is_listed_for_removal() {
     let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
     let mut up = while_stopped(&work, up, &[0, 1], "cp -a $data $backup");
     work.run("remove-edge --fleet fleet 2");
     fs::remove_dir_all(work.path("fleet/changes")).unwrap();
@@ -490,7 +491,9 @@ fn an_edge_whose_removal_0_3_did_not_record_is_listed_for_removal() {
     up.wait_to_print("Still waiting");
     work.run("continue-without --fleet fleet 2");
     up.wait_to_print("The fleet is up");
-    assert!(work.run("restore --fleet fleet").contains("To do: remove-edge 2"));
+    for admin in ["fleet", "ana"] {
+        assert!(work.run(&format!("restore --fleet {admin}")).contains("To do: remove-edge 2"));
+    }
     work.run("remove-edge --fleet fleet 2");
     assert!(!work.run("restore --fleet fleet").contains("To do"));
 }

@@ -4,6 +4,7 @@ use std::fs;
 
 use crate::backups::{kill_edges, while_stopped};
 use crate::harness::{Running, Workdir, wait_for};
+use crate::records::interrupt;
 
 #[test]
 fn a_fleet_that_has_lost_changes_resumes_only_once_every_record_is_shown_or_given_up() {
@@ -24,13 +25,15 @@ fn a_fleet_that_has_lost_changes_resumes_only_once_every_record_is_shown_or_give
     }
 }
 
+fn roll_back_machine(work: &Workdir, id: u16) -> Running {
+    work.tool("cp", &["-a", &format!("backup-{id}/."), &format!("fleet/edge-{id}/data")]);
+    fs::remove_file(work.path(&format!("fleet/edge-{id}/witness"))).unwrap();
+    work.start(&format!("edge --config fleet/edge-{id}/edge.toml"))
+}
+
 /// Starts the edges as after their machines were rolled back to their backups.
 fn roll_back_machines(work: &Workdir) -> [Running; 3] {
-    let edges = [0, 1, 2].map(|id| {
-        work.tool("cp", &["-a", &format!("backup-{id}/."), &format!("fleet/edge-{id}/data")]);
-        fs::remove_file(work.path(&format!("fleet/edge-{id}/witness"))).unwrap();
-        work.start(&format!("edge --config fleet/edge-{id}/edge.toml"))
-    });
+    let edges = [0, 1, 2].map(|id| roll_back_machine(work, id));
     wait_for("the hold", || work.status()["hold"] == "long_outage");
     edges
 }
@@ -175,18 +178,77 @@ fn a_revoked_admins_resume_is_dropped_and_her_record_is_kept_though_it_is_shown_
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
 }
 
-/// An open bug. Neither the fleet's own folder nor the disks can know that the copy was made.
-#[test]
-fn a_copy_of_a_folder_that_made_its_own_changes_is_still_not_awaited() {
+/// Revokes a console with `laptop`, which is a copy of a folder, and loses what `loss` removes.
+fn lose_a_copys_change(loss: &str) -> (Workdir, Running) {
     let (work, up) = Workdir::with_fleet();
     work.run("certificate issue-admin --fleet fleet ana --dir ana");
     work.tool("cp", &["-r", "ana", "laptop"]);
     work.run("revoke --fleet laptop thief");
+    let up = while_stopped(&work, up, &[0, 1, 2], loss);
+    (work, up)
+}
+
+#[test]
+fn a_copy_of_a_folder_is_awaited_if_an_edge_knows_of_its_change() {
+    let (work, _up) = lose_a_copys_change("rm -r $data");
+    work.refuse("restore --fleet fleet --record ana --resume", "--resume --without others");
+    work.run("restore --fleet laptop --resume");
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
+
+#[test]
+fn so_are_the_folders_that_are_newer_than_a_whole_copy_until_they_are_given_up() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    let up = while_stopped(&work, up, &[0], "cp -a $data/../.. $data/../../../old");
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("revoke --fleet ana thief");
+    let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.refuse("restore --fleet old --resume", "the record of others (");
+    let _up = work.restart(up);
+    work.refuse("restore --fleet old --resume", "the record of others (");
+    work.run("restore --fleet old --resume --without others");
+    // The next hold does not wait for what was given up.
+    fs::write(work.path("old/changes/20260101T000000Z-1.json"), r#"{"facts":[]}"#).unwrap();
+    work.refuse("status --fleet old", "has lost 1 change");
+    work.run("restore --fleet old --resume");
+}
+
+#[test]
+fn an_interrupted_command_accounts_for_the_change_that_an_edge_knows_of() {
+    let (work, up) = Workdir::with_fleet();
+    interrupt(&work, "revoke --fleet fleet thief");
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet");
+    work.run("restore --fleet fleet --resume");
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
+
+/// An open bug. Neither the fleet's own folder nor the machines can know that the copy was made.
+#[test]
+fn a_copy_of_a_folder_that_made_its_own_changes_is_still_not_awaited() {
+    let (work, _up) = lose_a_copys_change("rm -r $data/../witness $data");
     work.run("restore --fleet fleet --record ana --resume");
     assert_eq!(work.run("revocations --fleet fleet"), "");
     work.run("restore --fleet laptop");
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
+
+/// An open bug. The copy is just what the fleet's own folder would be if nothing had happened since.
+#[test]
+fn an_old_whole_copy_still_passes_for_the_fleets_own_folder() {
+    let (work, mut up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    up = while_stopped(&work, up, &[0], "cp -a $data/../.. $data/../../../old");
+    work.run("revoke --fleet fleet thief");
+    kill_edges(&up);
+    let _edges = [0, 1, 2].map(|id| roll_back_machine(&work, id));
+    wait_for("a leader", || work.start("list --fleet old").end().success());
+    work.run("restore --fleet old --resume");
+    assert_eq!(work.run("revocations --fleet old"), "");
+    work.run("restore --fleet fleet");
+    assert_eq!(work.run("revocations --fleet old"), "thief\n");
 }
 
 /// An open bug. 0.3 did not note which folder got a certificate.
