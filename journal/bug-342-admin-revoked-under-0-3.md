@@ -15,4 +15,6 @@ The same tester then found that an admin who was revoked during a hold was await
 A second tester found that a folder which was given up, and shown later, was then forgotten. A resume now retires only folders that were shown, and showing a retired one lists it again. An expired certificate that has a successor is struck off like a revoked one,
 and revoking an admin in a hold cancels any resume that is waiting.
 
-**Tests.** The expired certificate has only the tester's script. In `resuming`: `a_revoked_admins_resume_is_dropped_and_her_record_is_kept_though_it_is_shown_late`, `an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next` and `a_folder_that_0_3_revoked_or_replaced_is_awaited_until_its_bans_are_taken_over`.
+[Bug 441](bug-441-given-up-folder-is-retired-unshown.md) later replaced the listing again.
+
+**Tests.** In `resuming`: `an_expired_certificate_that_has_a_successor_is_taken_over_like_a_revoked_one`, `a_revoked_admins_resume_is_dropped_and_her_record_is_kept_though_it_is_shown_late`, `an_admin_who_is_revoked_in_one_hold_is_not_awaited_in_the_next` and `a_folder_that_0_3_revoked_or_replaced_is_awaited_until_its_bans_are_taken_over`.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -60,13 +61,15 @@ impl Restore {
             folders.push(other);
         }
         let mut news = Vec::new();
-        let made = folders.iter().try_for_each(|folder| {
-            let record = Record::of(folder.path());
+        if !self.records.is_empty() {
+            // This tells the folder of the certificates that are revoked.
+            client.status();
+        }
+        let made = folders.iter().try_for_each(|shown| {
+            let record = Record::of(shown.path());
             let lost = record.hold_if_lost(&client).map_err(advise_if_shut_out)?;
-            if !lost.is_empty() {
-                list_again(&self.fleet, folder).ok();
-            }
-            make_good(&record, &client, &lost, &mut news)
+            let heir = may_be_retired(shown, &folder)?.then(|| self.fleet.record());
+            make_good(&record, heir.as_slice(), &client, &lost, &mut news)
         });
         // This gives each edge the folder's revoked certificates, which the other admins wait for.
         let status = client.status();
@@ -157,20 +160,13 @@ fn take_over_revoked(fleet: &FleetOption, unshown: &str, client: &Client) -> Res
     Ok(())
 }
 
-/// A retired folder that has lost changes may have been given up, so its bans must be taken over again.
-fn list_again(fleet: &FleetOption, other: &FleetDir) -> Result<()> {
-    let certificate = other.admin_certificate()?;
-    if !fleet.open()?.revocations()?.contains(&certificate.serial) {
-        return Ok(());
-    }
-    let (folder, _lock) = fleet.open_to_change()?;
-    let mut admins = Admins::of(&folder)?;
-    if admins.retired.contains(&certificate) {
-        admins.retired.retain(|it| *it != certificate);
-        admins.folders.push(certificate);
-        admins.save()?;
-    }
-    Ok(())
+/// Whether no later restore may wait for this folder, as its certificate is revoked or has expired.
+fn may_be_retired(other: &FleetDir, own: &FleetDir) -> Result<bool> {
+    let revoked = own.revocations()?;
+    let works = |it: Certificate| {
+        !revoked.contains(&it.serial) && it.time_left(SystemTime::now()).is_some()
+    };
+    Ok(other.path() != own.path() && !other.admin_certificate().is_ok_and(works))
 }
 
 /// A record outlasts its admin's right to make changes.
@@ -195,14 +191,15 @@ pub fn before_change(fleet: &FleetOption, client: &Client) -> Result<bool> {
         "The fleet may have lost changes, and serves no console until `tidecast restore --resume`"
     );
     let mut news = Vec::new();
-    let made = make_good(&record, client, &lost, &mut news);
+    let made = make_good(&record, &[], client, &lost, &mut news);
     news.iter().for_each(|line| note!("  {line}"));
     made.map(|()| true)
 }
 
-/// A file that can't be read fails it, but only after the others are in the fleet.
+/// A file that can't be read fails it, but only after the others are in the fleet. The `heirs` get copies.
 fn make_good(
     record: &Record,
+    heirs: &[Record],
     client: &Client,
     lost: &[Entry],
     news: &mut Vec<String>,
@@ -212,6 +209,11 @@ fn make_good(
     let (mut marks, mut facts) = (Vec::new(), Vec::new());
     for entry in lost {
         let Some(its) = read(entry.read_lost(client)) else { continue };
+        if let Err(error) = heirs.iter().try_for_each(|heir| heir.copy(entry)) {
+            note!(
+                "Warning: keep the other folder, as this one can't take a copy of its change: {error:#}"
+            );
+        }
         marks.push(entry.mark);
         facts.extend(its.into_iter().map(|fact| fact.confirmed(entry.seen)));
     }
@@ -236,7 +238,7 @@ fn make_good(
     // The marks go last, so that an interrupted restore is done again.
     client.restore(facts).context("a change that this folder records can't be made again")?;
     client.mark(&marks)?;
-    if presumed.is_empty() || record.add(&[], client, &Change::Facts(presumed)).is_ok() {
+    if presumed.is_empty() || record.add(heirs, client, &Change::Facts(presumed)).is_ok() {
         settled.into_iter().for_each(Entry::discard);
     }
     news.extend(describe_bans(&banned, client)?);

@@ -60,6 +60,13 @@ impl Record {
         })
     }
 
+    /// Takes a copy of a change in another record.
+    pub fn copy(&self, entry: &Entry) -> Result<()> {
+        let name = entry.path.file_name().expect("an entry is a file");
+        let change = serde_json::from_str(&read_text(&entry.path)?)?;
+        self.create(self.folder.join(name), &change).map(drop)
+    }
+
     /// The confirmed changes that the fleet's log lacks. If there are any, this holds the fleet.
     ///
     /// It also confirms each interrupted command that has taken effect. Its intent stays, as nobody was told.

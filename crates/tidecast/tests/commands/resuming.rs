@@ -178,6 +178,38 @@ fn a_revoked_admins_resume_is_dropped_and_her_record_is_kept_though_it_is_shown_
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
 }
 
+#[test]
+fn whoever_shows_a_retired_folder_keeps_its_lost_changes() {
+    let (work, up) = Workdir::with_fleet();
+    for admin in ["ana", "bo"] {
+        work.run(&format!("certificate issue-admin --fleet fleet {admin} --dir {admin}"));
+    }
+    work.run("revoke --fleet ana thief");
+    let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet --record bo --resume --without admin-ana");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    work.run("restore --fleet bo --record ana");
+    work.run("restore --fleet fleet --resume");
+    work.publish("patch", 1000);
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet --record bo --resume");
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
+
+#[test]
+fn an_expired_certificate_that_has_a_successor_is_taken_over_like_a_revoked_one() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir mislaid");
+    work.run("revoke --fleet mislaid thief");
+    work.run("certificate issue-admin --fleet fleet ana --dir mislaid --valid-for 1s");
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    wait_for("it to expire", || work.run("certificate list --fleet fleet").contains("expired"));
+    work.run("certificate revoke --fleet fleet --superseded");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    work.run("restore --fleet fleet --record ana --resume");
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
+
 /// Revokes a console with `laptop`, which is a copy of a folder, and loses what `loss` removes.
 fn lose_a_copys_change(loss: &str) -> (Workdir, Running) {
     let (work, up) = Workdir::with_fleet();
