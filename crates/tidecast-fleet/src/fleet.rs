@@ -241,7 +241,11 @@ impl Fleet {
     /// The edges that the log has, by every change that was confirmed before the call.
     pub async fn members(&self) -> Result<Members, Error> {
         let state = self.current().await?;
-        let edges = state.membership.nodes().map(|(node, addresses)| (node.edge, addresses.peer));
+        let edges = state.membership.nodes().map(|(node, at)| {
+            let (id, ipv6_address) =
+                (node.edge, state.catalogue.ipv6_edges.get(&node.edge).copied());
+            (id, Peer { id, peer_address: at.peer, console_address: at.console, ipv6_address })
+        });
         let owners_edges = self.node.owners_edges.lock().unwrap().clone();
         Ok(Members { edges: edges.collect(), removed: state.removed.clone(), owners_edges })
     }

@@ -8,7 +8,7 @@ use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Role};
 use tidecast_wire::ids::EdgeId;
 
 use crate::init::Ports;
-use crate::record::{Change, Record};
+use crate::record::{Change, Record, is_named_admin};
 use crate::{FleetOption, certificates, note, say};
 
 #[derive(Args)]
@@ -96,7 +96,9 @@ impl ReplaceEdge {
         let voters = Client::new(&fleet)?.status().voters;
         let address = spec.peer_address;
         let members = self.old.fleet.client()?.members()?.edges;
-        let has_it = |id: &&EdgeId| members.get(id) == Some(&address) && id.0 != self.old.edge;
+        let has_it = |id: &&EdgeId| {
+            members.get(id).is_some_and(|it| it.peer_address == address) && id.0 != self.old.edge
+        };
         if let Some(voter) = voters.iter().find(has_it) {
             let old = self.old.edge;
             bail!(
@@ -157,6 +159,20 @@ impl NewHost {
         );
         Ok(spec)
     }
+}
+
+/// Tells a named admin's folder of the edges that others have added and removed. Returns whether it had to.
+///
+/// If that fails, as in a read-only folder, the command goes on with the edges that it has.
+pub fn follow_edges(fleet: &FleetOption, client: &Client) -> bool {
+    let follow = || -> Result<bool> {
+        if !is_named_admin(&fleet.open()?.admin_certificate()?) {
+            return Ok(false);
+        }
+        let members = client.members()?;
+        Ok(fleet.open()?.follow_edges(members.edges.into_values(), &members.removed)?)
+    };
+    follow().unwrap_or(false)
 }
 
 /// The newest edge whose folder has not been moved to its host. A new edge is set up like it.

@@ -17,6 +17,7 @@ use tidecast_wire::ids::EdgeId;
 
 use crate::advice::Wording;
 use crate::init::Ports;
+use crate::membership::follow_edges;
 use crate::output::counted;
 use crate::record::{Admins, Change, Entry, Record, is_named_admin, quieten_old_lifts};
 use crate::titles::{held_until, seconds};
@@ -75,6 +76,7 @@ impl Restore {
         let status = client.status();
         news.iter().try_for_each(|line| say!("{line}"))?;
         made?;
+        let client = if follow_edges(&self.fleet, &client) { self.fleet.client()? } else { client };
 
         // What follows undoes nothing that another admin's restore brings back meanwhile, nor its hold.
         let client = client.stamped(client.seen()?.into());

@@ -10,6 +10,7 @@ use indicatif::DecimalBytes;
 use tidecast_edge::admin::{self, EdgeReport, EdgeStatus, HoldReason};
 use tidecast_trust::units::Span;
 
+use crate::membership::follow_edges;
 use crate::network::print_links;
 use crate::output::counted;
 use crate::relay::print_relays;
@@ -45,6 +46,9 @@ impl Status {
         };
         let ask = || if self.links { client.status_with_links() } else { client.status() };
         let mut status = ask();
+        if has_other_voters(&status) && follow_edges(&self.fleet, &client) {
+            return self.run();
+        }
         // Edges that are empty, or expect a hold, elect a leader only now that this command has called them.
         let any_starts = |status: &admin::Status| {
             let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
@@ -85,6 +89,13 @@ impl Status {
         let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
+}
+
+/// Whether an edge that is current has other voters than the folder lists.
+fn has_other_voters(status: &admin::Status) -> bool {
+    let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
+    reports.any(|report| report.fleet.current)
+        && !status.edges.iter().map(|edge| &edge.id).eq(&status.voters)
 }
 
 /// The status of a fleet that has just been held, which not every edge need have applied yet.

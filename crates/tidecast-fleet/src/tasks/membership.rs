@@ -5,7 +5,6 @@
 //! voter in place of any other. Each step is read off the log, so a new leader carries on from there.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,7 +12,7 @@ use std::time::Duration;
 use openraft::rt::WatchReceiver;
 use openraft::{ChangeMembers, RaftMetrics};
 use serde::{Deserialize, Serialize};
-use tidecast_trust::Roster;
+use tidecast_trust::{Peer, Roster};
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep};
 
@@ -33,8 +32,8 @@ const WAIT_FOR_NEEDED: Duration = Duration::from_millis(1500);
 /// The edges that a log has.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Members {
-    /// The voters and those that are joining, each with its peer address.
-    pub edges: BTreeMap<EdgeId, SocketAddr>,
+    /// The voters and those that are joining.
+    pub edges: BTreeMap<EdgeId, Peer>,
     /// Those that were taken out.
     pub removed: BTreeSet<EdgeId>,
     /// The edges in the fleet's own folder, if that has called the edge that answers.

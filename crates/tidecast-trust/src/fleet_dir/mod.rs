@@ -13,6 +13,7 @@
 mod certificates;
 pub mod roster;
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
@@ -288,6 +289,25 @@ impl FleetDir {
         self.set_edges(self.edges_but(id).collect())?;
         self.update_peer_lists()?;
         self.save()
+    }
+
+    /// Lists the `members` that are newer than this folder, and not the `removed`. Returns whether that changed it.
+    pub fn follow_edges(
+        &mut self,
+        members: impl Iterator<Item = Peer>,
+        removed: &BTreeSet<EdgeId>,
+    ) -> Result<bool, Error> {
+        // A lower ID that the folder lacks has left, and is only back in a restored log.
+        let added = members.filter(|edge| edge.id >= self.next_edge_id());
+        let kept = self.edges().iter().copied().filter(|edge| !removed.contains(&edge.id));
+        let edges = Vec::from_iter(kept.chain(added));
+        if edges == self.edges() {
+            return Ok(false);
+        }
+        let next = edges.iter().map(|edge| EdgeId(edge.id.0.saturating_add(1)));
+        self.manifest.next_edge_id = next.fold(self.next_edge_id(), Ord::max);
+        self.set_edges(edges)?;
+        self.save().map(|()| true)
     }
 
     /// Whether a config lacks an edge, as after `add-edge` of 0.1.

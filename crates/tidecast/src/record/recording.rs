@@ -9,7 +9,7 @@ use tidecast_edge::admin::{self, Ban, Client, Fact, Place, Stamp, Subject};
 use tidecast_trust::write_private;
 
 use super::{CONFIRMED, Change, Entry, INTENT, Record};
-use crate::{FleetOption, note, restore};
+use crate::{FleetOption, membership, note, restore};
 
 /// A command that changes the fleet.
 pub struct Recording {
@@ -47,7 +47,8 @@ impl Recording {
     /// The same for one that lets something out, which first makes good what the fleet has lost.
     pub fn begin_lifting(fleet: &FleetOption) -> Result<Self> {
         let recording = Self::begin(fleet)?;
-        match restore::before_change(fleet, &recording.client)? {
+        let has_other_edges = membership::follow_edges(fleet, &recording.client);
+        match restore::before_change(fleet, &recording.client)? || has_other_edges {
             true => Self::begin(fleet),
             false => Ok(recording),
         }

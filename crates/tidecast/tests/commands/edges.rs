@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustix::process::{Signal, kill_process};
 use serde_json::json;
 use tidecast_fabric::FreePorts;
+use tidecast_testing::in_private_network;
 
 use crate::certificates::states;
 use crate::harness::{PATIENCE, Running, Workdir, choosing_ports, wait_for};
@@ -161,4 +162,64 @@ fn an_edge_refuses_the_data_of_another_fleet() {
     work.run("init --dir new --backbone 1Gbit --interface lo 127.0.0.2");
     work.tool("cp", &["-a", "fleet/edge-0/data", "new/edge-0"]);
     work.refuse("edge --config new/edge-0/edge.toml", "a fleet with another authority");
+}
+
+/// A fleet of three on a private network, with a title.
+fn fleet_on_loopback() -> (Workdir, [Running; 3]) {
+    let work = Workdir::new();
+    work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2,127.0.0.3,127.0.0.4");
+    let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    work.run("status --fleet fleet --wait 60s");
+    work.publish("patch", 1000);
+    work.run("status --fleet fleet --wait 60s");
+    (work, edges)
+}
+
+fn add_edge(work: &Workdir, edge: u16) -> Running {
+    let host = format!("127.0.0.{}", edge + 2);
+    work.run(&format!("add-edge --fleet fleet {host} --metrics-listen {host}:9500"));
+    let running = start_edge(work, edge);
+    wait_for("its copy", || {
+        work.status()["titles"][0]["held_by"].as_array().is_some_and(|it| it.contains(&json!(edge)))
+    });
+    running
+}
+
+#[test]
+fn a_named_admins_folder_learns_of_the_edges_that_replaced_most_of_its_own() {
+    in_private_network(|| {
+        let (work, [_kept, second, third]) = fleet_on_loopback();
+        for admin in ["ana", "bo", "cy"] {
+            work.run(&format!("certificate issue-admin --fleet fleet {admin} --dir {admin}"));
+        }
+        let _added = [3, 4].map(|edge| add_edge(&work, edge));
+        for (edge, running) in [(1, second), (2, third)] {
+            work.run(&format!("remove-edge --fleet fleet {edge} --force"));
+            drop(running);
+        }
+        work.run("certificate revoke --fleet fleet edge-1");
+        work.run("status --fleet ana --wait 60s");
+        work.write("next", 1000);
+        work.run("publish --fleet bo next --name next");
+        work.run("restore --fleet cy --resume");
+    });
+}
+
+#[test]
+fn a_backup_is_restored_though_the_other_edges_addresses_are_gone() {
+    in_private_network(|| {
+        let (work, edges) = fleet_on_loopback();
+        drop(edges);
+        for (file, list) in [("fleet/fleet.toml", "edges"), ("fleet/edge-0/edge.toml", "peers")] {
+            let text = std::fs::read_to_string(work.path(file)).unwrap();
+            let (kept, _) = text.split_once(&format!("[[{list}]]\nid = 1")).unwrap();
+            std::fs::write(work.path(file), kept.replace("127.0.0.2:", "127.0.0.9:")).unwrap();
+        }
+        let _first = start_edge(&work, 0);
+        wait_for("its advice", || work.status().to_string().contains("continue-without 1 2"));
+        work.run("continue-without --fleet fleet 1 2");
+        work.run("restore --fleet fleet --resume");
+        let _second = add_edge(&work, 3);
+        work.run("get --fleet fleet patch -o copy --unicast-only");
+    });
 }
