@@ -79,6 +79,8 @@ pub(crate) struct Token {
     accepted: Option<Held>,
     /// Each refused token's number, and when to show it again if it was only early.
     refused: Vec<(u64, Option<Time>)>,
+    /// Those of them that were called bad. Another download may find that their key is trusted again.
+    called_bad: BTreeSet<u64>,
     /// A refused renewal, which is shown once more when the accepted token ends. Its key may be trusted by then.
     second_chance: Option<u64>,
     /// The last that was shown, and when another may be.
@@ -175,6 +177,7 @@ impl Token {
             guess: None,
             title: None,
             scope: None,
+            called_bad: BTreeSet::new(),
             second_chance: None,
             accepted,
             refused,
@@ -206,6 +209,13 @@ impl Token {
     /// Shows a renewal to the edge, if it `is_connected`, and warns of expiry. Returns whether a
     /// token has come that the download was waiting for.
     pub fn run(&mut self, now: Time, is_connected: bool, outbox: &mut Outbox) -> bool {
+        if self.is_awaited() {
+            for held in self.tokens.held().iter().filter(|held| !held.is_doubted) {
+                if self.called_bad.remove(&held.number) {
+                    self.refused.retain(|(number, _)| *number != held.number);
+                }
+            }
+        }
         self.warn(now, outbox);
         let Some(best) = self.best(now) else { return false };
         let is_newer = self.shown.as_ref().is_some_and(|shown| best.number > shown.number);
@@ -321,6 +331,7 @@ impl Token {
         }
         if matches!(reason, Refusal::BadToken | Refusal::TokenExpired) {
             let is_bad = reason == Refusal::BadToken;
+            self.called_bad.extend(is_bad.then_some(shown.number));
             self.tokens.note(now, &Held { is_doubted: true, is_bad, ..shown.clone() });
         } else if let Some(held) =
             self.tokens.held().iter_mut().find(|it| it.number == shown.number)

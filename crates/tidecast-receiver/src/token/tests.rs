@@ -74,6 +74,15 @@ fn a_renewal_whose_key_was_not_trusted_is_shown_once_more_when_the_old_token_end
 }
 
 #[test]
+fn a_bad_token_is_shown_again_once_an_edge_has_accepted_it_for_another_download() {
+    let mut token = renewed(&["only"]);
+    assert_eq!(refuse(&mut token, BadToken).1, Some(RENEWAL_WAIT));
+    assert!(!token.run(at(1), false, &mut Outbox::default()));
+    accept(&mut another_download(&token), 2, 60);
+    assert!(token.run(at(3), false, &mut Outbox::default()));
+}
+
+#[test]
 fn a_titles_token_whose_key_was_not_trusted_is_not_lost_to_that_of_another() {
     let tokens = Tokens::default();
     let own = give(&tokens, &["game"]);
