@@ -21,3 +21,8 @@ The next tester found that a response whose client had paused held the deleted f
 **Cost.** A response that had all of its range in the deleted file now waits for the rest to be fetched again.
 
 **Test.** `a_paused_client_keeps_no_room_for_a_download_that_was_deleted`. It fails on the old code.
+
+## While a title is being checked
+
+The tester of clients cleared the store during the check that follows a restart, and the request got 500. A missing file meant a new start only once the title was open.
+It now does before that too, unless the folder has a link, which may lead nowhere. The test is `a_request_outlasts_the_clearing_of_a_title_that_is_being_checked`.

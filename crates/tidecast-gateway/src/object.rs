@@ -18,6 +18,7 @@ use crate::demand::{Demand, Need};
 use crate::lock;
 use crate::problem::Problem;
 use crate::status::Metrics;
+use crate::store::files;
 
 /// The name of an object's file in its folder.
 pub(crate) const FILE: &str = "object";
@@ -90,8 +91,9 @@ impl Object {
             }
             if let Err(error) = filled {
                 let is_gone = matches!(&error, Error::Sink(SinkError::Io(it)) if it.kind() == ErrorKind::NotFound);
-                let was_open = this.state.borrow().reader.is_some();
-                let problem = if is_gone && was_open { Problem::Restarting } else { error.into() };
+                // A link that leads nowhere would fail the next download too.
+                let was_deleted = this.state.borrow().reader.is_some() || !has_link(&folder);
+                let problem = if is_gone && was_deleted { Problem::Restarting } else { error.into() };
                 tracing::info!(title = this.name.as_str(), %problem, "a download ended early");
                 this.fail(problem);
                 if is_gone {
@@ -248,6 +250,10 @@ impl Object {
         tracing::info!(title, multicast_bytes, unicast_bytes, "downloaded");
         Ok(())
     }
+}
+
+fn has_link(folder: &Path) -> bool {
+    files(folder).any(|file| file.path().is_symlink())
 }
 
 impl Lease {

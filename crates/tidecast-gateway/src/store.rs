@@ -279,7 +279,7 @@ fn claim(folder: &Path) -> io::Result<File> {
     Ok(lock_file)
 }
 
-fn files(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
+pub(crate) fn files(folder: &Path) -> impl Iterator<Item = fs::DirEntry> + use<> {
     fs::read_dir(folder).into_iter().flatten().flatten()
 }
 

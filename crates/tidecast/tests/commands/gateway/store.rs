@@ -218,6 +218,22 @@ fn a_response_outlasts_the_clearing_of_the_store() {
 }
 
 #[test]
+fn a_request_outlasts_the_clearing_of_a_title_that_is_being_checked() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 100_000_000);
+    let folder = work.path("store").join(&hash);
+    fs::create_dir_all(&folder).unwrap();
+    fs::copy(work.path("patch"), folder.join("object")).unwrap();
+    let gateway = Gateway::start(&work, "");
+    let mut curl = work.spawn(&mut gateway.curl("patch", &["--fail", "-r", "0-99", "-o", "copy"]));
+    while curl.is_running() && !folder.join("object.resume").exists() {
+        std::thread::yield_now();
+    }
+    fs::rename(work.path("store"), work.path("trash")).unwrap();
+    curl.succeed();
+}
+
+#[test]
 fn a_restart_resumes_and_damage_on_disk_is_never_sent() {
     let (work, _up) = Workdir::with_fleet();
     let hash = work.publish("patch", 30_000_000);
