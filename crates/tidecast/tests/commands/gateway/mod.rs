@@ -218,14 +218,17 @@ fn a_clients_pause_and_its_limit_reach_the_line() {
     client.write_all(b"GET /limited HTTP/1.0\r\n\r\n").unwrap();
     // It reads 400 kB/s at most, for 15 s. Once its limit is known it gets only drips, so it must not wait
     // for a number of bytes.
-    let began = Instant::now();
+    let (began, mut taken) = (Instant::now(), 0);
     while began.elapsed() < Duration::from_secs(15) {
-        assert!(client.read(&mut [0; 40_000]).unwrap() > 0);
+        let bytes = client.read(&mut [0; 40_000]).unwrap();
+        assert!(bytes > 0);
+        taken += bytes;
         sleep(Duration::from_millis(100));
     }
     // The line would have carried 75 MB. The client has taken up to 6, and buffers hold some more.
     let carried = gateway.wait_for_quiet() - before;
     assert!(carried < 30_000_000, "{carried}");
+    client.read_exact(&mut vec![0; 6_000_000 - taken]).unwrap();
 }
 
 #[test]
