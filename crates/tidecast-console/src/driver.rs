@@ -246,6 +246,7 @@ impl<'a> Driver<'a> {
             cap_bps: wishes.cap_bps.into_iter().chain(self.backlog.cap_bps()).min(),
             bytes_left: total_bytes.saturating_sub(received_bytes),
             unicast_bytes: unicast_bytes + hash_bytes,
+            edge_heard: self.client.edge_heard(),
             line_use: LineUse { lacks_wanted, ..line_use },
         };
         let grant = self.place.exchange(now(), claim);

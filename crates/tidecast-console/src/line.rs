@@ -67,6 +67,7 @@ struct Shared {
     unpaid_bits: u64,
     halved_until: Time,
     few_shares_until: Time,
+    edge_heard: Time,
 }
 
 struct Member {
@@ -107,6 +108,7 @@ pub(crate) struct Claim {
     pub bytes_left: u64,
     /// Pieces of blocks and of the hash list count too, as one block can take a minute.
     pub unicast_bytes: u64,
+    pub edge_heard: Time,
     pub line_use: LineUse,
 }
 
@@ -149,6 +151,11 @@ impl Line {
         shared.wake_all();
     }
 
+    /// When an edge last sent a message to any of its downloads.
+    pub fn edge_heard(&self) -> Time {
+        self.shared().edge_heard
+    }
+
     pub(crate) fn join(&self, now: Time, waker: Waker) -> Place {
         let mut shared = self.shared();
         let id = shared.next_id;
@@ -180,6 +187,7 @@ impl Place {
         claim.line_use.wanted_bps =
             claim.line_use.wanted_bps.min(claim.cap_bps.unwrap_or(u64::MAX));
         let mut shared = self.line.shared();
+        shared.edge_heard = shared.edge_heard.max(claim.edge_heard);
         if claim.stands_aside && shared.holder == Some(self.id) {
             shared.release(now);
             shared.wake_all();

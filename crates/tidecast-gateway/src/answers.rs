@@ -126,9 +126,11 @@ impl Answers {
         self.by_name.retain(|_, it| !it.outcome.as_ref().is_err_and(Problem::depends_on_the_token));
     }
 
-    /// An edge has made a sound, even if only to say that it can't serve.
-    pub fn hear_edge(&mut self, now: Time) {
-        (self.heard, self.outage) = (now, None);
+    /// An edge made a sound then, even if only to say that it can't serve.
+    pub fn hear_edge(&mut self, at: Time) {
+        if at > self.heard {
+            (self.heard, self.outage) = (at, None);
+        }
     }
 
     /// A question has been dialling edges in vain `since` then.

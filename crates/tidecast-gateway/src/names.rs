@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use tidecast_console::{Download, Error, Event, Layout, Name, Refusal, Wait};
+use tidecast_console::{Download, Error, Event, Layout, Line, Name, Refusal, Wait};
 use tidecast_net::now;
 use tidecast_receiver::WORTH_TELLING;
 use tidecast_wire::time::Time;
@@ -121,9 +121,8 @@ impl Names {
     /// A download of `layout`, which passes on what edges tell it of `name`.
     pub fn download(self: &Arc<Self>, name: &Name, layout: Layout, multicast: bool) -> Download {
         let (names, name, mut unicast_bytes) = (self.clone(), name.clone(), 0);
-        let mut newest_key = 0;
         self.fleet.download(&name, multicast).reveal_channel_keys().observe(move |event| {
-            names.hear(event, &mut newest_key);
+            names.hear(event);
             let renew = |service| lock(&names.answers).renew(now(), (&name, layout), service);
             match event {
                 Event::Key { ends, .. } => renew(Service::Key(*ends)),
@@ -246,7 +245,11 @@ impl Names {
             match hindrance {
                 _ if !may_go_on || self.must_make_way(name) => control.cancel(),
                 Some((problem, since)) if problem.is_silence() => {
-                    lock(&self.answers).hear_nothing(now(), since - WORTH_TELLING);
+                    // A path that takes no new connection may still carry a download's.
+                    let heard = Line::of_process().edge_heard();
+                    let mut answers = lock(&self.answers);
+                    answers.hear_edge(heard);
+                    answers.hear_nothing(now(), since - WORTH_TELLING);
                 }
                 _ => {}
             }
@@ -260,9 +263,9 @@ impl Names {
         first: Option<SocketAddr>,
     ) -> Option<Result<Layout, Problem>> {
         let (control, mut verdict) = (download.control(), None);
-        let (began, mut reached, mut newest_key) = (now(), None, 0);
+        let (began, mut reached) = (now(), None);
         let outcome = download.look_up(&mut |event| {
-            self.hear(&event, &mut newest_key);
+            self.hear(&event);
             if let Event::Refused { reason: Some(why), retry_after: Some(Duration::ZERO) } = event
                 && Problem::Refused(why).is_about_the_token()
             {
@@ -291,11 +294,11 @@ impl Names {
         }
     }
 
-    fn hear(&self, event: &Event, newest_key: &mut u64) {
+    fn hear(&self, event: &Event) {
         if let Event::Connected(edge) = event {
             self.fleet.note_edge(*edge);
         }
-        if is_sound(event, newest_key) {
+        if is_sound(event) {
             lock(&self.answers).hear_edge(now());
         }
     }
@@ -363,23 +366,12 @@ fn patience_with(hindrance: &Problem) -> Duration {
 
 /// Whether an edge has just been heard. A download says that it gets no blocks before it knows that
 /// its edge is silent, and tells of its old keys again whenever it joins a layer.
-fn is_sound(event: &Event, newest_key: &mut u64) -> bool {
-    match event {
-        Event::Key { key, .. } if key.sequence > *newest_key => {
-            *newest_key = key.sequence;
-            true
-        }
-        Event::Connected(_) | Event::Refused { .. } | Event::Waiting(Wait::NoHandshake) => true,
-        _ => false,
-    }
+fn is_sound(event: &Event) -> bool {
+    matches!(event, Event::Connected(_) | Event::Refused { .. } | Event::Waiting(Wait::NoHandshake))
 }
 
 #[cfg(test)]
 mod tests {
-    use tidecast_wire::ids::ChannelId;
-    use tidecast_wire::keys::ChannelKey;
-    use tidecast_wire::secret::Secret;
-
     use super::*;
 
     fn at(seconds: u64) -> Time {
@@ -409,19 +401,7 @@ mod tests {
     #[test]
     fn a_download_that_gets_no_blocks_does_not_put_off_the_start_of_an_outage() {
         let waits = [Wait::NoHandshake, Wait::NoBlocks];
-        assert_eq!(waits.map(|wait| is_sound(&Event::Waiting(wait), &mut 0)), [true, false]);
-    }
-
-    #[test]
-    fn a_key_that_is_told_again_does_not_put_off_the_start_of_an_outage() {
-        let mut newest_key = 0;
-        let sounds = [7, 8, 7, 8, 9].map(|sequence| {
-            let (channel, secret) = (ChannelId([0; 8]), Secret::new([0; 32]));
-            let (header_secret, from_packet_number) = (secret.clone(), 0);
-            let key = ChannelKey { channel, header_secret, secret, sequence, from_packet_number };
-            is_sound(&Event::Key { key, starts: at(0), ends: at(10) }, &mut newest_key)
-        });
-        assert_eq!(sounds, [true, true, false, false, true]);
+        assert_eq!(waits.map(|wait| is_sound(&Event::Waiting(wait))), [true, false]);
     }
 
     #[test]

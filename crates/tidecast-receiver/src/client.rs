@@ -282,6 +282,11 @@ impl Client {
         self.download.token.prolong_wait(now);
     }
 
+    /// When an edge last sent it a message.
+    pub fn edge_heard(&self) -> Time {
+        self.download.edge_heard
+    }
+
     /// Whether it must stay connected to learn when a renewal expires.
     pub fn has_untried_token(&self, now: Time) -> bool {
         self.download.token.has_untried(now)

@@ -76,6 +76,7 @@ pub struct DownloadState {
     /// The layout that the application was told.
     opened: Option<Layout>,
     transfer: Option<Transfer>,
+    pub(crate) edge_heard: Time,
     /// When the present connection was made, and whether its edge has made an offer.
     connection: Option<(Time, bool)>,
     /// Set while its edge holds the connection for a title that is not released.
@@ -120,6 +121,7 @@ impl DownloadState {
             offer: None,
             opened: None,
             transfer: None,
+            edge_heard: Time::default(),
             connection: None,
             release_wait: None,
             announce: None,
@@ -334,6 +336,7 @@ impl DownloadState {
     /// Takes in a message from the edge.
     pub fn hear_edge(&mut self, now: Time, message: ToConsole<'_>) -> Result<(), EdgeFault> {
         let Some((_, offered)) = self.connection else { return Ok(()) };
+        self.edge_heard = now;
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),

@@ -11,7 +11,7 @@ use tidecast_console::Refusal;
 use tidecast_testing::{in_private_network, system, with_private_mounts};
 
 use super::{Gateway, PARTIAL_FILE, issue_token};
-use crate::harness::{Workdir, wait_for};
+use crate::harness::{Running, Workdir, wait_for};
 
 #[test]
 fn each_refusal_has_its_status_and_a_name_is_never_a_path() {
@@ -82,13 +82,61 @@ fn an_old_answer_does_not_stand_in_while_an_edge_says_that_it_cannot_serve() {
 }
 
 #[test]
+fn an_old_answer_does_not_stand_in_while_an_edge_serves_a_download() {
+    in_private_network(|| {
+        let (work, _edge) = with_one_edge("");
+        work.publish("stored", 1000);
+        work.publish("slow", 100_000_000);
+        let gateway = Gateway::start(&work, "--max-rate 2Mbit");
+        gateway.fetch("stored");
+        system("nft add table ip router");
+        system("nft add chain ip router in { type filter hook input priority 0 ; }");
+        system("nft add rule ip router in ct state established accept");
+        let _by_unicast = gateway.begin("slow", &["-r", "0-25000000"]);
+        system("nft add rule ip router in ip daddr 127.0.0.2 drop");
+        wait_for("the stored title to be refused", || gateway.status("stored") == 504);
+    });
+}
+
+#[test]
+fn responses_outlast_an_outage_beside_a_download_however_old_their_answers_were() {
+    in_private_network(|| {
+        let (work, mut edge) = with_one_edge("");
+        work.publish("stored", 16_000_000);
+        work.publish("slow", 100_000_000);
+        (0..20)
+            .for_each(|name| _ = work.run(&format!("publish --fleet fleet stored --name {name}")));
+        let gateway = Gateway::start(&work, "--max-rate 20Mbit");
+        gateway.fetch("stored");
+        let _on_channels = gateway.begin("slow", &[]);
+        // Answers are renewed every 10 s, so these have every age.
+        let _clients = Vec::from_iter((0..20).map(|name| {
+            let mut client = gateway.connect();
+            write!(client, "GET /{name} HTTP/1.0\r\n\r\n").unwrap();
+            client.peek(&mut [0]).unwrap();
+            sleep(Duration::from_millis(500));
+            client
+        }));
+        edge.signal(Signal::STOP);
+        sleep(Duration::from_secs(25));
+        assert_eq!(gateway.metric("cut_responses_total"), 0);
+    });
+}
+
+fn with_one_edge(setting: &str) -> (Workdir, Running) {
+    let work = Workdir::new();
+    work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2");
+    let config = work.path("fleet/edge-0/edge.toml");
+    fs::write(&config, format!("{setting}\n{}", fs::read_to_string(&config).unwrap())).unwrap();
+    let edge = work.start("edge --config fleet/edge-0/edge.toml");
+    work.wait_until_serving(0);
+    (work, edge)
+}
+
+#[test]
 fn a_slice_gets_503_from_a_fleet_that_has_filled_since_it_answered() {
     in_private_network(|| {
-        let work = Workdir::new();
-        work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2");
-        work.tool("sed", &["-i", "1i max_connections = 1", "fleet/edge-0/edge.toml"]);
-        let _edge = work.start("edge --config fleet/edge-0/edge.toml");
-        work.wait_until_serving(0);
+        let (work, _edge) = with_one_edge("max_connections = 1");
         work.publish("patch", 1_000_000);
         work.publish("slow", 30_000_000);
         let gateway = Gateway::start(&work, "--max-rate 2Mbit");
