@@ -20,28 +20,12 @@ from pathlib import Path
 
 CONTROL = os.environ.get("CONTROL") == "1"
 if not os.environ.get("RELAYS_INSIDE"):
-    env = {k: v for k, v in os.environ.items() if not k.lower().endswith("_proxy")}
-    env.update(RELAYS_INSIDE="1", PYTHONDONTWRITEBYTECODE="1", PYTHONUNBUFFERED="1")
+    env = dict(os.environ, RELAYS_INSIDE="1", PYTHONDONTWRITEBYTECODE="1", PYTHONUNBUFFERED="1")
     if len(sys.argv) < 2:
         print(f"usage: {sys.argv[0]} TIDECAST")
         sys.exit(2)
-    os.execvpe(
-        "unshare",
-        [
-            "unshare",
-            "--net",
-            "--mount",
-            "--pid",
-            "--fork",
-            "--kill-child",
-            "--mount-proc",
-            sys.executable,
-            os.path.abspath(sys.argv[0]),
-            os.path.abspath(sys.argv[1]),
-            *sys.argv[2:],
-        ],
-        env,
-    )
+    isolate = Path(__file__).parents[1] / "isolate"
+    os.execve(isolate, [isolate, sys.executable, *map(os.path.abspath, sys.argv[:2]), *sys.argv[2:]], env)
 
 T, W, PROCESSES, MOUNTS = sys.argv[1], tempfile.mkdtemp(prefix="clients2-"), [], []
 os.chmod(W, 0o755)
