@@ -76,7 +76,8 @@ impl Freshness {
             () if stamp.is_none() && self.max_outage.is_none() => {
                 Some("was not last written by this version since the machine started")
             }
-            () if time.is_none_or(|time| (self.clock)().abs_diff(time) >= limit) => {
+            () if time.is_none() => Some("does not say when it was last written"),
+            () if time.is_some_and(|time| (self.clock)().abs_diff(time) >= limit) => {
                 Some("has not been written for longer than `max_outage`")
             }
             () => None,

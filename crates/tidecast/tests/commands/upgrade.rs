@@ -64,10 +64,7 @@ fn so_do_those_of_version_3_and_a_relays_store() {
 fn an_upgrade_in_place_is_not_held_within_max_outage() {
     in_private_network(|| {
         let work = unpack(3);
-        for edge in 0..3 {
-            let config = format!("fleet/edge-{edge}/edge.toml");
-            work.tool("sed", &["-i", "1i max_outage = \"36500d\"", &config]);
-        }
+        allow_any_outage(&work);
         let _edges = start_edges(&work);
         assert_eq!(work.status()["hold"], Value::Null);
     });
@@ -99,6 +96,17 @@ fn an_old_log_is_held_however_new_its_file_looks() {
             work.tool("touch", &[&format!("fleet/edge-{edge}/data/fleet-log.redb")]);
         }
         drop(restore_edges(&work));
+    });
+}
+
+#[test]
+fn a_log_of_0_2_has_no_time_for_max_outage_to_go_by() {
+    in_private_network(|| {
+        let work = unpack(2);
+        allow_any_outage(&work);
+        assert!(
+            restore_edges(&work)[0].printed().contains("does not say when it was last written")
+        );
     });
 }
 
@@ -184,6 +192,13 @@ fn unpack(version: u32) -> Workdir {
     fs::copy(archive, work.path("archive")).unwrap();
     system(&format!("tar -C {0} -xf {0}/archive", work.path("").display()));
     work
+}
+
+fn allow_any_outage(work: &Workdir) {
+    for edge in 0..3 {
+        let config = format!("fleet/edge-{edge}/edge.toml");
+        work.tool("sed", &["-i", "1i max_outage = \"36500d\"", &config]);
+    }
 }
 
 fn spawn_edges(work: &Workdir) -> [Running; 3] {
