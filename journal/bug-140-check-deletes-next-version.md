@@ -10,7 +10,7 @@
 
 **Cost.** The partial download of a version that was given up stays until the next download to that path, or until it is deleted.
 
-**Tests.** `a_check_of_the_installed_version_keeps_the_download_of_the_next`.
+**Tests.** `a_check_of_the_installed_version_keeps_the_download_of_the_next`. It fails with the fix taken out.
 
 **With no record.** A later tester found the same loss if the resume record was missing or damaged. Working files now go only if the record names the installed version, so those of an unknown version stay until
 the next download to that path. The test is `a_check_of_the_installed_version_keeps_a_partial_download_whose_record_is_lost`.

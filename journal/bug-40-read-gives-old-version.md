@@ -14,4 +14,4 @@ still be wrong. Adding the hash to the C calls was rejected too, as it leaves th
 
 **Cost.** A program that read a partial file with no download must now start one with the hash pinned. That needs no network.
 
-**Tests.** `what_an_earlier_download_left_is_read_only_once_it_is_known_to_be_the_wanted_object`, and the reader of the seeded test in `tests/storage/mixed.rs`.
+**Tests.** `what_an_earlier_download_left_is_read_only_once_it_is_known_to_be_the_wanted_object`, and the reader of the seeded test in `tests/storage/mixed.rs`. Both fail with the fix taken out.

@@ -15,4 +15,4 @@ interrupts that read, and keeps every block.
 **Cost.** The read no longer overlaps the download. For 2.4 GB it took 1.8, 1.9 and 2.1 s in the example `storage_load`, on a shared disk of a busy machine. At that rate a title of 48 GB ends
 about 40 s later, and on a disk of 100 MB/s 8 minutes later. Decoding, writing and reading back its last 7.2 GB used to take 13.6 to 16.9 s, on another disk.
 
-**Tests.** `a_large_file_is_checked_at_the_end_however_it_was_changed`. It replaces a test that demanded the skipped read, and keeps all of that one's kinds of change.
+**Tests.** `a_large_file_is_checked_at_the_end_however_it_was_changed`. It replaces a test that demanded the skipped read, and keeps all of that one's kinds of change. It fails if the last read counts for nothing.

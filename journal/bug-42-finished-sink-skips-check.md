@@ -14,4 +14,4 @@ file, unchanged.
 
 **Cost.** A second download to a finished handle reads the file.
 
-**Tests.** `a_sink_that_has_finished_looks_at_its_file_again_for_the_next_download` and `a_copy_that_changes_after_it_was_found_to_be_right_is_not_confirmed`.
+**Tests.** `a_sink_that_has_finished_looks_at_its_file_again_for_the_next_download` and `a_copy_that_changes_after_it_was_found_to_be_right_is_not_confirmed`. Each fails with its part of the fix taken out.

@@ -10,4 +10,4 @@
 
 **Cost.** A copy that is in the page cache is read from the disk all the same.
 
-**Tests.** `a_copy_that_was_found_to_be_right_is_there_afterwards`, which shuts an ext4 file system down without a flush.
+**Tests.** `a_copy_that_was_found_to_be_right_is_there_afterwards`, which shuts an ext4 file system down without a flush. It fails with the syncs taken out.

@@ -19,4 +19,4 @@ It was checked by hand with `get` on a FUSE file system that stores the attribut
 
 Security labels, and the ACLs of SMB and NTFS, followed in [bug 362](bug-362-labels-and-special-bits.md).
 
-**Tests.** `tests/replacing.rs` in `tidecast-console`.
+**Tests.** `tests/replacing.rs` in `tidecast-console`. Its tests of owners, groups and ACLs fail if only the mode is passed on.

@@ -19,4 +19,4 @@ Kills at random moments on such disks then lost a generation, and a channel brin
 
 **What is left.** If another program fills the disk to within one generation after the rows have come, a crash between the rows' going and the blocks' sync still costs that generation. There is no room for both.
 
-**Tests.** `tests/storage/power_cuts.rs`, the two tests of a cancel in `tests/storage/room.rs`, and the seeded test.
+**Tests.** `tests/storage/power_cuts.rs`, the two tests of a cancel in `tests/storage/room.rs`, and the seeded test. The tests of a cancel, and that of rows being synced as they come, each fail with their part of the fix taken out.

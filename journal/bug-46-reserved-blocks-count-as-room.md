@@ -13,4 +13,4 @@ finds the disk full also drops rows and tries again.
 
 **What is left.** The reading of quotas has not run against a real one, for lack of a kernel with a quota format. Where the call fails, it changes nothing.
 
-**Tests.** `blocks_that_are_kept_for_root_are_no_room`, and the tight disks of the seeded test.
+**Tests.** `blocks_that_are_kept_for_root_are_no_room`, and the tight disks of the seeded test. The first fails with the fix taken out.

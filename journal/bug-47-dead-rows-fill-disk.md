@@ -13,4 +13,4 @@ them, but only if the title would then fit. Otherwise the rows are the download'
 
 **Cost.** With rows, an old version is read in strides of one span, and not from start to end.
 
-**Tests.** `a_download_without_channels_uses_the_rows_that_it_finds`, `an_old_version_is_searched_a_generation_at_a_time_as_their_rows_go` and `rows_that_fill_the_disk_make_way_unless_the_title_would_not_fit_without_them`.
+**Tests.** `a_download_without_channels_uses_the_rows_that_it_finds`, `an_old_version_is_searched_a_generation_at_a_time_as_their_rows_go` and `rows_that_fill_the_disk_make_way_unless_the_title_would_not_fit_without_them`. Each fails with its part of the fix taken out.

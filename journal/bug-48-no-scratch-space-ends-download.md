@@ -13,4 +13,4 @@ in the running client. The rows so far still count, and the rest comes by unicas
 
 **Cost.** Such consoles take unicast from the fleet, where they used to fail.
 
-**Tests.** `scratch_space_that_fills_up_leaves_the_rest_to_unicast_and_its_rows_still_count`, the test of `Room::plan`, and `a_limit_on_memory_or_on_files_or_a_full_standard_error_aborts_nothing`.
+**Tests.** `scratch_space_that_fills_up_leaves_the_rest_to_unicast_and_its_rows_still_count`, the test of `Room::plan`, and `a_limit_on_memory_or_on_files_or_a_full_standard_error_aborts_nothing`. The first fails with the fix taken out.

@@ -15,7 +15,7 @@ Discarded rows are overwritten with zeros where they can't be punched out. A sin
 **Cost.** On a file system without holes, each generation's rows are written once more, as zeros. A generation that changed twice is read once at the start. The cases now take 4.7 MB of 42 by unicast, 13.7 MB of 42
 after a second hotfix, 7 MiB in place of 155 with no `read`, and 162 MB in place of about 200 on exFAT.
 
-**Tests.** `tests/storage/hotfixes.rs`, `where_files_have_no_holes_rows_that_were_discarded_stay_gone`, and the test of bug 49. `a_second_hotfix_costs_only_the_spans_that_either_changed` had expected the loss, and now forbids it.
+**Tests.** `tests/storage/hotfixes.rs`, `where_files_have_no_holes_rows_that_were_discarded_stay_gone`, and the test of bug 49. `a_second_hotfix_costs_only_the_spans_that_either_changed` had expected the loss, and now forbids it. Those of unicast, of early blocks and of files without holes each fail with their part of the fix taken out.
 
 **A rollback.** A later tester suspected that going from one version to another and back drops all rows. It costs what any second hotfix does: a generation that changed keeps the rows of the version that has more, less the changed spans.
 `a_rollback_costs_no_more_than_a_second_hotfix` shows that, and passed with no change. To keep both sets, the scratch file would need two hash lists, which is a new format.

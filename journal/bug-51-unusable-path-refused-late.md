@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tests.** `a_file_that_cannot_be_replaced_is_refused_before_the_download`, and the test of statuses in `tidecast-c`.
+**Tests.** `a_file_that_cannot_be_replaced_is_refused_before_the_download`, and the test of statuses in `tidecast-c`. The first fails with the fix taken out.

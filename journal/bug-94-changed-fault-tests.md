@@ -44,3 +44,23 @@ The test holds the lines with a queue to the first bound of 95%, and bounds each
 The sweep of `mixed` had one breach of another kind. In seed 400, a console that a full edge has refused gets no answer to 31 probes in 10 s, on a line that loses 3% in bursts. It was not traced.
 
 **Cost.** The three new files of tests take 22 to 31 s on two busy cores. They run on the simulation's clock, so load can't fail them.
+
+## A second reading of the tests that 0.3 had
+
+Another reader, who had written none of them, compared the commands', the fleet's, the sender's and the report's tests with 492cd5f's, and looked for every test name of that commit. Nine names are gone, and each has a successor.
+[The first reading](loosened-tests.md#in-the-round-of-fixes-for-04) holds, but for the upgrade of 0.2.
+
+| Test of 0.3 | Is its successor as strict? |
+|---|---|
+| `a_shard_that_stays_behind_makes_no_offer_and_says_so_within_10_s_of_the_release` | Yes. The times are the same, a hold stands for the refusal, and an offer must follow |
+| `a_wrong_wall_clock_never_counts_even_with_an_edge_down` | Yes. Its restarts were of processes, and those must now settle the time where one used to leave a doubt. That doubt is asserted after reboots, which it never played |
+| `an_old_backup_that_is_copied_without_its_times_is_held_and_an_upgrade_in_place_is_not` | Only its first half. The second was of 0.2 with no setting, and is now of 0.3 with `max_outage`. It was put back with `max_outage`, and failed: **an upgrade from 0.2 is now always held**, as [bug 5](bug-5-rollback-of-whole-machines.md) demands. The edge's warning wrongly blamed a long outage, which is mended. `a_log_of_0_2_has_no_time_for_max_outage_to_go_by` asserts both |
+| `members_that_do_not_report_get_the_key_once_spread_over_seconds_and_6_s_early` | **No**, by 1 s. That is the recorded cost of [bug 18](bug-18-revoke-is-late-through-an-election.md), so it is not put back. The spread and the single copy are as exact |
+| The other five names, of the last check, a second hotfix, fences, lost titles and a full fleet | Yes, but that a full fleet gets more probes, as the first reading says |
+| The gateway's six tests that moved, and the fleet's test of a missed withdrawal | Yes. Their assertions are the same to the letter |
+| `a_clients_pause_and_its_limit_reach_the_line` | It was not: its client no longer had to get 6 MB |
+| `an_early_token_is_waited_for_and_a_damaged_one_does_not_displace_a_good_one` | Yes, for a wait that is now 8 s and was 60 |
+| `expiry_ends_a_consoles_keys_and_a_renewal_brings_them_back` | Not alone, since a held key may come again after the refusal. The sender's `a_member_is_warned_once_and_gets_no_key_from_the_second_of_expiry` forbids an edge to send one |
+| The other changes in `upgrade.rs`, `backups.rs` and `blocked_udp.rs` | Yes. Every assertion is kept, some in helpers. A resume now needs each admin's record, and the tests supply them |
+| Those in `outages.rs`, `old_commands.rs`, `clocks.rs`, `working.rs` and `session_table.rs` | Yes. They follow renamed calls, count epochs from the first, or move with the commit |
+| Those in `planning.rs` and `releases_and_relays.rs` | Yes. They expect another figure with the same tolerance, and another exit status for the same breach |
