@@ -161,6 +161,13 @@ impl Delay {
 
 #[cfg(test)]
 mod tests {
+    use tidecast_wire::catalogue::{Plan, Title};
+    use tidecast_wire::descriptor::Descriptor;
+    use tidecast_wire::ids::ObjectId;
+    use tidecast_wire::layout::Layout;
+    use tidecast_wire::secret::Secret;
+    use tidecast_wire::tesla::Tagger;
+
     use super::*;
 
     fn packet(due: u64, delay: u64) -> Packet {
@@ -177,6 +184,41 @@ mod tests {
             !path.is_fresh
         };
         assert_eq!([0..500, 3000..3020, 3020..3200].map(&mut looks_ahead), [false, true, false]);
+    }
+
+    #[test]
+    fn a_late_forgery_does_not_pass_for_a_packet_of_the_queue_that_emptied_in_a_gap() {
+        let layout = Layout::new(ObjectId([0; 32]), 1 << 20, 14).unwrap();
+        let plan = Plan { layers: vec![800], channels: std::iter::once(0..1).collect() };
+        let channel = Descriptor::new(&Title::new(layout, plan, Secret::new([1; 32])), 0);
+        let (keys, mut tagger) = (channel.chain_keys(0), Tagger::new(channel.channel_id()));
+        let mut authenticator = Authenticator::new(channel.channel_id());
+        authenticator.anchor(0, channel.anchor(0));
+
+        let queued = (0..500).step_by(10).map(|due| packet(due, 400));
+        // Both are sent once their keys are public, and the second discloses the key of the first.
+        let forged = [3000, 3150].map(|due| packet(due, 220));
+        let prompt = (3400..4000).step_by(10).map(|due| packet(due, 20));
+        let mut packets = Vec::from_iter(queued.chain(forged).chain(prompt));
+        packets.push(packet(3300, 20));
+        packets.sort_by_key(|it| it.arrived);
+        let mut passed = Vec::new();
+        for mut packet in packets {
+            let [disclosed, own] =
+                [0, DISCLOSURE_LAG].map(|it| keys[(packet.interval + it) as usize]);
+            packet.tag = tagger.tag(packet.interval, own, 0, 0, b"symbol");
+            authenticator.hold(packet, b"symbol");
+            // The one true packet between the forgeries is not the last of its row.
+            if packet.due.as_millis() != 3300 {
+                authenticator.disclose(&packet, disclosed, 0.01, |it, _, verdict| {
+                    passed.extend(matches!(verdict, Verdict::True).then_some(it.due.as_millis()));
+                });
+            }
+        }
+        assert_eq!(
+            [3000, 3150, 3300, 3400].map(|due| passed.contains(&due)),
+            [false, false, true, true]
+        );
     }
 
     #[test]
