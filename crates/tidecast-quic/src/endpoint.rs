@@ -244,7 +244,8 @@ impl Endpoint {
         connection: &mut Connection,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        self.side_channel.set_now(now, connection.ack_wait.allowance(now));
+        let is_tunnelled = crate::is_tunnelled(connection.remote_address());
+        self.side_channel.set_now(now, connection.ack_wait.allowance(now), is_tunnelled);
         if !connection.has_bare_path()
             && connection.deadline.take_if(|deadline| *deadline <= now).is_some()
         {
