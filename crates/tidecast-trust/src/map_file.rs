@@ -13,6 +13,7 @@ use tidecast_wire::network_map::{
 use tidecast_wire::relay::RelayKey;
 use toml::Spanned;
 
+use crate::provider::check_fastest_line;
 use crate::units::Rate;
 use crate::{Error, Version, parse_toml};
 
@@ -105,6 +106,8 @@ impl MapFile {
         let names = self.links.iter().enumerate().rev();
         let indices = names.map(|(place, table)| (table.name.get_ref(), index(place))).collect();
         let links = self.links.iter().enumerate().map(|(place, table)| table.link(place, &indices));
+        check_fastest_line(self.fastest_line.as_ref().map_or(0, |r| r.get_ref().0))
+            .map_err(|cause| MapError { part: Part::Lines, cause })?;
         Ok(Description {
             slowest_line_bps: self.slowest_line.as_ref().map_or(lines_bps.0, |r| r.get_ref().0),
             fastest_line_bps: self.fastest_line.as_ref().map_or(lines_bps.1, |r| r.get_ref().0),

@@ -81,6 +81,7 @@ fn lines_that_are_left_out_stay_as_they_were() {
 fn each_mistake_is_named_with_its_line() {
     for (right, wrong, line, cause) in [
         ("\"25Mbit\"", "\"2Gbit\"", 1, "no faster than the fastest"),
+        ("line = \"1Gbit\"", "line = \"2Tbit\"", 1, "can't be above 1Tbit"),
         ("parent = \"north\"", "parent = \"nroth\"", 5, "no link is named \"nroth\""),
         ("\"200Mbit\"", "\"0Mbit\"", 6, "must be above 0"),
         ("\"200Mbit\"", "\"200MB\"", 6, "kbit, Mbit, Gbit"),
