@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -399,6 +400,67 @@ fn a_takeover_keeps_out_a_relay_that_the_log_never_saw_dropped() {
     assert!(work.run("restore --fleet fleet --resume").contains("To do: set the network map"));
     assert!(!work.run("network show --fleet fleet").contains("stolen"));
     assert!(!work.run("token-key list --fleet fleet").contains("stolen"));
+}
+
+#[test]
+fn a_takeover_keeps_out_a_relay_that_was_narrowed_and_a_key_that_was_removed_with_no_trace() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    fs::write(work.path("map"), format!("{LINKS}{}", relay())).unwrap();
+    work.run("network set --fleet ana map");
+    let old_key = own_key(&work);
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    // Like a log of 0.2 in which the key was removed, a new one has never noted an edit of it.
+    work.run("token-key rotate --fleet fleet");
+    fs::remove_dir_all(work.path("fleet/changes")).unwrap();
+    let up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data/../witness $data");
+    fs::write(work.path("map"), format!("{LINKS}{}title_prefix = 'red-'", relay())).unwrap();
+    work.run("network set --fleet fleet map");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
+    work.run("restore --fleet fleet --resume");
+    assert!(!work.run("network show --fleet fleet").contains("stolen"));
+    assert!(!work.run("token-key list --fleet fleet").contains(&old_key));
+}
+
+/// An open bug. The log forgets a ban that is lifted, so a takeover can't name it.
+#[test]
+fn a_withdrawal_that_a_revoked_admin_lifted_is_still_made_again_with_no_advice() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.publish("patch", 1000);
+    let up = while_stopped(&work, up, &[0, 1, 2], "cp -a $data $backup");
+    work.run("withdraw --fleet fleet patch");
+    work.run("publish --fleet ana patch --name patch");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "cp -a $backup/. $data");
+    let told = work.run("restore --fleet fleet --resume");
+    assert!(told.contains("Withdrew patch again") && !told.contains("publish patch"), "{told}");
+    assert!(work.run("restore --fleet fleet --record ana").contains("To do: publish patch"));
+}
+
+#[test]
+fn an_intent_is_synced_before_it_has_its_name_and_so_is_its_removal() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    work.run("withdraw --fleet fleet patch");
+    let mut traced = Command::new("strace");
+    traced.args(["-fy", "-o", "calls", "-e", "trace=fsync,/^(rename|unlink)"]);
+    traced.arg(env!("CARGO_BIN_EXE_tidecast")).current_dir(work.path(""));
+    let mut refused =
+        work.spawn(traced.args("reschedule --fleet fleet patch --release-in 1h".split(' ')));
+    assert!(!refused.end().success() && refused.printed().contains("withdrawn"));
+    let log = fs::read_to_string(work.path("calls")).unwrap();
+    let mut calls = log.lines();
+    for (call, file) in [
+        ("fsync", ".draft>"),
+        ("rename", ".intent\""),
+        ("fsync", "changes>"),
+        ("unlink", ".intent\""),
+        ("fsync", "changes>"),
+    ] {
+        assert!(calls.any(|line| line.contains(call) && line.contains(file)), "{call}: {log}");
+    }
 }
 
 #[test]
