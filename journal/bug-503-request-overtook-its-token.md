@@ -11,3 +11,8 @@ Found by the tester of clients. 0.3 has it too.
 **Cost.** One read of the file for each request, or for each group that come together.
 
 **Test.** `a_request_that_follows_its_token_at_once_is_served`. It fails on the old code.
+
+## Tokens in a row
+
+The same tester wrote six titles' tokens 100 ms apart, with no request between them, and four were never read. The file is now read every 25 ms, which costs an idle gateway 40 small reads a second.
+No reader can get back what was overwritten, so the manual now names a least gap. This has no test in CI, as one would have to time the gateway.

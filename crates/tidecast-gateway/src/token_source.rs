@@ -9,8 +9,9 @@ use tokio::time::timeout;
 
 use crate::lock;
 
-/// How often it looks unasked, and the longest that a request waits for a look.
-const INTERVAL: Duration = Duration::from_millis(250);
+/// How often it looks unasked. A token that is overwritten sooner is never seen.
+const INTERVAL: Duration = Duration::from_millis(25);
+/// The longest that a request waits for a look.
 const PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
