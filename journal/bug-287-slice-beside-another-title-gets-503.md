@@ -43,7 +43,7 @@ The same tester found two more faults that the budget had hidden.
 - **A small title took 46 s beside twelve clients.** Room was shared by the bytes asked for. Neither side's claim now counts for more than the whole room, and it took 8 s, against 4 s with the old budget.
   The test is `waiting_titles_can_have_half_of_the_room_however_much_the_holder_wants`.
 
-The four runs of the table then gave 6.5, 7.4, 6.6 and 38 s. A slice gets its head early only if its blocks are late. A fleet that is full still gives it 503.
+The four runs of the table then gave 6.5, 7.4, 6.6 and 38 s. A slice gets its head early only if its blocks are late. A fleet that is full still gives it 503, which `a_slice_gets_503_from_a_fleet_that_has_filled_since_it_answered` asserts.
 
 Each test on this page fails with its fix taken out, which for the first two was the budget.
 

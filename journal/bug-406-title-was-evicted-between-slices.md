@@ -8,8 +8,8 @@ Found by the tester of the fourth fixes to the gateway.
 
 **Fix.** After a slice that another would follow, the title keeps its room for 5 s. A request that finds no room waits for it until its first byte is due, so a stray range does not have it refused. The case passes.
 
-**On the way.** In the first form any other request ended those 5 s, and the title could still go before an unread one. The next tester found both. The second has no test of its own.
+**On the way.** In the first form any other request ended those 5 s, and the title could still go before an unread one. The next tester found both.
 
 **Cost.** That request's 503 comes after 9 s, and not at once. Longer pauses are [bug 500](bug-500-paused-cache-lost-its-title.md).
 
-**Test.** `a_title_is_not_evicted_between_two_of_its_slices`. It fails with the fix taken out.
+**Tests.** `a_title_is_not_evicted_between_two_of_its_slices`, and for the order `a_title_that_is_done_with_is_evicted_before_an_older_one_between_two_slices`. Each fails with its fix taken out.

@@ -13,4 +13,4 @@ One with no list still goes, since the tokens of every removed key would otherwi
 
 **Cost.** Two more handshakes, once, for a download whose token ends after a refused renewal.
 
-**Tests.** `a_renewal_whose_key_was_not_trusted_is_shown_once_more_when_the_old_token_ends` and `a_titles_token_whose_key_was_not_trusted_is_not_lost_to_that_of_another`.
+**Tests.** `a_renewal_whose_key_was_not_trusted_is_shown_once_more_when_the_old_token_ends` and `a_titles_token_whose_key_was_not_trusted_is_not_lost_to_that_of_another`. Each fails with its fix taken out.

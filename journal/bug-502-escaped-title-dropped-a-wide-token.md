@@ -10,4 +10,4 @@ Found by the tester of clients. It came with the fix of [bug 286](bug-286-tokens
 
 **Cost.** None.
 
-**Test.** `only_a_list_at_the_top_level_is_read_however_it_is_escaped`. Its earlier form had asserted the mistake, for an escaped list and a cut one.
+**Test.** `only_a_list_at_the_top_level_is_read_however_it_is_escaped`. Its earlier form had asserted the mistake, for an escaped list and a cut one. It fails with the fix taken out.

@@ -10,4 +10,4 @@ Found by the tester of clients.
 
 **Cost.** Such a response pauses until its answer comes. If its title was banned in the outage, a slow client has that much longer to take the two chunks that were already queued for it.
 
-**Test.** `a_running_response_waits_longer_for_the_gateways_own_queue_than_for_a_full_fleet` has the rule. No test in CI has a queue that long.
+**Test.** `a_running_response_waits_longer_for_the_gateways_own_queue_than_for_a_full_fleet` has the rule, and fails without it. No test in CI has a queue that long, but the tester's run now cuts none.

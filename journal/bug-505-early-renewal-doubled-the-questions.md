@@ -10,4 +10,4 @@ Found by the tester of clients. It is [bug 404](bug-404-next-token-doubled-the-q
 
 **Cost.** An early renewal can be taken up 2 s later, while the old token is good.
 
-**Test.** `an_early_renewal_costs_a_vain_trial_now_and_then_and_not_one_for_each_download`.
+**Test.** `an_early_renewal_costs_a_vain_trial_now_and_then_and_not_one_for_each_download`. It fails with the fix taken out.

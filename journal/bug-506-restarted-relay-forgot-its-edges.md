@@ -10,4 +10,4 @@ Found by the tester of the operator's tools.
 
 **Cost.** One small write at each start and each change of edges. A `data_dir` that is reused for another fleet delays the first report by up to 1.4 s for each old edge.
 
-**Test.** `a_restarted_relay_finds_edges_that_its_profile_does_not_name`.
+**Test.** `a_restarted_relay_finds_edges_that_its_profile_does_not_name`. It fails with the fix taken out.

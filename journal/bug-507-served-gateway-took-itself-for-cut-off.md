@@ -10,4 +10,4 @@ Found by the tester of clients. 0.3 has it too.
 
 **Cost.** On such a path, stored titles get 504 once their answers have run out.
 
-**Test.** `an_old_answer_does_not_stand_in_while_an_edge_serves_a_download`.
+**Test.** `an_old_answer_does_not_stand_in_while_an_edge_serves_a_download`. It fails on the old code.

@@ -10,4 +10,4 @@ Found by the tester of clients.
 
 **Cost.** One handshake for each such acceptance. A lone download has nobody to learn that from, and still ends after 30 s with the refusal that it got.
 
-**Test.** `a_bad_token_is_shown_again_once_an_edge_has_accepted_it_for_another_download`.
+**Test.** `a_bad_token_is_shown_again_once_an_edge_has_accepted_it_for_another_download`. It fails with the fix taken out.

@@ -11,3 +11,8 @@ Found by the tester of the gateway and tokens.
 **Cost.** In an outage the 504 takes up to 9 s.
 
 **Test.** `a_request_after_an_outage_is_not_refused_for_it`.
+
+## A lead that did not hold
+
+A download's word that it waits for its turn clears its hindrance, which might have hidden an outage. But a download repeats that only while it has no connection and is making none, so its last hindrance is stale.
+With seven titles downloading and the line cut, all 14 requests got 504, the status page named the outage for each title, and all were served once the line was back. A full fleet was not tried with so many.

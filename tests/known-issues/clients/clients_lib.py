@@ -27,7 +27,7 @@ if not os.environ.get("RELAYS_INSIDE"):
     isolate = Path(__file__).parents[1] / "isolate"
     os.execve(isolate, [isolate, sys.executable, *map(os.path.abspath, sys.argv[:2]), *sys.argv[2:]], env)
 
-T, W, PROCESSES, MOUNTS = sys.argv[1], tempfile.mkdtemp(prefix="clients2-"), [], []
+T, W, PROCESSES = sys.argv[1], tempfile.mkdtemp(prefix="clients2-"), []
 os.chmod(W, 0o755)
 os.chdir(W)
 os.environ["HOME"] = W
@@ -46,8 +46,6 @@ def _clean():
         os.makedirs(os.environ["KEEP_LOGS"], exist_ok=True)
         subprocess.run("cp *.log {}".format(os.environ["KEEP_LOGS"]), shell=True, check=False)
     os.chdir("/")
-    for mount in MOUNTS:
-        subprocess.run(["umount", "-l", mount], stderr=subprocess.DEVNULL, check=False)
     shutil.rmtree(W, ignore_errors=True)
 
 
