@@ -58,7 +58,7 @@ Another reader, who had written none of them, compared the commands', the fleet'
 | `members_that_do_not_report_get_the_key_once_spread_over_seconds_and_6_s_early` | **No**, by 1 s. That is the recorded cost of [bug 18](bug-18-revoke-is-late-through-an-election.md), so it is not put back. The spread and the single copy are as exact |
 | The other five names, of the last check, a second hotfix, fences, lost titles and a full fleet | Yes, but that a full fleet gets more probes, as the first reading says |
 | The gateway's six tests that moved, and the fleet's test of a missed withdrawal | Yes. Their assertions are the same to the letter |
-| `a_clients_pause_and_its_limit_reach_the_line` | It was not: its client no longer had to get 6 MB |
+| `a_clients_pause_and_its_limit_reach_the_line` | It was not: its client no longer had to get 6 MB. That check is back |
 | `an_early_token_is_waited_for_and_a_damaged_one_does_not_displace_a_good_one` | Yes, for a wait that is now 8 s and was 60 |
 | `expiry_ends_a_consoles_keys_and_a_renewal_brings_them_back` | Not alone, since a held key may come again after the refusal. The sender's `a_member_is_warned_once_and_gets_no_key_from_the_second_of_expiry` forbids an edge to send one |
 | The other changes in `upgrade.rs`, `backups.rs` and `blocked_udp.rs` | Yes. Every assertion is kept, some in helpers. A resume now needs each admin's record, and the tests supply them |
