@@ -298,6 +298,16 @@ mod tests {
     }
 
     #[test]
+    fn a_trickle_trips_it_in_two_intervals_only_behind_a_queue() {
+        for (queue, trips) in [(0.0, false), (0.5, true)] {
+            let mut breaker = calm();
+            play(&mut breaker, 3, 0.0, |rate| rate);
+            play(&mut breaker, 8, queue, |_| 10.0);
+            assert_eq!(breaker.is_open(), trips);
+        }
+    }
+
+    #[test]
     fn an_outage_just_after_its_own_overshoot_does_not_trip_it() {
         let mut breaker = calm();
         play(&mut breaker, 12, 0.5, |rate| rate / 2.0);

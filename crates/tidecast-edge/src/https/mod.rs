@@ -223,7 +223,51 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::mpsc::{SyncSender, sync_channel};
+
+    use rustls::server::{ClientHello, ResolvesServerCert};
+
     use super::*;
+
+    /// Tells the name in each hello twice. The server's thread is held up until both are taken.
+    #[derive(Debug)]
+    struct Hellos(SyncSender<String>);
+
+    impl ResolvesServerCert for Hellos {
+        fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<rustls::sign::CertifiedKey>> {
+            (0..2).try_for_each(|_| self.0.send(hello.server_name()?.into()).ok()).and(None)
+        }
+    }
+
+    #[test]
+    fn a_server_that_was_held_up_shakes_no_hands_with_a_client_that_has_left() {
+        let (hellos, names) = sync_channel(0);
+        let tls = rustls::ServerConfig::builder().with_no_client_auth();
+        let limits = HttpsLimits { threads: 1, niceness: 0, connections: 64, refusals: 0 };
+        let settings = (tls.with_cert_resolver(Arc::new(Hellos(hellos))), limits);
+        // No other test uses this address, so its port stays free.
+        let address = std::net::TcpListener::bind("127.2.6.2:0").unwrap().local_addr().unwrap();
+        let answer = |_, _| async { Response::new(String::new()) };
+        let _server = HttpsServer::start([address], settings, answer).unwrap();
+        let greet = |name: &'static str| {
+            let tls = rustls::ClientConfig::builder();
+            let tls =
+                tls.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
+            let mut tls =
+                rustls::ClientConnection::new(tls.into(), name.try_into().unwrap()).unwrap();
+            let mut stream = std::net::TcpStream::connect(address).unwrap();
+            tls.write_tls(&mut stream).unwrap();
+            stream
+        };
+        let next = |()| names.recv_timeout(IDLE).unwrap();
+        let _first = greet("first");
+        assert_eq!(next(()), "first");
+        greet("gone").shutdown(std::net::Shutdown::Both).unwrap();
+        let _second = greet("second");
+        assert_eq!([(); 3].map(next), ["first", "second", "second"]);
+        let _third = greet("third");
+        assert_eq!(next(()), "third");
+    }
 
     #[test]
     fn a_client_that_has_left_is_known_before_its_hello_is_read() {

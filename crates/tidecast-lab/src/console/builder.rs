@@ -175,3 +175,25 @@ fn causes(time: &TimeSpent) -> BTreeMap<String, f32> {
     causes.values_mut().for_each(|seconds| *seconds = (*seconds * 100.0).round() / 100.0);
     causes
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known issue: the console has all its rows, and it is the lab that holds it up.
+    #[test]
+    fn a_wait_for_a_turn_to_decode_still_counts_as_silence() {
+        let mut builder = RecordBuilder::new(0, Time::default(), None);
+        for (second, entry) in [
+            (0, LogEntry::Started),
+            (1, LogEntry::Received(1000)),
+            (21, LogEntry::WaitedToDecode(Duration::from_secs(20))),
+            (22, LogEntry::Ended(Some(Box::default()))),
+        ] {
+            builder.add(Time(Duration::from_secs(second)), entry);
+        }
+        let record = builder.finish(Duration::from_secs(30), false);
+        assert_eq!(record.outcome, Outcome::Complete);
+        assert_eq!(record.observations.longest_silence(|_| 0.0), 21.0);
+    }
+}

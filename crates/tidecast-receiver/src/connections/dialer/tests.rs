@@ -308,3 +308,14 @@ fn a_bad_certificate_over_tcp_is_told() {
     dialer.distrust_tunnel(address(0));
     assert_eq!(dialer.finding(Time(ROUND)), Some(Wait::NoAnswer { foreign: 1 }));
 }
+
+#[test]
+fn the_first_edge_that_is_full_is_believed_only_behind_a_long_queue() {
+    for is_path_full in [false, true] {
+        let (mut dialer, now) = (Dialer::new(&[0, 1].map(address), 1), Time::default());
+        dialer.is_path_full = is_path_full;
+        dialer.set_need(now, Some(Need::Replacement));
+        let rest = dialer.answered(now, address(0), Availability::Full(QUEUE_REST));
+        assert_eq!(rest.is_some(), is_path_full);
+    }
+}
