@@ -17,3 +17,4 @@ With `queue` played in the simulation, 4 of 30 seeds broke promise 3 before, wit
 **Cost.** A queueing console that hears nothing for 10 s sends about 41 probes in that time, where it sent 31.
 
 **Tests.** `a_console_that_queues_hurries_through_the_last_of_its_10_seconds_whenever_its_search_began`, `consoles_that_queue_find_the_one_edge_that_has_not_frozen`, and seed 400 in `seeds.rs`.
+The first fails if the time is counted from the search's start.

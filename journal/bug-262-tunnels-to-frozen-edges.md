@@ -29,4 +29,4 @@ That fear was misplaced. A hello goes only on a connection that the edge's syste
 **Cost.** A console holds up to 30 connections to a frozen fleet of 24. On a line whose round trip is over 0.35 s, it can begin several handshakes that it does not need. Neither cost was measured.
 
 **Tests.** `the_edge_that_wakes_first_of_24_is_found_in_time` and `the_one_edge_of_24_that_does_not_freeze_is_found_in_time_by_newcomers_and_by_the_rest` had 29 and 27 s of silence before.
-`a_client_that_has_left_is_known_before_its_hello_is_read` tests a new function, so it was not seen to fail.
+`a_client_that_has_left_is_known_before_its_hello_is_read` fails if no hang-up is noticed, and `a_server_that_was_held_up_shakes_no_hands_with_a_client_that_has_left` also fails if the server does not look.

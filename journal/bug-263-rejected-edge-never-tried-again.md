@@ -14,4 +14,5 @@ The handshakes with a foreign edge also kept putting off the turn of an edge tha
 
 **Cost.** While a console searches, it makes up to one handshake in 4 s with each foreign edge.
 
-**Tests.** `an_edge_that_was_rejected_misses_only_one_round` replaces a test that expected the minute. `rejections_add_up_to_a_failure_only_within_one_search` is new. Only the run on the real programs was seen to fail before.
+**Tests.** `an_edge_that_was_rejected_misses_only_one_round` replaces a test that expected the minute. `rejections_add_up_to_a_failure_only_within_one_search` and
+`a_foreign_edge_puts_off_neither_the_turn_of_one_that_answers_no_probe_nor_its_own_tunnel` are new. Each fails with its part of the fix undone, and the run on the real programs failed before.

@@ -11,4 +11,4 @@ Among forgeries, a console that joined again also counted the time away as silen
 
 **Cost.** A line that recovers meanwhile takes up to 15 s of unicast that it did not need.
 
-**Tests.** That seed, which failed before, and `it_rests_if_the_least_that_it_can_hold_trips_it_again`. It was not run on the real programs.
+**Tests.** That seed, which failed before, and `it_rests_if_the_least_that_it_can_hold_trips_it_again`, which fails without the rest. It was not run on the real programs.

@@ -8,4 +8,5 @@ Seed 9101003 of the simulation's `faults` found it, while [bug 382](bug-382-coll
 
 **Cost.** Early forgeries can cost one more run of true packets after each gap.
 
-**Test.** That seed failed without this fix and passed with it, on the build of that moment. A seed's luck changes with any other change, and `the_delay_is_not_fresh_for_the_first_run_after_a_gap` pins only how a gap is noticed. No test is known to fail now if the look ahead itself is removed.
+**Test.** That seed failed without this fix and passed with it, on the build of that moment. A seed's luck changes with any other change, so the test is `a_late_forgery_does_not_pass_for_a_packet_of_the_queue_that_emptied_in_a_gap`.
+It fails if there is no look ahead after a gap, or if the gap is not noticed. `the_delay_is_not_fresh_for_the_first_run_after_a_gap` fails in the second case too.

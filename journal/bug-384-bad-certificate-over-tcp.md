@@ -6,4 +6,4 @@ The tester of clients found it.
 
 **Fix.** It now passes on the error, and such an edge counts in `Wait::NoAnswer { foreign }`, whose text names an expired certificate. Unlike over UDP, the download goes on, since a captive portal answers on TCP with a certificate of its own.
 
-**Test.** `a_bad_certificate_over_tcp_is_told` tests a new function, so it was not seen to fail.
+**Test.** `a_bad_certificate_over_tcp_is_told` fails if such an edge is left out of the count. It does not cover the error's way from the caller to the dialer.

@@ -6,7 +6,7 @@ The testers of the console's library and of the gateway found it. Two titles too
 
 **Fix.** One rule takes layers and loans from one total. Under a cap, the line sets each waiting title's floor, and takes the floors off the cap of the title that has the line. The two cases now take 18.6 Mbit/s of payload, and 1.04 Mbit/s with Ethernet's headers.
 
-**Tests.** `what_the_downloads_may_take_adds_up_to_the_cap`, and `a_download_by_unicast_lends_part_of_its_cap_to_waiting_titles`.
+**Tests.** `what_the_downloads_may_take_adds_up_to_the_cap`, and `a_download_by_unicast_lends_part_of_its_cap_to_waiting_titles`. The first fails if the floors are not taken off, and the second if the loans are not.
 
 ## The rest of it
 
