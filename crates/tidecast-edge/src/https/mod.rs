@@ -242,7 +242,9 @@ mod tests {
     #[test]
     fn a_server_that_was_held_up_shakes_no_hands_with_a_client_that_has_left() {
         let (hellos, names) = sync_channel(0);
-        let tls = rustls::ServerConfig::builder().with_no_client_auth();
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls = rustls::ServerConfig::builder_with_provider(provider.clone());
+        let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
         let limits = HttpsLimits { threads: 1, niceness: 0, connections: 64, refusals: 0 };
         let settings = (tls.with_cert_resolver(Arc::new(Hellos(hellos))), limits);
         // No other test uses this address, so its port stays free.
@@ -250,7 +252,8 @@ mod tests {
         let answer = |_, _| async { Response::new(String::new()) };
         let _server = HttpsServer::start([address], settings, answer).unwrap();
         let greet = |name: &'static str| {
-            let tls = rustls::ClientConfig::builder();
+            let tls = rustls::ClientConfig::builder_with_provider(provider.clone());
+            let tls = tls.with_safe_default_protocol_versions().unwrap();
             let tls =
                 tls.with_root_certificates(rustls::RootCertStore::empty()).with_no_client_auth();
             let mut tls =
