@@ -14,3 +14,6 @@ One with no list still goes, since the tokens of every removed key would otherwi
 **Cost.** Two more handshakes, once, for a download whose token ends after a refused renewal.
 
 **Tests.** `a_renewal_whose_key_was_not_trusted_is_shown_once_more_when_the_old_token_ends` and `a_titles_token_whose_key_was_not_trusted_is_not_lost_to_that_of_another`. Each fails with its fix taken out.
+
+**On the way.** The tester of that fix found that a removed key's token, now kept, was tried last when its successor expired. So the expiry was reported as a bad token.
+A bad token is now skipped for a title that a later, accepted one may allow. The test is `the_token_of_a_removed_key_does_not_hide_the_expiry_of_its_successor`.

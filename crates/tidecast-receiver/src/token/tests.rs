@@ -83,6 +83,15 @@ fn a_bad_token_is_shown_again_once_an_edge_has_accepted_it_for_another_download(
 }
 
 #[test]
+fn the_token_of_a_removed_key_does_not_hide_the_expiry_of_its_successor() {
+    let (tokens, _) = with_game_served();
+    refuse(&mut download_of("game", &tokens, 0), BadToken);
+    tokens.renew(&FORMS[2]("new-key", 0));
+    accept(&mut download_of("game", &tokens, 0), 0, 10);
+    assert_eq!(refuse(&mut download_of("game", &tokens, 0), TokenExpired).1, Some(RENEWAL_WAIT));
+}
+
+#[test]
 fn a_titles_token_whose_key_was_not_trusted_is_not_lost_to_that_of_another() {
     let tokens = Tokens::default();
     let own = give(&tokens, &["game"]);
