@@ -9,9 +9,16 @@ It is what the fix of [bug 406](bug-406-title-was-evicted-between-slices.md) lef
 **Fix.** The gateway notes runs of adjoining slices. One that has not reached the title's end keeps its room for a minute, which is as long as nginx waits for a client.
 A full disk has the same rule, and a request that it holds up gets 503, not 507. That client now gets its title, and the other is served after it.
 
-**Cost.** If such a client gives up part way, a title that needs its room gets 503 for up to a minute. A download whose disk fills can no longer take that room either.
+**Cost.** If such a client gives up part way, a title that needs its room gets 503 for up to a minute.
 
 **Tests.** `a_cache_that_pauses_between_slices_keeps_its_title_in_a_full_store_and_on_a_full_disk` fails on the old code. `a_client_is_awaited_for_a_minute_unless_it_has_had_the_last_slice` has the rule.
 
 **Still open.** A cache does not say that its client has gone, so some pause must end the wait. After one slice alone that is still 5 s, or any short range would have other titles refused.
 `a_cache_that_pauses_after_its_first_slice_or_for_a_minute_is_still_not_awaited` asserts both.
+
+## What the tester of that fix found
+
+Both came with the fix, and each test fails on its first form.
+
+- **A withdrawn title kept its room**, so its hotfix got 503 for 52 s. A name's runs are now forgotten when the fleet refuses it. The test is `no_room_is_kept_for_the_next_slice_of_a_withdrawn_title`.
+- **A cancelled title's room cut off a running client** when the disk filled. A download that has begun takes such room again, and only a newcomer waits. The test is `a_running_download_whose_disk_fills_goes_before_a_slice_that_may_never_be_asked_for`.

@@ -159,7 +159,7 @@ impl Writer {
         let ((chunks, body), now, object) = (mpsc::channel(1), Instant::now(), lease.object());
         let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
         let is_slice = matches!(&ranges[..], [one] if is_slice(one, object.layout.length()));
-        lease.set_slice(is_slice.then(|| ranges[0].clone()));
+        lease.set_slice(is_slice.then(|| (name.clone(), ranges[0].clone())));
         let wanted_from =
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use hyper::header::HeaderValue;
-use tidecast_console::Progress;
+use tidecast_console::{Name, Progress};
 
 use crate::limit::Limit;
 use crate::slices::Slices;
@@ -62,8 +62,8 @@ pub(crate) struct Need {
     pub awaited: u64,
     /// Whether it has yet to get its first byte.
     pub is_beginning: bool,
-    /// Its range, if that is a slice.
-    pub slice: Option<Range<u64>>,
+    /// Its name and its range, if that is a slice.
+    pub slice: Option<(Name, Range<u64>)>,
     /// The most that its client lets the line carry.
     pub cap_bps: Option<u64>,
 }
@@ -114,8 +114,8 @@ impl Demand {
         if self.is_whole(progress) {
             self.lingers_until = self.last_left + LINGER;
         }
-        if let Some(slice) = self.needs.remove(&id).and_then(|need| need.slice) {
-            self.slices.note(self.last_left, &slice);
+        if let Some((name, slice)) = self.needs.remove(&id).and_then(|need| need.slice) {
+            self.slices.note(self.last_left, name, &slice);
         }
     }
 

@@ -62,12 +62,13 @@ pub(crate) struct Lease {
 
 impl Object {
     /// Opens what `folder` has of the object, and downloads the rest. When the disk is full,
-    /// `make_room` removes something toward the bytes that are needed, or says why it can't.
+    /// `make_room` removes something toward the bytes that are needed, or says why it can't. It is also
+    /// told whether the download has begun.
     pub fn start(
         (name, layout): (&Name, Layout),
         folder: PathBuf,
         (download, metrics): (impl Fn() -> Download + Send + 'static, Arc<Metrics>),
-        make_room: impl Fn(u64) -> Result<(), Problem> + Send + 'static,
+        make_room: impl Fn(u64, bool) -> Result<(), Problem> + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let first = download();
         first.control().set_only_wanted(true);
@@ -82,7 +83,8 @@ impl Object {
         });
         let this = object.clone();
         thread::Builder::new().name("download".into()).spawn(move || {
-            let make_room = |needed| this.wait_for_room(|| make_room(needed));
+            let has_begun = || this.state.borrow().reader.is_some();
+let make_room = |needed| this.wait_for_room(|| make_room(needed, has_begun()));
             let mut filled = this.open_and_fill(&folder, first, make_room, &metrics);
             // Other downloads or programs may take the room that this one began with.
             while matches!(filled, Err(Error::Sink(SinkError::DiskFull { needed })) if make_room(needed)) {
@@ -92,7 +94,7 @@ impl Object {
             if let Err(error) = filled {
                 let is_gone = matches!(&error, Error::Sink(SinkError::Io(it)) if it.kind() == ErrorKind::NotFound);
                 // A link that leads nowhere would fail the next download too.
-                let was_deleted = this.state.borrow().reader.is_some() || !has_link(&folder);
+                let was_deleted = has_begun() || !has_link(&folder);
                 let problem = if is_gone && was_deleted { Problem::Restarting } else { error.into() };
                 tracing::info!(title = this.name.as_str(), %problem, "a download ended early");
                 this.fail(problem);
@@ -271,7 +273,7 @@ impl Lease {
         self.change(|need| (need.wants, need.queued, need.cap_bps) = (wants, queued, cap_bps));
     }
 
-    pub fn set_slice(&self, slice: Option<Range<u64>>) {
+    pub fn set_slice(&self, slice: Option<(Name, Range<u64>)>) {
         self.change(|need| need.slice = slice);
     }
 

@@ -139,6 +139,9 @@ impl Gateway {
                 .await
                 .unwrap_or_else(|problem| {
                     tracing::info!(method, path, status = problem.status().as_u16(), %problem);
+                    if let Ok(name) = selection::name(path) {
+                        self.await_no_slice(name, &problem);
+                    }
                     response::refusal(&problem)
                 });
             if own_page(path).is_none() {
@@ -243,6 +246,9 @@ impl Gateway {
                 problem = ban => outcome = Err(Cut::Refused(problem)),
             }
         }
+        if let Err(Cut::Problem(problem) | Cut::Refused(problem)) = &outcome {
+            self.await_no_slice(name.clone(), problem);
+        }
         let why = match outcome {
             Ok(()) | Err(Cut::ClientLeft) => return,
             Err(Cut::Problem(problem)) => problem.to_string(),
@@ -257,6 +263,16 @@ impl Gateway {
         };
         tracing::warn!(title = name.as_str(), problem = %why, "a response was cut short");
         self.metrics.cut_responses.inc();
+    }
+
+    /// No room is kept for a slice that the fleet would refuse.
+    fn await_no_slice(&self, name: Name, problem: &Problem) {
+        if problem.is_verdict() {
+            let store = self.store.clone();
+            spawn_blocking(move || {
+                store.open_objects().iter().for_each(|it| it.demand().slices.forget(&name))
+            });
+        }
     }
 
     /// Other titles may soon make way, so a request is not turned away before `deadline`.

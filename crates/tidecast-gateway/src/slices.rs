@@ -5,6 +5,8 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use tidecast_console::Name;
+
 /// How long the next slice is awaited after adjoining ones. nginx waits as long for a client that takes nothing.
 const AFTER_SEVERAL: Duration = Duration::from_secs(60);
 /// One alone may be any short range, so it holds up another title's request for less than that may wait.
@@ -18,6 +20,7 @@ pub(crate) struct Slices {
 }
 
 struct Run {
+    name: Name,
     bytes: Range<u64>,
     served: Instant,
     patience: Duration,
@@ -29,7 +32,7 @@ impl Slices {
     }
 
     /// Notes that the response to a slice has ended.
-    pub fn note(&mut self, now: Instant, slice: &Range<u64>) {
+    pub fn note(&mut self, now: Instant, name: Name, slice: &Range<u64>) {
         self.runs.retain(|run| now - run.served < AFTER_SEVERAL);
         // Each of two clients at one place keeps a run of its own.
         let before = self.runs.extract_if(.., |run| run.bytes.end == slice.start).next();
@@ -38,7 +41,11 @@ impl Slices {
             ..after.map_or(slice.end, |run| run.bytes.end);
         let patience = if bytes == *slice { AFTER_ONE } else { AFTER_SEVERAL };
         self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS - 1));
-        self.runs.push(Run { bytes, served: now, patience });
+        self.runs.push(Run { name, bytes, served: now, patience });
+    }
+
+    pub fn forget(&mut self, name: &Name) {
+        self.runs.retain(|run| run.name != *name);
     }
 
     pub fn is_next_awaited(&self, now: Instant) -> bool {
@@ -53,7 +60,7 @@ mod tests {
     /// The seconds for which another is awaited after these slices, of five.
     fn awaited_for(served: &[u64]) -> usize {
         let (mut slices, now) = (Slices::new(5), Instant::now());
-        served.iter().for_each(|at| slices.note(now, &(*at..at + 1)));
+        served.iter().for_each(|at| slices.note(now, "a".parse().unwrap(), &(*at..at + 1)));
         (0..999).filter(|second| slices.is_next_awaited(now + Duration::from_secs(*second))).count()
     }
 

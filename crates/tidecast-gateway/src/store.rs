@@ -106,7 +106,9 @@ impl Store {
         let entry = entries.entry(hash).or_insert(entry);
         let (names, its_name) = (names.clone(), name.clone());
         let download = move || names.download(&its_name, layout, multicast);
-        let make_room = move |needed| store.upgrade().ok_or(Problem::Stopped)?.free_disk(needed);
+        let make_room = move |needed, has_begun| {
+            store.upgrade().ok_or(Problem::Stopped)?.free_disk(needed, has_begun)
+        };
         let object = fs::create_dir_all(&folder)
             .and_then(|()| {
                 Object::start((name, layout), folder, (download, metrics.clone()), make_room)
@@ -178,12 +180,17 @@ impl Store {
     }
 
     /// Removes an object from a full disk, unless removing all that are unread would be too little.
-    fn free_disk(&self, needed: u64) -> Result<(), Problem> {
+    /// A download that `has_begun` has a client for certain, so it goes before one that is only awaited.
+    fn free_disk(&self, needed: u64, has_begun: bool) -> Result<(), Problem> {
         let mut entries = lock(&self.entries);
         let free_bytes = self.room(&mut entries).map_or(0, |room| room.free);
         let (mut unread_bytes, mut awaited_bytes) = (0, 0);
         for (hash, entry) in entries.iter().filter(|(_, entry)| entry.last_used().is_some()) {
-            let sum = if entry.awaits_slice() { &mut awaited_bytes } else { &mut unread_bytes };
+            let sum = if entry.awaits_slice() && !has_begun {
+                &mut awaited_bytes
+            } else {
+                &mut unread_bytes
+            };
             // A partial object frees less than it is charged.
             *sum += taken(&self.folder.join(hash));
         }

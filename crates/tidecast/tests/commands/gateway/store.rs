@@ -18,6 +18,16 @@ fn mount_store(work: &Workdir, size: &str) -> String {
     store
 }
 
+fn fill_disk(work: &Workdir) {
+    io::copy(&mut io::repeat(0), &mut File::create(work.path("store/other")).unwrap()).unwrap_err();
+}
+
+fn read_two_slices(gateway: &Gateway) {
+    for range in ["0-999999", "1000000-1999999"] {
+        assert_eq!(gateway.request("sliced", &["-r", range]).status, 206);
+    }
+}
+
 #[test]
 fn the_store_keeps_to_its_size() {
     let (work, _up) = Workdir::with_fleet();
@@ -68,22 +78,18 @@ fn a_disk_that_fills_costs_no_whole_title_and_makes_room_for_a_running_download(
         let [old, _] = ["old", "kept"].map(|name| work.publish(name, 8_000_000));
         let new = work.publish("new", 6_000_000);
         let store = mount_store(&work, "40m");
-        let fill = || {
-            io::copy(&mut io::repeat(0), &mut File::create(work.path("store/other")).unwrap())
-                .unwrap_err()
-        };
         let mut gateway = Gateway::start(&work, "");
         ["old", "kept"].into_iter().for_each(|name| gateway.fetch(name));
         wait_for("both to be whole", || gateway.metric("downloads") == 0);
         assert!(gateway.process.stop(Signal::TERM).success());
-        fill();
+        fill_disk(&work);
         let gateway = Gateway::start(&work, "--max-rate 8Mbit");
         gateway.fetch("kept");
         assert!(stored(&work, &old));
 
         fs::remove_file(work.path("store/other")).unwrap();
         let mut curl = gateway.begin("new", &[]);
-        fill();
+        fill_disk(&work);
         curl.succeed();
         assert!(work.hash("new.copy") == new && !stored(&work, &old));
         system(&format!("umount --lazy {store}"));
@@ -154,8 +160,7 @@ fn a_cache_that_pauses_between_slices_keeps_its_title_in_a_full_store_and_on_a_f
             let gateway = Gateway::start(&work, options);
             gateway.fetch("sliced");
             let slice = |name, range| assert_eq!(gateway.request(name, &["-r", range]).status, 206);
-            slice("sliced", "0-999999");
-            slice("sliced", "1000000-1999999");
+            read_two_slices(&gateway);
             let next = gateway.request("next", &[]);
             assert!(next.status == 503 && next.text().contains("no room"), "{}", next.head);
             assert!(stored(&work, &sliced));
@@ -175,11 +180,38 @@ fn a_title_that_is_done_with_is_evicted_before_an_older_one_between_two_slices()
     let hashes = ["sliced", "done", "next"].map(|name| work.publish(name, 4_000_000));
     let gateway = Gateway::start(&work, "--store-size 10MB");
     ["sliced", "done"].into_iter().for_each(|name| gateway.fetch(name));
-    for range in ["0-999999", "1000000-1999999"] {
-        assert_eq!(gateway.request("sliced", &["-r", range]).status, 206);
-    }
+    read_two_slices(&gateway);
     ["done", "next"].into_iter().for_each(|name| gateway.fetch(name));
     assert_eq!(hashes.map(|hash| stored(&work, &hash)), [true, false, true]);
+}
+
+#[test]
+fn no_room_is_kept_for_the_next_slice_of_a_withdrawn_title() {
+    let (work, _up) = Workdir::with_fleet();
+    ["sliced", "next"].into_iter().for_each(|name| _ = work.publish(name, 4_000_000));
+    let gateway = Gateway::start(&work, "--store-size 6MB");
+    gateway.fetch("sliced");
+    read_two_slices(&gateway);
+    work.run("withdraw --fleet fleet sliced");
+    wait_for("the withdrawal", || gateway.status("sliced") == 410);
+    gateway.fetch("next");
+}
+
+#[test]
+fn a_running_download_whose_disk_fills_goes_before_a_slice_that_may_never_be_asked_for() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        let [sliced, _] = ["sliced", "next"].map(|name| work.publish(name, 8_000_000));
+        let store = mount_store(&work, "40m");
+        let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+        gateway.fetch("sliced");
+        let mut curl = gateway.begin("next", &["--max-time", "55"]);
+        read_two_slices(&gateway);
+        fill_disk(&work);
+        curl.succeed();
+        assert!(!stored(&work, &sliced));
+        system(&format!("umount --lazy {store}"));
+    });
 }
 
 #[test]
