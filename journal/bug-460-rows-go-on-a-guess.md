@@ -16,8 +16,10 @@ Reading this code also showed that rows which had been abandoned for a week went
 
 A title's own rows also still block a storage that reserves at its first `write`. To delete them would not help, since the next run could receive as many again before that `write`.
 
-**Cost.** A storage may have part of its room for another reason, such as an installed version. The wider guess sometimes cleared its way by luck. It now more often gets `DiskFull` until its user makes room, and loses nothing.
-The tester of this fix showed that with an update from 30 to 36 MB, which had passed before. It looks just like a new title of 36 MB that can't fit, for which the wider guess deleted the rows in vain.
-The fix stays, since a silent loss of progress is worse than a true report of a full disk. `paused-rows-block-an-installed-games-update.py` shows this known issue.
+**What the fix broke.** A storage may have part of its room for another reason, such as an installed version. The next tester showed an update from 30 to 36 MB that had passed, and now failed in every run. That is worse than lost rows, which cost only time.
+So the wider guess is back, but only for rows that a failed run has already spared since their last use. `rows_go_for_an_update_in_place_once_it_has_failed_twice` fails without that.
+That test then failed 3 runs of 150. A child process that another thread is starting shares a deleted file until it has `exec`ed, so the room came back late. Deleted rows are now emptied too.
+
+**Cost.** Such an update takes one failed run. A user who twice asks for a title that nearly fits can still lose every paused title's rows.
 
 **Tests.** `no_rows_go_on_a_guess_that_would_cost_a_second_title_its_own`, `no_rows_go_on_a_guess_that_does_not_explain_the_failure` and `abandoned_rows_go_though_they_keep_the_sink_from_opening`. Each fails without the fix.

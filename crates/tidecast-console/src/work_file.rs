@@ -53,8 +53,8 @@ impl WorkFile {
     /// one, which does not count as use.
     pub fn hold_unused(path: PathBuf) -> Option<Self> {
         path.symlink_metadata().ok().filter(|found| found.is_file() && found.nlink() == 1)?;
-        let file = File::open(&path).ok().filter(|file| file.try_lock_shared().is_ok())?;
-        Some(Self { path, file: file.into() })
+        let file = File::options().write(true).open(&path).ok()?;
+        file.try_lock_shared().ok().map(|()| Self { path, file: file.into() })
     }
 
     /// Removes an empty file, unless it is seen to be in use. The lock of another user's private file

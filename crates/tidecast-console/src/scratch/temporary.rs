@@ -6,9 +6,9 @@
 //! Another object's rows go early only if no download is using them, the sink has shown that it lacks
 //! room on this disk, by filling it or by failing, and the title can fit without them.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -23,6 +23,8 @@ use crate::{Layout, ObjectId, room};
 
 /// The rows of a download that has not been resumed for this long are deleted.
 const ABANDONED: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The sticky bit marks rows that a failed run has spared since their last use, as it needs no room.
+const SPARED: u32 = 0o1000;
 /// A download waits 5 s in all for its rows, since the process that holds them may be frozen.
 const LOCK_TRIES: u32 = 1000;
 const LOCK_PAUSE: Duration = Duration::from_millis(5);
@@ -32,6 +34,7 @@ pub fn open_temporary(layout: &Layout) -> io::Result<ScratchFile> {
     make_private(&folder())?;
     abandoned().for_each(|unused| unused.remove());
     let file = lock_own(&folder().join(layout.object().to_string()))?;
+    let _leaves_them_marked = file.file().set_permissions(Permissions::from_mode(0o600));
     ScratchFile::in_file(file, layout)?.among_others()
 }
 
@@ -84,17 +87,27 @@ impl Shortfall {
         self.bytes > 0
             && (Self::clear(files, self.bytes)
                 || (!is_exact && self.clear_replaced_version())
-                || open_folder().is_some_and(|disk| remove_all(abandoned().collect(), &disk)))
+                || open_folder().is_some_and(|disk| remove_all(abandoned().collect(), &disk))
+                || (!is_exact && self.clear_if_spared_before()))
     }
 
     /// The sink may lack less than it seems to, by using the file of a paused version. That is a guess,
     /// so it costs only that version's rows, and only if they are just what would be in the way.
     fn clear_replaced_version(self) -> bool {
         let mut files = stored_in(&folder());
-        let length = |it: &Stored| Some(named_in(&File::open(&it.path).ok()?)?.1);
-        let lacking = |it: &Stored| self.bytes.checked_sub(length(it)?);
+        let lacking = |it: &Stored| self.bytes.checked_sub(it.object_length()?);
         files.retain(|it| lacking(it).is_some_and(|bytes| (1..=it.bytes).contains(&bytes)));
         Self::clear(files, 1)
+    }
+
+    /// The sink may also have room of its own, as for an installed version, which is taken to be as much
+    /// as the longest paused title. That guess is often wrong, so it waits for a second run to fail.
+    fn clear_if_spared_before(self) -> bool {
+        let mut files = stored_in(&folder());
+        files.sort_by_key(|file| self.owns(file));
+        let reserved = files.iter().filter_map(Stored::object_length).max().unwrap_or(0);
+        files.retain(|file| !file.spare_once());
+        Self::clear(files, self.bytes.saturating_sub(reserved).max(1))
     }
 
     fn owns(self, file: &Stored) -> bool {
@@ -124,8 +137,9 @@ fn open_folder() -> Option<File> {
 
 /// Returns whether any went, once `disk` has their room back.
 pub(super) fn remove_all(files: Vec<WorkFile>, disk: &File) -> bool {
-    let has_any =
-        files.into_iter().inspect(WorkFile::remove).filter(|it| !it.path().exists()).count() > 0;
+    let gone = files.into_iter().inspect(WorkFile::remove).filter(|it| !it.is_at(it.path()));
+    // A child that any thread is starting would keep their room until it has `exec`ed.
+    let has_any = gone.inspect(|it| _ = it.file().set_len(0)).count() > 0;
     if has_any {
         room::settle(disk);
     }
@@ -164,6 +178,19 @@ struct Stored {
     path: PathBuf,
     bytes: u64,
     changed: SystemTime,
+}
+
+impl Stored {
+    fn object_length(&self) -> Option<u64> {
+        Some(named_in(&File::open(&self.path).ok()?)?.1)
+    }
+
+    /// Marks it, and returns whether that is new.
+    fn spare_once(&self) -> bool {
+        let is_marked = || self.path.metadata().is_ok_and(|found| found.mode() & SPARED != 0);
+        let mark = || fs::set_permissions(&self.path, Permissions::from_mode(0o600 | SPARED));
+        !is_marked() && self.path.is_file() && mark().is_ok() && is_marked()
+    }
 }
 
 /// The oldest comes first.
@@ -381,6 +408,16 @@ mod tests {
             fs::write(folder().join("paused"), vec![1; 4 << 20]).unwrap();
             let _in_use = WorkFile::lock(folder().join("paused")).unwrap();
             assert!(!reserves(file(), 0, 8));
+        }));
+    }
+
+    #[test]
+    fn rows_go_for_an_update_in_place_once_it_has_failed_twice() {
+        assert!(!rows_stay(3, |file| {
+            let (installed, other) = (file(), file());
+            other.write_all_at(&vec![1; 4 << 20], 0).unwrap();
+            let update = |()| reserves(installed.try_clone().unwrap(), 3, 4);
+            assert_eq!([(); 2].map(update), [false, true]);
         }));
     }
 
