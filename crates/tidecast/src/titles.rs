@@ -56,7 +56,7 @@ struct Release {
     /// Keep it from consoles until this time, such as 2030-06-01T09:00Z or 2030-06-01T11:00+02:00
     #[arg(long, value_name = "DATE", value_parser = parse_date)]
     release_at: Option<Timestamp>,
-    /// Keep it from consoles for this long, such as 90m. 0s releases it now
+    /// Keep it from consoles for this long from the start of the command, such as 90m. 0s releases it now
     #[arg(long, value_name = "TIME", conflicts_with = "release_at")]
     release_in: Option<Span>,
 }

@@ -112,6 +112,7 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     work.run("remove-edge --fleet fleet 0");
     edges.remove(0);
     voters_are(json!([2, 3]));
+    work.run("check fleet");
     work.run("get --fleet fleet patch -o copy --unicast-only");
     assert_eq!(work.hash("copy"), object);
 
@@ -202,6 +203,9 @@ fn a_named_admins_folder_learns_of_the_edges_that_replaced_most_of_its_own() {
         work.write("next", 1000);
         work.run("publish --fleet bo next --name next");
         work.run("restore --fleet cy --resume");
+        work.run("token-key rotate --fleet fleet");
+        work.run("certificate renew --fleet fleet");
+        work.run("check fleet ana");
     });
 }
 
