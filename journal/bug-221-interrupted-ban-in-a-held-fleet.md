@@ -22,4 +22,4 @@ If the lift was lost as well, the ban is made, since a restore makes no lift, an
 No. With every edge down, the real `revoke` tries for 90 s and then says "the fleet did not confirm it. Some may be revoked". `status` warns that `restore` would finish it, and `restore` does.
 One that says "Nothing was revoked", as for a revoked admin, leaves no intent, and `restore` makes nothing of it.
 
-Reading that path showed one gap. The removal of a refused command's intent was not synced, so a power cut on the admin's machine could have brought it back. It is synced now. That was checked with `strace`, and has no test.
+Reading that path showed one gap. The removal of a refused command's intent was not synced, so a power cut on the admin's machine could have brought it back. It is synced now. `records::an_intent_is_synced_before_it_has_its_name_and_so_is_its_removal` checks the calls with `strace`, and fails without either sync.

@@ -8,4 +8,4 @@
 
 **Fix.** A restore is not held to the limit. The cost is the memory for those revocations, and `revoke` fails until the operator has followed the advice to undo the old ones.
 
-**Test.** `stamps::a_restore_makes_lost_revocations_past_the_limit`. It was not run without the fix, but the tester's script failed without it.
+**Test.** `stamps::a_restore_makes_lost_revocations_past_the_limit`. It fails without the fix, as the tester's script did.

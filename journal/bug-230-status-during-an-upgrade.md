@@ -8,4 +8,4 @@
 
 **Fix.** Such an edge counts as current if it takes consoles.
 
-**Test.** The edge's `a_fleet_can_serve_in_the_middle_of_its_upgrade`. It was not run without the fix.
+**Test.** The edge's `a_fleet_can_serve_in_the_middle_of_its_upgrade`. It fails without the fix.

@@ -42,4 +42,4 @@ Precoding and an edge's threads take about 39 MiB for each core, so the check no
 More than four publishers who each have a slow line of their own now share four lines' worth at one edge, which was not measured.
 A tester then saw two bytes wait 29 s behind 60 slow uploads. Titles of up to 1 MiB now have a queue of their own. A larger one still waits half a second for each upload ahead of it, at each turn.
 
-**Tests.** Another test publishes 24 titles on up to four cores. The test above now publishes 64 titles at once, and the edge aborts without the fix. `turns::tests` has the queue.
+**Tests.** Another test publishes 24 titles on up to four cores. The test above now publishes 64 titles at once, and the edge aborts without the fix. `turns::tests` has the queue, and fails if turns never end or if small titles share the large ones' queue.

@@ -10,4 +10,4 @@
 
 **Cost.** The first command after such a kill takes 2 s longer.
 
-**Test.** `record::tests::so_does_a_whole_intent_that_a_killed_command_had_not_yet_named`. It was not run without the fix, but the script was.
+**Test.** `record::tests::so_does_a_whole_intent_that_a_killed_command_had_not_yet_named`. It fails without the fix, as the script did.

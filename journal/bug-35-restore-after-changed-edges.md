@@ -28,4 +28,4 @@ The tester of the fleet tried the backup of a fleet's only edge. That log needs 
 The cost is that a start from empty disks takes 2.5 s longer if any edge has ever left.
 
 Tests, in `members`: `so_does_one_from_before_0_3_removed_them`, `the_backup_of_an_edge_that_has_left_is_found_though_it_starts_last` and `an_edge_that_has_left_and_was_never_stopped_keeps_no_fleet_from_being_founded`.
-They were not run without the fix. On the real programs, the backup went unused without it when two or three edges of three had been replaced.
+The first two fail without the fix. The third guards against its going too far, and was not seen to fail. On the real programs, the backup went unused without it when two or three edges of three had been replaced.

@@ -8,4 +8,4 @@
 
 **Fix.** An edge that has gained nothing from an upload goes behind the others.
 
-**Test.** `spread::tests::an_edge_that_gains_nothing_from_an_upload_makes_way_for_the_others`. It was not run without the fix. The tester's script passes with either fault.
+**Test.** `spread::tests::an_edge_that_gains_nothing_from_an_upload_makes_way_for_the_others`. It fails if the choice ignores earlier uploads. The tester's script passes with either fault.

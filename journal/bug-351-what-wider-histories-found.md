@@ -23,6 +23,6 @@ It no longer expects copies to be kept after an interrupted withdrawal or a take
 ## More that a takeover missed
 
 A tester then found that a relay or a token key that was narrowed under 0.3 came back wide, and that a key removed under 0.2 came back. A takeover now records each relay's prefix and each key's settings too.
-The test above has the narrowed key, and only the tester's scripts have the other two.
+The test above has the narrowed key, and `records::a_takeover_keeps_out_a_relay_that_was_narrowed_and_a_key_that_was_removed_with_no_trace` fails without either of the other two fixes.
 
 The name of a title that was withdrawn and then lost was not copied either. That is [bug 355](bug-355-takeover-frees-a-withdrawn-name.md).

@@ -8,4 +8,4 @@
 
 **Fix.** The fleet's own folder lists `remove-edge` for each member that it knows to have left, and gives `add-edge` all its arguments.
 
-**Tests.** `records::an_edge_whose_removal_0_3_did_not_record_is_listed_for_removal` and `init::tests::the_advice_to_add_an_edge_again_has_all_its_addresses`. The second was not run without the fix.
+**Tests.** `records::an_edge_whose_removal_0_3_did_not_record_is_listed_for_removal` and `init::tests::the_advice_to_add_an_edge_again_has_all_its_addresses`. The second fails without its fix.

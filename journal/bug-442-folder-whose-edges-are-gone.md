@@ -10,9 +10,12 @@ and blamed the fleet.
 **Fix.** `status`, `restore` and each command that lets something out now take the log's added and removed edges into a named admin's `fleet.toml`. They never bring back an edge that the folder knows to have left,
 so a restored log can't undo that. The fleet's own folder is not changed, since it tells a restored log what the edges should be.
 
-**Cost.** One more call in those commands of a named admin. A folder that is read-only, or that has none of its edges left, needs the current `fleet.toml`. `drain` does not ask, so it needs a `status` first.
+**Cost.** One more call in those commands of a named admin. A folder that is read-only or another user's, or that has none of its edges left, needs the current `fleet.toml`. `drain` does not ask, so it needs a `status` first.
 
-**Test.** `edges::a_named_admins_folder_learns_of_the_edges_that_replaced_most_of_its_own`.
+**On the way.** A tester found that root's `status` took the file from its owner, so only the owner's commands now rewrite it. The same tester found that a resume counted an edge that had been added and never started,
+as it always had with the fleet's own folder. It now leaves out those that have no vote.
+
+**Tests.** `edges::a_named_admins_folder_learns_of_the_edges_that_replaced_most_of_its_own` and `an_edge_that_has_not_joined_is_not_needed_for_a_resume`.
 
 ## A restore onto new addresses
 

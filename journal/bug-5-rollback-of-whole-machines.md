@@ -35,3 +35,8 @@ With that step added, the script passes on the real 0.1, and a later restore fro
 
 Sparing the upgrade its hold was weighed again. A log of 0.1 has no time of day in it, so an edge could only go by its file's times, and by the machine not having restarted since. A backup of any age that is put over the log
 with a plain `cp` passes those checks, and so does a recent snapshot of its volume. 0.1 has no record or witness file to show the loss afterwards. So the hold stays.
+
+## An upgrade from 0.3 of all edges at once
+
+That hold was tried with the real programs too. Each machine's files, with its witness file, went back to just before a withdrawal, and 0.4 was then started on them. With `max_outage = "15m"`, which trusts a log of 0.3 by its time,
+the withdrawn title was served. By default it was not. The edges can't tell that from a plain upgrade, so this hold stays too. An upgrade of one edge at a time is not held, and `up` ends the hold itself for a lone admin.

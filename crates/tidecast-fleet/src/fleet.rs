@@ -247,7 +247,14 @@ impl Fleet {
             (id, Peer { id, peer_address: at.peer, console_address: at.console, ipv6_address })
         });
         let owners_edges = self.node.owners_edges.lock().unwrap().clone();
-        Ok(Members { edges: edges.collect(), removed: state.removed.clone(), owners_edges })
+        let members = state.membership.nodes().map(|(node, _)| node.edge);
+        let joining = members.filter(|edge| !state.catalogue.edges.contains_key(edge)).collect();
+        Ok(Members {
+            edges: edges.collect(),
+            joining,
+            removed: state.removed.clone(),
+            owners_edges,
+        })
     }
 
     /// Takes note of the edges in the fleet's own folder. Edges whose disks are all empty, or may all be old, wait for this.

@@ -1,7 +1,10 @@
 //! Changing a running fleet's edges: `add-edge`, `replace-edge`, `remove-edge`, `drain` and `continue-without`.
 
+use std::os::unix::fs::MetadataExt;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
+use rustix::process::geteuid;
 use tidecast_edge::admin::{self, Client, Fact, Step, Subject};
 use tidecast_net::Network;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Role};
@@ -166,7 +169,10 @@ impl NewHost {
 /// If that fails, as in a read-only folder, the command goes on with the edges that it has.
 pub fn follow_edges(fleet: &FleetOption, client: &Client) -> bool {
     let follow = || -> Result<bool> {
-        if !is_named_admin(&fleet.open()?.admin_certificate()?) {
+        let folder = fleet.open()?;
+        // A new file would belong to this user, and shut the old one's owner out.
+        let is_own = folder.path().join("fleet.toml").metadata()?.uid() == geteuid().as_raw();
+        if !is_own || !is_named_admin(&folder.admin_certificate()?) {
             return Ok(false);
         }
         let members = client.members()?;

@@ -372,7 +372,8 @@ fn show(
     resume_without: ResumeWithout,
     client: &Client,
 ) -> Result<(Vec<String>, ResumeWithout)> {
-    let mut showing = Showing { resume_without, ..Showing::default() };
+    let mut showing =
+        Showing { resume_without, lost_marks: witnessed_marks(client), ..Showing::default() };
     for folder in folders {
         // A folder that has lost its key still has a record. A publisher's copy is not the fleet's own folder.
         let own = folder.admin_certificate().ok();
@@ -388,9 +389,9 @@ fn show(
         unshown.push("others (any admin whom only the fleet's own folder lists)".into());
     }
     // If a folder is given up, the change may be that folder's.
-    if unshown.is_empty() && !client.unmarked(&witnessed_marks(client))?.is_empty() {
+    if unshown.is_empty() && !client.unmarked(&Vec::from_iter(records.lost_marks))?.is_empty() {
         unshown.push(
-            "others (an edge knows of a lost change that must be in a copy or a newer folder)"
+            "others (an edge knows of a lost change that may be in a copy, or in a newer or revoked folder)"
                 .into(),
         );
     }

@@ -343,7 +343,7 @@ impl Client {
 
     /// Lets a fleet that is held serve consoles, once it knows of the folder's revoked certificates.
     pub fn resume(&self) -> Result<(), Error> {
-        self.spread_revocations(&[])?;
+        self.spread_revocations(&self.members()?.joining)?;
         self.change(Request::Resume { stamp: self.stamp()? })
     }
 

@@ -1,6 +1,6 @@
 //! Whose records a held fleet has been shown, and the resume that waits for the rest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidecast_trust::Role;
@@ -20,6 +20,9 @@ pub struct Showing {
     /// Whether it takes back any resume that is waiting.
     #[serde(default)]
     pub cancels_resume: bool,
+    /// The marks of the lost changes that edges have told it of.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_marks: Vec<u64>,
 }
 
 /// What a fleet has been told since it was held.
@@ -30,13 +33,17 @@ pub struct Records {
     folders: BTreeMap<String, bool>,
     /// The latest [`Showing::resume_without`], unless a loss has come to light since.
     pub resume_without: Option<Vec<String>>,
+    /// All the [`Showing::lost_marks`], as the edge that knew of one may not answer the next `restore`.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_marks: BTreeSet<u64>,
 }
 
 impl Records {
     pub(super) fn note(
         &mut self,
-        Showing { shown, admins, retired, resume_without, cancels_resume }: Showing,
+        Showing { shown, admins, retired, resume_without, cancels_resume, lost_marks }: Showing,
     ) {
+        self.lost_marks.extend(lost_marks);
         self.folders.retain(|folder, is_shown| *is_shown || !retired.contains(folder));
         for admin in admins.into_iter().chain([Role::Admin.name()]) {
             self.folders.entry(admin).or_default();

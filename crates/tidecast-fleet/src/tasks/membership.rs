@@ -34,6 +34,9 @@ const WAIT_FOR_NEEDED: Duration = Duration::from_millis(1500);
 pub struct Members {
     /// The voters and those that are joining.
     pub edges: BTreeMap<EdgeId, Peer>,
+    /// Those of them that have no vote yet.
+    #[serde(default)]
+    pub joining: Vec<EdgeId>,
     /// Those that were taken out.
     pub removed: BTreeSet<EdgeId>,
     /// The edges in the fleet's own folder, if that has called the edge that answers.

@@ -307,7 +307,7 @@ impl FleetDir {
         let next = edges.iter().map(|edge| EdgeId(edge.id.0.saturating_add(1)));
         self.manifest.next_edge_id = next.fold(self.next_edge_id(), Ord::max);
         self.set_edges(edges)?;
-        self.save().map(|()| true)
+        write_toml(&self.path.join(MANIFEST), &self.manifest).map(|()| true)
     }
 
     /// Whether a config lacks an edge, as after `add-edge` of 0.1.

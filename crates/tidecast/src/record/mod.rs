@@ -55,9 +55,10 @@ impl Record {
         let mark = rand::random();
         // The mark goes first, or another command could take the change for a lost one.
         client.mark(&[mark])?;
-        [self].into_iter().chain(others).try_for_each(|record| {
-            record.create(record.path(mark, None, CONFIRMED), change).map(drop)
-        })
+        let write = |it: &Self| it.create(it.path(mark, None, CONFIRMED), change).map(drop);
+        // One that is read-only must not keep it from the others.
+        let outcomes = Vec::from_iter([self].into_iter().chain(others).map(write));
+        outcomes.into_iter().collect()
     }
 
     /// Takes a copy of a change in another record.

@@ -199,6 +199,9 @@ fn a_named_admins_folder_learns_of_the_edges_that_replaced_most_of_its_own() {
             drop(running);
         }
         work.run("certificate revoke --fleet fleet edge-1");
+        work.tool("chown", &["1234", "cy/fleet.toml"]);
+        work.refuse("status --fleet cy", "this fleet.toml lacks it");
+        work.tool("chown", &["--reference", "cy", "cy/fleet.toml"]);
         work.run("status --fleet ana --wait 60s");
         work.write("next", 1000);
         work.run("publish --fleet bo next --name next");
@@ -225,5 +228,17 @@ fn a_backup_is_restored_though_the_other_edges_addresses_are_gone() {
         work.run("restore --fleet fleet --resume");
         let _second = add_edge(&work, 3);
         work.run("get --fleet fleet patch -o copy --unicast-only");
+    });
+}
+
+#[test]
+fn an_edge_that_has_not_joined_is_not_needed_for_a_resume() {
+    in_private_network(|| {
+        let (work, [_first, _second, third]) = fleet_on_loopback();
+        work.run("certificate renew --fleet fleet admin");
+        work.run("certificate revoke --fleet fleet --superseded");
+        work.run("add-edge --fleet fleet 127.0.0.5");
+        drop(third);
+        work.run("restore --fleet fleet --resume");
     });
 }

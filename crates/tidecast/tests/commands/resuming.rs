@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use rustix::process::{Signal, kill_process};
+use tidecast_testing::with_private_mounts;
+
 use crate::backups::{kill_edges, while_stopped};
 use crate::harness::{Running, Workdir, wait_for};
 use crate::records::interrupt;
@@ -197,6 +200,24 @@ fn whoever_shows_a_retired_folder_keeps_its_lost_changes() {
 }
 
 #[test]
+fn that_goes_for_an_interrupted_ban_in_a_folder_that_is_read_only() {
+    with_private_mounts(|| {
+        let (work, up) = Workdir::with_fleet();
+        work.run("certificate issue-admin --fleet fleet ana --dir ana");
+        work.run("certificate revoke --fleet fleet admin-ana");
+        let ban = r#"{"facts":[{"ban":[{"console":"thief"},{"mark":7}]}]}"#;
+        fs::write(work.path("ana/changes/20260101T000000Z-7.intent"), ban).unwrap();
+        work.tool("mount", &["--bind", "-o", "ro", "ana", "ana"]);
+        work.run("restore --fleet fleet --record ana");
+        work.tool("umount", &["ana"]);
+        work.publish("patch", 1000);
+        let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+        work.run("restore --fleet fleet --resume");
+        assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+    });
+}
+
+#[test]
 fn an_expired_certificate_that_has_a_successor_is_taken_over_like_a_revoked_one() {
     let (work, up) = Workdir::with_fleet();
     work.run("certificate issue-admin --fleet fleet ana --dir mislaid");
@@ -226,6 +247,16 @@ fn a_copy_of_a_folder_is_awaited_if_an_edge_knows_of_its_change() {
     work.refuse("restore --fleet fleet --record ana --resume", "--resume --without others");
     work.run("restore --fleet laptop --resume");
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
+
+#[test]
+fn it_is_awaited_though_the_edge_that_knew_of_its_change_stops_answering() {
+    let (work, up) = lose_a_copys_change(
+        "rm -f $data/../../edge-0/witness $data/../../edge-1/witness; rm -r $data",
+    );
+    work.refuse("restore --fleet fleet --record ana --resume", "the record of others (");
+    kill_process(up.children()[3], Signal::KILL).unwrap();
+    assert!(work.run("restore --fleet fleet").contains("stays held"));
 }
 
 #[test]
@@ -281,6 +312,21 @@ fn an_old_whole_copy_still_passes_for_the_fleets_own_folder() {
     assert_eq!(work.run("revocations --fleet old"), "");
     work.run("restore --fleet fleet");
     assert_eq!(work.run("revocations --fleet old"), "thief\n");
+}
+
+/// An open bug. A takeover copies an admin's bans, and not the marks of the changes that made them.
+#[test]
+fn a_change_that_was_taken_over_is_still_awaited_if_a_witness_file_ends_with_it() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("revoke --fleet ana thief");
+    let up = while_stopped(&work, up, &[2], "cp $data/../witness $backup");
+    work.run("certificate revoke --fleet fleet admin-ana");
+    // As if edge 2 had been down since her change.
+    let script = "cp $data/../../../backup-2 $data/../../edge-2/witness; rm -r $data";
+    let _up = while_stopped(&work, up, &[0, 1, 2], script);
+    work.refuse("restore --fleet fleet --resume", "the record of others (");
+    assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
 }
 
 /// An open bug. 0.3 did not note which folder got a certificate.
