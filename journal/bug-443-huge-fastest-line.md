@@ -6,6 +6,6 @@
 
 **Cause.** That rate had no upper limit, and edges double it and add it up.
 
-**Fix.** A map, a config and `init` may give at most 1 Tbit/s. A map that is in the log already is not checked, so that every log still opens.
+**Fix.** `init` and a map's file may give at most 1 Tbit/s. Folders, configs and the map in a log are not checked, so that all that is stored still opens.
 
 **Test.** A row of `each_mistake_is_named_with_its_line`.

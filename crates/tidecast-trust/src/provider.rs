@@ -41,10 +41,10 @@ pub(crate) fn check(provider: &Provider) -> Result<(), String> {
     if provider.slowest_line_bps > provider.fastest_line_bps {
         return Err("the slowest line is faster than the fastest line".into());
     }
-    check_fastest_line(provider.fastest_line_bps)
+    Ok(())
 }
 
-/// Edges add up their consoles' rates in 64 bits.
+/// Edges add up their consoles' rates in 64 bits. This is only for new input, as what is stored must open.
 pub(crate) fn check_fastest_line(bps: u64) -> Result<(), String> {
     const MOST: Rate = Rate(1_000_000_000_000);
     if Rate(bps) > MOST {

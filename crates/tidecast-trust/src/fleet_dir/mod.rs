@@ -131,7 +131,9 @@ impl FleetDir {
         }
         let count = u16::try_from(spec.edges.len()).map_err(|_| too_many_edges(&path))?;
         let edges: Vec<_> = (0..count).zip(&spec.edges).map(|(id, e)| e.peer(EdgeId(id))).collect();
-        check(&edges, &spec.provider, &channels).map_err(|cause| Error::invalid(&path, cause))?;
+        check(&edges, &spec.provider, &channels)
+            .and(provider::check_fastest_line(spec.provider.fastest_line_bps))
+            .map_err(|cause| Error::invalid(&path, cause))?;
 
         create_private_folder(&path)?;
         let signer = Signer::create(&path.join(AUTHORITY_KEY))?;
