@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use tidecast_edge::admin::{
     self, BATCH, Client, Fact, Lift, MAX_REVOKED, Position, Revocation, Subject,
@@ -65,11 +65,13 @@ impl Consoles {
         let client = self.fleet.client()?;
         let check = || if self.literal { Ok(()) } else { check_platforms(&client, &consoles) };
         // Without a majority the revocation is queued all the same, and the check waits.
-        let begun =
-            client.seen_at_once().map_err(anyhow::Error::from).and_then(|(seen, is_current)| {
+        let is_too_old = |seen| self.fleet.record().lets_in_after(seen, &consoles);
+        let begun = client.seen_at_once(is_too_old).map_err(anyhow::Error::from).and_then(
+            |(seen, is_current)| {
                 recording.see(seen, &mut intents);
                 is_current.then(check).transpose()
-            });
+            },
+        );
         let checked = match begun {
             Ok(checked) => checked,
             Err(error) if matches!(error.downcast_ref(), Some(admin::Error::NoQuorum { .. })) => {
@@ -88,6 +90,12 @@ impl Consoles {
             });
             Ok(())
         });
+        if let (Err(admin::Error::Overtaken(_)), None) = (&logged, checked) {
+            bail!(
+                "a console that had been let back in is not revoked, as the fleet had no majority to say \
+                 which command began first. Run this again to revoke it"
+            );
+        }
         logged.context(unconfirmed)?;
         let epoch =
             client.await_lockout(position.context("no console was named")?).context(unconfirmed)?;

@@ -1,7 +1,9 @@
 //! The operator's side.
 
+use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::select_ok;
 use serde::de::DeserializeOwned;
@@ -18,7 +20,9 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if};
+use super::link::{
+    EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_all_until, ask_edge, ask_fleet, ask_fleet_if,
+};
 use super::maintenance::Locks;
 use super::protocol::{
     Detail, Done, Failure, Held, Lockout, LogEnd, Network, Report, Request, Revocations, Standings,
@@ -33,6 +37,8 @@ use super::{
 pub const BATCH: usize = 16_384;
 /// And so many marks.
 const MARK_BATCH: usize = 100_000;
+/// How much longer than the nearest edge the others may take to answer.
+const FURTHER_EDGES: Duration = Duration::from_millis(100);
 
 /// Runs admin commands against a fleet. Calls block, and several threads may make them at once.
 ///
@@ -111,8 +117,24 @@ impl Client {
     }
 
     /// The same with no need of a majority, and whether there was one. It is tried for 90 s.
-    pub fn seen_at_once(&self) -> Result<(Place, bool), Error> {
-        self.ask_all(Request::Seen { at_once: true }).map(|end: LogEnd| (end.seen, end.is_current))
+    ///
+    /// With no majority it goes by the longest log that it hears of, and waits while that `is_too_old`.
+    pub fn seen_at_once(&self, is_too_old: impl Fn(Place) -> bool) -> Result<(Place, bool), Error> {
+        let longest = Cell::new(Place::default());
+        let check = async |end: LogEnd| {
+            if end.is_current {
+                return Ok(end);
+            }
+            longest.set(end.seen.max(longest.get()));
+            sleep(FURTHER_EDGES).await;
+            match longest.get() {
+                seen if is_too_old(seen) => Err(Failure::Silent("its log is out of date".into())),
+                seen => Ok(LogEnd { seen, ..end }),
+            }
+        };
+        let request = Request::Seen { at_once: true };
+        let end = self.runtime.block_on(ask_all_until(&self.fleet, &[], &request, &check))?;
+        Ok((end.seen, end.is_current))
     }
 
     /// The time by which the fleet releases titles and judges tokens.
@@ -263,7 +285,7 @@ impl Client {
         let stamp = self
             .stamp
             .clone()
-            .map_or_else(|| self.seen_at_once().map(|(seen, _)| seen.into()), Ok)?;
+            .map_or_else(|| self.seen_at_once(|_| false).map(|(seen, _)| seen.into()), Ok)?;
         // One at a time, or a long list would wait in the edges' queues for longer than a change may.
         let mut batches = consoles.chunks(BATCH);
         let first = batches.next().ok_or_else(|| Error::Refused("no console was named".into()))?;

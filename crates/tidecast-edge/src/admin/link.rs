@@ -154,9 +154,20 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
     except: &[EdgeId],
     request: &Request,
 ) -> Result<T, Error> {
+    ask_all_until(fleet, except, request, &async |answer| Ok(answer)).await
+}
+
+/// The same, for the first answer that passes `check`.
+pub(super) async fn ask_all_until<T: DeserializeOwned>(
+    fleet: &FleetDir,
+    except: &[EdgeId],
+    request: &Request,
+    check: &impl AsyncFn(T) -> Answer<T>,
+) -> Result<T, Error> {
     let ask = |edge, pause| async move {
         sleep(pause).await;
-        (edge, async { Link::connect(fleet, edge).await?.ask(request, FLEET_WAIT).await }.await)
+        let answer = async { Link::connect(fleet, edge).await?.ask(request, FLEET_WAIT).await };
+        (edge, async { check(answer.await?).await }.await)
     };
     let edges = fleet.edges().iter().filter(|edge| !except.contains(&edge.id));
     let mut asked: FuturesUnordered<_> = edges.map(|edge| ask(edge.id, Duration::ZERO)).collect();

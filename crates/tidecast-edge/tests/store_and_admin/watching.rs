@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use quinn::{RecvStream, SendStream};
-use tidecast_edge::admin::{Client, Error, Health};
+use tidecast_edge::admin::{Client, EdgeReport, Error, Health};
 use tidecast_fleet::{Service, admin_connect, rpc};
 use tidecast_sender::faults::Fault;
 use tidecast_trust::FleetDir;
@@ -202,4 +202,19 @@ fn each_service_answers_only_its_own_role() {
         assert!(is_answered(edge.fleet.open(id(1), Service::Objects).await, &first_block).await);
         assert!(!is_answered(edge.fleet.open(id(1), Service::Admin).await, ready).await);
     });
+}
+
+#[test]
+fn with_no_majority_a_command_has_seen_the_longest_log_in_reach() {
+    let mut fleet = TestFleet::start(5);
+    fleet.stop(0);
+    fleet.client.mark(&[7]).unwrap();
+    let confirmed = fleet.client.seen().unwrap();
+    let has_it = |report: EdgeReport| report.fleet.applied >= confirmed.index;
+    eventually("edge 4 has it", || fleet.report(4).is_some_and(has_it));
+    (1..4).for_each(|edge| fleet.stop(edge));
+    fleet.restart(0);
+    for _ in 0..8 {
+        assert!(fleet.client.seen_at_once(|_| false).unwrap().0 >= confirmed);
+    }
 }

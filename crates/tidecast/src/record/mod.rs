@@ -20,8 +20,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use jiff::Timestamp;
-use tidecast_edge::admin::{Ban, Client, Fact, Lift, Place, Standing, Subject, UNMARKED};
+use tidecast_edge::admin::{Ban, Client, Fact, Lift, Lifted, Place, Standing, Subject, UNMARKED};
 use tidecast_trust::read_text;
+use tidecast_wire::ids::ConsoleId;
 
 pub use self::admins::{Admins, is_named_admin};
 pub use self::change::{Change, quieten_old_lifts};
@@ -107,6 +108,18 @@ impl Record {
             File::open(path).is_ok_and(|file| file.try_lock_shared().is_ok()) && path.exists()
         });
         Ok(intents)
+    }
+
+    /// Whether it has let any of these consoles, which are in order, back in since the log ended at `place`.
+    pub fn lets_in_after(&self, place: Place, consoles: &[ConsoleId]) -> bool {
+        let entries = self.entries(CONFIRMED).unwrap_or_default();
+        let later = entries.iter().filter(|entry| entry.seen >= Some(place));
+        later.flat_map(Entry::read).flatten().any(|fact| match fact {
+            Fact::Lift(Lifted { lift: Lift::Unrevoke(id), .. }) => {
+                consoles.binary_search(&id).is_ok()
+            }
+            _ => false,
+        })
     }
 
     /// Confirms a copy of an intent whose mark is in the log. A revocation takes its mark even if it leaves out
