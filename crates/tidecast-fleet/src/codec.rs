@@ -1,8 +1,8 @@
 //! The encoding of the log and of calls between edges: CBOR (RFC 8949), with fields and variants
 //! tagged by their names in the source. Renaming one changes the format.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 /// Why bytes can't be read as the type that was expected.
 #[derive(Debug, thiserror::Error)]
@@ -14,7 +14,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 /// Reads the first value in `bytes`, and skips the fields that this build does not know.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     minicbor_serde::from_slice(bytes).map_err(|error| Malformed(error.to_string()))
 }
 
@@ -34,8 +34,6 @@ pub fn decode_exactly<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed>
 
 #[cfg(test)]
 mod tests {
-    use serde::Deserialize;
-
     use super::*;
 
     #[derive(Debug, PartialEq, Serialize, Deserialize)]

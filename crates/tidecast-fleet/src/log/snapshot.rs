@@ -11,25 +11,41 @@ use crate::codec::{self, Malformed};
 pub type Snapshot = SnapshotOf<Types, Bytes>;
 
 #[derive(Serialize, Deserialize)]
-struct Stored {
+struct Stored<B> {
     applied: Option<LogId>,
     membership: StoredMembershipOf<Types>,
-    state: Bytes,
+    state: B,
+}
+
+/// It copies nothing. Raft asks for the snapshot ten times a second for each edge that needs it and is down.
+fn parse(bytes: &[u8]) -> Result<Stored<&[u8]>, Malformed> {
+    codec::decode(bytes)
 }
 
 pub fn encode(state: &State) -> Bytes {
     let (applied, membership) = (state.applied, state.membership.clone());
-    codec::encode(&Stored { applied, membership, state: codec::encode(state).into() }).into()
+    codec::encode(&Stored { applied, membership, state: Bytes::from(codec::encode(state)) }).into()
 }
 
 pub fn decode(bytes: &[u8]) -> Result<State, Malformed> {
-    let Stored { applied, membership, state } = codec::decode(bytes)?;
-    Ok(State { applied, membership, ..codec::decode_exactly(&state)? })
+    let Stored { applied, membership, state } = parse(bytes)?;
+    Ok(State { applied, membership, ..codec::decode_exactly(state)? })
 }
 
 /// Describes a snapshot without decoding its catalogue.
 pub fn describe(bytes: Bytes) -> Result<Snapshot, Malformed> {
-    let Stored { applied, membership, .. } = codec::decode(&bytes)?;
+    let Stored { applied, membership, .. } = parse(&bytes)?;
     let meta = SnapshotMetaOf::<Types> { last_log_id: applied, last_membership: membership };
     Ok(Snapshot { meta, snapshot: bytes })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_snapshot_is_parsed_in_place() {
+        let bytes = encode(&State::default());
+        assert!(bytes.as_ptr_range().contains(&parse(&bytes).unwrap().state.as_ptr()));
+    }
 }
