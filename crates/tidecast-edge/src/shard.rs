@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -190,15 +191,17 @@ fn cpu_time() -> Duration {
 
 impl Tokens {
     fn follow(&mut self, now: Time) {
-        let (earliest, latest) = self.fleet.wall_clock().into_inner();
-        let seconds = |to: SystemTime, from| to.duration_since(from).unwrap_or_default().as_secs();
-        self.wall_clock = seconds(earliest, SystemTime::UNIX_EPOCH);
-        self.doubt = match seconds(latest, earliest) {
-            0 => 0,
-            _ => seconds(latest, SystemTime::UNIX_EPOCH) - self.wall_clock,
-        };
+        (self.wall_clock, self.doubt) = in_seconds(self.fleet.wall_clock());
         self.is_current = self.fleet.is_current(now);
     }
+}
+
+/// The earlier bound, and how far the later is past it. Bounds within a second of each other agree.
+fn in_seconds(bounds: RangeInclusive<SystemTime>) -> (u64, u64) {
+    let (earliest, latest) = bounds.into_inner();
+    let seconds = |to: SystemTime, from| to.duration_since(from).unwrap_or_default().as_secs();
+    let [first, last] = [earliest, latest].map(|time| seconds(time, SystemTime::UNIX_EPOCH));
+    (first, if seconds(latest, earliest) == 0 { 0 } else { last - first })
 }
 
 impl Host for Tokens {
@@ -222,5 +225,17 @@ impl Host for Tokens {
 
     fn is_current(&self) -> bool {
         self.is_current
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_later_bound_is_rounded_down_only_once() {
+        let at = |millis| SystemTime::UNIX_EPOCH + Duration::from_millis(millis);
+        assert_eq!(in_seconds(at(10_900)..=at(12_100)), (10, 2));
+        assert_eq!(in_seconds(at(10_900)..=at(11_100)), (10, 0));
     }
 }

@@ -21,7 +21,7 @@ use crate::log::freshness::Freshness;
 use crate::log::machine::StateMachine;
 use crate::log::state::State;
 use crate::log::store::LogStore;
-use crate::log::types::{Addresses, DiskId, Membership, NodeId, Types};
+use crate::log::types::{Addresses, DiskId, LogId, Membership, NodeId, Types};
 use crate::log::witness_file::WitnessFile;
 use crate::recovery::gate::Gate;
 use crate::recovery::wait::Wait;
@@ -50,6 +50,14 @@ pub struct Node {
     pub revocations: mpsc::Sender<PendingRevocation>,
     /// Each task that is getting revocations into the log holds a clone.
     pub revocations_under_way: Arc<()>,
+    /// Where the log ended when its uncommitted revocations were last passed on to a new leader.
+    pub passed_on: Mutex<Option<LogId>>,
+    /// Held while the log is replayed for that, which takes as much memory as the catalogue.
+    pub replaying: tokio::sync::Mutex<()>,
+    /// Held while this edge, as the leader, commits a large command.
+    pub large_change: tokio::sync::Mutex<()>,
+    /// In which term, and since when, it has put off a hold for edges that are up and don't report.
+    pub hold_put_off: Mutex<Option<(u64, Time)>>,
     pub freshness: Arc<Freshness>,
     pub witness_file: WitnessFile,
     /// The marks for which its witness file or a receipt has held the fleet, until that hold ends.

@@ -23,6 +23,8 @@ use crate::recovery::survey::is_quorum;
 pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a committed change waits to reach the rest of the edges that are up.
 const REPLICATION_TIMEOUT: Duration = Duration::from_millis(500);
+/// The leader takes commands of more bytes than this one at a time.
+const LARGE: usize = 4096;
 
 /// Waits for a change to be decided and to show in this edge's catalogue, or says that it has not.
 pub async fn confirmed(
@@ -72,23 +74,26 @@ async fn ask_everyone(
 
 pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavailable> {
     hold::judge_disks(node).await?;
+    // Every edge may bring a copy of one long list, which must go out to the others only once.
+    let turn = match &change {
+        Change::Command(command) if command.0.len() > LARGE => Some(
+            timeout(CHANGE_TIMEOUT, node.large_change.lock())
+                .await
+                .or(Err(Unavailable::NotLeading))?,
+        ),
+        _ => None,
+    };
     prepare_to_append(node).await?;
     match change {
         Change::AddEdge(edge, addresses) => membership::add(node, edge, addresses).await,
         Change::MoveEdge(edge, addresses) => membership::set_addresses(node, edge, addresses).await,
         Change::RemoveEdge(edge) => membership::remove(node, edge).await,
         Change::Command(command) => {
-            let outdated = cant_read(node, &command).await;
-            if !outdated.is_empty() {
-                return Ok(Err(Rejection::NeedsUpgrade(outdated)));
-            }
             let mut outcome = match still_needed(node, command) {
-                Some(command) if would_fill_disks(node, command.0.len()).await => {
-                    Err(Rejection::DisksTooFull)
-                }
-                Some(command) => commit(node, command).await?,
+                Some(command) => commit_if_fit(node, command).await?,
                 None => Ok(node.applied.state.borrow().position()),
             };
+            drop(turn);
             if let Ok(position) = &mut outcome {
                 let (replicated, is_everywhere) = tokio::join!(
                     await_replication(node, position.index),
@@ -99,6 +104,17 @@ pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavail
             }
             Ok(outcome)
         }
+    }
+}
+
+async fn commit_if_fit(node: &Node, command: EncodedCommand) -> Result<Outcome, Unavailable> {
+    let outdated = cant_read(node, &command).await;
+    if !outdated.is_empty() {
+        Ok(Err(Rejection::NeedsUpgrade(outdated)))
+    } else if would_fill_disks(node, command.0.len()).await {
+        Ok(Err(Rejection::DisksTooFull))
+    } else {
+        commit(node, command).await
     }
 }
 

@@ -118,7 +118,9 @@ fn conclude(node: &Arc<Node>, leader: &Vote, contradicts: bool) -> Result<(), Un
         return Err(contradicted(node));
     }
     // A new leader may overwrite entries whose commit this edge never heard of.
-    if node.store.last_log_id().is_some_and(|last| last.leader_id != leader.leader_id) {
+    if let Some(last) = node.store.last_log_id().filter(|last| last.leader_id != leader.leader_id)
+        && node.passed_on.lock().unwrap().replace(last) != Some(last)
+    {
         let uncommitted = uncommitted_revocations(&node.store.contents());
         if !uncommitted.is_empty() {
             let own = node.store.contents().clone();
@@ -162,11 +164,14 @@ fn pass_on(
     let under_way = node.revocations_under_way.clone();
     async move {
         let _under_way = under_way;
+        let replaying = node.replaying.lock().await;
         let list = spawn_blocking(move || {
             let state = replay(&own, u64::MAX).ok()?;
             Some(Vec::from_iter(state.revocations().filter(|r| is_chosen(&r.console))))
         });
-        let outcome = revocations::submit_all(&node, &list.await.ok()??).await;
+        let list = list.await.ok()??;
+        drop(replaying);
+        let outcome = revocations::submit_all(&node, &list).await;
         let refused =
             |error: &_| tracing::error!(%error, "the fleet did not take this edge's revocations");
         outcome.inspect_err(refused).ok()

@@ -14,6 +14,7 @@ use crate::log::command::Command;
 use crate::log::types::NodeId;
 use crate::node::{Judgement, Node, Waking};
 use crate::protocol::Unavailable;
+use crate::raft_config::SLOW_VOTE_TIMEOUT;
 use crate::recovery::survey::{Report, is_quorum, reason_to_hold, some_majority, vouchers};
 
 /// Edges that were rolled back along with the leader have seen their own clocks jump within this time.
@@ -99,6 +100,13 @@ fn check_time(node: &Node, reports: &[Report]) {
     }
 }
 
+/// Notes that a hold is put off, and returns how long it has been in this term.
+fn put_off_for(node: &Node, term: u64, now: Time) -> Duration {
+    let mut put_off = node.hold_put_off.lock().unwrap();
+    put_off.take_if(|(known, _)| *known != term);
+    now - put_off.get_or_insert((term, now)).1
+}
+
 async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     let began = tidecast_net::now();
     let (term, sessions) = (node.metrics(|now| now.current_term), node.mesh.latest_sessions());
@@ -114,8 +122,11 @@ async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
         let answered = |edge| reports.iter().any(|report| report.id.edge == edge);
         let voters = Vec::from_iter(reports[0].membership.voter_ids().map(|voter| voter.edge));
         let (heard, silent): (Vec<_>, Vec<_>) = voters.iter().partition(|edge| answered(**edge));
-        // An edge that was only slow to answer may yet vouch.
-        if heard.len() <= silent.len() || silent.iter().any(|edge| reachable.contains(edge)) {
+        // An edge that was only slow to answer may yet vouch. One whose disk has failed never answers.
+        if heard.len() <= silent.len()
+            || silent.iter().any(|edge| reachable.contains(edge))
+                && put_off_for(node, term, began) < SLOW_VOTE_TIMEOUT
+        {
             return Err(Unavailable::NotLeading);
         }
         prepare_to_append(node).await?;
@@ -124,6 +135,7 @@ async fn judge(node: &Node) -> Result<Judgement, Unavailable> {
     }
     confirm_leadership(node).await?;
     currency::note_term(node, term);
+    node.hold_put_off.lock().unwrap().take();
     let highest_epoch = reports.iter().map(|report| report.highest_epoch).max().unwrap_or(0);
     Ok(Judgement { term, began, sessions, vouchers: vouchers(&reports), highest_epoch })
 }

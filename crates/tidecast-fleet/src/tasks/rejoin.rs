@@ -19,7 +19,7 @@ use crate::log::state::State;
 use crate::log::types::{NOBODY, Vote};
 use crate::node::Node;
 use crate::protocol::{Request, poll};
-use crate::raft_config::VOTE_TIMEOUT;
+use crate::raft_config::{SLOW_VOTE_TIMEOUT, VOTE_TIMEOUT};
 use crate::recovery::contradiction::replay;
 use crate::recovery::survey::{
     Floor, Verdict, absent, draw_fence, judge, lost_disk, may_be_outgrown, newest, owners_edges,
@@ -32,8 +32,8 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// How long the operator's order to continue looks for a waiting edge. One that has just started takes
 /// a moment to be reached, and to begin waiting.
 const FIND_WAITING: Duration = Duration::from_secs(3);
-/// How long that order then waits for a leader.
-const CONTINUE_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long that order then waits for a leader, which may itself wait for an edge with a bad disk.
+const CONTINUE_TIMEOUT: Duration = SLOW_VOTE_TIMEOUT.saturating_add(Duration::from_secs(8));
 
 /// Surveys the fleet until this edge has caught up with a leader. Each survey replaces the last, so a
 /// floor that was set by an uncommitted entry on an edge that has since died does not block for ever.

@@ -1,19 +1,23 @@
 //! Wall clocks that are wrong, and boot clocks that miss a pause.
 
+use std::future::poll_fn;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
+use tokio::time::timeout;
 
 use super::cluster::{Cluster, until};
 use super::contradictions::until_waiting_for;
-use crate::log::witness_file::WitnessFile;
+use crate::log::witness_file::Note;
 use crate::protocol::Unavailable;
 use crate::tasks::epochs::fetch_time;
+use crate::tasks::reads::barrier;
 use crate::wall_clock::{WallClock, WallReading};
 
-const TWO_DAYS: i64 = 2 * 24 * 3600;
+pub const TWO_DAYS: i64 = 2 * 24 * 3600;
 
 async fn with_edge_0_ahead_by(seconds: i64) -> Cluster {
     let mut cluster = Cluster::prepare(3);
@@ -47,11 +51,13 @@ async fn start_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
 }
 
 #[tokio::test]
-async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_restarts() {
+async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_unless_it_boots_ahead() {
     async fn wrong_by(seconds: i64, way: &str) {
         let mut cluster = with_edge_0_ahead_by(seconds).await;
         until("the wrong clock is outvoted", || all_know_the_time(&cluster)).await;
         assert!(cluster.edge(0).status().clock_fault.unwrap().contains(way));
+        let file = &cluster.edge(0).node.witness_file;
+        until("it has noted the time", || file.read_note(Note::Time).is_some()).await;
         cluster.stop([2]).await;
         // It has now never heard the third clock.
         cluster.stop([0]).await;
@@ -64,9 +70,14 @@ async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_rest
         start_without_edge_2(&mut cluster, &[0, 1]).await;
         assert!(all_know_the_time(&cluster));
 
-        // Now only one does, which may have been paused, and then none. Each allows for both clocks.
+        // Now only one does, which may have been paused, and then none. A clock that is behind
+        // the noted time is wrong. Otherwise each allows for both clocks.
         for rebooted in [&[0][..], &[0, 1]] {
             reboot_without_edge_2(&mut cluster, rebooted).await;
+            if seconds < 0 {
+                assert!(all_know_the_time(&cluster));
+                continue;
+            }
             for edge in [0, 1] {
                 let (earliest, latest) = cluster.edge(edge).wall_clock().into_inner();
                 let doubt = latest.duration_since(earliest).unwrap().as_secs();
@@ -89,6 +100,26 @@ async fn a_wall_clock_that_is_behind_stays_outvoted_by_an_edge_that_has_gone() {
             *cluster.edge(edge).node.mesh.clocks.wall.bounds(tidecast_net::now() + hour).start();
         assert!(later > SystemTime::now() - hour, "edge {edge} has forgotten the third clock");
     }
+}
+
+#[tokio::test]
+async fn an_edge_that_has_stopped_hearing_other_clocks_makes_no_quorum_read() {
+    let cluster = Cluster::start(2).await;
+    let node = cluster.edge(cluster.settle().await).node.clone();
+    let runtime = node.runtime.clone();
+    // On the log's thread no datagram is taken between the ageing of its reading and a step of the read.
+    let read = async move {
+        let (wall, other) = (&node.mesh.clocks.wall, EdgeId(1 - node.id.edge.0));
+        let mut read = pin!(timeout(Duration::from_secs(2), barrier(&node)));
+        poll_fn(|context| {
+            let (ago, now) = (Duration::from_secs(4), UNIX_EPOCH.elapsed().unwrap());
+            let reading = WallReading { own: now - ago, settled: None };
+            wall.hear(other, reading, tidecast_net::now() - ago);
+            read.as_mut().poll(context)
+        })
+        .await
+    };
+    assert!(runtime.spawn(read).await.unwrap().is_err());
 }
 
 #[tokio::test]
@@ -276,9 +307,37 @@ async fn a_wrong_clock_with_no_memory_beside_it_settles_nothing() {
     assert_eq!(latest, UNIX_EPOCH + wrong);
 }
 
+#[tokio::test]
+async fn a_noted_time_speaks_only_against_a_clock_that_has_not_been_right_since() {
+    let (cluster, now, day) = (Cluster::prepare(3), tidecast_net::now(), Duration::from_hours(24));
+    let own = UNIX_EPOCH.elapsed().unwrap();
+    let defers = |others: &[Duration]| {
+        let clock =
+            WallClock::new(cluster.configs[&0].clone(), Default::default(), Some(own + day));
+        for other in others {
+            clock.hear(EdgeId(0), WallReading { own, settled: None }, now);
+            clock.hear(EdgeId(1), WallReading { own: *other, settled: None }, now);
+            clock.bounds(now);
+        }
+        *clock.bounds(now).start() > UNIX_EPOCH + own
+    };
+    assert!(defers(&[own + 2 * day]));
+    assert!(!defers(&[own + day / 2]), "both are wrong");
+    assert!(!defers(&[own, own + 2 * day]), "it was the note that was wrong");
+}
+
+#[tokio::test]
+async fn a_short_pause_does_not_undo_the_memory_of_a_long_step() {
+    let Listener(clock, now, right) = Listener::new();
+    let paused = right - Duration::from_secs(5);
+    let stepped = WallReading { own: paused + Duration::from_hours(2), settled: Some(paused) };
+    clock.hear(EdgeId(1), stepped, now);
+    assert!(*clock.bounds(now).end() < UNIX_EPOCH + right + Duration::from_hours(1));
+}
+
 /// A known issue: this looks just as if the other machine had been paused for a day.
 #[tokio::test]
-async fn one_of_two_machines_that_boots_with_a_wrong_clock_still_puts_the_time_in_doubt() {
+async fn one_of_two_machines_that_boots_with_a_clock_ahead_still_puts_the_time_in_doubt() {
     let Listener(clock, now, wrong) = Listener::new();
     let right = wrong - Duration::from_hours(24);
     clock.hear(EdgeId(1), WallReading { own: right, settled: Some(right) }, now);
@@ -409,8 +468,8 @@ impl Pair {
     }
 }
 
-fn booted(cluster: &Cluster, edge: u16) -> WallClock {
-    WallClock::new(cluster.configs[&edge].clone(), Default::default())
+pub fn booted(cluster: &Cluster, edge: u16) -> WallClock {
+    WallClock::new(cluster.configs[&edge].clone(), Default::default(), None)
 }
 
 #[tokio::test]
@@ -438,80 +497,4 @@ async fn the_bounds_hold_the_true_time_whatever_happens_while_one_of_two_clocks_
             }
         }
     }
-}
-
-fn last_epoch(cluster: &Cluster) -> u64 {
-    cluster.catalogue(0).epochs.last().unwrap().sequence
-}
-
-/// Starts a fleet of one with its clock so far ahead, and gives the epoch that it then uses.
-async fn start_ahead_by(cluster: &mut Cluster, seconds: i64) -> u64 {
-    cluster.set_clocks(&[0], seconds);
-    cluster.run([0]).await;
-    cluster.settle().await;
-    cluster.edge(0).status().epoch.unwrap()
-}
-
-fn witnessed_epoch(cluster: &Cluster) -> std::path::PathBuf {
-    cluster.configs[&0].witness_file.with_added_extension("epoch")
-}
-
-async fn stop_once_witnessed(cluster: &mut Cluster) -> u64 {
-    let (used, file) = (last_epoch(cluster), &cluster.edge(0).node.witness_file);
-    until("it is witnessed", || file.read_epoch() >= Some(used)).await;
-    cluster.stop([0]).await;
-    used
-}
-
-#[tokio::test]
-async fn a_restore_repeats_no_epoch_number_that_is_ahead_of_the_clock() {
-    async fn restore(ahead_at_backup: i64, has_witness: bool) {
-        let mut cluster = Cluster::prepare(1);
-        start_ahead_by(&mut cluster, ahead_at_backup).await;
-        let backup = cluster.back_up();
-        cluster.stop([0]).await;
-        start_ahead_by(&mut cluster, 2 * TWO_DAYS).await;
-        let used = stop_once_witnessed(&mut cluster).await;
-        cluster.restore(&[0], &backup);
-        if !has_witness {
-            std::fs::remove_file(witnessed_epoch(&cluster)).unwrap();
-        }
-        assert!(start_ahead_by(&mut cluster, 0).await > used);
-    }
-    tokio::join!(restore(TWO_DAYS, true), restore(TWO_DAYS, false), restore(0, true));
-}
-
-#[test]
-fn a_witnessed_epoch_that_has_rotted_is_ignored() {
-    let cluster = Cluster::prepare(1);
-    let (file, path) = (WitnessFile::of(&cluster.configs[&0]), witnessed_epoch(&cluster));
-    file.write_epoch(0x1000).unwrap();
-    assert_eq!(file.read_epoch(), Some(0x1000));
-    let text = std::fs::read_to_string(&path).unwrap();
-    std::fs::write(path, text.replace("1000\n", "3000\n")).unwrap();
-    assert_eq!(file.read_epoch(), None);
-}
-
-/// A known issue: nothing that is left says that those numbers were used.
-#[tokio::test]
-async fn a_rollback_of_whole_machines_to_before_a_fast_clock_still_repeats_its_epoch_numbers() {
-    let mut cluster = Cluster::prepare(1);
-    start_ahead_by(&mut cluster, -TWO_DAYS).await;
-    let backup = cluster.back_up();
-    cluster.stop([0]).await;
-    let used = start_ahead_by(&mut cluster, TWO_DAYS).await;
-    stop_once_witnessed(&mut cluster).await;
-    cluster.restore(&[0], &backup);
-    std::fs::remove_file(witnessed_epoch(&cluster)).unwrap();
-    // It counts up from there, and so comes to them.
-    assert!(start_ahead_by(&mut cluster, 0).await < used, "the issue is fixed");
-}
-
-#[tokio::test]
-async fn a_clock_that_is_centuries_ahead_leaves_epoch_numbers_that_consoles_take() {
-    let mut cluster = Cluster::prepare(1);
-    cluster.set_clocks(&[0], 100 * 365 * TWO_DAYS);
-    let first = booted(&cluster, 0).since_origin(tidecast_net::now()).as_secs();
-    let in_a_century = 100 * 365 * 8640;
-    assert!(u32::try_from(first + in_a_century).is_ok());
 }

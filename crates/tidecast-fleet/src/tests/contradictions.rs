@@ -1,8 +1,10 @@
 //! One edge is down while two confirm a change, one of those is restored from a backup, and the other is absent.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use openraft::raft::AppendEntriesRequest;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
@@ -10,6 +12,7 @@ use super::cluster::{Cluster, name, title_of, until};
 use crate::leader::{commit, hand_over};
 use crate::log::command::Command;
 use crate::raft_config::SNAPSHOT_EVERY;
+use crate::tasks::contradicted::check_append;
 use crate::{Edit, Error, HoldReason, Seen};
 
 /// Leaves edge 0 cut off, as the only holder of the title "lost" and the revocation of "thief", and the
@@ -150,4 +153,19 @@ async fn a_revocation_that_a_new_leader_overwrites_is_made_again() {
     cluster.heal();
     until("it is revoked", || cluster.catalogue(leader).revoked.contains(&name("thief"))).await;
     cluster.settle().await;
+}
+
+#[tokio::test]
+async fn it_is_passed_on_once_however_many_heartbeats_come_first() {
+    let cluster = Cluster::start(3).await;
+    let deposed = cluster.settle().await;
+    cluster.isolate(&[deposed]);
+    let node = &cluster.edge(deposed).node;
+    commit(node, Command::Revoke(vec![name("thief")]).encode()).await.unwrap_err();
+    let leader = cluster.settle_among(&cluster.all_but(&[deposed])).await;
+    let vote = cluster.edge(leader).node.store.contents().vote.unwrap();
+    let heartbeat =
+        AppendEntriesRequest { vote, prev_log_id: None, entries: Vec::new(), leader_commit: None };
+    (0..5).for_each(|_| check_append(node, &heartbeat).unwrap());
+    assert_eq!(Arc::strong_count(&node.revocations_under_way) - 1, 1);
 }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use tokio::time::sleep;
+
 use super::cluster::{Cluster, until};
-use super::relay::DIALLED;
+use super::relay::{DIALLED, LARGE};
 
 #[tokio::test]
 async fn a_leader_that_keeps_one_follower_lets_it_vote() {
@@ -24,6 +26,31 @@ async fn a_leader_that_can_call_but_not_be_called_gives_way() {
     cluster.cut(&others, &[leader + DIALLED]);
     let successor = cluster.settle_among(&others).await;
     cluster.publish(successor).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_leader_whose_large_packets_are_lost_gives_way() {
+    let mut cluster = Cluster::start(3).await;
+    let leader = cluster.settle().await;
+    let others = cluster.all_but(&[leader]);
+    cluster.cut(&[leader], &[others[0] + LARGE, others[1] + LARGE]);
+    cluster.edge(leader).mark(Vec::from_iter(1000..1500)).await.unwrap_err();
+    let successor = cluster.settle_among(&others).await;
+    cluster.publish(successor).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_leader_stays_while_all_disks_stall() {
+    let cluster = Cluster::start(3).await;
+    let leader = cluster.edge(cluster.settle().await);
+    for edge in 0..3 {
+        *cluster.edge(edge).node.store.delay.lock().unwrap() = Duration::from_secs(12);
+    }
+    leader.mark(vec![7]).await.unwrap_err();
+    for _ in 0..60 {
+        sleep(Duration::from_millis(100)).await;
+        assert!(!leader.node.store.elections.is_silent());
+    }
 }
 
 #[tokio::test]

@@ -401,3 +401,18 @@ async fn a_wiped_founder_that_starts_a_second_fleet_stands_down_when_the_first_c
     cluster.run([0]).await;
     cluster.settle().await;
 }
+
+#[tokio::test]
+async fn an_edge_whose_disk_hangs_does_not_put_off_a_hold_for_ever() {
+    let mut cluster = Cluster::start(3).await;
+    let [sick, rebooted] = cluster.all_but(&[cluster.settle().await])[..] else { unreachable!() };
+    // Raft answers nothing while it waits for a vote to be synced, and the edge still answers pings.
+    cluster.edge(sick).node.raft.shutdown().await.unwrap();
+    cluster.kill([rebooted]).await;
+    cluster.reboot(&[rebooted]);
+    cluster.run([rebooted]).await;
+    cluster.call_as_owner();
+    until_waiting_for(&cluster, rebooted, "continue-without").await;
+    cluster.edge(rebooted).continue_without(vec![EdgeId(sick)]).await.unwrap();
+    until("it is held", || cluster.edge(rebooted).status().hold.is_some()).await;
+}

@@ -9,6 +9,7 @@ mod contradictions;
 mod currency;
 mod disks;
 mod elections;
+mod epoch_numbers;
 mod histories;
 mod holds;
 mod log;

@@ -11,6 +11,8 @@ use tokio::net::UdpSocket;
 pub type Cuts = Arc<Mutex<BTreeSet<(u16, u16)>>>;
 /// Added to `to`, it cuts only the connections that `from` dials.
 pub const DIALLED: u16 = 1 << 15;
+/// Added to `to`, it cuts only packets of over 400 bytes.
+pub const LARGE: u16 = 1 << 14;
 
 /// Starts the relay through which edge `from` dials edge `to`, and returns its address.
 pub async fn relay(from: u16, to: u16, target: SocketAddr, cuts: Cuts) -> SocketAddr {
@@ -31,7 +33,7 @@ pub async fn relay(from: u16, to: u16, target: SocketAddr, cuts: Cuts) -> Socket
                 ));
                 slot.insert(back);
             }
-            if [to, to + DIALLED].iter().all(|to| !cuts.lock().unwrap().contains(&(from, *to))) {
+            if [to, to + DIALLED].iter().all(|to| passes(&cuts, (from, *to), length)) {
                 backs[&dialer].send_to(&packet[..length], target).await.ok();
             }
         }
@@ -48,8 +50,13 @@ async fn carry_back(
 ) {
     let mut packet = vec![0; 1 << 16];
     while let Ok(length) = back.recv(&mut packet).await {
-        if !cuts.lock().unwrap().contains(&way) {
+        if passes(&cuts, way, length) {
             front.send_to(&packet[..length], dialer).await.ok();
         }
     }
+}
+
+fn passes(cuts: &Cuts, (from, to): (u16, u16), length: usize) -> bool {
+    let cuts = cuts.lock().unwrap();
+    !cuts.contains(&(from, to)) && (length <= 400 || !cuts.contains(&(from, to + LARGE)))
 }

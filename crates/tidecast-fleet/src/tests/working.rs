@@ -4,10 +4,15 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use openraft::EntryPayload;
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
 use tidecast_wire::ids::ObjectId;
 
 use super::cluster::{Cluster, name, title_of, until};
+use crate::log::command::{Command, Stamp};
+use crate::log::types::Entry;
+use crate::protocol::Change;
+use crate::tasks::changes::submit;
 use crate::{Edit, Error, Rejection, Seen};
 
 #[tokio::test]
@@ -92,4 +97,19 @@ async fn revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use(
         assert_eq!(cluster.catalogue(edge).revoked.len(), 22_000);
     }
     assert!(edge.status().applied - entries < 100, "calls that overlap share entries");
+}
+
+#[tokio::test]
+async fn a_long_list_that_every_edge_brings_goes_out_only_once() {
+    let cluster = Cluster::start(7).await;
+    let node = &cluster.edge(cluster.settle().await).node;
+    let list = Vec::from_iter((0..1000).map(|number| name(&format!("{number:040}"))));
+    let stamp = Stamp { mark: Some(7), ..Stamp::default() };
+    let command = Command::Stamped(vec![(stamp, Edit::Revoke(list))]).encode();
+    let copies =
+        (0..7).map(|edge| submit(&cluster.edge(edge).node, Change::Command(command.clone())));
+    assert!(join_all(copies).await.iter().all(Result::is_ok));
+    let is_copy =
+        |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.0 == command.0);
+    assert_eq!(node.store.contents().entries.values().filter(is_copy).count(), 1);
 }
