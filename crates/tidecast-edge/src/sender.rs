@@ -19,8 +19,8 @@ use crate::context::{Context, View};
 use crate::disk::Disk;
 use crate::key_log::KeyLog;
 
-/// Packets that were sealed longer ago than this are dropped.
-const STALE: Duration = Duration::from_millis(500);
+/// Packets that were sealed longer ago than this are dropped, so that none outlasts the lockout's 25 s.
+const STALE: Duration = Duration::from_millis(400);
 /// The deadline that enforces that is moved only this often, as it takes system calls.
 const DEADLINE_STEP: Duration = Duration::from_millis(50);
 /// A port that keeps up has sent a transmitter's packets this long after it was given them.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidecast_wire::catalogue::EPOCH_LEAD;
+use tidecast_wire::catalogue::KEY_LEAD;
 use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Request};
 use tidecast_wire::time::Time;
 
@@ -15,7 +15,7 @@ use crate::outbox::Outbox;
 use crate::transfer::Transfer;
 
 /// The next key is overdue once the console holds keys for less than this.
-const KEY_OVERDUE: Duration = Duration::from_secs(EPOCH_LEAD.as_secs() * 8 / 15);
+const KEY_OVERDUE: Duration = Duration::from_secs(KEY_LEAD.as_secs() / 2);
 
 pub(crate) struct Reporter {
     /// The last epoch whose key the edge has been told of, and the interval that it expects.

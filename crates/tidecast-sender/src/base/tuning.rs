@@ -92,6 +92,8 @@ pub const TURNS_AT_ONCE: usize = 128;
 /// A member gets each new key just before its next report, which then acknowledges it, or else with
 /// the answer to that. If none has come, it is sent the key between these times before its epoch.
 pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(5500)..=millis(7500);
+/// The same for a member whose report is not yet due, which must have the key 10 s early.
+pub const LEAST_KEY_LEAD: RangeInclusive<Duration> = millis(10_750)..=millis(11_500);
 
 // Consoles that wait for a release.
 

@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch, LayerIndex, MAX_CHANNELS, Stack, Title};
+use tidecast_wire::catalogue::{Epoch, KEY_LEAD, LayerIndex, MAX_CHANNELS, Stack, Title};
 use tidecast_wire::frame::{self, ChannelState, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex, Name};
 use tidecast_wire::message::{Notice, ToConsole};
@@ -85,7 +85,7 @@ impl Grants {
             return false;
         }
         if self.is_member() {
-            self.rotate(moment, EPOCH_LEAD, tell);
+            self.rotate(moment, KEY_LEAD, tell);
         } else if shared.stats.members.take_one_of(shared.limits.members) {
             self.keyed = 0;
             current_and_coming(moment).for_each(|epoch| self.open_epoch(epoch, tell));
@@ -144,7 +144,7 @@ impl Grants {
             self.confirmed = sequence;
             let epoch = current_and_coming(moment).find(|epoch| epoch.sequence == sequence);
             if let Some((epoch, now)) = epoch.zip(moment.fleet_now) {
-                let took = now - (epoch.start - EPOCH_LEAD);
+                let took = now - (epoch.start - KEY_LEAD);
                 shared.stats.key_handout_ms.set(took.as_millis() as u64);
             }
         }
@@ -274,9 +274,9 @@ impl Grant {
     }
 }
 
-/// The epoch in use and those that start within [`EPOCH_LEAD`], oldest first.
+/// The epoch in use and those that start within [`KEY_LEAD`], oldest first.
 fn current_and_coming(moment: Moment<'_>) -> impl Iterator<Item = &Epoch> {
-    let is_near = |epoch: &Epoch, now| now < epoch.end && epoch.start - now <= EPOCH_LEAD;
+    let is_near = |epoch: &Epoch, now| now < epoch.end && epoch.start - now <= KEY_LEAD;
     let epochs = moment.catalogue.epochs.iter();
     epochs.filter(move |epoch| moment.fleet_now.is_some_and(|now| is_near(epoch, now)))
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::LayerIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{Measurements, PROMPT_REPORTS};
+use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS};
 use tidecast_wire::time::Time;
 
 use crate::base::tuning::SMALL_FETCH_BLOCKS;
@@ -76,6 +76,11 @@ impl Progress {
         };
         // A false report can only flatter this figure.
         (by_channels.min(layout.length()), by_unicast.min(layout.length()))
+    }
+
+    /// Whether it has come or reported so lately that no report need be due yet.
+    pub fn is_fresh(&self, now: Time) -> bool {
+        now - self.at <= CALM_REPORTS
     }
 
     /// How many of a channel's first layers it would use.

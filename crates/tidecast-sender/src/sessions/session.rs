@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Stack};
+use tidecast_wire::catalogue::{EPOCH_LENGTH, KEY_LEAD, Stack};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::message::{
@@ -30,7 +30,8 @@ use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
 use crate::base::tuning::{
-    BACKLOG_BITS, BURST, HOLD, JOIN_COST, PATIENCE, RECHECK, SWEEP, UNASKED_KEY_LEAD,
+    BACKLOG_BITS, BURST, HOLD, JOIN_COST, LEAST_KEY_LEAD, PATIENCE, RECHECK, SWEEP,
+    UNASKED_KEY_LEAD,
 };
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
@@ -277,10 +278,12 @@ impl Session {
     pub fn review(&mut self, turn: f32, is_swamped: bool, context: Context<'_>, tell: Tell<'_>) {
         let Context { moment, shared, fleet_view } = context;
         self.grants.count_lateness(moment, shared);
-        let (latest, earliest) = UNASKED_KEY_LEAD.into_inner();
+        let is_in_touch = self.progress.is_fresh(moment.now) && !self.contact.is_link_jammed;
+        let (latest, earliest) =
+            if is_in_touch { LEAST_KEY_LEAD } else { UNASKED_KEY_LEAD }.into_inner();
         let has_hold = is_swamped && self.contact.is_held_from(moment.now);
         let lead = match has_hold || self.contact.will_report_within(moment.now, 2 * SWEEP) {
-            true => EPOCH_LEAD,
+            true => KEY_LEAD,
             false => latest + (earliest - latest).mul_f32(turn),
         };
         self.rotate(lead, context, tell);
@@ -427,7 +430,7 @@ impl Session {
             self.grants.note_silence(moment.now, place, shared);
         }
         if !self.progress.is_complete() {
-            self.rotate(EPOCH_LEAD, context, tell);
+            self.rotate(KEY_LEAD, context, tell);
         }
         if self.invited.is_none()
             && self.progress.is_worth_moving(&layout)

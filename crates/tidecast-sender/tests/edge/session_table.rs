@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tidecast_sender::stats::Count;
 use tidecast_sender::{CONNECTIONS_PER_IDENTITY, Limits};
+use tidecast_wire::catalogue::KEY_LEAD;
 use tidecast_wire::message::{MAX_FETCHES, PROMPT_REPORTS, Request};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::token::Claims;
@@ -70,6 +71,30 @@ fn a_calm_member_gets_a_new_key_in_the_second_before_its_report_is_due() {
     assert_eq!(shard.report(0, 1), []);
     assert_eq!(shard.run_until(6900), []);
     assert_eq!(shard.run_until(7700), [(0, Told::Key(3))]);
+}
+
+#[test]
+fn a_member_gets_each_key_10_s_early_whenever_it_reports_and_through_an_election() {
+    let due = 20_000 - KEY_LEAD.as_millis() as u64;
+    for committed in [due, due + 1500, due + 3000] {
+        for reported in (committed - 4990..committed).step_by(330) {
+            let mut shard = TestShard::new(room_for(1));
+            shard.enrol(0);
+            shard.consoles = 0;
+            let later = shard.edge.catalogue.epochs.split_off(2);
+            shard.run_until(reported);
+            assert_eq!(shard.report(0, 1), []);
+            shard.run_until(committed);
+            shard.edge.catalogue.epochs.extend(later);
+            let next = reported + 5250;
+            let mut told =
+                Vec::from_iter(shard.run_until(next.min(9800)).into_iter().map(|it| it.1));
+            if next <= 9800 {
+                told.extend(shard.report(0, 1));
+            }
+            assert_eq!(told, [Told::Key(3)], "committed at {committed}, reported at {reported}");
+        }
+    }
 }
 
 #[test]

@@ -26,10 +26,12 @@ use crate::token::TokenKeys;
 
 /// How long one key is in use.
 pub const EPOCH_LENGTH: Duration = Duration::from_secs(10);
-/// How long before its start an epoch is committed. A member that loses its edge then has
-/// several seconds of keys left to find another. Lockout takes 24 s from the commit of a revocation,
-/// which leaves 1 s of the promised 25 for the command to reach an edge.
-pub const EPOCH_LEAD: Duration = Duration::from_secs(14);
+/// How long before its start an epoch is committed. Lockout takes up to 24.6 s from the commit of a
+/// revocation, which leaves 0.4 s of the promised 25 for a last packet to go out.
+pub const EPOCH_LEAD: Duration = Duration::from_millis(14_600);
+/// How long before its start members may get its keys. One that loses its edge then has several
+/// seconds of keys left to find another.
+pub const KEY_LEAD: Duration = Duration::from_secs(14);
 
 /// The state of the replicated log after some prefix of it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
