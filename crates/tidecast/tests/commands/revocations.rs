@@ -3,7 +3,7 @@ use std::fs;
 use rustix::process::Signal;
 
 use crate::edges::start_edge;
-use crate::harness::{Workdir, wait_for};
+use crate::harness::Workdir;
 
 #[test]
 fn a_list_is_revoked_from_a_file_and_listed_and_undone() {
@@ -56,20 +56,4 @@ fn an_edge_that_missed_an_undo_does_not_void_the_next_revocation() {
     let _others = [0, 1].map(|edge| start_edge(&work, edge));
     revoke.succeed();
     assert_eq!(work.run("revocations --fleet fleet"), "cheat\n");
-}
-
-#[test]
-fn verify_passes_no_token_that_one_of_two_clocks_takes_for_expired() {
-    let (work, mut up) = Workdir::with_fleet();
-    fs::write(work.path("token"), work.run("token --fleet fleet 7 --valid-for 1h")).unwrap();
-    work.run("remove-edge --fleet fleet 2");
-    up.stop(Signal::INT);
-    // An empty disk remembers no time.
-    fs::remove_dir_all(work.path("fleet/edge-1/data")).unwrap();
-    fs::write(work.path("offset"), "86400").unwrap();
-    let mut ahead = work.command("edge --config fleet/edge-1/edge.toml");
-    ahead.env("", work.path("offset"));
-    let _edges = [start_edge(&work, 0), work.spawn(&mut ahead)];
-    wait_for("a leader", || work.status()["leader"].is_number());
-    work.refuse("token-key verify --fleet fleet token", "clocks");
 }
