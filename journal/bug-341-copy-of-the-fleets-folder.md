@@ -43,5 +43,5 @@ is the same in both histories, unless a console has called. A rule that waits in
 The first two need the log to know which folder made each change. The manual advises a named admin's folder in place of a copy.
 
 **Tests.** In `resuming`: `a_copy_of_a_folder_is_awaited_if_an_edge_knows_of_its_change`, `it_is_awaited_though_the_edge_that_knew_of_its_change_stops_answering`, `so_are_the_folders_that_are_newer_than_a_whole_copy_until_they_are_given_up` and
-`an_interrupted_command_accounts_for_the_change_that_an_edge_knows_of`. `backups::a_console_holds_a_fleet_that_is_rolled_back_with_its_record_and_its_witness_files` has the receipt.
+`an_interrupted_command_accounts_for_the_change_that_an_edge_knows_of`. `backups::a_console_holds_a_fleet_that_is_rolled_back_with_its_record_and_its_witness_files` has the receipt. Each fails without its fix.
 For what is left, there are `a_copy_of_a_folder_that_made_its_own_changes_is_still_not_awaited` and `an_old_whole_copy_still_passes_for_the_fleets_own_folder`.

@@ -8,4 +8,4 @@
 
 **Fix.** A file that lists `peers` is an edge's.
 
-**Test.** `edges::a_fleet_from_init_can_have_every_edge_swapped_for_another` now checks the files after an edge is added.
+**Test.** `edges::a_fleet_from_init_can_have_every_edge_swapped_for_another` now checks the files after an edge is added. It fails without the fix.

@@ -12,4 +12,4 @@
 
 **On the way.** In the first form, an interrupted ban was not copied if the folder that was shown was read-only. A tester found that.
 
-**Tests.** `resuming::whoever_shows_a_retired_folder_keeps_its_lost_changes` and `that_goes_for_an_interrupted_ban_in_a_folder_that_is_read_only`.
+**Tests.** `resuming::whoever_shows_a_retired_folder_keeps_its_lost_changes` and `that_goes_for_an_interrupted_ban_in_a_folder_that_is_read_only`. Each fails without its fix.

@@ -15,7 +15,7 @@ so a restored log can't undo that. The fleet's own folder is not changed, since 
 **On the way.** A tester found that root's `status` took the file from its owner, so only the owner's commands now rewrite it. The same tester found that a resume counted an edge that had been added and never started,
 as it always had with the fleet's own folder. It now leaves out those that have no vote.
 
-**Tests.** `edges::a_named_admins_folder_learns_of_the_edges_that_replaced_most_of_its_own` and `an_edge_that_has_not_joined_is_not_needed_for_a_resume`.
+**Tests.** `edges::a_named_admins_folder_learns_of_the_edges_that_replaced_most_of_its_own` and `an_edge_that_has_not_joined_is_not_needed_for_a_resume`. Each fails without its fix.
 
 ## A restore onto new addresses
 

@@ -8,4 +8,4 @@
 
 **Fix.** `init` and a map's file may give at most 1 Tbit/s. Folders, configs and the map in a log are not checked, so that all that is stored still opens.
 
-**Test.** A row of `each_mistake_is_named_with_its_line`.
+**Test.** A row of `each_mistake_is_named_with_its_line`. It fails without the fix.
