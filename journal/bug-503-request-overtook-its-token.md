@@ -16,3 +16,8 @@ Found by the tester of clients. 0.3 has it too.
 
 The same tester wrote six titles' tokens 100 ms apart, with no request between them, and four were never read. The file is now read every 25 ms, which costs an idle gateway 40 small reads a second.
 No reader can get back what was overwritten, so the manual now names a least gap. This has no test in CI, as one would have to time the gateway.
+
+## A busy gateway ignored SIGTERM
+
+The tester of that fix found that, with a slow token file and steady requests, the loop of looks never let the watch for signals run. It now yields after each look.
+`its_caller_has_a_turn_after_each_look_however_many_requests_come` fails without that.

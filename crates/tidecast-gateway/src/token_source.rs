@@ -27,6 +27,8 @@ impl TokenSource {
             let waiting = std::mem::take(&mut *lock(&self.waiting));
             look();
             drop(waiting);
+            // Requests may never stop coming, and its caller also watches for signals.
+            tokio::task::yield_now().await;
             let _or_it_is_time = timeout(INTERVAL, self.asked.notified()).await;
         }
     }
@@ -37,5 +39,25 @@ impl TokenSource {
         lock(&self.waiting).push(waiting);
         self.asked.notify_one();
         let _or_the_last_token_serves = timeout(PATIENCE, looked).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn its_caller_has_a_turn_after_each_look_however_many_requests_come() {
+        let (source, mut looks) = (TokenSource::default(), 0);
+        let look = || {
+            looks += 1;
+            (looks < 9).then(|| source.asked.notify_one());
+        };
+        tokio::select! {
+            biased;
+            () = source.follow(look) => {}
+            () = std::future::ready(()) => {}
+        }
+        assert_eq!(looks, 1);
     }
 }
