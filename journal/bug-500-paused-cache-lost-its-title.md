@@ -18,7 +18,8 @@ A full disk has the same rule, and a request that it holds up gets 503, not 507.
 
 ## What the tester of that fix found
 
-Both came with the fix, and each test fails on its first form.
+All came with the fix, and each test fails without its own change.
 
 - **A withdrawn title kept its room**, so its hotfix got 503 for 52 s. A name's runs are now forgotten when the fleet refuses it. The test is `no_room_is_kept_for_the_next_slice_of_a_withdrawn_title`.
 - **A cancelled title's room cut off a running client** when the disk filled. A download that has begun takes such room again, and only a newcomer waits. The test is `a_running_download_whose_disk_fills_goes_before_a_slice_that_may_never_be_asked_for`.
+- **A finished title kept its room** if its last piece was too large for a slice. Any adjoining range now ends a run. The test is `a_last_piece_that_is_too_large_for_a_slice_ends_the_wait_too`.

@@ -30,6 +30,7 @@ use crate::names::PATIENCE;
 use crate::object::{Lease, State};
 use crate::pace::Pace;
 use crate::problem::Problem;
+use crate::slices::{SLICE_BYTES, is_slice};
 use crate::unread::Ends;
 
 /// What one read of the disk takes in, which is the largest block. A response holds up to two.
@@ -45,9 +46,8 @@ const RESERVE: u64 = 1 << 20;
 const LOW: u64 = 16 << 10;
 /// Channels first have this long to bring it, so that short downloads and ranges need no unicast.
 const CHANNELS_FIRST: Duration = Duration::from_secs(4);
-/// The sizes of a slice, and how long one waits for channels. That keeps the unicast for each of a
+/// How long a slice waits for channels. That keeps the unicast for each of a
 /// cache's clients to about 3 Mbit/s.
-const SLICE_BYTES: (u64, u64) = (4 << 10, 2 << 20);
 const SLICE_WAIT: Duration = Duration::from_secs(5);
 /// How far ahead of its client a response has bytes fetched in order.
 const AHEAD: u64 = 8 << 20;
@@ -159,7 +159,7 @@ impl Writer {
         let ((chunks, body), now, object) = (mpsc::channel(1), Instant::now(), lease.object());
         let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
         let is_slice = matches!(&ranges[..], [one] if is_slice(one, object.layout.length()));
-        lease.set_slice(is_slice.then(|| (name.clone(), ranges[0].clone())));
+        lease.set_request((ranges.len() == 1).then(|| (name.clone(), ranges[0].clone())));
         let wanted_from =
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
@@ -422,12 +422,6 @@ impl Writer {
 
 pub(crate) fn proven_until(reader: &Option<ProvenReader>, offset: u64) -> u64 {
     reader.as_ref().map_or(offset, |reader| reader.proven_until(offset))
-}
-
-/// Whether a cache may have asked for this range of an object. Its last slice can be of any size.
-fn is_slice(range: &Range<u64>, length: u64) -> bool {
-    let bytes = range.end - range.start;
-    bytes < length && bytes <= SLICE_BYTES.1 && (bytes >= SLICE_BYTES.0 || range.end == length)
 }
 
 /// The first `most` bytes of `ranges`.

@@ -62,8 +62,8 @@ pub(crate) struct Need {
     pub awaited: u64,
     /// Whether it has yet to get its first byte.
     pub is_beginning: bool,
-    /// Its name and its range, if that is a slice.
-    pub slice: Option<(Name, Range<u64>)>,
+    /// Its name and its range, unless it has several.
+    pub request: Option<(Name, Range<u64>)>,
     /// The most that its client lets the line carry.
     pub cap_bps: Option<u64>,
 }
@@ -114,8 +114,8 @@ impl Demand {
         if self.is_whole(progress) {
             self.lingers_until = self.last_left + LINGER;
         }
-        if let Some((name, slice)) = self.needs.remove(&id).and_then(|need| need.slice) {
-            self.slices.note(self.last_left, name, &slice);
+        if let Some((name, range)) = self.needs.remove(&id).and_then(|need| need.request) {
+            self.slices.note(self.last_left, name, &range);
         }
     }
 

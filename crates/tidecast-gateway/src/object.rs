@@ -273,8 +273,8 @@ impl Lease {
         self.change(|need| (need.wants, need.queued, need.cap_bps) = (wants, queued, cap_bps));
     }
 
-    pub fn set_slice(&self, slice: Option<(Name, Range<u64>)>) {
-        self.change(|need| need.slice = slice);
+    pub fn set_request(&self, request: Option<(Name, Range<u64>)>) {
+        self.change(|need| need.request = request);
     }
 
     pub fn set_beginning(&self, is_beginning: bool) {

@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 
 use tidecast_console::Name;
 
+/// The least and the most that a slice has.
+pub(crate) const SLICE_BYTES: (u64, u64) = (4 << 10, 2 << 20);
 /// How long the next slice is awaited after adjoining ones. nginx waits as long for a client that takes nothing.
 const AFTER_SEVERAL: Duration = Duration::from_secs(60);
 /// One alone may be any short range, so it holds up another title's request for less than that may wait.
@@ -31,15 +33,19 @@ impl Slices {
         Self { length, runs: Vec::new() }
     }
 
-    /// Notes that the response to a slice has ended.
-    pub fn note(&mut self, now: Instant, name: Name, slice: &Range<u64>) {
+    /// Notes that a response has ended. One that is no slice may still be the last piece of a run.
+    pub fn note(&mut self, now: Instant, name: Name, range: &Range<u64>) {
         self.runs.retain(|run| now - run.served < AFTER_SEVERAL);
         // Each of two clients at one place keeps a run of its own.
-        let before = self.runs.extract_if(.., |run| run.bytes.end == slice.start).next();
-        let after = self.runs.extract_if(.., |run| run.bytes.start == slice.end).next();
-        let bytes = before.map_or(slice.start, |run| run.bytes.start)
-            ..after.map_or(slice.end, |run| run.bytes.end);
-        let patience = if bytes == *slice { AFTER_ONE } else { AFTER_SEVERAL };
+        let before = self.runs.extract_if(.., |run| run.bytes.end == range.start).next();
+        let after = self.runs.extract_if(.., |run| run.bytes.start == range.end).next();
+        let bytes = before.map_or(range.start, |run| run.bytes.start)
+            ..after.map_or(range.end, |run| run.bytes.end);
+        let patience = match () {
+            () if !is_slice(range, self.length) => Duration::ZERO,
+            () if bytes == *range => AFTER_ONE,
+            () => AFTER_SEVERAL,
+        };
         self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS - 1));
         self.runs.push(Run { name, bytes, served: now, patience });
     }
@@ -53,14 +59,22 @@ impl Slices {
     }
 }
 
+/// Whether a cache may have asked for this range of an object. Its last slice can be of any size.
+pub(crate) fn is_slice(range: &Range<u64>, length: u64) -> bool {
+    let bytes = range.end - range.start;
+    bytes < length && bytes <= SLICE_BYTES.1 && (bytes >= SLICE_BYTES.0 || range.end == length)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     /// The seconds for which another is awaited after these slices, of five.
     fn awaited_for(served: &[u64]) -> usize {
-        let (mut slices, now) = (Slices::new(5), Instant::now());
-        served.iter().for_each(|at| slices.note(now, "a".parse().unwrap(), &(*at..at + 1)));
+        let (mut slices, now) = (Slices::new(5 << 20), Instant::now());
+        served
+            .iter()
+            .for_each(|at| slices.note(now, "a".parse().unwrap(), &(at << 20..(at + 1) << 20)));
         (0..999).filter(|second| slices.is_next_awaited(now + Duration::from_secs(*second))).count()
     }
 
@@ -73,6 +87,16 @@ mod tests {
         for finished in [&[2, 3, 4][..], &[1, 0, 2, 4, 3], &[3, 3, 4, 4]] {
             assert_eq!(awaited_for(finished), 0, "{finished:?}");
         }
+    }
+
+    #[test]
+    fn a_last_piece_that_is_too_large_for_a_slice_ends_the_wait_too() {
+        let (mut slices, now) = (Slices::new(9 << 20), Instant::now());
+        let awaited = [0..1 << 20, 1 << 20..2 << 20, 2 << 20..9 << 20].map(|range| {
+            slices.note(now, "a".parse().unwrap(), &range);
+            slices.is_next_awaited(now)
+        });
+        assert_eq!(awaited, [true, true, false]);
     }
 
     #[test]
