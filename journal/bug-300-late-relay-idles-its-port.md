@@ -37,3 +37,7 @@ With a relay's port cut to a twelfth of what its six homes take for 3 s, they we
 **Still open.** A failure may cost a console 3 s in all. One that has spent those waiting for two dead relays makes no early try, which `a_relay_that_is_slow_for_3_s_beside_two_dead_ones_still_loses_its_console_for_long` asserts.
 
 **Test.** `a_relay_that_is_slow_for_3_s_loses_its_console_for_no_longer_than_a_dead_one`. It fails with the fix taken out.
+
+## The plan's figure, measured again
+
+With four cores to itself, `plan-relays` gave a backbone peak of 5.68 Mbit/s on seed 7 and 5.67 on seed 42. Beside 24 integration tests at once, seed 7 gave 25.9, and the lab's own fabric ran up to 1.9 s late. That is one run each.
