@@ -37,10 +37,8 @@ At 150 kbit/s, orders moved 4 to 6 times, against 8 to 17, and the longest silen
 
 **Cost.** Such homes take their titles from an edge while it has unicast to spare. At 500 kbit/s they had mostly settled at a relay.
 
-**Still open.** The first try comes before the line is known. At 60 kbit/s with a queue of 1 s and UDP blocked, the console then heard nothing for its first 12.5 s.
-With the fix of [bug 480](bug-480-refusals-wait-in-a-tunnel.md), seven of eight such homes had 8.7 to 9.9 s, and one had 11.8. At 50 kbit/s with a queue of 2 s, all four had over 11 s, so
-`tests/known-issues/clients/first-relay-silences-slow-home.py` now has that line.
-
-Asking the first relay for only 4 KiB at first was tried too. The queue stayed shorter, but the relay was left 0.4 s later, as slow and not as dead. Homes with 60 kbit/s still had up to 10.5 s, so it was not kept.
+**Still open.** The first try comes before the line is known. At 60 kbit/s with a queue of 1 s and UDP blocked, the console then hears nothing for its first 12.5 s.
+`tests/known-issues/clients/first-relay-silences-slow-home.py` shows it. The relay's first 32 KiB fill the queue, so the edge's first packets are lost, and its refusals then [wait in the tunnel](bug-480-refusals-wait-in-a-tunnel.md).
+Asking the first relay for only 4 KiB at first was tried. The relay was then left 0.4 s later, as slow and not as dead, and four such homes were silent for 11.7 to 15.4 s. It was not kept.
 
 **Tests.** `a_slow_line_that_pauses_has_its_console_try_the_relay_about_once_a_minute` and `an_edge_that_is_silent_or_has_nothing_to_spare_keeps_no_console_from_its_relay`. Both tests fail with their fixes taken out.

@@ -1,6 +1,6 @@
-# Bug 480: on a slow line, refusals waited in the tunnel for over 10 s
+# Bug 480: on a slow line, refusals wait in the tunnel for over 10 s
 
-Found on the real programs, when the control of [bug 303's](bug-303-slow-line-keeps-changing-source.md) script was given a title with blocks of 256 KiB.
+Found on the real programs, when the control of [bug 303's](bug-303-slow-line-keeps-changing-source.md) script was given a title with blocks of 256 KiB. It is **open**: a fix was made, and undone.
 
 **How it showed.** Homes with 60 to 150 kbit/s that block UDP had neither a block nor a refusal for up to 19.7 s. There was no relay. With one, it happened at 300 kbit/s too. By UDP, such homes were silent for 7.2 s at most.
 
@@ -11,22 +11,20 @@ Found on the real programs, when the control of [bug 303's](bug-303-slow-line-ke
 
 The simulation's tunnels have no TCP below them, so it could show neither.
 
-**Fix.** A connection in a tunnel sends no extra packets. Its window is at most the first window and what was acknowledged in about the last second.
+## What failed
 
-These are 32 homes with 60 to 150 kbit/s and queues of 0.2 to 2 s, for 45 s. Each row is one run.
+Each change was to the edge's window for a connection in a tunnel. The slow homes had 60 to 150 kbit/s and queues of 0.2 to 2 s. The others had 10 Mbit/s, beside an upload that kept a queue of 2 s full.
+Each figure is from one run, or from two where it says "and".
 
-| Edge | Homes silent for over 10 s | Longest silence |
+| Change | Slow homes silent for over 10 s | Beside an upload |
 |---|---|---|
-| Before | 27 | 19.7 s |
-| With no extra packets | 11 | 21.6 s |
-| With the limit too | 0 | 8.4 s |
+| None | 27 of 32 in 45 s | Eight homes had 0.9 to 2.2 Mbit/s, and at most 8.7 s of silence |
+| No extra packets | 11 of 32 in 45 s | 1.2 and 1.3 Mbit/s, with a silence of 11.3 s |
+| Also no more in flight than the first window and what was acknowledged in the last second | 0 of 32 in 45 s | 0.07 Mbit/s, with a silence of 10.5 s |
+| The same, over a second and three least round trips | 0 of 64 in 60 s | 0.8 and 1.3 Mbit/s |
+| The same, with extra packets up to that limit, and 1.5 kB a second past it | 4 of 64 in 100 s | Eight homes had 0.2 to 1.3 Mbit/s, and one a silence of 10.8 s |
 
-**Cost.** A tunnel that has been idle starts from a small window again, as TCP does. These are the seconds that four homes took for 10 MiB, in one run each on busy cores.
+The third row was kept until its tester found how it slows every tunnel with a long round trip. The fourth was not tried with eight homes, as its window is no wider than the fifth's.
+A home that uploads is far commoner than one with 150 kbit/s, so the old rules are back. A better design would ask TCP how much it holds, or send refusals on a connection of their own.
 
-| Line | Before | Now | With 3% loss, before | Now |
-|---|---|---|---|---|
-| 2 Mbit/s | 49.9 to 50.1 | 49.8 to 50.1 | 51.9 to 52.4 | 51.3 to 52.7 |
-| 10 Mbit/s | 12.6 to 12.9 | 12.4 to 12.8 | 12.7 to 13.3 | 13.9 to 14.3 |
-| 40 Mbit/s | 5.9 to 6.9 | 5.4 to 6.6 | 6.1 to 7.2 | 6.2 to 7.4 |
-
-**Test.** `a_tunnel_of_60_kbits_is_kept_busy_and_never_holds_5_s_of_data`. Without the fix, 263 kB waited, and with either half alone, over 90 kB did.
+**Test.** `tests/known-issues/clients/tunnel-silences-slow-home.py` shows it.

@@ -244,8 +244,7 @@ impl Endpoint {
         connection: &mut Connection,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        let is_tunnelled = crate::is_tunnelled(connection.remote_address());
-        self.side_channel.set_now(now, connection.ack_wait.allowance(now), is_tunnelled);
+        self.side_channel.set_now(now, connection.ack_wait.allowance(now));
         if !connection.has_bare_path()
             && connection.deadline.take_if(|deadline| *deadline <= now).is_some()
         {

@@ -26,11 +26,6 @@ pub use endpoint::{Arrival, Availability, Delivery, Endpoint, PROBE};
 pub use event::ConnectionEvent;
 pub use quinn_proto::{ConnectionHandle, Incoming};
 
-/// Whether an edge reaches this address through a tunnel. No address from the kernel has a flow label.
-pub fn is_tunnelled(address: SocketAddr) -> bool {
-    matches!(address, SocketAddr::V6(address) if address.flowinfo() != 0)
-}
-
 /// Datagrams to send, which fill the buffer that the caller passed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transmit {

@@ -18,7 +18,7 @@ use hyper::header::{CONNECTION, UPGRADE};
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use tidecast_net::{Datagram, Socket, SocketCounters, Transport, Waker, now};
-use tidecast_quic::{Availability, is_tunnelled};
+use tidecast_quic::Availability;
 use tidecast_sender::shard_of;
 use tidecast_wire::https::{TUNNEL, put_datagram, take_datagram};
 use tidecast_wire::time::Time;
@@ -144,7 +144,7 @@ impl Tunnels {
 
 impl Transport for Tunnelled {
     fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
-        if !is_tunnelled(to) {
+        if !matches!(to, SocketAddr::V6(to) if to.flowinfo() != 0) {
             return self.udp.send(to, packets, segment_size);
         }
         let mut batch =

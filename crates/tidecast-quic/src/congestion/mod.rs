@@ -1,19 +1,17 @@
 //! Congestion control for unicast, and how it is fitted to quinn.
 //!
 //! [`rounds`] turns acknowledgements into one sample for each round trip. [`bbr`] turns samples into
-//! a pacing rate and a window. [`silence`] widens the window while nothing is acknowledged,
-//! and [`tunnel`] narrows it over TCP.
+//! a pacing rate and a window. [`silence`] widens the window while nothing is acknowledged.
 
 mod bbr;
 mod coast;
 mod loss_limit;
 mod rounds;
 mod silence;
-mod tunnel;
 
 use std::any::Any;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use quinn_proto::RttEstimator;
@@ -23,7 +21,6 @@ use tidecast_wire::time::Time;
 use self::bbr::{Bbr, INITIAL_WINDOW};
 use self::rounds::Rounds;
 use self::silence::Silence;
-use self::tunnel::TunnelLimit;
 use crate::clock;
 
 /// The smallest window.
@@ -41,7 +38,6 @@ pub(crate) struct SideChannel {
     now: AtomicU64,
     ack_allowance: AtomicU64,
     next_extra: AtomicU64,
-    is_tunnelled: AtomicBool,
     /// The window at `now`, or zero. quinn asks for it twice for each packet.
     window: AtomicU64,
     /// Bytes since they were last taken.
@@ -51,8 +47,7 @@ pub(crate) struct SideChannel {
 
 impl SideChannel {
     /// The next acknowledgement may take `ack_allowance` longer than usual.
-    pub fn set_now(&self, now: Time, ack_allowance: Duration, is_tunnelled: bool) {
-        self.is_tunnelled.store(is_tunnelled, Relaxed);
+    pub fn set_now(&self, now: Time, ack_allowance: Duration) {
         self.ack_allowance.store(ack_allowance.as_nanos() as u64, Relaxed);
         self.now.store(now.0.as_nanos() as u64, Relaxed);
         self.next_extra.store(0, Relaxed);
@@ -87,7 +82,6 @@ impl ControllerFactory for SideChannel {
             rounds: Rounds::new(now),
             model: Bbr::new(now),
             silence: Silence::default(),
-            tunnel_limit: TunnelLimit::default(),
             in_flight: 0,
             mtu: mtu.into(),
         })
@@ -100,7 +94,6 @@ struct Controller {
     rounds: Rounds,
     model: Bbr,
     silence: Silence,
-    tunnel_limit: TunnelLimit,
     /// Exact after each acknowledgement. Until the next, it also counts packets that need none.
     in_flight: u64,
     mtu: u64,
@@ -135,9 +128,9 @@ impl congestion::Controller for Controller {
         self.in_flight = in_flight;
         self.silence.end();
         self.watch_for_silence(now);
-        let Some(ack) = self.rounds.on_ack(now, app_limited) else { return };
-        self.tunnel_limit.count(now, ack.bytes);
-        if let Some(coast) = self.model.on_ack(now, &ack, in_flight) {
+        if let Some(ack) = self.rounds.on_ack(now, app_limited)
+            && let Some(coast) = self.model.on_ack(now, &ack, in_flight)
+        {
             self.side_channel.coast.store(coast.as_nanos() as u64, Relaxed);
         }
     }
@@ -158,14 +151,10 @@ impl congestion::Controller for Controller {
         }
         let now = Time(Duration::from_nanos(self.side_channel.now.load(Relaxed)));
         let allowance = Duration::from_nanos(self.side_channel.ack_allowance.load(Relaxed));
-        // quinn sends a packet only if the window would still not be full.
-        let usual = self.model.window().max(LEAST_PACKETS * self.mtu + 1);
-        // TCP repeats what it loses, so extra packets would only add to its queue.
-        if self.side_channel.is_tunnelled.load(Relaxed) {
-            return usual.min(self.tunnel_limit.window(now));
-        }
         let (extra, next) =
             self.silence.extra_packets(now, allowance, &self.model, self.mtu).unwrap_or_default();
+        // quinn sends a packet only if the window would still not be full.
+        let usual = self.model.window().max(LEAST_PACKETS * self.mtu + 1);
         let has_no_data = next > now && self.in_flight + self.mtu < usual;
         let next = if has_no_data { next.max(now + PING_SPACING) } else { next };
         self.side_channel.next_extra.store(next.0.as_nanos() as u64, Relaxed);
