@@ -7,9 +7,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use jiff::Timestamp;
-use tidecast_edge::admin::{Advice, Client, Fact, Lift, Subject};
+use tidecast_edge::admin::{self, Advice, Client, Fact, Lift, Subject};
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
+use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::TimeOfDay;
 use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
 
@@ -248,9 +249,32 @@ fn verify(fleet: &FleetOption, file: &Path) -> Result<()> {
     if let Some(prefix) = &claims.title_prefix {
         say!("Title prefix: {prefix}")?;
     }
-    let time = client.time_of_day()?;
-    TimeOfDay { earliest: seconds(time.earliest), latest: seconds(time.latest) }
-        .judge(|now| claims.check_time(now))?;
+    judge(client.time_of_day()?, |now| claims.check_time(now))?;
     ensure!(!client.is_revoked(&claims.console)?, "the console {} is revoked", claims.console);
     Ok(())
+}
+
+/// What edges say of a token at this time.
+fn judge(
+    time: admin::TimeOfDay,
+    check: impl Fn(u64) -> Result<(), Refusal>,
+) -> Result<(), Refusal> {
+    TimeOfDay { earliest: seconds(time.earliest), latest: seconds(time.latest) }.judge(check)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, UNIX_EPOCH};
+
+    use super::*;
+
+    #[test]
+    fn verify_passes_no_token_that_one_of_two_clocks_takes_for_expired() {
+        let [earliest, latest] = [100, 300].map(|it| UNIX_EPOCH + Duration::from_secs(it));
+        let check = |now| if now < 200 { Ok(()) } else { Err(Refusal::TokenExpired) };
+        assert_eq!(
+            judge(admin::TimeOfDay { earliest, latest }, check),
+            Err(Refusal::ClocksDisagree)
+        );
+    }
 }
