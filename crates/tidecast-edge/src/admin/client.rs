@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::select_ok;
 use serde::de::DeserializeOwned;
@@ -39,6 +39,8 @@ pub const BATCH: usize = 16_384;
 const MARK_BATCH: usize = 100_000;
 /// How much longer than the nearest edge the others may take to answer.
 const FURTHER_EDGES: Duration = Duration::from_millis(100);
+/// How long a revocation waits for an edge with a newer log. After that, queueing it matters more.
+const BETTER_EDGE: Duration = Duration::from_secs(5);
 
 /// Runs admin commands against a fleet. Calls block, and several threads may make them at once.
 ///
@@ -118,9 +120,9 @@ impl Client {
 
     /// The same with no need of a majority, and whether there was one. It is tried for 90 s.
     ///
-    /// With no majority it goes by the longest log that it hears of, and waits while that `is_too_old`.
+    /// With no majority it goes by the longest log that it hears of, and waits a little if that `is_too_old`.
     pub fn seen_at_once(&self, is_too_old: impl Fn(Place) -> bool) -> Result<(Place, bool), Error> {
-        let longest = Cell::new(Place::default());
+        let (longest, began) = (Cell::new(Place::default()), Instant::now());
         let check = async |end: LogEnd| {
             if end.is_current {
                 return Ok(end);
@@ -128,7 +130,9 @@ impl Client {
             longest.set(end.seen.max(longest.get()));
             sleep(FURTHER_EDGES).await;
             match longest.get() {
-                seen if is_too_old(seen) => Err(Failure::Silent("its log is out of date".into())),
+                seen if began.elapsed() < BETTER_EDGE && is_too_old(seen) => {
+                    Err(Failure::Silent("its log is out of date".into()))
+                }
                 seen => Ok(LogEnd { seen, ..end }),
             }
         };

@@ -217,4 +217,8 @@ fn with_no_majority_a_command_has_seen_the_longest_log_in_reach() {
     for _ in 0..8 {
         assert!(fleet.client.seen_at_once(|_| false).unwrap().0 >= confirmed);
     }
+    assert!(
+        fleet.client.seen_at_once(|_| true).unwrap().0 >= confirmed,
+        "it does not wait for ever"
+    );
 }
