@@ -20,9 +20,9 @@ Two clocks that are wrong together still decide. If both machines are paused at 
 
 **Tests.** `the_bounds_hold_the_true_time_whatever_happens_while_one_of_two_clocks_is_right` tries every run of four pauses, slews, steps, corrections and reboots.
 `a_wrong_wall_clock_never_counts_even_with_an_edge_down` had a step in which one memory outvoted a rebooted machine, which is this bug. That step now restarts the process, and a new one asserts the doubt after a reboot.
-Its name is now `with_an_edge_down_a_wrong_wall_clock_is_outvoted_unless_it_boots_ahead`.
+Its name is now `with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_restarts`.
 The edges that the tests' `Listener` hears now have memories, as running edges do.
-`one_of_two_machines_that_boots_with_a_clock_ahead_still_puts_the_time_in_doubt` shows the cost.
+`one_of_two_machines_that_boots_with_a_wrong_clock_still_puts_the_time_in_doubt` shows the cost.
 
 **What failed on the way.** At first any edge that heard no other went by its memory. The tester of the fix shrank a fleet to one edge, which then ignored its mended clock, and took expired tokens.
 A fleet's only edge now goes by its wall clock: see `an_edge_that_is_left_alone_goes_by_its_wall_clock_and_not_its_memory`. Only the tester's script was seen to fail without that.

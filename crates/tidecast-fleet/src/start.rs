@@ -20,7 +20,7 @@ use crate::log::disk::{self, Opened};
 use crate::log::freshness::Freshness;
 use crate::log::machine::StateMachine;
 use crate::log::store::LogStore;
-use crate::log::witness_file::{Note, WitnessFile};
+use crate::log::witness_file::WitnessFile;
 use crate::node::Node;
 use crate::pause_watch;
 use crate::raft_config::raft_config;
@@ -93,9 +93,7 @@ async fn start(
 ) -> Result<(Arc<Node>, Inbox), Error> {
     let (id, fresh_disk) = (opened.id, opened.fresh);
     let clock = Arc::<Clock>::default();
-    let witness_file = WitnessFile::of(config);
-    let passed = witness_file.read_note(Note::Time).map(Duration::from_secs);
-    let wall = WallClock::new(config.clone(), opened.freshness.booted.clone(), passed);
+    let wall = WallClock::new(config.clone(), opened.freshness.booted.clone());
     let clocks = Arc::new(Clocks { wall, fleet: clock.clone() });
     let mesh = Arc::new(Mesh::bind(config, application, clocks)?);
     let network = Network {
@@ -116,6 +114,7 @@ async fn start(
     let (calls, inbox) = listen(mesh.clone());
     let (revocations, pending_revocations) = mpsc::channel(revocations::QUEUE);
     let (receipts, pending_receipts) = mpsc::channel(1);
+    let witness_file = WitnessFile::of(config);
     let node = Arc::new(Node {
         id,
         configured: config.peers.iter().map(|peer| (peer.id, peer.into())).collect(),
@@ -139,7 +138,7 @@ async fn start(
         passed_on: Mutex::default(),
         replaying: tokio::sync::Mutex::default(),
         freshness: opened.freshness.clone(),
-        highest_epoch: witness_file.read_note(Note::Epoch).unwrap_or(0).into(),
+        highest_epoch: witness_file.read_epoch().unwrap_or(0).into(),
         witness_file,
         receipts,
         judgement: tokio::sync::Mutex::default(),
@@ -168,7 +167,7 @@ async fn start(
     tokio::spawn(revocations::submit_queued(node.clone(), pending_revocations));
     tokio::spawn(witnesses::keep_file(node.clone()));
     tokio::spawn(witnesses::forget_lost_marks(node.clone()));
-    tokio::spawn(witnesses::keep_notes(node.clone()));
+    tokio::spawn(witnesses::keep_epoch(node.clone()));
     tokio::spawn(witnesses::submit_receipts(node.clone(), pending_receipts));
     Ok((node, inbox))
 }

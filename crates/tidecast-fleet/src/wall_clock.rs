@@ -30,8 +30,6 @@ pub struct WallClock {
     /// Each edge's last reading, and when it was taken.
     readings: Mutex<BTreeMap<EdgeId, (WallReading, Time)>>,
     booted: BootTime,
-    /// A time that was settled before this edge started, until its own clock is found to be right.
-    passed: Mutex<Option<Duration>>,
 }
 
 /// When this machine's boot clock read zero, by the last time that was settled. The boot witness keeps it.
@@ -66,8 +64,8 @@ impl WallReading {
 }
 
 impl WallClock {
-    pub fn new(config: EdgeConfig, booted: BootTime, passed: Option<Duration>) -> Self {
-        Self { config, readings: Mutex::default(), booted, passed: passed.into() }
+    pub fn new(config: EdgeConfig, booted: BootTime) -> Self {
+        Self { config, readings: Mutex::default(), booted }
     }
 
     pub fn reading(&self, now: Time) -> WallReading {
@@ -112,13 +110,11 @@ impl WallClock {
             1 => middle(all.iter().map(WallReading::remembered)),
             few if few < majority => middle(heard.iter().map(WallReading::remembered)),
             _ => {
-                heard[0].settled = own.settled.or_else(|| self.in_place_of(own.own, &heard));
                 let (earliest, latest) = by_majority(&heard, majority);
-                let is_settled = latest - earliest < AGREEMENT;
                 // Its own clock if that will do, so that one which slows can't drag the memory along.
                 let time = if own.own.abs_diff(earliest) < AGREEMENT { own.own } else { earliest };
-                *self.booted.lock().unwrap() = time.checked_sub(now.0).filter(|_| is_settled);
-                self.passed.lock().unwrap().take_if(|_| is_settled && time == own.own);
+                *self.booted.lock().unwrap() =
+                    time.checked_sub(now.0).filter(|_| latest - earliest < AGREEMENT);
                 (earliest, latest)
             }
         };
@@ -157,12 +153,6 @@ impl WallClock {
             (self.own(now).as_secs_f64() - bound.as_secs_f64()) as i64
         });
         if most >= -least { most } else { least }
-    }
-
-    /// The clock to go by, if this machine has booted with its `own` before a time that has passed.
-    fn in_place_of(&self, own: Duration, heard: &[WallReading]) -> Option<Duration> {
-        let passed = self.passed.lock().unwrap().filter(|passed| own + AGREEMENT < *passed)?;
-        heard.iter().map(|reading| reading.own).filter(|clock| *clock >= passed).min()
     }
 
     fn settled(&self, now: Time) -> Option<Duration> {

@@ -1,4 +1,4 @@
-//! A file outside `data_dir` with the newest mark that this edge has applied, and the notes beside it.
+//! A file outside `data_dir` with the newest mark that this edge has applied, and one beside it with its highest epoch number.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -6,14 +6,6 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use tidecast_trust::{EdgeConfig, read_text, write_private};
-
-#[derive(Clone, Copy)]
-pub enum Note {
-    /// The highest epoch number that the edge has had.
-    Epoch,
-    /// The last time of day that was settled, in seconds since 1970.
-    Time,
-}
 
 #[derive(Clone)]
 pub struct WitnessFile {
@@ -46,23 +38,20 @@ impl WitnessFile {
     }
 
     /// The number has 32 bits, and is written twice to show rot.
-    pub fn read_note(&self, note: Note) -> Option<u64> {
-        let both = self.number_in(&self.path_of(note))?;
+    pub fn read_epoch(&self) -> Option<u64> {
+        let both = self.number_in(&self.epoch_path())?;
         (both == both.rotate_left(32)).then_some(both >> 32)
     }
 
     /// In place and with no sync, as it changes every 10 s and only needs to be roughly right.
-    pub fn write_note(&self, note: Note, number: u64) -> io::Result<()> {
+    pub fn write_epoch(&self, sequence: u64) -> io::Result<()> {
         let mut options = File::options();
         let options = options.write(true).create(true).truncate(false).mode(0o600);
-        options.open(self.path_of(note))?.write_all(self.line(number << 32 | number).as_bytes())
+        options.open(self.epoch_path())?.write_all(self.line(sequence << 32 | sequence).as_bytes())
     }
 
-    fn path_of(&self, note: Note) -> PathBuf {
-        self.path.with_added_extension(match note {
-            Note::Epoch => "epoch",
-            Note::Time => "time",
-        })
+    fn epoch_path(&self) -> PathBuf {
+        self.path.with_added_extension("epoch")
     }
 
     fn line(&self, number: u64) -> String {

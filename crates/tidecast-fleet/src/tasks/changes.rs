@@ -23,8 +23,8 @@ use crate::recovery::survey::is_quorum;
 pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long a committed change waits to reach the rest of the edges that are up.
 const REPLICATION_TIMEOUT: Duration = Duration::from_millis(500);
-/// The leader takes commands of more bytes than this one at a time.
-const LARGE: usize = 4096;
+/// The leader takes commands one at a time if a copy from every edge to every edge would be more bytes than this.
+const LARGE: usize = 16 << 20;
 
 /// Waits for a change to be decided and to show in this edge's catalogue, or says that it has not.
 pub async fn confirmed(
@@ -75,8 +75,9 @@ async fn ask_everyone(
 pub async fn lead_change(node: &Node, change: Change) -> Result<Outcome, Unavailable> {
     hold::judge_disks(node).await?;
     // Every edge may bring a copy of one long list, which must go out to the others only once.
+    let edges = node.membership().nodes().count();
     let turn = match &change {
-        Change::Command(command) if command.0.len() > LARGE => Some(
+        Change::Command(command) if command.0.len() * edges * edges > LARGE => Some(
             timeout(CHANGE_TIMEOUT, node.large_change.lock())
                 .await
                 .or(Err(Unavailable::NotLeading))?,

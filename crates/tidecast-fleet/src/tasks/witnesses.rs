@@ -14,7 +14,6 @@ use tokio::task::spawn_blocking;
 use super::changes::submit;
 use crate::log::command::Command;
 use crate::log::state::State;
-use crate::log::witness_file::Note;
 use crate::node::Node;
 use crate::protocol::Change;
 
@@ -55,9 +54,8 @@ pub async fn forget_lost_marks(node: Arc<Node>) -> Option<()> {
     }
 }
 
-/// Notes the highest epoch number that this edge has had, where no restore of its log lowers it,
-/// and the time of day, where no restart of its machine forgets it.
-pub async fn keep_notes(node: Arc<Node>) -> Option<()> {
+/// Notes the highest epoch number that this edge has had, where no restore of its log lowers it.
+pub async fn keep_epoch(node: Arc<Node>) -> Option<()> {
     let mut states = node.applied.state.subscribe();
     let last = |state: &State| state.position().next_epoch - 1;
     loop {
@@ -65,13 +63,8 @@ pub async fn keep_notes(node: Arc<Node>) -> Option<()> {
         let sequence = last(&*states.wait_for(is_news).await.ok()?);
         node.highest_epoch.store(sequence, Relaxed);
         let file = node.witness_file.clone();
-        let time = node.mesh.clocks.wall.reading(tidecast_net::now()).settled;
-        let write = move || {
-            file.write_note(Note::Epoch, sequence)?;
-            time.map_or(Ok(()), |time| file.write_note(Note::Time, time.as_secs()))
-        };
         // A folder that can't be written gets a warning with each mark.
-        spawn_blocking(write).await.ok()?.ok();
+        spawn_blocking(move || file.write_epoch(sequence)).await.ok()?.ok();
     }
 }
 

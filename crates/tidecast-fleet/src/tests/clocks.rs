@@ -11,7 +11,6 @@ use tokio::time::timeout;
 
 use super::cluster::{Cluster, until};
 use super::contradictions::until_waiting_for;
-use crate::log::witness_file::Note;
 use crate::protocol::Unavailable;
 use crate::tasks::epochs::fetch_time;
 use crate::tasks::reads::barrier;
@@ -51,13 +50,11 @@ async fn start_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
 }
 
 #[tokio::test]
-async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_unless_it_boots_ahead() {
+async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_restarts() {
     async fn wrong_by(seconds: i64, way: &str) {
         let mut cluster = with_edge_0_ahead_by(seconds).await;
         until("the wrong clock is outvoted", || all_know_the_time(&cluster)).await;
         assert!(cluster.edge(0).status().clock_fault.unwrap().contains(way));
-        let file = &cluster.edge(0).node.witness_file;
-        until("it has noted the time", || file.read_note(Note::Time).is_some()).await;
         cluster.stop([2]).await;
         // It has now never heard the third clock.
         cluster.stop([0]).await;
@@ -70,14 +67,9 @@ async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_unless_it_boots_ahead(
         start_without_edge_2(&mut cluster, &[0, 1]).await;
         assert!(all_know_the_time(&cluster));
 
-        // Now only one does, which may have been paused, and then none. A clock that is behind
-        // the noted time is wrong. Otherwise each allows for both clocks.
+        // Now only one does, which may have been paused, and then none. Each allows for both clocks.
         for rebooted in [&[0][..], &[0, 1]] {
             reboot_without_edge_2(&mut cluster, rebooted).await;
-            if seconds < 0 {
-                assert!(all_know_the_time(&cluster));
-                continue;
-            }
             for edge in [0, 1] {
                 let (earliest, latest) = cluster.edge(edge).wall_clock().into_inner();
                 let doubt = latest.duration_since(earliest).unwrap().as_secs();
@@ -308,25 +300,6 @@ async fn a_wrong_clock_with_no_memory_beside_it_settles_nothing() {
 }
 
 #[tokio::test]
-async fn a_noted_time_speaks_only_against_a_clock_that_has_not_been_right_since() {
-    let (cluster, now, day) = (Cluster::prepare(3), tidecast_net::now(), Duration::from_hours(24));
-    let own = UNIX_EPOCH.elapsed().unwrap();
-    let defers = |others: &[Duration]| {
-        let clock =
-            WallClock::new(cluster.configs[&0].clone(), Default::default(), Some(own + day));
-        for other in others {
-            clock.hear(EdgeId(0), WallReading { own, settled: None }, now);
-            clock.hear(EdgeId(1), WallReading { own: *other, settled: None }, now);
-            clock.bounds(now);
-        }
-        *clock.bounds(now).start() > UNIX_EPOCH + own
-    };
-    assert!(defers(&[own + 2 * day]));
-    assert!(!defers(&[own + day / 2]), "both are wrong");
-    assert!(!defers(&[own, own + 2 * day]), "it was the note that was wrong");
-}
-
-#[tokio::test]
 async fn a_short_pause_does_not_undo_the_memory_of_a_long_step() {
     let Listener(clock, now, right) = Listener::new();
     let paused = right - Duration::from_secs(5);
@@ -337,7 +310,7 @@ async fn a_short_pause_does_not_undo_the_memory_of_a_long_step() {
 
 /// A known issue: this looks just as if the other machine had been paused for a day.
 #[tokio::test]
-async fn one_of_two_machines_that_boots_with_a_clock_ahead_still_puts_the_time_in_doubt() {
+async fn one_of_two_machines_that_boots_with_a_wrong_clock_still_puts_the_time_in_doubt() {
     let Listener(clock, now, wrong) = Listener::new();
     let right = wrong - Duration::from_hours(24);
     clock.hear(EdgeId(1), WallReading { own: right, settled: Some(right) }, now);
@@ -469,7 +442,7 @@ impl Pair {
 }
 
 pub fn booted(cluster: &Cluster, edge: u16) -> WallClock {
-    WallClock::new(cluster.configs[&edge].clone(), Default::default(), None)
+    WallClock::new(cluster.configs[&edge].clone(), Default::default())
 }
 
 #[tokio::test]

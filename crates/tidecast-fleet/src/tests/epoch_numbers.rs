@@ -2,7 +2,7 @@
 
 use super::clocks::{TWO_DAYS, booted};
 use super::cluster::{Cluster, until};
-use crate::log::witness_file::{Note, WitnessFile};
+use crate::log::witness_file::WitnessFile;
 
 fn last_epoch(cluster: &Cluster) -> u64 {
     cluster.catalogue(0).epochs.last().unwrap().sequence
@@ -22,7 +22,7 @@ fn witnessed_epoch(cluster: &Cluster) -> std::path::PathBuf {
 
 async fn stop_once_witnessed(cluster: &mut Cluster) -> u64 {
     let (used, file) = (last_epoch(cluster), &cluster.edge(0).node.witness_file);
-    until("it is witnessed", || file.read_note(Note::Epoch) >= Some(used)).await;
+    until("it is witnessed", || file.read_epoch() >= Some(used)).await;
     cluster.stop([0]).await;
     used
 }
@@ -49,11 +49,11 @@ async fn a_restore_repeats_no_epoch_number_that_is_ahead_of_the_clock() {
 fn a_witnessed_epoch_that_has_rotted_is_ignored() {
     let cluster = Cluster::prepare(1);
     let (file, path) = (WitnessFile::of(&cluster.configs[&0]), witnessed_epoch(&cluster));
-    file.write_note(Note::Epoch, 0x1000).unwrap();
-    assert_eq!(file.read_note(Note::Epoch), Some(0x1000));
+    file.write_epoch(0x1000).unwrap();
+    assert_eq!(file.read_epoch(), Some(0x1000));
     let text = std::fs::read_to_string(&path).unwrap();
     std::fs::write(path, text.replace("1000\n", "3000\n")).unwrap();
-    assert_eq!(file.read_note(Note::Epoch), None);
+    assert_eq!(file.read_epoch(), None);
 }
 
 /// A known issue: nothing that is left says that those numbers were used.

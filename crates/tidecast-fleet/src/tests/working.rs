@@ -103,7 +103,7 @@ async fn revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use(
 async fn a_long_list_that_every_edge_brings_goes_out_only_once() {
     let cluster = Cluster::start(7).await;
     let node = &cluster.edge(cluster.settle().await).node;
-    let list = Vec::from_iter((0..1000).map(|number| name(&format!("{number:040}"))));
+    let list = Vec::from_iter((0..3000).map(|number| name(&format!("{number:0128}"))));
     let stamp = Stamp { mark: Some(7), ..Stamp::default() };
     let command = Command::Stamped(vec![(stamp, Edit::Revoke(list))]).encode();
     let copies =
