@@ -11,6 +11,9 @@ In one run, with no delay on the lines, the relay then fell to 103 Mbit/s for on
 
 **On the way.** Scaling a handshake's cost by the last run's lateness did little, and the edge still sent 37 MB.
 
+**With real consoles.** Crowds of 1,000 and 1,500 were tried on five busy cores, by killing their relay. That showed nothing either way: the edge was already sending about as much as the 20 consoles took before the crowd dialled.
+So the fix has been seen to work only against stand-ins.
+
 **Cost.** More of the crowd goes to the next relay or to the edges. HTTPS keeps its fixed limit, and was not tried on a starved core.
 
 **Test.** `a_relay_that_is_late_for_its_own_consoles_spends_less_time_on_a_crowd` fails without the fix.

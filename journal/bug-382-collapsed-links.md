@@ -15,13 +15,16 @@ The [sweeps of bug 88](bug-88-silences-and-sweeps.md) found it. It is now rarer,
 
 | Runs with a breach | Before | After |
 |---|---|---|
-| 247 of `collapse`, at 1 kbit/s each and 60 kbit/s at least | 6, up to 17.0 s | 1, of 10.3 s |
-| 400 with 1 to 30 consoles on unicast, at 60 kbit/s | 175 | 79, of which 75 have three to six consoles |
-| 5 with five consoles on unicast, at 200 kbit/s | Up to 31 s | None |
-| 44 under 60 kbit/s | 24 | 21 |
-| 5 with 300 consoles at 500 bit/s each | 5 | 4 |
+| 247 of `collapse`, at 1 kbit/s each and 60 kbit/s at least | 6, up to 17.0 s | 1, of 10.7 s |
+| 400 with 1 to 30 consoles on unicast, at 60 kbit/s for 204 s | 225, up to 93 s | 147, up to 87 s. 137 of them have three to six consoles |
+| 5 with five consoles on unicast, at 200 kbit/s | 2, up to 31 s | None |
+| The first 44 of `collapse` that fall under 60 kbit/s with no floor | 24, up to 37 s | 21, up to 31 s |
+| 5 with 300 consoles at 500 bit/s each | 5, up to 18 s | 5, up to 17 s |
 
-These figures are from a build that also waited 4.5 s for each handshake behind a long queue. That wait was undone, and they were not taken again. The tester of this fix found that it kept a home with a full queue silent for 12 to 15 s when its edge died.
+The 400 are seeds 0 to 39, with 1 to 6, 8, 12, 20 and 30 consoles. The table was first measured with a wait of 4.5 s for each handshake behind a long queue, and those seeds were not recorded. It then had 175 and 79 of the 400.
+So both columns were measured again, before 53d7a503 and after d2213667, except the first row's 6. That row's new seeds are from 9000000, and may not be the same.
+
+That wait was undone in d2213667. The tester of this fix found that it kept a home with a full queue silent for 12 to 15 s when its edge died.
 In seed 9300266 of `waits`, each new tunnel began the wait afresh, so the handshake never came. The seeds in the tests pass without it.
 
 **Cost.** An application may get up to 40 `Busy` events in a second. That was not measured.
