@@ -11,3 +11,5 @@
 **Cost.** If the process that looks is frozen, the resume waits 5 s before it goes on without its rows.
 
 **Test.** `a_download_gets_its_rows_though_another_is_deciding_whether_to_delete_them`, which fails without the fix. With the C library, the lock was held by a script, since the real window is too short to hit at will.
+
+A later tester read that the shared lock was taken on a file that was open only for writing, which NFS refuses. It is now open for reading too. That was not run on NFS, and has no test.

@@ -53,7 +53,8 @@ impl WorkFile {
     /// one, which does not count as use.
     pub fn hold_unused(path: PathBuf) -> Option<Self> {
         path.symlink_metadata().ok().filter(|found| found.is_file() && found.nlink() == 1)?;
-        let file = File::options().write(true).open(&path).ok()?;
+        // NFS grants a shared lock only to a reader.
+        let file = File::options().read(true).write(true).open(&path).ok()?;
         file.try_lock_shared().ok().map(|()| Self { path, file: file.into() })
     }
 
