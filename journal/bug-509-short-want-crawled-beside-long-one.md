@@ -10,4 +10,4 @@ Found by the tester of clients.
 
 **Cost.** The long range is slower while the short one is fetched.
 
-**Test.** `a_long_want_takes_no_more_of_a_loan_than_one_that_would_just_fill_it`.
+**Test.** `a_long_want_takes_no_more_of_a_loan_than_one_that_would_just_fill_it`. It fails with the fix taken out.
