@@ -370,3 +370,22 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [405](bug-405-deleted-title-kept-the-disk-full.md) | A deleted title kept a gateway's disk full |
 | [406](bug-406-title-was-evicted-between-slices.md) | A title was evicted between two of its slices |
 | [407](bug-407-outage-was-dated-late.md) | A gateway that was downloading dated an outage late |
+| [440](bug-440-check-refuses-a-changed-fleets-edges.md) | No edge started under systemd after the edges had changed |
+| [441](bug-441-given-up-folder-is-retired-unshown.md) | A ban that was shown late was lost by the next restore |
+| [442](bug-442-folder-whose-edges-are-gone.md) | A folder was of little use once most of its edges were gone |
+| [443](bug-443-huge-fastest-line.md) | An absurd `fastest_line` made edges overflow |
+| [444](bug-444-takeover-forgets-lifts.md) | A restore gives no advice on a ban that a revoked admin had lifted |
+| [460](bug-460-rows-go-on-a-guess.md) | A title that could not fit cost every paused title its rows |
+| [461](bug-461-resume-finds-its-rows-locked.md) | A download could lose its rows to another that only looked at them |
+| [480](bug-480-refusals-wait-in-a-tunnel.md) | On a slow line, refusals wait in the tunnel for over 10 s |
+| [481](bug-481-capped-home-trips-its-breaker.md) | A home that caps multicast can lose its unicast for a while |
+| [500](bug-500-paused-cache-lost-its-title.md) | A cache with a slow client lost its title |
+| [501](bug-501-refused-renewal-was-never-shown-again.md) | A renewal that came before its key was never shown again |
+| [502](bug-502-escaped-title-dropped-a-wide-token.md) | A token for a title with an accent dropped the token for all others |
+| [503](bug-503-request-overtook-its-token.md) | A request overtook its token |
+| [504](bug-504-end-of-outage-cut-responses.md) | The end of an outage cut responses that had outlasted it |
+| [505](bug-505-early-renewal-doubled-the-questions.md) | An early renewal doubled the cost of every question |
+| [506](bug-506-restarted-relay-forgot-its-edges.md) | A restarted relay forgot the fleet's new edges |
+| [507](bug-507-served-gateway-took-itself-for-cut-off.md) | A gateway that an edge was serving took itself for cut off |
+| [508](bug-508-download-ignored-a-later-acceptance.md) | A download ignored a later acceptance of its token |
+| [509](bug-509-short-want-crawled-beside-long-one.md) | One wanted byte waited for another title's long range |
