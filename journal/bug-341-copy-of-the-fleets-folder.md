@@ -23,6 +23,7 @@ still has the mark of the newest change. That mark held the fleet, and `--resume
 An intent whose mark an edge reports did take effect, so `restore` gives the log that mark. No format of 0.3 changes.
 
 A tester broke the first form by pausing the only edge that knew, after a resume had begun to wait. The log now keeps each mark that any `restore` has heard of, until the hold ends.
+The next tester found that a power cut during the hold cleared those marks. `a_lost_mark_outlasts_a_power_cut_in_the_hold_and_not_its_end` fails without the fix of that.
 
 **Cost.** `--without others` is now needed to give up a lost change that is in no record, as after the record itself was lost, or when the newest change came from a read-only folder.
 The same tester found that it is also needed if an edge went down just after a change that a takeover later copied. That is open, as a needless wait is better than a lost ban:

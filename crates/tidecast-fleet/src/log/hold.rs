@@ -29,7 +29,7 @@ impl State {
 
     /// The disks are in doubt anew even if the fleet is held, as they may be from a backup of a held fleet.
     pub(super) fn hold_for_disks(&mut self, reason: HoldReason, index: u64) {
-        self.records = Arc::default();
+        self.records = self.records.anew().into();
         self.doubt_withdrawals();
         self.hold_for(reason, index);
     }
@@ -82,5 +82,21 @@ impl State {
     pub(super) fn sign_receipt(&mut self) {
         let signed = self.receipt_key.as_ref().zip(self.marks.last());
         self.edit().receipt = signed.map(|(key, mark)| key.sign(self.receipt_series, *mark));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lost_mark_outlasts_a_power_cut_in_the_hold_and_not_its_end() {
+        let mut state = State::default();
+        state.hold_for(HoldReason::LostChanges, 1);
+        state.note_shown(Showing { lost_marks: vec![7], ..Showing::default() });
+        state.hold_for_disks(HoldReason::LongOutage, 3);
+        assert_eq!(state.records.lost_marks, [7].into());
+        state.resume();
+        assert!(state.records.lost_marks.is_empty());
     }
 }

@@ -53,6 +53,11 @@ impl Records {
             resume_without.or(self.resume_without.take()).filter(|_| !cancels_resume);
     }
 
+    /// What stands when the disks are in doubt again: every folder must be shown anew, and what was lost still is.
+    pub(super) fn anew(&self) -> Self {
+        Self { lost_marks: self.lost_marks.clone(), ..Self::default() }
+    }
+
     /// The folders that have not been shown.
     pub fn unshown(&self) -> impl Iterator<Item = &str> {
         self.folders.iter().filter(|(_, is_shown)| !**is_shown).map(|(folder, _)| folder.as_str())
