@@ -17,4 +17,6 @@ A second reader moved the script to the new schedule, with eight freezes and kil
 
 **Cost.** A console whose edge dies calls its key overdue 7 s before the switch, where it had 8, and a member that does not report gets it 5.5 to 7.5 s early, where it had 6.5 to 8.5. Edges with no majority keep their channels for 14 to 24 s, where they had 15 to 25. An epoch may be committed 2 s late during a long list of revocations.
 
+[Bug 420](bug-420-keys-came-under-10-s-early.md) later moved the commit to 14.6 s.
+
 **Test.** `a_revocation_that_waits_through_an_election_precedes_the_epoch_that_does_too`.

@@ -22,6 +22,8 @@ Reading that code showed that a clock over 136 years ahead set the number to 2<s
 see `a_clock_that_is_centuries_ahead_leaves_epoch_numbers_that_consoles_take`.
 
 **What is left.** If the backup is from before the clocks were ahead, and every witness is lost too, the fleet has all the inputs of one whose clocks were always right. It must count up from somewhere, and the lost numbers can lie anywhere above.
+No rule can exclude it. Restore one backup twice, and lose every machine in between. Let the clocks be a day ahead the first time, and make the second restore a day later with right clocks.
+Both then have the same files and clock readings, and no console need call before the first epoch. So they draw from the same numbers with the same odds, and can draw the same.
 A random start would only make that less likely, and would use up the 32 bits in time. The harm is that rows are sent again, and that a member who kept the old tags' keys can forge packets, which costs others time and never a wrong byte.
 Deriving the tags' keys from the epoch's secret would end that, but edges of two versions would then seal one packet differently.
 `a_rollback_of_whole_machines_to_before_a_fast_clock_still_repeats_its_epoch_numbers` shows it.

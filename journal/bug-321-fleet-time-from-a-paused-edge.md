@@ -16,7 +16,7 @@ With each quorum read, a leader renews its anchor, and moves it forward by what 
 **Cost.** If the only edges that kept the time have wall clocks over a second slow, a needless era cuts short the keys that members hold. With just two edges running, the faster clock sets the pace.
 
 **Tests.** `edges_that_restart_take_no_time_from_one_that_was_paused`, `a_leader_keeps_up_with_two_edges_that_gain_on_it_and_not_with_one` and `an_edge_that_has_led_for_a_day_notices_a_short_pause`.
-The last two need the new call, so they were not seen to fail. The tester's script was, for the slew.
+The last two were later seen to fail with their parts of the fix taken out.
 
 **What the tester of the fix found.** The first fix doubted only an edge whose wall clock was behind the fleet's. That missed one whose clock had been ahead, and two paused edges beside one right one.
 The time of any minority now counts only if all the running edges' wall clocks agree. So with an edge of three down, a leader whose clock is stepped forward now starts a new era too.

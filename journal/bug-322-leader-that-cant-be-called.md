@@ -10,7 +10,7 @@
 
 **Cost.** Such a fault still stops the fleet for about 10 s.
 
-**Test.** `a_leader_that_can_call_but_not_be_called_gives_way`. Only the tester's script covers the small packets.
+**Test.** `a_leader_that_can_call_but_not_be_called_gives_way`. `a_leader_whose_large_packets_are_lost_gives_way` covers the small packets. It also passes without the rule about entries, so no test is known to need that.
 
 **What the tester of the fix found.** One stall of all disks for 11 s deposed the leader, and no edge served for 12 to 14 s. A leader that commits nothing now asks a question that fills a packet and needs no disk, and stays if a majority answer.
-Only the tester's script covers this.
+The test is `a_leader_stays_while_all_disks_stall`.

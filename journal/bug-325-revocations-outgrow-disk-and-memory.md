@@ -10,7 +10,7 @@
 
 **Cost.** The file grows meanwhile, by an entry every 10 s, until room is freed. An edge that is sent a snapshot still needs room for it.
 
-**Test.** `entries_stay_in_the_file_until_it_has_a_snapshot_of_them`. Only the tester's script was seen to fail without the fix.
+**Test.** `entries_stay_in_the_file_until_it_has_a_snapshot_of_them`.
 
 **What the tester of the fix found.** An edge that had been away was sent the snapshot, had no room for it, and never caught up. Edges now put off making one whose estimated size does not fit, so the leader still has the entries to send.
 A long list of revocations could also fill every disk by itself. A leader now refuses an entry of over 64 KiB that would leave it under 16 MiB: see `the_last_of_a_disk_takes_only_small_entries`. Only the tester's script covers the first.

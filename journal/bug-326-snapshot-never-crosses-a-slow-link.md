@@ -10,4 +10,4 @@
 
 **Cost.** None was found.
 
-**Test.** `a_snapshot_of_the_most_revocations_has_time_to_cross_a_slow_link` checks only the arithmetic. The run on the real programs was seen to fail without the fix.
+**Test.** `a_snapshot_of_the_most_revocations_has_time_to_cross_a_slow_link` checks only the arithmetic. Both it and the run on the real programs were seen to fail without the fix.

@@ -54,7 +54,7 @@ pub struct Report {
 
 impl Report {
     /// Whether its log went on across a fence without this entry, and so is of another history.
-    fn has_skipped(&self, entry: Option<LogId>) -> bool {
+    pub fn has_skipped(&self, entry: Option<LogId>) -> bool {
         let Place { term, index } = Place::of(entry);
         let skips =
             |[from, to]: &[Place; 2]| (from.term, from.index) < (term, index) && term < to.term;

@@ -15,6 +15,7 @@ use crate::log::contents::Contents;
 use crate::log::types::{FleetId, Types, Vote};
 use crate::node::Node;
 use crate::protocol::{Change, RaftCall, Unavailable, stopped};
+use crate::raft_config::SLOW_VOTE_TIMEOUT;
 use crate::recovery::contradiction::{by_entry, by_snapshot, replay, uncommitted_revocations};
 use crate::recovery::survey::{FENCE_GAP, is_foreign};
 use crate::recovery::wait::Wait;
@@ -43,9 +44,18 @@ pub async fn check_fence(node: &Arc<Node>, call: &RaftCall) -> Result<(), Unavai
     let own_vote = node.store.contents().vote;
     if own_vote.is_some_and(|own| their_entry >= own.leader_id.term + FENCE_GAP)
         && node.gate.remembers()
-        && is_foreign(&survey(node).await?, caller.node_id.edge, their_entry)
     {
-        return Err(Unavailable::Contradicted);
+        let (reports, edge) = (survey(node).await?, caller.node_id.edge);
+        if is_foreign(&reports, edge, their_entry) {
+            return Err(Unavailable::Contradicted);
+        }
+        // This edge had a majority a moment ago, which may only have been slow to answer.
+        let theirs = reports.iter().find(|report| report.id.edge == edge);
+        if reports[0].since_current.is_some_and(|since| since < SLOW_VOTE_TIMEOUT)
+            && theirs.is_none_or(|theirs| theirs.has_skipped(reports[0].committed))
+        {
+            return Err(Unavailable::Recovering);
+        }
     }
     Ok(())
 }

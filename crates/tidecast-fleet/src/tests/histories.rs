@@ -70,6 +70,29 @@ async fn an_edge_that_was_left_out_last_never_takes_over_whatever_the_clocks_sai
 }
 
 #[tokio::test]
+async fn an_edge_that_was_left_out_does_not_take_over_while_another_is_slow() {
+    async fn pause(slow: u16) {
+        let cluster = with_edge_2_left_out(3600, true).await;
+        let pause = cluster.pause(slow).await;
+        cluster.heal();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        drop(pause);
+        until_waiting_for(&cluster, 2, "The fleet now has its revocations").await;
+        cluster.settle_among(&[0, 1]).await;
+    }
+    tokio::join!(pause(0), pause(1));
+}
+
+/// A known issue: after 10 s with no majority to ask, an edge takes the higher term for the fleet's.
+#[tokio::test]
+async fn an_edge_that_was_left_out_under_a_fast_clock_still_stops_one_that_it_meets_alone() {
+    let cluster = with_edge_2_left_out(3600, true).await;
+    let _pause = cluster.pause(0).await;
+    cluster.heal();
+    until("the wrong edge stands down", || cluster.edge(1).status().contradicted).await;
+}
+
+#[tokio::test]
 async fn an_edge_that_was_left_out_does_not_take_over_when_every_edge_restarts() {
     let mut cluster = with_edge_2_left_out(3600, false).await;
     cluster.heal();

@@ -4,8 +4,8 @@ use tidecast_wire::ids::EdgeId;
 
 use super::cluster::{Cluster, name, until};
 use super::contradictions::{cut_off_0_and_restore_1, until_waiting_for};
-use crate::Edit;
 use crate::raft_config::SNAPSHOT_EVERY;
+use crate::{Edit, Revocation};
 
 async fn revoke(cluster: &Cluster, through: u16, console: &str) {
     cluster.revoke(through, &[console]).await.unwrap();
@@ -88,4 +88,19 @@ async fn a_contradicted_edge_passes_on_only_the_revocations_that_the_fleet_has_n
     cluster.heal();
     until_waiting_for(&cluster, 0, "The fleet now has its revocations").await;
     assert_eq!(revoked(&cluster, 1).await, ["twice"]);
+}
+
+/// A known issue: nothing shows the log that the undo came before the command began.
+#[tokio::test]
+async fn a_revocation_that_begins_at_an_edge_which_missed_an_undo_is_still_void() {
+    let cluster = Cluster::start(3).await;
+    cluster.revoke(0, &["cheat"]).await.unwrap();
+    let leader = cluster.settle().await;
+    let stale = cluster.all_but(&[leader])[0];
+    cluster.isolate(&[stale]);
+    let undo = Edit::Unrevoke(vec![Revocation { console: name("cheat"), undone: 0 }]);
+    cluster.edit(leader, undo).await.unwrap();
+    let seen = cluster.edge(stale).seen_at_once().await;
+    let outcome = cluster.edge(leader).revoke(seen, vec![name("cheat")], None).await;
+    assert!(outcome.unwrap_err().to_string().contains("another command"));
 }
