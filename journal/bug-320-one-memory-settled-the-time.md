@@ -12,7 +12,7 @@ That replaces the votes of silent edges, the median of memories and their slack.
 
 Three readers had lesser faults, which were found by reading. An edge could be current if it had ever heard another clock, and now it must have in the last 3 s.
 The later bound was rounded down twice, which gave a token up to a second more. And `token-key verify` went by the earlier bound alone.
-Their tests are `an_edge_that_has_stopped_hearing_other_clocks_makes_no_quorum_read`, `the_later_bound_is_rounded_down_only_once` and `verify_passes_no_token_that_one_of_two_clocks_takes_for_expired`.SEEN320
+Their tests are `an_edge_that_has_stopped_hearing_other_clocks_makes_no_quorum_read`, `the_later_bound_is_rounded_down_only_once` and `verify_passes_no_token_that_one_of_two_clocks_takes_for_expired`.
 
 **Cost.** If only two edges run and one boots with a wrong clock, tokens that are good by just one clock now get `ClocksDisagree`, and releases wait for the earlier. That lasts until the clock is set or a third edge is back.
 No rule can do better: both edges see exactly the same when one boots an hour ahead as when the other was paused for an hour meanwhile.

@@ -8,7 +8,7 @@
 | A list of 16,000 consoles took 24 edges down for 30 s. So did a leader's death during one | Every edge brought a copy, and the leader showed each copy to every edge | It takes such commands in turn, and first drops what the log has had | `a_long_list_that_every_edge_brings_goes_out_only_once` |
 | With a million revocations and three of seven edges down, the rest often had no quorum | The leader copied its snapshot for each try of a dead edge | A snapshot is parsed in place | `a_snapshot_is_parsed_in_place` |
 
-The last test needs the new call, so it was not seen to fail. DEADEDGES
+The last test needs the new call, so it was not seen to fail.
 
 **Cost.** Long lists from several operators wait for each other.
 

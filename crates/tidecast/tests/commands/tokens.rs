@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tidecast_console::{ConsoleProfile, Download, Event, FileSink, Options, Refusal};
 use tidecast_fabric::FabricSockets;
 use tidecast_trust::parse_public_keys;
-use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
+use tidecast_wire::catalogue::{EPOCH_LENGTH, KEY_LEAD};
 use tidecast_wire::token::TokenKey;
 
 use crate::harness::{Running, Workdir, has_ended, wait_for};
@@ -306,7 +306,7 @@ fn expiry_ends_a_consoles_keys_and_a_renewal_brings_them_back() {
             _ => assert!(!running.is_finished(), "the download ended with no refusal"),
         }
     }
-    assert!(last_key_ends.unwrap() <= expiry + EPOCH_LEAD + EPOCH_LENGTH);
+    assert!(last_key_ends.unwrap() <= expiry + KEY_LEAD + EPOCH_LENGTH);
     assert!(warnings > 0);
     assert_eq!(refusals, [Refusal::TokenExpired]);
     assert_eq!(work.status()["connections"], 0);
