@@ -13,4 +13,4 @@ A certificate is revoked by writing to the folder, which no connection guards. T
 
 **Cost.** One round trip for each step. A command that is killed keeps others out for 4 s longer.
 
-**Test.** `a_step_whose_locks_have_lapsed_checks_the_fleet_again`. Only the run on the real programs was seen to fail without the fix.
+**Test.** `a_step_whose_locks_have_lapsed_checks_the_fleet_again`.

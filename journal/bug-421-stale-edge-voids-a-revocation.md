@@ -15,4 +15,5 @@
 **What is left.** If only stale edges answer for longer, or another admin made the undo, the console is left out. If the command has ended by then nobody is told, and `restore` does not finish it.
 A whole fix needs a new command in the log, which names the undos that a revocation knows of. `a_revocation_that_begins_at_an_edge_which_missed_an_undo_is_still_void` shows it.
 
-**Tests.** `an_edge_that_missed_an_undo_does_not_void_the_next_revocation` and `with_no_majority_a_command_has_seen_the_longest_log_in_reach`.
+**Tests.** `with_no_majority_a_command_has_seen_the_longest_log_in_reach` and `a_log_is_too_old_only_for_the_consoles_whose_undo_it_lacks`.
+The second needs the new call, so only the tester's script was seen to fail without that. It replaces a test of the whole command, which passed without the fix.

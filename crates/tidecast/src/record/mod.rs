@@ -258,4 +258,16 @@ mod tests {
         assert!(matches!(record.interrupted().unwrap()[..], [Entry { mark: 1, .. }]));
         assert_eq!(fs::read_dir(&record.folder).unwrap().count(), 1);
     }
+
+    #[test]
+    fn a_log_is_too_old_only_for_the_consoles_whose_undo_it_lacks() {
+        let folder = tempfile::tempdir().unwrap();
+        let (record, at) = (Record::of(folder.path()), |index| Place { term: 1, index });
+        let consoles: [ConsoleId; 2] = ["cheat", "thief"].map(|id| id.parse().unwrap());
+        let undo = Change::Facts(vec![Fact::lift(Lift::Unrevoke(consoles[0].clone()), &[])]);
+        record.create(record.path(7, Some(at(9)), CONFIRMED), &undo).unwrap();
+        assert!(record.lets_in_after(at(9), &consoles));
+        assert!(!record.lets_in_after(at(10), &consoles));
+        assert!(!record.lets_in_after(at(9), &consoles[1..]));
+    }
 }

@@ -10,7 +10,7 @@ use tidecast_testing::in_private_network;
 use crate::certificates::states;
 use crate::harness::{PATIENCE, Running, Workdir, choosing_ports, wait_for};
 
-pub fn start_edge(work: &Workdir, edge: u16) -> Running {
+fn start_edge(work: &Workdir, edge: u16) -> Running {
     let arguments = format!("edge --config fleet/edge-{edge}/edge.toml --log-format json");
     work.spawn(work.command(&arguments).env("NOTIFY_SOCKET", work.path("notify")))
 }

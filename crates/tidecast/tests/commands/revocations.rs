@@ -1,8 +1,5 @@
 use std::fs;
 
-use rustix::process::Signal;
-
-use crate::edges::start_edge;
 use crate::harness::Workdir;
 
 #[test]
@@ -39,21 +36,4 @@ fn commands_do_their_work_when_their_remarks_go_to_a_full_disk() {
         assert!(work.command(command).stderr(full).output().unwrap().status.success(), "{command}");
     }
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
-}
-
-#[test]
-fn an_edge_that_missed_an_undo_does_not_void_the_next_revocation() {
-    let (work, mut up) = Workdir::with_fleet();
-    work.run("revoke --fleet fleet cheat");
-    work.run("drain --fleet fleet 2");
-    work.run("unrevoke --fleet fleet cheat");
-    up.stop(Signal::INT);
-    let _stale = start_edge(&work, 2);
-    work.health(2);
-    let mut revoke = work.start("revoke --fleet fleet cheat");
-    // Time for that edge to answer alone.
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    let _others = [0, 1].map(|edge| start_edge(&work, edge));
-    revoke.succeed();
-    assert_eq!(work.run("revocations --fleet fleet"), "cheat\n");
 }
