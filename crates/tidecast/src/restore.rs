@@ -4,6 +4,7 @@
 //! to the operator, since someone whose record is elsewhere may have reversed it.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -221,6 +222,9 @@ fn make_good(
     }
     let (intents, mut presumed) = (record.interrupted()?, Vec::new());
     let mut settled = Vec::from_iter(intents.iter().filter(|intent| intent.is_made()));
+    for intent in &settled {
+        news.extend(left_out(intent, client)?.iter().map(is_given_up));
+    }
     for intent in intents.iter().filter(|intent| !intent.is_made()) {
         let Some(facts) = read(intent.read()) else { continue };
         let rest = unless_overtaken(intent, facts, client, news)?;
@@ -279,12 +283,23 @@ fn unless_overtaken(
             false => _ = given_up.insert(fact.subject().to_string()),
         }
     }
-    news.extend(given_up.iter().map(|subject| {
-        format!(
-            "An interrupted command is given up for {subject}, which another may have changed since"
-        )
-    }));
+    news.extend(given_up.iter().map(is_given_up));
     Ok(rest)
+}
+
+/// The consoles of an interrupted `revoke` that are not revoked, though the log has its mark.
+fn left_out(intent: &Entry, client: &Client) -> Result<Vec<Subject>> {
+    let facts = intent.read().unwrap_or_default();
+    let bans = facts.iter().filter(|fact| matches!(fact, Fact::Ban(Subject::Console(_), _)));
+    let consoles = Vec::from_iter(bans.map(Fact::subject));
+    let standings = client.standings(&consoles)?.into_iter().zip(consoles);
+    Ok(standings.filter(|(it, _)| !it.is_shut_out).map(|(_, console)| console).collect())
+}
+
+fn is_given_up(subject: impl Display) -> String {
+    format!(
+        "An interrupted command is given up for {subject}, which another may have changed since"
+    )
 }
 
 /// Says which of these are under a ban now. A lift in the record may have cancelled it.

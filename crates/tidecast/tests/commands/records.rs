@@ -268,7 +268,8 @@ fn the_record_of_a_revocation_leaves_out_a_console_that_was_let_back_in_meanwhil
     work.run("certificate issue-admin --fleet fleet ana --dir ana");
     interrupt(&work, "revoke --fleet fleet thief typo");
     work.run("unrevoke --fleet ana typo");
-    work.run("restore --fleet fleet");
+    let told = work.run("restore --fleet fleet");
+    assert!(told.contains("given up for the console typo") && !told.contains("thief"), "{told}");
     let confirmed = fs::read_to_string(changes(&work).pop().unwrap()).unwrap();
     assert!(confirmed.contains("thief") && !confirmed.contains("typo"), "{confirmed}");
 }

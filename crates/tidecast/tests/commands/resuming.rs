@@ -6,7 +6,7 @@ use rustix::process::{Signal, kill_process};
 use tidecast_testing::with_private_mounts;
 
 use crate::backups::{kill_edges, while_stopped};
-use crate::harness::{Running, Workdir, wait_for};
+use crate::harness::{Running, Workdir, has_ended, wait_for};
 use crate::records::interrupt;
 
 #[test]
@@ -337,4 +337,32 @@ fn a_folder_that_0_3_renewed_in_place_is_still_awaited_twice() {
     fs::remove_file(work.path("fleet/admins.json")).unwrap();
     let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
     work.refuse("restore --fleet fleet --record ana --resume", "the record of admin-ana");
+}
+
+/// An open bug. With no majority, nothing can say whether the command began before or after the `unrevoke`.
+#[test]
+fn an_interrupted_revocation_that_a_stale_edge_dated_still_gives_way_to_an_earlier_undo() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("revoke --fleet fleet cheat");
+    let pids = up.children();
+    let kill = |edge: usize| {
+        kill_process(pids[edge + 1], Signal::KILL).unwrap();
+        wait_for("an edge to end", || has_ended(pids[edge + 1]));
+    };
+    let start = |edge| work.start(&format!("edge --config fleet/edge-{edge}/edge.toml"));
+    kill(2);
+    work.run("unrevoke --fleet ana cheat");
+    (0..2).for_each(kill);
+    let (_stale, revoke) = (start(2), work.start("revoke --fleet fleet cheat"));
+    wait_for("its intent to be dated", || {
+        !work
+            .tool("find", &["fleet/changes", "-ignore_readdir_race", "-name", "*-*-*-*.intent"])
+            .is_empty()
+    });
+    drop(revoke);
+    let _others = [0, 1].map(start);
+    work.run("status --fleet fleet --wait 60s");
+    assert!(work.run("restore --fleet fleet").contains("given up for the console cheat"));
+    assert_eq!(work.run("revocations --fleet fleet"), "");
 }

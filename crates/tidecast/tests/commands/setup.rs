@@ -89,3 +89,17 @@ fn the_manuals_commands_install_an_edges_folder_over_an_older_one() {
         assert_eq!(fs::read_to_string(work.path("etc/edge/edge.pem")).unwrap(), certificate);
     }
 }
+
+#[test]
+fn a_fastest_line_that_init_refuses_is_read_from_a_folder_that_has_it() {
+    let work = Workdir::new();
+    let init = "init --dir fleet --backbone 9Tbit --interface lo 127.0.0.2 --fastest-line";
+    work.refuse(&format!("{init} 5Tbit"), "can't be above 1Tbit");
+    work.run(&format!("{init} 5Gbit"));
+    let files = ["fleet/fleet.toml", "fleet/edge-0/edge.toml"];
+    for file in files {
+        work.tool("sed", &["-i", "s/5Gbit/5Tbit/", file]);
+        work.tool("grep", &["5Tbit", file]);
+    }
+    work.run("check fleet");
+}
