@@ -6,7 +6,8 @@
 
 **Cause.** The command took its place in the log from the stale edge, so the `unrevoke` looked newer, and the log left that console out. It took the command's mark all the same, and `restore` took that for success.
 
-**Fix.** `restore` now names each console of such a command that is not revoked.
+**Fix.** `restore` now names each console of such a command that is not revoked. The first form looked before lost bans were back, and so named those too.
+A tester found that. `an_interrupted_revocation_that_is_made_again_is_not_called_given_up` tests it, though only the tester's script was seen to fail.
 
 **What is left.** The operator must run the `revoke` again. The log and the record are the same if the `unrevoke` really did come later, and to make the ban then would undo a confirmed command for one that never was.
 No fix of that was tried.

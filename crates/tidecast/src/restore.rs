@@ -222,9 +222,7 @@ fn make_good(
     }
     let (intents, mut presumed) = (record.interrupted()?, Vec::new());
     let mut settled = Vec::from_iter(intents.iter().filter(|intent| intent.is_made()));
-    for intent in &settled {
-        news.extend(left_out(intent, client)?.iter().map(is_given_up));
-    }
+    let made = settled.clone();
     for intent in intents.iter().filter(|intent| !intent.is_made()) {
         let Some(facts) = read(intent.read()) else { continue };
         let rest = unless_overtaken(intent, facts, client, news)?;
@@ -244,6 +242,9 @@ fn make_good(
     // The marks go last, so that an interrupted restore is done again.
     client.restore(facts).context("a change that this folder records can't be made again")?;
     client.mark(&marks)?;
+    for intent in made {
+        news.extend(left_out(intent, client)?.iter().map(is_given_up));
+    }
     if presumed.is_empty() || record.add(heirs, client, &Change::Facts(presumed)).is_ok() {
         settled.into_iter().for_each(Entry::discard);
     }

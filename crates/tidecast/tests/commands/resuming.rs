@@ -287,6 +287,16 @@ fn an_interrupted_command_accounts_for_the_change_that_an_edge_knows_of() {
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
 }
 
+#[test]
+fn an_interrupted_revocation_that_is_made_again_is_not_called_given_up() {
+    let (work, up) = Workdir::with_fleet();
+    interrupt(&work, "revoke --fleet fleet thief");
+    work.run("status --fleet fleet");
+    let _up = while_stopped(&work, up, &[0, 1, 2], "rm -r $data");
+    let told = work.run("restore --fleet fleet --resume");
+    assert!(told.contains("Revoked 1 console again") && !told.contains("given up"), "{told}");
+}
+
 /// An open bug. Neither the fleet's own folder nor the machines can know that the copy was made.
 #[test]
 fn a_copy_of_a_folder_that_made_its_own_changes_is_still_not_awaited() {
