@@ -16,4 +16,6 @@ One with no list still goes, since the tokens of every removed key would otherwi
 **Tests.** `a_renewal_whose_key_was_not_trusted_is_shown_once_more_when_the_old_token_ends` and `a_titles_token_whose_key_was_not_trusted_is_not_lost_to_that_of_another`. Each fails with its fix taken out.
 
 **On the way.** The tester of that fix found that a removed key's token, now kept, was tried last when its successor expired. So the expiry was reported as a bad token.
-A bad token is now skipped for a title that a later, accepted one may allow. The test is `the_token_of_a_removed_key_does_not_hide_the_expiry_of_its_successor`.
+Skipping it once a later token had been accepted brought the false 403 back. So a bad token now stays only if no edge has ever accepted it. The test is `the_token_of_a_removed_key_does_not_hide_the_expiry_of_its_successor`.
+
+**Still open.** A token whose key is never added is still tried last, and then names the error. `the_token_of_a_key_that_was_never_trusted_still_hides_the_expiry_of_its_successor` shows it.

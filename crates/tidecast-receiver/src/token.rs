@@ -143,7 +143,8 @@ impl Tokens {
                 let is_replaced =
                     judged.scope.renews(&it.scope) && !(is_unsure && it.expires.is_none());
                 !is_replaced
-                    && (!it.is_doubted || it.is_bad && it.scope.lists_titles())
+                    && (!it.is_doubted
+                        || it.is_bad && it.expires.is_none() && it.scope.lists_titles())
                     && it.is_jwt()
                     && it.expires.is_none_or(|at| now < at)
             };
@@ -402,10 +403,6 @@ impl Token {
         let all = self.tokens.held();
         let is_newest = |held: &Held| all.last().is_some_and(|it| it.number == held.number);
         let possible = all.iter().filter(|held| is_newest(held) || self.may_allow(held));
-        // A bad token is kept only for the titles that no later one has taken over.
-        let latest = all.iter().rfind(|it| it.expires.is_some() && self.may_allow(it));
-        let is_outdated = |held: &Held| latest.is_some_and(|it| it.number > held.number);
-        let possible = possible.filter(|it| !(it.is_doubted && it.is_bad && is_outdated(it)));
         // Each vain trial costs a handshake, so its title's own tokens go first. So does the newest
         // until an edge has refused it any title, so that the application hears of a wrong one.
         let is_news = |held: &Held| is_newest(held) && !held.is_limited;
