@@ -23,3 +23,5 @@ All came with the fix, and each test fails without its own change.
 - **A withdrawn title kept its room**, so its hotfix got 503 for 52 s. A name's runs are now forgotten when the fleet refuses it. The test is `no_room_is_kept_for_the_next_slice_of_a_withdrawn_title`.
 - **A cancelled title's room cut off a running client** when the disk filled. A download that has begun takes such room again, and only a newcomer waits. The test is `a_running_download_whose_disk_fills_goes_before_a_slice_that_may_never_be_asked_for`.
 - **A finished title kept its room** if its last piece was too large for a slice. Any adjoining range now ends a run. The test is `a_last_piece_that_is_too_large_for_a_slice_ends_the_wait_too`.
+- **After that change, 1,024 small reads pushed a live run out.** The run whose wait ends soonest now goes first. The test is `no_number_of_other_reads_pushes_a_run_out`, which alone was not run without its change.
+- **A run that met another client's finished one lost its title at once**, as it looks like one client's pieces out of order. Every slice short of the end has its 5 s again, which the test of the rule now asserts in place of none.

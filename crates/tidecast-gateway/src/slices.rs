@@ -19,6 +19,8 @@ const MAX_RUNS: usize = 1024;
 pub(crate) struct Slices {
     length: u64,
     runs: Vec<Run>,
+    /// When the last slice short of the end was served. Its run may have met another client's finished one.
+    last: Option<Instant>,
 }
 
 struct Run {
@@ -30,7 +32,7 @@ struct Run {
 
 impl Slices {
     pub fn new(length: u64) -> Self {
-        Self { length, runs: Vec::new() }
+        Self { length, runs: Vec::new(), last: None }
     }
 
     /// Notes that a response has ended. One that is no slice may still be the last piece of a run.
@@ -46,7 +48,13 @@ impl Slices {
             () if bytes == *range => AFTER_ONE,
             () => AFTER_SEVERAL,
         };
-        self.runs.drain(..self.runs.len().saturating_sub(MAX_RUNS - 1));
+        if !patience.is_zero() && range.end < self.length {
+            self.last = Some(now);
+        }
+        if self.runs.len() == MAX_RUNS {
+            let soonest = self.runs.iter().map(|run| run.served + run.patience).min();
+            self.runs.retain(|run| Some(run.served + run.patience) != soonest);
+        }
         self.runs.push(Run { name, bytes, served: now, patience });
     }
 
@@ -55,7 +63,11 @@ impl Slices {
     }
 
     pub fn is_next_awaited(&self, now: Instant) -> bool {
-        self.runs.iter().any(|run| run.bytes.end < self.length && now - run.served < run.patience)
+        self.last.is_some_and(|at| now - at < AFTER_ONE)
+            || self
+                .runs
+                .iter()
+                .any(|run| run.bytes.end < self.length && now - run.served < run.patience)
     }
 }
 
@@ -85,7 +97,7 @@ mod tests {
             assert_eq!(awaited_for(unfinished), 60, "{unfinished:?}");
         }
         for finished in [&[2, 3, 4][..], &[1, 0, 2, 4, 3], &[3, 3, 4, 4]] {
-            assert_eq!(awaited_for(finished), 0, "{finished:?}");
+            assert_eq!(awaited_for(finished), 5, "{finished:?}");
         }
     }
 
@@ -94,9 +106,19 @@ mod tests {
         let (mut slices, now) = (Slices::new(9 << 20), Instant::now());
         let awaited = [0..1 << 20, 1 << 20..2 << 20, 2 << 20..9 << 20].map(|range| {
             slices.note(now, "a".parse().unwrap(), &range);
-            slices.is_next_awaited(now)
+            slices.is_next_awaited(now + AFTER_ONE)
         });
-        assert_eq!(awaited, [true, true, false]);
+        assert_eq!(awaited, [false, true, false]);
+    }
+
+    #[test]
+    fn no_number_of_other_reads_pushes_a_run_out() {
+        let (mut slices, now) = (Slices::new(9 << 20), Instant::now());
+        let others = std::iter::repeat_n(5..9, 2 * MAX_RUNS);
+        for range in [0..1 << 20, 1 << 20..2 << 20].into_iter().chain(others) {
+            slices.note(now, "a".parse().unwrap(), &range);
+        }
+        assert!(slices.is_next_awaited(now + AFTER_ONE));
     }
 
     #[test]
