@@ -84,7 +84,7 @@ impl Object {
         let this = object.clone();
         thread::Builder::new().name("download".into()).spawn(move || {
             let has_begun = || this.state.borrow().reader.is_some();
-let make_room = |needed| this.wait_for_room(|| make_room(needed, has_begun()));
+            let make_room = |needed| this.wait_for_room(|| make_room(needed, has_begun()));
             let mut filled = this.open_and_fill(&folder, first, make_room, &metrics);
             // Other downloads or programs may take the room that this one began with.
             while matches!(filled, Err(Error::Sink(SinkError::DiskFull { needed })) if make_room(needed)) {
