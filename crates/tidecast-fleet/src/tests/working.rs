@@ -113,3 +113,18 @@ async fn a_long_list_that_every_edge_brings_goes_out_only_once() {
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.0 == command.0);
     assert_eq!(node.store.contents().entries.values().filter(is_copy).count(), 1);
 }
+
+/// A known issue. The command begins 0.2 s before an epoch is due, and reaches an edge just after it.
+#[tokio::test]
+async fn a_revocation_from_afar_still_takes_over_15_s() {
+    let cluster = Cluster::start(1).await;
+    let edge = cluster.edge(0);
+    let now = || edge.fleet_time(tidecast_net::now()).unwrap();
+    let end = || cluster.catalogue(0).epochs.last().unwrap().end;
+    until("no epoch is due", || end() - now() > EPOCH_LEAD).await;
+    let last_end = end();
+    let began = last_end - EPOCH_LEAD - Duration::from_millis(200);
+    until("the next is committed", || end() > last_end).await;
+    edge.await_lockout(cluster.revoke(0, &["thief"]).await.unwrap()).await.unwrap();
+    assert!(now() - began > Duration::from_secs(15), "the issue is fixed");
+}
