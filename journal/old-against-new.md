@@ -76,3 +76,24 @@ Unicast in `outage-recovery` rose from 0.14% of all bytes to 0.16 and 0.25%.
 
 Retries and overload changed again after that, so 539ea72 had one run of three scenarios, on seed 7104, in the `dev` profile beside a build. All exited 0 with every console complete.
 `outage-recovery` had stretches of 1.266 and 1.326 and 4.9 s of silence, `choked-edges` 1.122, 1.156 and 5.8 s, and `overload` 1.76, 3.36 and 4.9 s.
+
+## What the whole round of fixes costs
+
+492cd5f and ec0e66d were run in turn on one machine of 32 cores, on seeds 7201 to 7203. The scenarios ran side by side: the first two on 12 cores each, and the others on 4. Each cell has the three seeds in order.
+No run broke a promise or left a member without a key, and every console that was not revoked completed.
+
+| Scenario | Commit | Median stretch | p99 | Longest silence, s | Peak packets a second upstream | Edges' CPU, s |
+|---|---|---|---|---|---|---|
+| `outage-recovery` | 492cd5f | 1.241, 1.244, 1.239 | 1.309, 1.298, 1.299 | 4.3, 4.6, 4.1 | 4629, 5153, 4699 | 83, 79, 78 |
+| | ec0e66d | 1.265, 1.264, 1.280 | 1.334, 1.322, 1.332 | 5.2, 4.4, 4.9 | 4577, 4526, 4526 | 90, 94, 134 |
+| `choked-edges` | 492cd5f | 1.123, 1.122, 1.122 | 1.155, 1.154, 1.155 | 3.5, 3.7, 7.2 | 2536, 2554, 2788 | 82, 75, 75 |
+| | ec0e66d | 1.122, 1.122, 1.130 | 1.153, 1.154, 1.162 | 4.6, 1.9, 5.6 | 2255, 2133, **7188** | 82, 85, 128 |
+| `rotation` | 492cd5f | 1.101, 1.101, 1.100 | 1.381, 1.377, 1.374 | 1.2, 1.3, 0.8 | 1620, 1402, 1850 | 53, 51, 50 |
+| | ec0e66d | 1.101, 1.100, 1.135 | 1.381, 1.380, 1.416 | 2.8, 1.2, 3.2 | 1886, 1951, 1338 | 58, 56, 71 |
+| `overload` | 492cd5f | 1.800, 1.762, 1.739 | 3.565, 3.498, 3.419 | 7.2, 4.9, 4.5 | 10659, 11229, 13345 | 65, 66, 65 |
+| | ec0e66d | 1.782, 1.790, 1.953 | 3.384, 3.432, 3.684 | 5.1, 5.7, 5.9 | 12135, 11877, 8520 | 68, 68, 74 |
+
+`rotation`'s longest lockout went from between 23.2 and 23.6 s to between 21.6 and 22.5 s. On the first two seeds, `outage-recovery` is 2% slower, and edges take up to 19% more CPU.
+
+All runs exited 0 but the last `choked-edges` of ec0e66d, which exited 3 for passing its bound of 6,000 packets a second. The hypervisor withheld 1,933 CPU seconds during that seed, and at most 27 during any other.
+That is the likely cause, but the seed was not run again, and 492cd5f met no such starvation.
