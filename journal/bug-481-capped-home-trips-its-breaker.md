@@ -7,6 +7,8 @@ Seed 9500127 of the simulation's `hostile` found it. It is **open**, and breaks 
 **Cause.** The title has one layer, of which the home passes under a tenth. The console keeps that layer, and fills its line by unicast. To the circuit breaker that is a collapse, except that the edge still answers.
 So one ping that is lost or late trips it, and unicast stops. Rate control then finds that unicast has brought little, and does not try it again for 15 s.
 
+In seed 9600186 the title has several layers, and the breaker trips while the console holds more than the cap passes. Its two runs with a trip took 9 s longer than the one without.
+
 **Why it is not fixed.** The breaker must trip that fast on a link that really has collapsed, as [bug 382](bug-382-collapsed-links.md) shows. Rate control could leave the time of a trip out of its judgement, but that was not tried.
 
 **Test.** `a_home_that_caps_multicast_under_one_layer_can_still_lose_its_unicast_for_a_while` shows it.

@@ -36,6 +36,18 @@ It ran as many seeds of each trial on d4317cde, from seed 9300000, and 19 failed
 | `deaths` | 13 | Bug 63. As many fail on 1d6f8e9 |
 | `recovery` | 3 | A line stays slow after trouble. All three fail on 1d6f8e9 too |
 
+## The last two sweeps
+
+Each again had 10,000 seeds, of which 23 failed. The fourth ran on 0d6b7a0a from seed 9500000, and the fifth on e884251c from seed 9600000.
+
+| Trial | Fourth | Fifth | Known issue |
+|---|---|---|---|
+| `deaths` | 14 | 16 | Heavy loss just as an edge dies |
+| `recovery` | 5 | 5 | A line stays slow after trouble |
+| `collapse` | 1 | 0 | A link that collapses less far. In seed 9500064, a console of 300 on 9 Mbit/s was silent for 10.3 s |
+| `hostile` | 2 | 1 | Forged packets slow a home that caps multicast |
+| `hostile` | 1 | 1 | Nothing was forged. It is [bug 481](bug-481-capped-home-trips-its-breaker.md), which was new |
+
 ## Each silence
 
 | Where | What was found |
