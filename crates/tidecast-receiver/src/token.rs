@@ -56,8 +56,6 @@ struct Held {
     expires: Option<Time>,
     /// Whether an edge has last called it bad or expired. It is then tried after the others.
     is_doubted: bool,
-    /// Whether it was called bad, as a token is until its key is trusted.
-    is_bad: bool,
     /// An edge has called it early, so it is tried after the others until then.
     early_until: Time,
     /// Whether an edge has said that there is a title which it does not allow.
@@ -126,7 +124,6 @@ impl Tokens {
             scope,
             expires: same.and_then(|it| it.expires),
             is_doubted: false,
-            is_bad: false,
             early_until: Time::default(),
             is_limited: false,
         });
@@ -143,8 +140,7 @@ impl Tokens {
                 let is_replaced =
                     judged.scope.renews(&it.scope) && !(is_unsure && it.expires.is_none());
                 !is_replaced
-                    && (!it.is_doubted
-                        || it.is_bad && it.expires.is_none() && it.scope.lists_titles())
+                    && !it.is_doubted
                     && it.is_jwt()
                     && it.expires.is_none_or(|at| now < at)
             };
@@ -331,9 +327,8 @@ impl Token {
             return Some(Duration::ZERO);
         }
         if matches!(reason, Refusal::BadToken | Refusal::TokenExpired) {
-            let is_bad = reason == Refusal::BadToken;
-            self.called_bad.extend(is_bad.then_some(shown.number));
-            self.tokens.note(now, &Held { is_doubted: true, is_bad, ..shown.clone() });
+            self.called_bad.extend((reason == Refusal::BadToken).then_some(shown.number));
+            self.tokens.note(now, &Held { is_doubted: true, ..shown.clone() });
         } else if let Some(held) =
             self.tokens.held().iter_mut().find(|it| it.number == shown.number)
         {

@@ -92,25 +92,23 @@ fn the_token_of_a_removed_key_does_not_hide_the_expiry_of_its_successor() {
 }
 
 #[test]
-fn the_token_of_a_key_that_was_never_trusted_still_hides_the_expiry_of_its_successor() {
+fn the_token_of_a_key_that_was_never_trusted_does_not_hide_the_expiry_of_its_successor() {
     let tokens = Tokens::default();
-    let bad = give(&tokens, &["game"]);
+    give(&tokens, &["game"]);
     refuse(&mut download_of("game", &tokens, 0), BadToken);
     tokens.renew(&FORMS[2]("new-key", 0));
     accept(&mut download_of("game", &tokens, 0), 0, 10);
-    let mut download = download_of("game", &tokens, 0);
-    assert_eq!(refuse(&mut download, TokenExpired).1, AT_ONCE);
-    assert_eq!(refuse(&mut download, BadToken), (bad, Some(RENEWAL_WAIT)));
+    assert_eq!(refuse(&mut download_of("game", &tokens, 0), TokenExpired).1, Some(RENEWAL_WAIT));
 }
 
 #[test]
-fn a_titles_token_whose_key_was_not_trusted_is_not_lost_to_that_of_another() {
+fn a_titles_token_whose_key_was_not_trusted_is_still_lost_to_that_of_another() {
     let tokens = Tokens::default();
     let own = give(&tokens, &["game"]);
     refuse(&mut download_of("game", &tokens, 0), BadToken);
     give(&tokens, &["other"]);
     accept(&mut download_of("other", &tokens, 0), 0, 100);
-    assert_eq!(trials(&tokens, ("game", 0), &own), Some(2));
+    assert_eq!(trials(&tokens, ("game", 0), &own), None);
 }
 
 #[test]
