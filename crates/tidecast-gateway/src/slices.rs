@@ -60,6 +60,7 @@ impl Slices {
 
     pub fn forget(&mut self, name: &Name) {
         self.runs.retain(|run| run.name != *name);
+        self.last.take_if(|_| self.runs.is_empty());
     }
 
     pub fn is_next_awaited(&self, now: Instant) -> bool {
@@ -109,6 +110,17 @@ mod tests {
             slices.is_next_awaited(now + AFTER_ONE)
         });
         assert_eq!(awaited, [false, true, false]);
+    }
+
+    #[test]
+    fn no_slice_of_a_refused_name_is_awaited() {
+        let (mut slices, now) = (Slices::new(9 << 20), Instant::now());
+        slices.note(now, "a".parse().unwrap(), &(0..1 << 20));
+        let awaited = ["b", "a"].map(|name| {
+            slices.forget(&name.parse().unwrap());
+            slices.is_next_awaited(now)
+        });
+        assert_eq!(awaited, [true, false]);
     }
 
     #[test]
