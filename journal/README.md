@@ -370,11 +370,17 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [405](bug-405-deleted-title-kept-the-disk-full.md) | A deleted title kept a gateway's disk full |
 | [406](bug-406-title-was-evicted-between-slices.md) | A title was evicted between two of its slices |
 | [407](bug-407-outage-was-dated-late.md) | A gateway that was downloading dated an outage late |
+| [420](bug-420-keys-came-under-10-s-early.md) | Members got keys under 10 s early |
+| [421](bug-421-stale-edge-voids-a-revocation.md) | An edge that had missed an `unrevoke` voided the next `revoke` |
+| [422](bug-422-long-lists-choke-the-log.md) | Long lists of revocations choked the log |
+| [423](bug-423-bad-disk-puts-off-a-hold.md) | An edge with a bad disk put off a hold for ever |
+| [424](bug-424-left-out-edge-stops-the-others.md) | An edge that was left out can stop the others |
 | [440](bug-440-check-refuses-a-changed-fleets-edges.md) | No edge started under systemd after the edges had changed |
 | [441](bug-441-given-up-folder-is-retired-unshown.md) | A ban that was shown late was lost by the next restore |
 | [442](bug-442-folder-whose-edges-are-gone.md) | A folder was of little use once most of its edges were gone |
 | [443](bug-443-huge-fastest-line.md) | An absurd `fastest_line` made edges overflow |
 | [444](bug-444-takeover-forgets-lifts.md) | A restore gives no advice on a ban that a revoked admin had lifted |
+| [445](bug-445-interrupted-revocation-is-dropped.md) | `restore` dropped part of an interrupted revocation in silence |
 | [460](bug-460-rows-go-on-a-guess.md) | A title that could not fit cost every paused title its rows |
 | [461](bug-461-resume-finds-its-rows-locked.md) | A download could lose its rows to another that only looked at them |
 | [480](bug-480-refusals-wait-in-a-tunnel.md) | On a slow line, refusals wait in the tunnel for over 10 s |

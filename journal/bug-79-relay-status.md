@@ -4,7 +4,7 @@ Found by the tester of relays and caches.
 
 **How it showed, and why.** A disk was called failing for good, because only a download cleared a failure and a whole copy needs none. A cache listed all its origin's titles, whatever its prefix. A relay that died with its edge stayed up for 12 s, since only that edge could say otherwise.
 
-**Fix.** A failure counts only while its copy lacks something. A cache's list is filtered. A relay is down once its edge has been silent for 3.5 s. Telling other edges more often would have done too, at three times the traffic, which a test rightly forbids. An edge that restarts within those 3.5 s still leaves a dead relay up for 12 s.
+**Fix.** A failure counts only while its copy lacks something. A cache's list is filtered. A relay is down once its edge has been silent for 3.5 s. Telling other edges more often would have done too, at three times the traffic, which a test rightly forbids. An edge that restarts within those 3.5 s still leaves a dead relay up for 12 s, as its heartbeats vouch for a relay that it has forgotten. A tester of the gateway measured 11.5 to 11.8 s in four runs. No fix was tried, and `tests/known-issues/clients/dead-relay-stays-up-after-edge-restart.py` shows it.
 
 **Faults seen once, and leads.** A relay with two wildcard addresses now starts. It fills from the edges that it has learned, turns to those first when its edge fails, and deletes copies that it once could not open or delete. The cache's config keeps 100 MB of its disk free. A relay with no room for rows fills by unicast, through the console library. An origin tests only a cache's first address. A console on channels whose UDP to the edges was blocked had a tunnel after 9.4 and 9.6 s, and not 23 s, and completed with no want of a key.
 
