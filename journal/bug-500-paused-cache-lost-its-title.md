@@ -26,3 +26,5 @@ All came with the fix, and each test fails without its own change.
 - **After that change, 1,024 small reads pushed a live run out.** The run whose wait ends soonest now goes first. The test is `no_number_of_other_reads_pushes_a_run_out`, which alone was not run without its change.
 - **A run that met another client's finished one lost its title at once**, as it looks like one client's pieces out of order. Every slice short of the end has its 5 s again, which the test of the rule now asserts in place of none.
 - **Those 5 s then held a full disk for a withdrawn title too.** A refusal now ends them, and `no_slice_of_a_refused_name_is_awaited` fails without that. They stay for a finished title, so the next title's first slice took 5.1 to 5.3 s on a full disk, where it had taken 0.5 s.
+
+One more is open. A run takes its last reader's name, so a ban on one of two names for the same bytes can end the other's wait. `a_run_that_a_refused_name_has_joined_is_still_forgotten` shows it.

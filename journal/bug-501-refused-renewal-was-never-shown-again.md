@@ -12,9 +12,12 @@ A tester of the gateway left it as a lead.
 
 **Test.** `a_renewal_whose_key_was_not_trusted_is_shown_once_more_when_the_old_token_ends` fails with the fix taken out.
 
+**What the fix broke.** Its tester found that if that renewal is for a revoked identity, the download now ends as revoked, with no wait for another token. That needs all of the old bug's steps and one more, so the fix stays.
+It is a known issue, which `a_refused_renewal_of_a_revoked_identity_still_ends_the_download_with_no_wait` shows.
+
 ## The same mistake elsewhere, which is still open
 
-A token that an edge has called bad is dropped as soon as a later one is accepted, even for another title. That was read, and shown only by a unit test, which is now `a_titles_token_whose_key_was_not_trusted_is_still_lost_to_that_of_another`.
+A token that an edge has called bad is dropped as soon as a later one is accepted, even for another title. Its titles then get 403 until it is written again, as a tester confirmed on the real programs. The test is `a_titles_token_whose_key_was_not_trusted_is_still_lost_to_that_of_another`.
 
 Three fixes were tried, and a new tester broke each on the real programs.
 

@@ -124,6 +124,17 @@ mod tests {
     }
 
     #[test]
+    fn a_run_that_a_refused_name_has_joined_is_still_forgotten() {
+        let (mut slices, now) = (Slices::new(9 << 20), Instant::now());
+        for (at, name) in (0..).zip(["a", "a", "b"]) {
+            slices.note(now, name.parse().unwrap(), &(at << 20..(at + 1) << 20));
+        }
+        assert!(slices.is_next_awaited(now));
+        slices.forget(&"b".parse().unwrap());
+        assert!(!slices.is_next_awaited(now));
+    }
+
+    #[test]
     fn no_number_of_other_reads_pushes_a_run_out() {
         let (mut slices, now) = (Slices::new(9 << 20), Instant::now());
         let others = std::iter::repeat_n(5..9, 2 * MAX_RUNS);

@@ -74,6 +74,15 @@ fn a_renewal_whose_key_was_not_trusted_is_shown_once_more_when_the_old_token_end
 }
 
 #[test]
+fn a_refused_renewal_of_a_revoked_identity_still_ends_the_download_with_no_wait() {
+    let mut token = renewed(&["of.old.key", "of.new.key"]);
+    refuse(&mut token, BadToken);
+    accept(&mut token, 0, 60);
+    assert_eq!(refuse(&mut token, TokenExpired), ("of.old.key".into(), AT_ONCE));
+    assert_eq!(refuse(&mut token, Refusal::Revoked), ("of.new.key".into(), None));
+}
+
+#[test]
 fn a_bad_token_is_shown_again_once_an_edge_has_accepted_it_for_another_download() {
     let mut token = renewed(&["only"]);
     assert_eq!(refuse(&mut token, BadToken).1, Some(RENEWAL_WAIT));
