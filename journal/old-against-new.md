@@ -97,3 +97,20 @@ No run broke a promise or left a member without a key, and every console that wa
 
 All runs exited 0 but the last `choked-edges` of ec0e66d, which exited 3 for passing its bound of 6,000 packets a second. The hypervisor withheld 1,933 CPU seconds during that seed, and at most 27 during any other.
 That is the likely cause, but the seed was not run again, and 492cd5f met no such starvation.
+
+## The last runs of 0.4
+
+A release build of 417dcd3 had one run of each scenario, on its own seed, on a machine that was running other checks too. The only later changes to the product concern a console's refused tokens and a gateway's slices.
+No run broke a promise, and every console that was not revoked completed.
+
+| Scenario | Exit | Median stretch | p99 |
+|---|---|---|---|
+| `changing-morning` | 0 | 1.087 | 1.154 |
+| `relay-morning` | 0 | 1.085 | 1.108 |
+| `failover` | 0 | 1.099 | 1.115 |
+| `rotation` | 0 | 1.103 | 1.388 |
+| `overload` | 0 | 1.759 | 3.389 |
+| `unlock` | 0 | 1.116 | 1.139 |
+| `outage-recovery` | 0 | 1.261 | 1.310 |
+| `implosion`, on 10 cores beside a build | 3, for 309 refusals | 1.113 | 1.155 |
+| `implosion` again, on 14 cores of its own | 0 | 1.098 | 1.111 |
