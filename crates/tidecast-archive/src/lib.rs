@@ -4,8 +4,18 @@
 //! changes or deletes one, and of several writers of one key exactly one wins. What the objects
 //! mean is the business of `tidecast-fleet`.
 
+mod bucket;
+mod client;
 mod folder;
+mod open;
+mod probe;
+mod protocol;
+mod server;
 mod store;
 
+pub use bucket::Bucket;
 pub use folder::Folder;
-pub use store::{Answer, Created, Error, Store};
+pub use open::{for_admin, for_edge};
+pub use probe::probe;
+pub use server::serve;
+pub use store::{Answer, Created, Error, MAX_OBJECT, Store};

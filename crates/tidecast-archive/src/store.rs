@@ -3,6 +3,7 @@
 use std::{fmt, pin::Pin};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 /// A create-only store of objects.
 ///
@@ -21,11 +22,14 @@ pub trait Store: fmt::Display + Send + Sync + 'static {
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>>;
 }
 
+/// The most bytes that every store takes in one object.
+pub const MAX_OBJECT: usize = 256 << 20;
+
 /// What a store will answer. The caller sets the deadline.
 pub type Answer<'a, T> = Pin<Box<dyn Future<Output = Result<T, Error>> + Send + 'a>>;
 
 /// How [`Store::create`] ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[must_use]
 pub enum Created {
     /// This call stored the object.
@@ -41,7 +45,7 @@ pub struct Error(pub String);
 
 impl Error {
     pub(crate) fn of(store: &dyn fmt::Display, cause: impl fmt::Display) -> Self {
-        Self(format!("cannot use the archive at {store}: {cause}"))
+        Self(format!("can't use the archive at {store}: {cause}"))
     }
 }
 

@@ -43,24 +43,28 @@ impl Signer {
         Ok(authority_params().self_signed(self.0.key())?.pem())
     }
 
-    /// A new key, and a certificate that gives it a role.
+    /// A new key, and a certificate that gives it a role. With none, it only names a server.
     pub(crate) fn issue(
         &self,
         holder: &str,
-        role: Role,
+        role: Option<Role>,
         life: Duration,
     ) -> Result<KeyAndCertificate, Error> {
         let mut params = params_named(holder);
         params.use_authority_key_identifier_extension = true;
         let end = life.try_into().ok().and_then(|life| OffsetDateTime::now_utc().checked_add(life));
         params.not_after = end.map_or(never(), |end| end.min(never()));
-        params.subject_alt_names.push(SanType::DnsName(role.name().try_into()?));
+        let name = role.map_or(holder.to_owned(), Role::name);
+        params.subject_alt_names.push(SanType::DnsName(name.try_into()?));
         match role {
             // With no extended key usage, it serves as both client and server.
-            Role::Edge(_) => {
+            Some(Role::Edge(_)) => {
                 params.subject_alt_names.push(SanType::DnsName(FLEET_SERVER_NAME.try_into()?))
             }
-            Role::Admin => params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth),
+            None => params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth),
+            Some(Role::Admin) => {
+                params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth)
+            }
         }
         let key = generate_key()?;
         let certificate = params.signed_by(&key, &self.0)?.pem();
@@ -88,6 +92,12 @@ impl Signer {
         };
         Ok(params.signed_by(&self.0)?.pem()?)
     }
+}
+
+/// Tells one fleet from any other.
+pub(crate) fn fingerprint(authority: &Authority) -> String {
+    let key = &authority.roots().roots[0].subject_public_key_info;
+    hex::encode(&key[key.len().saturating_sub(8)..])
 }
 
 fn authority_params() -> CertificateParams {

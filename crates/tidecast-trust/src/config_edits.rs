@@ -10,9 +10,8 @@ use crate::error::Error;
 use crate::files::{read_text, write_private};
 
 /// Makes the config at `path` list these edges. An edge that it lists already keeps its addresses there.
-pub(crate) fn set_peers(path: &Path, edges: &[Peer], next: EdgeId) -> Result<(), Error> {
+pub(crate) fn set_peers(path: &Path, edges: &[Peer]) -> Result<(), Error> {
     let mut config = read(path)?;
-    config["next_edge_id"] = toml_edit::value(i64::from(next.0));
     let listed = config.remove("peers").and_then(|peers| peers.into_array_of_tables().ok());
     let listed = listed.unwrap_or_default();
     let mut peers = ArrayOfTables::new();
@@ -26,15 +25,6 @@ pub(crate) fn set_peers(path: &Path, edges: &[Peer], next: EdgeId) -> Result<(),
     }
     config.insert("peers", peers.into());
     write_private(path, &config.to_string())
-}
-
-/// Whether the config at `path` leaves out any of these edges.
-pub(crate) fn lacks_any(path: &Path, edges: &[Peer]) -> bool {
-    let Ok(config) = read(path) else { return false };
-    let listed = config.get("peers").and_then(|peers| peers.as_array_of_tables());
-    listed.is_some_and(|listed| {
-        edges.iter().any(|edge| listed.iter().all(|it| id_of(it) != Some(edge.id)))
-    })
 }
 
 /// Gives one key of the config at `path` another text.

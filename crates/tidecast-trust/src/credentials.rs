@@ -48,6 +48,11 @@ impl Credentials {
         })
     }
 
+    /// The config that they were read for.
+    pub fn config(&self) -> &EdgeConfig {
+        &self.config
+    }
+
     /// Mutual TLS among edges, and from admin commands. It does not check expiry or revocation.
     pub fn peer_tls(&self) -> (ServerConfig, ClientConfig) {
         let authority = &self.config.authority;

@@ -14,7 +14,10 @@ use tidecast_wire::token::{PublicKey, TokenKeys};
 use crate::files::{folder_of, read_toml, write_toml};
 use crate::tls::Identity;
 use crate::units::{Rate, Span};
-use crate::{Authority, ChannelSettings, Credentials, Error, Role, Version, provider, token};
+use crate::{
+    ArchiveAddress, ArchiveKey, Authority, ChannelSettings, Credentials, Error, Role, Version,
+    authority, provider, token,
+};
 
 /// One edge's `edge.toml`. Paths in the file are relative to it, and here they are absolute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,8 +26,10 @@ pub struct EdgeConfig {
     pub(crate) version: Version,
     /// Its place in the fleet.
     pub id: EdgeId,
-    /// Where it keeps the log and the objects.
+    /// Where it keeps the objects, and its copy of the fleet's history.
     pub data_dir: PathBuf,
+    /// Where the fleet's history is kept.
+    pub archive: ArchiveAddress,
     /// Where consoles reach it. The IP is also the source of its multicast.
     pub console_address: SocketAddr,
     /// The same for consoles on IPv6, if `console_address` is IPv4.
@@ -44,13 +49,6 @@ pub struct EdgeConfig {
     pub threads: Option<usize>,
     /// How often every stored object is checked for rot, read or not. A day, if not given.
     pub scrub_every: Option<Span>,
-    /// How long the edge can be down and still trust that its disk was not rolled back meanwhile.
-    /// If not given, it is 15 minutes, and only while its machine has not restarted.
-    pub max_outage: Option<Span>,
-    /// Where it notes the newest change, which shows a rollback of `data_dir`. It is beside `edge.toml`,
-    /// unless the command line says otherwise.
-    #[serde(skip)]
-    pub witness_file: PathBuf,
     /// A file to which every channel key is appended. Only the lab sets it: `edge.toml` can't.
     #[serde(skip)]
     pub key_log: Option<PathBuf>,
@@ -64,8 +62,6 @@ pub struct EdgeConfig {
     #[serde(with = "hex")]
     pub(crate) token_public_key: [u8; 32],
     pub(crate) authority: Authority,
-    /// The ID that the next new edge was to get when `peers` was written. Any lower one that it lacks has left.
-    pub next_edge_id: Option<EdgeId>,
     /// How it reaches consoles.
     pub network: Network,
     /// What the operator knows of the network.
@@ -97,10 +93,16 @@ impl EdgeConfig {
     /// Reads a config, and checks it and the credentials that it names.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, Error> {
         let path = path.as_ref();
+        let keys: toml::Table = read_toml(path)?;
+        if keys.contains_key("peers") && !keys.contains_key("archive") {
+            return Err(Error::NotMigrated(path.to_owned()));
+        }
         let mut config: Self = read_toml(path)?;
         let folder = folder_of(path)?;
         config.paths().for_each(|path| *path = folder.join(&path));
-        config.witness_file = folder.join("witness");
+        if let ArchiveAddress::Folder(archive) = &mut config.archive {
+            *archive = folder.join(&archive);
+        }
         config.check().map_err(|cause| Error::invalid(path, cause))?;
         Credentials::open(&config)?;
         Ok(config)
@@ -130,8 +132,12 @@ impl EdgeConfig {
 
     /// Tells this fleet from any other.
     pub fn authority_fingerprint(&self) -> String {
-        let key = &self.authority.roots().roots[0].subject_public_key_info;
-        hex::encode(&key[key.len().saturating_sub(8)..])
+        authority::fingerprint(&self.authority)
+    }
+
+    /// The key that seals the fleet's history, which is beside the edge's own key.
+    pub fn archive_key(&self) -> Result<ArchiveKey, Error> {
+        ArchiveKey::load(&folder_of(&self.key)?)
     }
 
     /// The token key that a new fleet starts with. Later changes are in the log.

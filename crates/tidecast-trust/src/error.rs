@@ -20,6 +20,9 @@ pub enum Error {
         /// What is wrong, with the line where there is one.
         cause: String,
     },
+    /// The folder or config is from before fleets had an archive.
+    #[error("{}: this is from Tidecast 0.4 or older: see `tidecast migrate --help`", .0.display())]
+    NotMigrated(PathBuf),
     /// A key or certificate could not be made.
     #[error("can't make a certificate: {0}")]
     Certificate(#[from] rcgen::Error),

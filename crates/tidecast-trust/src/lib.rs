@@ -4,6 +4,7 @@
 //! [`EdgeConfig`] and that edge's own key. A console gets a [`ConsoleProfile`], which holds no
 //! secret, and a token.
 
+mod archive;
 mod authority;
 mod certificate;
 mod channel_settings;
@@ -25,13 +26,13 @@ mod tls;
 mod token;
 pub mod units;
 
+pub use archive::{ARCHIVE_SERVER_NAME, ArchiveAddress, ArchiveConfig, ArchiveKey};
 pub use certificate::{CERTIFICATE_LIFE, Certificate, EXPIRY_WARNING, Serial};
 pub use channel_settings::ChannelSettings;
 pub use credentials::Credentials;
 pub use edge_config::{EdgeConfig, Peer};
 pub use error::Error;
 pub use files::{parse_toml, read_text, read_toml, write_private};
-pub use fleet_dir::roster::Roster;
 pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec};
 pub use identity::console_id;
 pub use map_file::{parse_map, spell_map, spell_relay};

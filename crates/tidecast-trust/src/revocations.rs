@@ -56,6 +56,14 @@ impl Revocations {
         }
     }
 
+    /// Writes a folder's file, unless nothing is revoked.
+    pub(crate) fn save(&self, folder: &Path) -> Result<(), Error> {
+        match self.to_pem() {
+            pem if pem.is_empty() => Ok(()),
+            pem => write_private(&folder.join(FILE_NAME), &pem),
+        }
+    }
+
     /// Reads the lists that follow the certificate in an edge's certificate file.
     pub(crate) fn load_appended(path: &Path, authority: &Authority) -> Result<Self, Error> {
         let text = read_text(path)?;

@@ -64,12 +64,6 @@ impl FleetDir {
         Ok(all)
     }
 
-    /// Whether it has any file that only `init` writes, as a publisher's copy does not.
-    pub fn is_whole(&self) -> bool {
-        [AUTHORITY_CERTIFICATE, AUTHORITY_KEY].iter().any(|name| self.path.join(name).exists())
-            || self.edge_configs().next().is_some()
-    }
-
     /// Records certificates that the folder did not issue, so that they can be revoked by name.
     pub fn note_found(&self, seen: &[Certificate]) -> Result<(), Error> {
         self.write_record(self.certificates(seen)?)
@@ -92,11 +86,11 @@ impl FleetDir {
         folder: &Path,
         life: Duration,
     ) -> Result<KeyAndCertificate, Error> {
-        let issued = self.signer()?.issue(holder, Role::Admin, life)?;
+        let issued = self.signer()?.issue(holder, Some(Role::Admin), life)?;
         self.note_issued(std::slice::from_ref(&issued))?;
         create_private_folder(folder)?;
         issued.write(&folder.join(ADMIN_CERTIFICATE), &folder.join(ADMIN_KEY))?;
-        write_revocations(folder, &self.revocations()?)?;
+        self.revocations()?.save(folder)?;
         write_toml(&folder.join(MANIFEST), &self.manifest).map(|()| issued)
     }
 
@@ -123,9 +117,9 @@ impl FleetDir {
         if !revoked.merge(heard) {
             return Ok(());
         }
-        let edges = self.edges_ever().map(|id| self.edge_folder(id));
+        let edges = self.edges().iter().map(|edge| self.edge_folder(edge.id));
         let mut folders = edges.filter(|folder| folder.exists()).chain([self.path.clone()]);
-        folders.try_for_each(|folder| write_revocations(&folder, &revoked))
+        folders.try_for_each(|folder| revoked.save(&folder))
     }
 
     /// Signs a list that has these certificates as well as all that were revoked before.
@@ -138,14 +132,9 @@ impl FleetDir {
         self.learn_revocations(
             &self.parse_revocations(&list).expect("the authority has just signed it"),
         )?;
-        let files = self.edges_ever().map(|id| self.files_of(Role::Edge(id)).0);
+        let files = self.edges().iter().map(|edge| self.files_of(Role::Edge(edge.id)).0);
         let revoked = self.revocations()?;
         files.filter(|file| file.exists()).try_for_each(|file| revoked.append_to(&file))
-    }
-
-    /// An edge that has left may be started again, to restore its backup.
-    fn edges_ever(&self) -> impl Iterator<Item = EdgeId> {
-        (0..self.next_edge_id().0).map(EdgeId)
     }
 
     pub(super) fn signer(&self) -> Result<Signer, Error> {
@@ -159,7 +148,7 @@ impl FleetDir {
         life: Duration,
     ) -> Result<KeyAndCertificate, Error> {
         let (certificate, key) = self.files_of(role);
-        let issued = signer.issue(&role.name(), role, life)?;
+        let issued = signer.issue(&role.name(), Some(role), life)?;
         if certificate.parent().is_some_and(Path::exists) {
             issued.write(&certificate, &key)?;
             if role != Role::Admin {
@@ -206,12 +195,5 @@ impl FleetDir {
         }
         let keys = [AUTHORITY_KEY, TOKEN_KEY].map(|name| self.path.join(name));
         keys.iter().filter(|path| path.exists()).try_for_each(|path| convert_key(path))
-    }
-}
-
-pub(super) fn write_revocations(folder: &Path, revoked: &Revocations) -> Result<(), Error> {
-    match revoked.to_pem() {
-        pem if pem.is_empty() => Ok(()),
-        pem => write_private(&folder.join(revocations::FILE_NAME), &pem),
     }
 }

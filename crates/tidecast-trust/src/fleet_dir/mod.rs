@@ -5,13 +5,14 @@
 //! | `fleet.toml`, `admin.pem`, `admin.key` | Admin commands |
 //! | `revoked.crl`, once a certificate is revoked | The same |
 //! | `authority.key`, `certificates.toml` | Whoever adds an edge, or renews or revokes a certificate |
+//! | `archive.key` | Whoever keeps a copy of the fleet's history, or seeds an archive |
 //! | `authority.pem` | Other tools, such as OpenSSL |
 //! | `token.key` | Whoever issues console tokens |
 //! | `console.toml` | Every console |
 //! | `edge-N/` | Edge N |
 
+mod archive;
 mod certificates;
-pub mod roster;
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
@@ -26,13 +27,14 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::token::PublicKey;
 use zeroize::Zeroizing;
 
-use crate::authority::Signer;
+use crate::authority::{self, Signer};
 use crate::edge_config::check_peers;
 use crate::files::{folder_of, read_text, read_toml, write_private, write_toml};
 use crate::key_file::{create_key, load_key};
 use crate::{
-    Authority, CERTIFICATE_LIFE, ChannelSettings, ConsoleProfile, EdgeConfig, Error,
-    KeyAndCertificate, Peer, Revocations, Role, TokenIssuer, Version, config_edits, provider,
+    ArchiveAddress, ArchiveKey, Authority, CERTIFICATE_LIFE, ChannelSettings, ConsoleProfile,
+    EdgeConfig, Error, KeyAndCertificate, Peer, Revocations, Role, TokenIssuer, Version,
+    config_edits, provider,
 };
 
 const MANIFEST: &str = "fleet.toml";
@@ -90,6 +92,7 @@ struct Manifest {
     version: Version,
     /// The ID of a removed edge is not used again, as its certificate still names it.
     next_edge_id: EdgeId,
+    archive: Option<ArchiveAddress>,
     /// What the console profile lists in place of the edges' addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     profile_edges: Vec<EdgeAddress>,
@@ -105,16 +108,19 @@ struct Manifest {
 }
 
 impl FleetDir {
-    /// Makes a new fleet in `dir`, which must not hold one already.
+    /// Makes a new fleet in `dir`, which must not hold one already. Its archive is to be the
+    /// [folder beside it](Self::folder_beside), which this does not write.
     pub fn create(dir: impl AsRef<Path>, spec: &FleetSpec) -> Result<Self, Error> {
-        Self::create_with(dir, spec, ChannelSettings::default())
+        let archive = Self::archive_for(dir.as_ref(), None)?;
+        Self::create_with(dir, spec, ChannelSettings::default(), archive)
     }
 
-    /// The same, with settings for its channels.
+    /// The same, with settings for its channels, and an archive from [`Self::archive_for`].
     pub fn create_with(
         dir: impl AsRef<Path>,
         spec: &FleetSpec,
         channels: ChannelSettings,
+        archive: ArchiveAddress,
     ) -> Result<Self, Error> {
         let manifest_path = dir.as_ref().join(MANIFEST);
         let path = folder_of(&manifest_path)?;
@@ -122,7 +128,7 @@ impl FleetDir {
             return Err(Error::invalid(&path, "there is a fleet here already"));
         }
         let names = [PROFILE, AUTHORITY_KEY, TOKEN_KEY, ADMIN_CERTIFICATE, ADMIN_KEY];
-        let names = names.into_iter().chain(certificates::FILES);
+        let names = names.into_iter().chain(certificates::FILES).chain([ArchiveKey::FILE_NAME]);
         if let Some(taken) = names.map(|name| path.join(name)).find(|file| file.exists()) {
             return Err(Error::invalid(
                 &taken,
@@ -143,6 +149,7 @@ impl FleetDir {
         let manifest = Manifest {
             version: Version,
             next_edge_id: EdgeId(count),
+            archive: Some(archive),
             profile_edges: Vec::new(),
             token_public_key: public_half(&token_key),
             authority,
@@ -152,6 +159,7 @@ impl FleetDir {
             edges,
         };
         let fleet = Self { path, manifest, heard: Revocations::default() };
+        fleet.make_archive_key()?;
         fleet.write_authority(fleet.manifest.authority.clone().into())?;
         let mut issued = vec![fleet.issue(&signer, Role::Admin, CERTIFICATE_LIFE)?];
         for (id, edge) in (0..count).zip(&spec.edges) {
@@ -181,10 +189,9 @@ impl FleetDir {
         &self.path
     }
 
-    /// Whether the two folders have one authority.
-    pub fn is_of_same_fleet(&self, other: &Self) -> bool {
-        String::from(self.manifest.authority.clone())
-            == String::from(other.manifest.authority.clone())
+    /// Tells this fleet from any other.
+    pub fn authority_fingerprint(&self) -> String {
+        authority::fingerprint(&self.manifest.authority)
     }
 
     /// The fleet's edges.
@@ -299,7 +306,6 @@ impl FleetDir {
         members: impl Iterator<Item = Peer>,
         removed: &BTreeSet<EdgeId>,
     ) -> Result<bool, Error> {
-        // A lower ID that the folder lacks has left, and is only back in a restored log.
         let added = members.filter(|edge| edge.id >= self.next_edge_id());
         let kept = self.edges().iter().copied().filter(|edge| !removed.contains(&edge.id));
         let edges = Vec::from_iter(kept.chain(added));
@@ -310,11 +316,6 @@ impl FleetDir {
         self.manifest.next_edge_id = next.fold(self.next_edge_id(), Ord::max);
         self.set_edges(edges)?;
         write_toml(&self.path.join(MANIFEST), &self.manifest).map(|()| true)
-    }
-
-    /// Whether a config lacks an edge, as after `add-edge` of 0.1.
-    pub fn has_stale_peer_list(&self) -> bool {
-        self.edge_configs().any(|path| config_edits::lacks_any(&path, self.edges()))
     }
 
     /// Records that the whole fleet now uses another network, as a local one does on each start.
@@ -340,10 +341,8 @@ impl FleetDir {
         Ok(())
     }
 
-    /// Edges with empty disks found a fleet of the edges that their configs list, so those must be current.
-    pub fn update_peer_lists(&self) -> Result<(), Error> {
-        self.edge_configs()
-            .try_for_each(|path| config_edits::set_peers(&path, self.edges(), self.next_edge_id()))
+    fn update_peer_lists(&self) -> Result<(), Error> {
+        self.edge_configs().try_for_each(|path| config_edits::set_peers(&path, self.edges()))
     }
 
     /// The configs that are here. An edge's folder may have been moved to its host.
@@ -376,13 +375,11 @@ impl FleetDir {
             max_connections: None,
             port_rate: None,
             threads: None,
-            witness_file: PathBuf::new(),
             key_log: None,
             wall_clock_offset_file: None,
             shared_objects: None,
             scrub_every: None,
-            max_outage: None,
-            next_edge_id: None,
+            archive: self.archive()?.clone(),
             certificate,
             key,
             token_public_key: self.manifest.token_public_key,
@@ -393,7 +390,8 @@ impl FleetDir {
             peers: self.edges().to_vec(),
         };
         let issued = self.issue(signer, Role::Edge(id), CERTIFICATE_LIFE)?;
-        certificates::write_revocations(&folder, &self.revocations()?)?;
+        self.revocations()?.save(&folder)?;
+        self.archive_key()?.save(&folder)?;
         config.save(self.edge_config_path(id)).map(|()| issued)
     }
 

@@ -1,0 +1,93 @@
+//! The operator's folder and the fleet's archive.
+
+use std::net::SocketAddr;
+use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
+
+use super::{FleetDir, create_private_folder};
+use crate::{ARCHIVE_SERVER_NAME, ArchiveAddress, ArchiveConfig, ArchiveKey, Error, config_edits};
+
+impl FleetDir {
+    /// Where the fleet's history is kept. A folder from before 0.5 does not say.
+    pub fn archive(&self) -> Result<&ArchiveAddress, Error> {
+        self.manifest.archive.as_ref().ok_or_else(|| Error::NotMigrated(self.path.clone()))
+    }
+
+    /// The key that seals the history. Only the fleet's own folder has it.
+    pub fn archive_key(&self) -> Result<ArchiveKey, Error> {
+        ArchiveKey::load(&self.path)
+    }
+
+    /// The same, but the key is made if the folder has none yet.
+    pub fn make_archive_key(&self) -> Result<ArchiveKey, Error> {
+        if !self.path.join(ArchiveKey::FILE_NAME).exists() {
+            ArchiveKey::generate().save(&self.path)?;
+        }
+        self.archive_key()
+    }
+
+    /// The folder beside the fleet's folder `dir`: `fleet.archive` for `fleet`.
+    pub fn folder_beside(dir: &Path) -> Result<PathBuf, Error> {
+        Ok(resolve(dir)?.with_added_extension("archive"))
+    }
+
+    /// What a fleet in `dir` records for the archive that the operator `asked` for, if any.
+    pub fn archive_for(dir: &Path, asked: Option<ArchiveAddress>) -> Result<ArchiveAddress, Error> {
+        let folder = match asked {
+            None => Self::folder_beside(dir)?,
+            // Other hosts know the folder by this name, so a link is followed only if `..` is.
+            Some(ArchiveAddress::Folder(folder)) if folder.iter().all(|part| part != "..") => {
+                std::path::absolute(&folder).map_err(|cause| Error::io(&folder, cause))?
+            }
+            Some(ArchiveAddress::Folder(folder)) => resolve(&folder)?,
+            Some(remote) => return Ok(remote),
+        };
+        if resolve(&folder)?.starts_with(resolve(dir)?) {
+            let cause = "the archive can't be inside the fleet's folder, or one restore would roll \
+                         back both";
+            return Err(Error::invalid(&folder, cause));
+        }
+        folder
+            .to_str()
+            .ok_or_else(|| Error::invalid(&folder, "an archive's path must be UTF-8"))?;
+        Ok(ArchiveAddress::Folder(folder))
+    }
+
+    /// Names another archive, here and in each edge's folder. The running fleet is not told.
+    pub fn set_archive(&mut self, archive: ArchiveAddress) -> Result<(), Error> {
+        let key = self.archive_key()?;
+        for config in self.edge_configs() {
+            key.save(&config.with_file_name(""))?;
+            config_edits::set(&config, "archive", &archive.to_string())?;
+        }
+        self.manifest.archive = Some(archive);
+        self.save()
+    }
+
+    /// Writes the files of `tidecast archive`, and the folder that it serves, into `folder`.
+    pub fn create_archive_server(
+        &self,
+        folder: &Path,
+        listen: SocketAddr,
+    ) -> Result<ArchiveConfig, Error> {
+        let identity = self.signer()?.issue(ARCHIVE_SERVER_NAME, None, Duration::MAX)?;
+        create_private_folder(folder)?;
+        let config =
+            ArchiveConfig::create(folder, listen, self.manifest.authority.clone(), &identity)?;
+        create_private_folder(&config.archive_dir)?;
+        self.revocations()?.save(&config.archive_dir).map(|()| config)
+    }
+}
+
+/// The absolute path with no link and no `..`, whether or not its end exists yet.
+fn resolve(path: &Path) -> Result<PathBuf, Error> {
+    let mut resolved = PathBuf::new();
+    for part in std::path::absolute(path).map_err(|cause| Error::io(path, cause))?.components() {
+        match part {
+            Component::ParentDir => _ = resolved.pop(),
+            part => resolved.push(part),
+        }
+        resolved = resolved.canonicalize().unwrap_or(resolved);
+    }
+    Ok(resolved)
+}
