@@ -21,9 +21,9 @@ pub enum Error {
     /// The fleet agreed that the change can't be made.
     #[error(transparent)]
     Rejected(#[from] Rejection),
-    /// The order to continue would change nothing.
-    #[error("no edge is waiting for only {}", edge_list(.0))]
-    NotWaitingFor(Vec<EdgeId>),
+    /// The fleet won't go on without some of its voters, for this reason.
+    #[error("{0}")]
+    CantGoOn(String),
     /// There is no working connection to an edge.
     #[error("edge {0} does not answer")]
     Unreachable(EdgeId),
@@ -58,8 +58,8 @@ pub enum Error {
         /// The cause.
         source: io::Error,
     },
-    /// The log's file can't be used.
-    #[error("can't use the fleet log {}: {cause}", path.display())]
+    /// The local copy of the history can't be used.
+    #[error("can't use the copy of the fleet's history {}: {cause}", path.display())]
     Disk {
         /// The file.
         path: PathBuf,
@@ -69,8 +69,8 @@ pub enum Error {
     /// The certificates or keys can't be used.
     #[error(transparent)]
     Credentials(#[from] tidecast_trust::Error),
-    /// The log's thread or state machine did not start.
-    #[error("can't start the fleet log: {0}")]
+    /// The fleet's threads or its archive's client did not start.
+    #[error("can't join the fleet: {0}")]
     Start(String),
 }
 
@@ -96,18 +96,6 @@ pub enum Rejection {
     /// A withdrawn title keeps its release time until it is published again.
     #[error("{:?} is withdrawn: publish it again, with its release time", .0.as_str())]
     Withdrawn(Name),
-    /// A held fleet brings back no withdrawn title.
-    #[error(
-        "{:?} was withdrawn, and the fleet is held. To bring it back, publish it after `tidecast restore --resume`",
-        .0.as_str()
-    )]
-    WithdrawnWhileHeld(Name),
-    /// Nor does it bring a lost title back with an earlier release time than a record has.
-    #[error(
-        "a record has a later release time for {:?}. Publish it with no time, which keeps that one, and reschedule it if need be",
-        .0.as_str()
-    )]
-    EarlierWhileHeld(Name),
     /// Another title, which this names, has some of the title's multicast groups.
     #[error(
         "{:?} has taken its multicast groups. A new title gets others if you run this again. A withdrawn one keeps its groups, so withdraw that title or use a new name",
@@ -123,16 +111,6 @@ pub enum Rejection {
     /// The list of revoked consoles is full.
     #[error("the fleet can hold {MAX_REVOKED} revoked consoles, and these would pass that")]
     TooManyRevoked,
-    /// The list of consoles whose revocation was undone was full. Only entries up to 0.3 meet this.
-    #[error(
-        "the fleet can undo the revocations of {MAX_REVOKED} consoles, and these would pass that"
-    )]
-    TooManyUndone,
-    /// The change would fill disks that the majority needs.
-    #[error(
-        "the edges' disks are too full for a change this large: free room, or withdraw a title, and run this again"
-    )]
-    DisksTooFull,
     /// The list of token keys is full.
     #[error("a fleet can trust {MAX_TOKEN_KEYS} token keys, and these would pass that")]
     TooManyTokenKeys,
@@ -151,9 +129,6 @@ pub enum Rejection {
     /// An edge with other addresses has the ID, as when two operators add an edge at once.
     #[error("the fleet already has an edge {0}, at {1}")]
     EdgeTaken(EdgeId, SocketAddr),
-    /// The change uses something that these edges' builds do not know.
-    #[error("the change needs a later build of Tidecast on {}", edge_list(.0))]
-    NeedsUpgrade(Vec<EdgeId>),
 }
 
 /// Names edges for the operator.

@@ -4,5 +4,3 @@
 pub const MAX_TITLES: usize = 1 << 16;
 /// The most consoles that are revoked at once.
 pub const MAX_REVOKED: usize = 1 << 20;
-/// How many of the operators' recorded changes the log remembers having.
-pub const MAX_MARKS: usize = 1 << 20;

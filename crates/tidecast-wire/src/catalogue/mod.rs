@@ -5,7 +5,7 @@ mod layers;
 mod plan;
 mod stored;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +41,9 @@ pub struct Catalogue {
     /// In an IPv4 fleet, the edges that serve consoles over IPv6 too, and where.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub ipv6_edges: BTreeMap<EdgeId, SocketAddr>,
+    /// The edges that vote. One that serves no console is not in `edges`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub voters: BTreeSet<EdgeId>,
     /// Every title ever published, withdrawn ones too: a name never changes its bytes.
     pub titles: BTreeMap<Name, Arc<Title>>,
     /// The last few epochs, oldest first.

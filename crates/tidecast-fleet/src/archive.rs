@@ -1,0 +1,240 @@
+//! The fleet's history in a create-only store.
+//!
+//! The store holds `log/SLOT` for each entry, `ids/ID` for each time that it was founded or seeded, and `epochs/N`
+//! for each key epoch. Entry 1 is written last, and never by an edge, so a store that lacks it counts as down.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tidecast_archive::{Created, Store};
+use tidecast_trust::ArchiveKey;
+
+use crate::history::chain::{BadEntry, Chain};
+use crate::history::entry::{ArchiveId, Entry, Place, entry_name};
+use crate::history::seal::{Flaw, Seal};
+
+/// Objects that are read or written at once.
+const AT_ONCE: usize = 32;
+/// A reader checks so many of the last entries that it has already.
+const OVERLAP: u64 = 32;
+
+/// A store, with the key to what it holds.
+#[derive(Clone)]
+pub struct Archive {
+    store: Arc<dyn Store>,
+    seal: Seal,
+}
+
+/// Why an archive can't be used.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArchiveError {
+    /// The store failed, or did not answer.
+    #[error("the archive can't be reached: {0}")]
+    Store(String),
+    /// It has no entry 1.
+    #[error("the archive is empty: it is not mounted, or it was lost and must be seeded again")]
+    Empty,
+    /// The fleet has moved to a later one.
+    #[error("the archive is not the fleet's latest: another was seeded, or its seeding did not finish")]
+    Replaced,
+    /// One of its entries can't be used.
+    #[error("the archive's {0}")]
+    Entry(#[from] BadEntry),
+}
+
+impl From<tidecast_archive::Error> for ArchiveError {
+    fn from(error: tidecast_archive::Error) -> Self {
+        Self::Store(error.to_string())
+    }
+}
+
+/// What an edge wants of its archive. [`Archive::perform`] carries it out.
+#[derive(Clone, Debug)]
+pub struct ArchiveRequest {
+    pub(crate) archive: ArchiveId,
+    pub(crate) job: Job,
+}
+
+#[derive(Clone, Debug)]
+pub enum Job {
+    /// Reads what a chain with so many entries lacks, and checks its end.
+    Read(u64),
+    /// Reads one slot.
+    Get(u64),
+    /// Creates entries in order if the archive has the entry `after`, and stops at one that it holds differently.
+    Write { after: Place, entries: Vec<(u64, Bytes)> },
+    /// Claims an epoch's number for the secret with this hash.
+    Mark(u64, [u8; 32]),
+}
+
+/// The answer to an [`ArchiveRequest`].
+#[derive(Clone, Debug)]
+pub struct ArchiveReply(pub(crate) Found);
+
+#[derive(Clone, Debug)]
+pub enum Found {
+    Tail(Tail),
+    /// What a slot holds: the one that was asked for, or the one at which a write stopped.
+    Slot(u64, Option<Bytes>),
+    /// The archive holds what was written.
+    Same,
+    /// The epoch's number is claimed for another secret.
+    OtherMark,
+}
+
+/// An archive's last entries.
+#[derive(Clone, Debug)]
+pub struct Tail {
+    pub archive: ArchiveId,
+    /// By slot, in order.
+    pub entries: Vec<(u64, Bytes)>,
+    /// How many slots from the first are filled, with no gap.
+    pub unbroken: u64,
+}
+
+impl Tail {
+    /// Adds to a chain the entries that it lacks. If that fails, the chain keeps the good ones before the bad.
+    pub fn extend(&self, chain: &mut Chain) -> Result<(), BadEntry> {
+        for (slot, sealed) in &self.entries {
+            let next = chain.head().slot + 1;
+            let previous =
+                chain.place(slot - 1).ok_or(BadEntry { slot: next, flaw: Flaw::Missing })?;
+            if *slot == next {
+                chain.push(sealed.clone())?;
+            } else if chain.sealed(*slot) != sealed {
+                chain.open_after(previous, sealed)?;
+                return Err(BadEntry { slot: *slot, flaw: Flaw::Diverges });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Archive {
+    /// The archive in a store. Its calls take as long as the store's do.
+    pub fn new(store: Arc<dyn Store>, key: &ArchiveKey) -> Self {
+        Self { store, seal: Seal::new(key) }
+    }
+
+    /// Writes a whole chain, and can be repeated. A fleet's first archive has the default ID.
+    ///
+    /// It fails, with nothing written, if the store holds any of the chain's slots differently.
+    pub async fn seed(&self, chain: &Chain, id: ArchiveId) -> Result<(), ArchiveError> {
+        let mut held = self.slots().await?;
+        held.retain(|slot| *slot <= chain.head().slot);
+        let tail = Tail { archive: id, entries: self.get_all(held.clone()).await?, unbroken: 0 };
+        tail.extend(&mut chain.clone())?;
+        let write = async |slot| match self.claim(&entry_name(slot), chain.sealed(slot)).await? {
+            None => Ok(()),
+            Some(_) => Err(ArchiveError::from(BadEntry { slot, flaw: Flaw::Diverges })),
+        };
+        let lacking = (2..=chain.head().slot).filter(|slot| held.binary_search(slot).is_err());
+        let writes = Vec::from_iter(lacking.map(&write));
+        stream::iter(writes).buffered(AT_ONCE).try_collect::<()>().await?;
+        let name = id_name(id);
+        self.store.create(&name, self.seal.close(&name, &id, rand::random())).await?;
+        write(1).await
+    }
+
+    /// Adds to a chain the entries that it lacks, and returns the archive's ID. An empty chain checks every entry.
+    pub async fn catch_up(&self, chain: &mut Chain) -> Result<ArchiveId, ArchiveError> {
+        let tail = self.read(chain.head().slot).await?;
+        tail.extend(chain)?;
+        Ok(tail.archive)
+    }
+
+    /// Does what an edge asks. Nothing is written unless this is the archive that the edge means.
+    pub async fn perform(&self, request: ArchiveRequest) -> Result<ArchiveReply, ArchiveError> {
+        let is_meant = async || match self.store.get(&id_name(request.archive)).await? {
+            Some(_) => Ok(()),
+            None => self.id().await.and(Err(ArchiveError::Replaced)),
+        };
+        let found = match request.job {
+            Job::Read(known) => match self.read(known).await? {
+                tail if tail.archive < request.archive => return Err(ArchiveError::Replaced),
+                tail => Found::Tail(tail),
+            },
+            Job::Get(slot) => {
+                is_meant().await?;
+                Found::Slot(slot, self.store.get(&entry_name(slot)).await?)
+            }
+            Job::Write { after, entries } => {
+                is_meant().await?;
+                self.write(after, entries).await?
+            }
+            Job::Mark(epoch, hash) => {
+                is_meant().await?;
+                let other = self.claim(&format!("epochs/{epoch:010}"), &hash.to_vec().into()).await;
+                other?.map_or(Found::Same, |_| Found::OtherMark)
+            }
+        };
+        Ok(ArchiveReply(found))
+    }
+
+    async fn read(&self, known: u64) -> Result<Tail, ArchiveError> {
+        let mut slots = self.slots().await?;
+        let unbroken = slots.iter().zip(1..).take_while(|(slot, n)| *slot == n).count() as u64;
+        match slots.first() {
+            None => return Err(ArchiveError::Empty),
+            Some(1) => {}
+            Some(_) => return Err(BadEntry { slot: 1, flaw: Flaw::Missing }.into()),
+        }
+        slots.retain(|slot| *slot > known.min(unbroken).saturating_sub(OVERLAP));
+        let entries = self.get_all(slots).await?;
+        // An archive under another key is reported by an entry, and not by its ID.
+        if let Some((slot, sealed)) = entries.first() {
+            let opened = self.seal.open::<Entry>(&entry_name(*slot), sealed);
+            opened.map_err(|flaw| BadEntry { slot: *slot, flaw })?;
+        }
+        Ok(Tail { archive: self.id().await?, entries, unbroken })
+    }
+
+    async fn write(&self, after: Place, entries: Vec<(u64, Bytes)>) -> Result<Found, ArchiveError> {
+        let held = self.store.get(&entry_name(after.slot)).await?;
+        if held.as_ref().map(|held| Place::of(after.slot, held)) != Some(after) {
+            return Ok(Found::Slot(after.slot, held));
+        }
+        for (slot, sealed) in entries {
+            if let Some(other) = self.claim(&entry_name(slot), &sealed).await? {
+                return Ok(Found::Slot(slot, Some(other)));
+            }
+        }
+        Ok(Found::Same)
+    }
+
+    /// Creates an object, and returns what the store holds instead, if that differs.
+    async fn claim(&self, name: &str, bytes: &Bytes) -> Result<Option<Bytes>, ArchiveError> {
+        if self.store.create(name, bytes.clone()).await? == Created::New {
+            return Ok(None);
+        }
+        let held = self.store.get(name).await?;
+        let held = held.ok_or_else(|| ArchiveError::Store(format!("{name} has vanished")))?;
+        Ok(Some(held).filter(|held| held != bytes))
+    }
+
+    async fn slots(&self) -> Result<Vec<u64>, ArchiveError> {
+        let names = self.store.list("log").await?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).filter(|slot| *slot > 0).collect())
+    }
+
+    async fn get_all(&self, slots: Vec<u64>) -> Result<Vec<(u64, Bytes)>, ArchiveError> {
+        let get = async |slot| match self.store.get(&entry_name(slot)).await? {
+            Some(sealed) => Ok((slot, sealed)),
+            None => Err(ArchiveError::from(BadEntry { slot, flaw: Flaw::Missing })),
+        };
+        let gets = Vec::from_iter(slots.into_iter().map(&get));
+        stream::iter(gets).buffered(AT_ONCE).try_collect().await
+    }
+
+    async fn id(&self) -> Result<ArchiveId, ArchiveError> {
+        let latest = self.store.list("ids").await?.pop().ok_or(ArchiveError::Empty)?;
+        let name = format!("ids/{latest}");
+        let sealed = self.store.get(&name).await?.ok_or(ArchiveError::Empty)?;
+        self.seal.open(&name, &sealed).map_err(|flaw| ArchiveError::Store(format!("{name} {flaw}")))
+    }
+}
+
+fn id_name(id: ArchiveId) -> String {
+    format!("ids/{:010}-{:08x}", id.generation, id.random)
+}

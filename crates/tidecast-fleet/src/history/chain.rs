@@ -1,0 +1,186 @@
+//! A chain of sealed entries in memory. Each has been opened, and follows the one before it.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use tidecast_trust::ArchiveKey;
+
+use super::edit::Edit;
+use super::entry::{ArchiveId, Body, Entry, Genesis, Place, entry_name};
+use super::seal::{Flaw, Seal};
+use super::state::State;
+
+/// A page takes no further entry that would bring it over this size.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// A fleet's history from entry 1 on.
+#[derive(Clone)]
+pub struct Chain {
+    seal: Seal,
+    entries: Vec<(Place, Bytes)>,
+    state: State,
+}
+
+/// An entry that can't be added to a chain.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("entry {slot} ({}) {flaw}", entry_name(*slot))]
+pub struct BadEntry {
+    /// Its number.
+    pub slot: u64,
+    /// What is wrong with it.
+    pub flaw: Flaw,
+}
+
+/// What one edge tells another of its chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Summary {
+    pub head: Place,
+    /// Its last `Start`, and the archive in which that won its slot.
+    pub group: Place,
+    pub started_in: ArchiveId,
+}
+
+impl Chain {
+    /// A chain with no entries.
+    pub fn new(key: &ArchiveKey) -> Self {
+        Self { seal: Seal::new(key), entries: Vec::new(), state: State::default() }
+    }
+
+    /// A new history. The nonce is random.
+    pub fn begin(key: &ArchiveKey, genesis: Genesis, nonce: [u8; 12]) -> Self {
+        let mut chain = Self::new(key);
+        chain.push(chain.seal_next(Body::Genesis(genesis), nonce)).expect("it was just sealed");
+        chain
+    }
+
+    /// Of several copies, the one that has every change which is in force in any.
+    ///
+    /// It fails if two have starts of groups that conflict, as only the operator can choose between those.
+    pub fn newest(copies: &[Self]) -> Result<&Self, BadEntry> {
+        let rank = |it: &&Self| (it.archive(), it.state.group.slot, it.head().slot);
+        let newest = copies.iter().max_by_key(rank).filter(|it| it.head().slot > 0);
+        let newest = newest.ok_or(BadEntry { slot: 1, flaw: Flaw::Missing })?;
+        match copies.iter().find(|other| !newest.has_start_of(&other.summary())) {
+            Some(other) => Err(BadEntry { slot: other.state.group.slot, flaw: Flaw::Diverges }),
+            None => Ok(newest),
+        }
+    }
+
+    /// Its last entry.
+    pub fn head(&self) -> Place {
+        self.state.head
+    }
+
+    /// What its entries add up to.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// The archive in which its last group was started.
+    pub fn archive(&self) -> ArchiveId {
+        self.state.start.archive
+    }
+
+    /// Whether it has this entry, and so all before it.
+    pub fn contains(&self, place: Place) -> bool {
+        self.place(place.slot) == Some(place)
+    }
+
+    /// Adds the next entry. Nothing changes if that fails.
+    pub fn push(&mut self, sealed: Bytes) -> Result<(), BadEntry> {
+        let body = self.open_after(self.head(), &sealed)?;
+        let place = Place::of(self.head().slot + 1, &sealed);
+        self.state.apply(place, body);
+        self.entries.push((place, sealed));
+        Ok(())
+    }
+
+    /// The next sealed entries after a slot: up to 1 MiB of them, or one that is larger. It is empty only at the end.
+    pub fn page_after(&self, slot: u64) -> Vec<Bytes> {
+        let mut bytes = 0;
+        let fits = |sealed: &Bytes| {
+            bytes += sealed.len();
+            bytes <= PAGE_BYTES.max(sealed.len())
+        };
+        self.after(slot).take_while(fits).collect()
+    }
+
+    /// Its entry in a slot.
+    pub fn place(&self, slot: u64) -> Option<Place> {
+        let Some(index) = slot.checked_sub(1) else { return Some(Place::default()) };
+        self.entries.get(index as usize).map(|(place, _)| *place)
+    }
+
+    pub(crate) fn after(&self, slot: u64) -> impl Iterator<Item = Bytes> {
+        self.entries.iter().skip(slot as usize).map(|(_, sealed)| sealed.clone())
+    }
+
+    /// Panics if it has no such slot.
+    pub(crate) fn sealed(&self, slot: u64) -> &Bytes {
+        &self.entries[slot as usize - 1].1
+    }
+
+    pub(crate) fn seal(&self) -> &Seal {
+        &self.seal
+    }
+
+    pub(crate) fn summary(&self) -> Summary {
+        Summary { head: self.head(), group: self.state.group, started_in: self.archive() }
+    }
+
+    /// Whether the other chain's last group is one of this chain's, or was given up with its archive.
+    pub(crate) fn has_start_of(&self, other: &Summary) -> bool {
+        self.contains(other.group) || other.started_in < self.archive()
+    }
+
+    /// Seals what would be the next entry.
+    pub(crate) fn seal_next(&self, body: Body, nonce: [u8; 12]) -> Bytes {
+        let Place { slot, hash: previous } = self.head();
+        self.seal.close(&entry_name(slot + 1), &Entry { previous, body }, nonce)
+    }
+
+    pub(crate) fn open_after(&self, previous: Place, sealed: &[u8]) -> Result<Body, BadEntry> {
+        let slot = previous.slot + 1;
+        match self.seal.open::<Entry>(&entry_name(slot), sealed) {
+            Ok(entry) if entry.previous == previous.hash => Ok(entry.body),
+            Ok(_) => Err(BadEntry { slot, flaw: Flaw::Diverges }),
+            Err(flaw) => Err(BadEntry { slot, flaw }),
+        }
+    }
+
+    /// The same chain up to a slot.
+    pub(crate) fn prefix(&self, slot: u64) -> Self {
+        let entries = self.entries[..slot as usize].to_vec();
+        Self { seal: self.seal.clone(), entries, state: self.state_at(slot, State::default()) }
+    }
+
+    /// The state after a slot. It is reached from `earlier`, if that is on the way.
+    pub(crate) fn state_at(&self, slot: u64, earlier: State) -> State {
+        if slot == self.head().slot {
+            return self.state.clone();
+        }
+        let is_on_the_way = earlier.head.slot <= slot && self.contains(earlier.head);
+        let mut state = if is_on_the_way { earlier } else { State::default() };
+        for (place, body) in self.bodies(state.head.slot + 1..=slot) {
+            state.apply(place, body);
+        }
+        state
+    }
+
+    /// What the entries in these slots take away, each with its stamp's ID.
+    pub(crate) fn restrictions(&self, slots: RangeInclusive<u64>) -> Vec<(u64, Edit)> {
+        let verdicts = self.bodies(slots).flat_map(|(_, body)| match body {
+            Body::Verdicts(verdicts) => verdicts,
+            _ => Vec::new(),
+        });
+        verdicts.filter_map(|(id, verdict)| Some((id, verdict.restriction()?))).collect()
+    }
+
+    fn bodies(&self, slots: RangeInclusive<u64>) -> impl Iterator<Item = (Place, Body)> {
+        slots.map(|slot| {
+            let (place, sealed) = &self.entries[slot as usize - 1];
+            let entry = self.seal.open::<Entry>(&entry_name(slot), sealed);
+            (*place, entry.expect("it opened when it was added").body)
+        })
+    }
+}

@@ -1,0 +1,69 @@
+//! The changes that operators ask for.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidecast_trust::Peer;
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
+
+use super::roster::Edge;
+
+/// A change to what the fleet agrees on. Times are in seconds since 1970.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Edit {
+    /// Lists a title, which sets its number. If the name has this object already, that title stands, and
+    /// comes back if it was withdrawn. It keeps its release time unless this one has another.
+    Publish(Name, Title),
+    /// Takes a title down. Its name stays bound to its object.
+    Withdraw(Name),
+    /// Sets the release time of a title that is not withdrawn.
+    Reschedule(Name, u64),
+    /// Gives consoles no further key.
+    Revoke(Vec<ConsoleId>),
+    /// Lets consoles back in.
+    Unrevoke(Vec<ConsoleId>),
+    /// Replaces the map of the provider's network.
+    SetNetwork(Arc<NetworkMap>),
+    /// Sets the map only if there is none, so that it can't undo an operator's.
+    SeedNetwork(Arc<NetworkMap>),
+    /// Trusts these token keys too: all of them, or none if one is refused.
+    AddTokenKeys(Vec<TokenKey>),
+    /// Stops trusting a token key.
+    RemoveTokenKey(Fingerprint),
+    /// Sets the token keys only if the fleet has never had any.
+    SeedTokenKeys(TokenKeys),
+    /// Keeps lists of revoked certificates, in PEM.
+    RevokeCertificates(String),
+    /// Lets an edge join. It enters the catalogue once it is up and has the history.
+    AddEdge(Edge),
+    /// Gives an edge new addresses.
+    MoveEdge(Peer),
+    /// Takes an edge out for good.
+    RemoveEdge(EdgeId),
+}
+
+impl Edit {
+    /// Whether it only takes access away, so that it takes effect before it is confirmed.
+    pub fn is_ban(&self) -> bool {
+        matches!(
+            self,
+            Self::Withdraw(_)
+                | Self::Revoke(_)
+                | Self::RemoveTokenKey(_)
+                | Self::RevokeCertificates(_)
+        )
+    }
+
+    /// The part of it that may take access away. A release time does if it is later than the last.
+    pub(crate) fn restriction(&self) -> Option<Self> {
+        match self {
+            Self::Publish(name, Title { release_at: Some(at), .. }) | Self::Reschedule(name, at) => {
+                Some(Self::Reschedule(name.clone(), *at))
+            }
+            _ => self.is_ban().then(|| self.clone()),
+        }
+    }
+}

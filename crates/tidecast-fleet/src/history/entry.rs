@@ -1,0 +1,157 @@
+//! What the chain's entries hold.
+//!
+//! Every edge must reach the same state, so an unknown field or variant is never skipped. Never rename one, or
+//! change what it does: stored entries are applied again at every start.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use immutable_chunkmap::set::SetS;
+use serde::{Deserialize, Serialize};
+use tidecast_wire::catalogue::Title;
+use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
+use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::token::TokenKeys;
+
+use super::edit::Edit;
+use super::roster::{Members, Voters};
+use crate::error::Rejection;
+
+/// One entry of one history. Since each entry holds the hash of the one before, it stands for all before it too.
+///
+/// The default is the place before entry 1.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    /// The entry's number, from 1.
+    pub slot: u64,
+    /// The BLAKE3 hash of its sealed bytes.
+    pub hash: [u8; 32],
+}
+
+impl Place {
+    pub(crate) fn of(slot: u64, sealed: &[u8]) -> Self {
+        Self { slot, hash: blake3::hash(sealed).into() }
+    }
+}
+
+impl fmt::Debug for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.slot, hex::encode(&self.hash[..4]))
+    }
+}
+
+/// An entry's name in the archive.
+pub fn entry_name(slot: u64) -> String {
+    format!("log/{slot:020}")
+}
+
+/// What a command knew when it sent an edit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// The edit fails if it would undo one that came after this.
+    pub seen: Place,
+    /// A random number. The fleet decides once for each, so a command that asks again must repeat it.
+    pub id: u64,
+}
+
+impl Stamp {
+    /// The stamp of a new edit.
+    pub fn new(seen: Place) -> Self {
+        Self { seen, id: rand::random() }
+    }
+}
+
+/// Tells an archive from those that it replaced. An edge refuses any below the highest that it has heard of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ArchiveId {
+    /// How many archives came before it.
+    pub generation: u32,
+    /// Orders two that were seeded at once.
+    pub random: u32,
+}
+
+impl ArchiveId {
+    /// An ID for the archive that replaces this one.
+    pub fn next(self) -> Self {
+        Self { generation: self.generation.saturating_add(1), random: rand::random() }
+    }
+}
+
+/// A random number that an edge draws each time that it enters a group. It casts votes only under that number,
+/// and keeps both in memory, so no vote can be forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub previous: [u8; 32],
+    pub body: Body,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Body {
+    Genesis(Genesis),
+    Start(Start),
+    /// What the leader decided of edits, by their stamps' IDs.
+    Verdicts(Vec<(u64, Verdict)>),
+    /// Gives the present group every epoch number up to this one.
+    Reserve(u64),
+    Voters(Voters),
+    Joined(EdgeId),
+}
+
+/// Entry 1: what a fleet starts with.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Genesis {
+    /// See [`Members::first`].
+    pub members: Members,
+    /// Its titles, numbered from 0.
+    pub titles: BTreeMap<Name, Arc<Title>>,
+    /// The consoles that are revoked.
+    pub revoked: SetS<ConsoleId>,
+    /// The map. Without one, the first leader's config gives it.
+    pub network: Option<Arc<NetworkMap>>,
+    /// The token keys, likewise.
+    pub token_keys: Option<Arc<TokenKeys>>,
+    /// Lists of revoked certificates, in PEM.
+    pub revoked_certificates: BTreeSet<String>,
+    /// No epoch number up to this one will be used.
+    pub highest_epoch: u64,
+}
+
+/// The start of a group, which ends the one before it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Start {
+    /// The archive in which it won its slot.
+    pub archive: ArchiveId,
+    /// The first leader.
+    pub founder: Option<EdgeId>,
+    /// The voters that left their last group for this one.
+    pub pledged: BTreeMap<EdgeId, Incarnation>,
+    /// The same as before, unless the operator has said that some are off.
+    pub voters: Voters,
+    pub first_epoch: u64,
+    pub last_epoch: u64,
+    /// Whether an edge may still be serving for an earlier group.
+    pub has_stragglers: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The edit as it was made. A title has its final number and release time.
+    Made(Edit),
+    /// A restriction from an entry that lost its slot. It takes access away, and grants none.
+    Reinstated(Edit),
+    /// It is kept so that a late copy of the edit can't succeed after its command has reported the refusal.
+    Refused(Rejection),
+}
+
+impl Verdict {
+    pub fn restriction(&self) -> Option<Edit> {
+        match self {
+            Self::Made(edit) | Self::Reinstated(edit) => edit.restriction(),
+            Self::Refused(_) => None,
+        }
+    }
+}

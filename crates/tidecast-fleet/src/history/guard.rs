@@ -1,0 +1,77 @@
+//! Keeping an old command from undoing a newer one.
+//!
+//! An edit can reach the leader long after its command has ended, as from an edge that was paused. So each edit
+//! says how much of the history its command had seen, and the state notes when each thing was last edited.
+
+use std::fmt;
+
+use immutable_chunkmap::map::MapS;
+use tidecast_wire::ids::{ConsoleId, Name};
+use tidecast_wire::token::Fingerprint;
+
+use super::edit::Edit;
+
+/// A thing that edits can contend for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Subject {
+    Title(Name),
+    Console(ConsoleId),
+    TokenKey(Fingerprint),
+    Network,
+}
+
+impl fmt::Display for Subject {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Title(name) => write!(f, "the title {:?}", name.as_str()),
+            Self::Console(id) => write!(f, "the console {:?}", id.as_str()),
+            Self::TokenKey(key) => write!(f, "the token key {key}"),
+            Self::Network => f.write_str("the map"),
+        }
+    }
+}
+
+pub fn subjects(edit: &Edit) -> Vec<Subject> {
+    match edit {
+        Edit::Publish(name, _) | Edit::Withdraw(name) | Edit::Reschedule(name, _) => {
+            vec![Subject::Title(name.clone())]
+        }
+        Edit::Revoke(consoles) | Edit::Unrevoke(consoles) => {
+            consoles.iter().cloned().map(Subject::Console).collect()
+        }
+        Edit::AddTokenKeys(keys) => keys.iter().map(|key| Subject::TokenKey(key.id())).collect(),
+        Edit::RemoveTokenKey(key) => vec![Subject::TokenKey(*key)],
+        Edit::SetNetwork(_) => vec![Subject::Network],
+        Edit::SeedNetwork(_)
+        | Edit::SeedTokenKeys(_)
+        | Edit::RevokeCertificates(_)
+        | Edit::AddEdge(_)
+        | Edit::MoveEdge(_)
+        | Edit::RemoveEdge(_) => Vec::new(),
+    }
+}
+
+/// The slots in which each subject was last edited.
+#[derive(Clone, Debug, Default)]
+pub struct Guard(MapS<Subject, LastEdits>);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LastEdits {
+    pub any: u64,
+    /// The last that was not a ban.
+    pub grant: u64,
+}
+
+impl Guard {
+    /// An edit that changes nothing is noted too: withdrawing a withdrawn title must defeat an older publish.
+    pub fn note(&mut self, edit: &Edit, slot: u64, may_grant: bool) {
+        for subject in subjects(edit) {
+            let last = self.0.get_or_default_cow(subject);
+            *last = LastEdits { any: slot, grant: if may_grant { slot } else { last.grant } };
+        }
+    }
+
+    pub fn last(&self, subject: &Subject) -> LastEdits {
+        self.0.get(subject).copied().unwrap_or_default()
+    }
+}

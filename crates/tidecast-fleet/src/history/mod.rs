@@ -1,0 +1,12 @@
+//! The fleet's history: one chain of sealed entries, and the state that it leads to. Nothing here does I/O.
+
+pub mod chain;
+pub mod edit;
+pub mod entry;
+mod guard;
+pub mod roster;
+mod rules;
+pub mod seal;
+pub mod state;
+#[cfg(test)]
+mod tests;

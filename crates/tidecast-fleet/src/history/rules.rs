@@ -1,0 +1,122 @@
+//! Which edits the leader takes. Only its verdicts are stored, so these rules can change between builds.
+
+use tidecast_wire::catalogue::{MAX_CHANNELS, Title};
+use tidecast_wire::ids::Name;
+use tidecast_wire::token::{MAX_TOKEN_KEYS, TokenKey};
+
+use super::edit::Edit;
+use super::guard::{Subject, subjects};
+use super::state::State;
+use crate::error::Rejection;
+use crate::limits::{MAX_REVOKED, MAX_TITLES};
+
+impl State {
+    /// The edit as it is to be made, for a command that had seen the slots up to `seen`.
+    pub(crate) fn judge(&self, edit: Edit, seen: u64) -> Result<Edit, Rejection> {
+        let edit = match edit {
+            Edit::Publish(name, title) => Edit::Publish(name.clone(), self.listing(name, title)?),
+            other => other,
+        };
+        self.check(&edit)?;
+        let is_contested = |it: &Subject| self.guard.last(it).any > seen && self.alters(&edit, it);
+        match subjects(&edit).into_iter().find(is_contested) {
+            Some(subject) => Err(Rejection::Overtaken(subject.to_string())),
+            None => Ok(edit),
+        }
+    }
+
+    /// What is left of a restriction that lost its slot, without what has been granted since `seen`.
+    pub(crate) fn reinstate(&self, mut restriction: Edit, seen: u64) -> Result<Edit, Rejection> {
+        let is_granted = |subject: &Subject| self.guard.last(subject).grant > seen;
+        if let Edit::Revoke(consoles) = &mut restriction {
+            consoles.retain(|console| !is_granted(&Subject::Console(console.clone())));
+        }
+        match subjects(&restriction).into_iter().find(is_granted) {
+            Some(subject) => Err(Rejection::Overtaken(subject.to_string())),
+            None => Ok(restriction),
+        }
+    }
+
+    /// An edit that another has overtaken still succeeds if things are as it asks already.
+    fn alters(&self, edit: &Edit, subject: &Subject) -> bool {
+        if let Subject::Console(console) = subject {
+            return self.catalogue.revoked.contains(console) != edit.is_ban();
+        }
+        let mut trial = self.clone();
+        trial.make(edit);
+        let (before, after) = (&self.catalogue, &trial.catalogue);
+        (&before.titles, &before.network, &before.token_keys)
+            != (&after.titles, &after.network, &after.token_keys)
+    }
+
+    fn check(&self, edit: &Edit) -> Result<(), Rejection> {
+        let catalogue = &self.catalogue;
+        let title = |name: &Name| {
+            catalogue.titles.get(name).ok_or_else(|| Rejection::UnknownTitle(name.clone()))
+        };
+        let refuse_if = |is_wrong, rejection| if is_wrong { Err(rejection) } else { Ok(()) };
+        match edit {
+            Edit::Withdraw(name) => title(name).map(drop),
+            Edit::Reschedule(name, _) => {
+                refuse_if(title(name)?.withdrawn, Rejection::Withdrawn(name.clone()))
+            }
+            Edit::Revoke(consoles) => {
+                let new = consoles.iter().filter(|it| !catalogue.revoked.contains(it)).count();
+                let is_over = new > 0 && catalogue.revoked.len() + new > MAX_REVOKED;
+                refuse_if(is_over, Rejection::TooManyRevoked)
+            }
+            Edit::AddTokenKeys(added) => self.check_token_keys(added),
+            Edit::RemoveTokenKey(key) => {
+                let is_last = catalogue.token_keys.as_ref().is_none_or(|it| it.keys().eq([key]));
+                refuse_if(is_last, Rejection::LastTokenKey)
+            }
+            Edit::AddEdge(new) => {
+                let id = new.peer.id;
+                refuse_if(self.members.removed.contains(&id), Rejection::EdgeRemoved(id))?;
+                self.members.edges.get(&id).map_or(Ok(()), |old| {
+                    let differs = (old.peer.peer_address, old.peer.console_address)
+                        != (new.peer.peer_address, new.peer.console_address);
+                    refuse_if(differs, Rejection::EdgeTaken(id, old.peer.peer_address))
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn listing(&self, name: Name, title: Title) -> Result<Title, Rejection> {
+        let titles = &self.catalogue.titles;
+        let old = titles.get(&name);
+        let title = match old {
+            Some(old) if old.layout.object() != title.layout.object() => {
+                return Err(Rejection::NameTaken { name, object: old.layout.object() });
+            }
+            Some(old) => {
+                let release_at = title.release_at.or(old.release_at);
+                Title { withdrawn: false, release_at, ..Title::clone(old) }
+            }
+            None if titles.len() >= MAX_TITLES => return Err(Rejection::TooManyTitles),
+            None if title.plan.channels.len() > MAX_CHANNELS => {
+                return Err(Rejection::TooManyChannels(title.plan.channels.len()));
+            }
+            None => Title { number: titles.len() as u32, withdrawn: false, ..title },
+        };
+        if old.is_some_and(|old| !old.withdrawn) {
+            return Ok(title);
+        }
+        match titles.iter().find(|(_, it)| !it.withdrawn && it.shares_groups_with(&title)) {
+            Some((other, _)) => Err(Rejection::GroupsTaken(other.clone())),
+            None => Ok(title),
+        }
+    }
+
+    /// A key's settings never change while it is trusted, as sessions rest on those that they met.
+    fn check_token_keys(&self, added: &[TokenKey]) -> Result<(), Rejection> {
+        let mut keys = self.catalogue.token_keys.as_deref().cloned().unwrap_or_default();
+        for key in added {
+            if keys.entry(key.id()).or_insert_with(|| key.clone()) != key {
+                return Err(Rejection::TokenKeyDiffers(key.id()));
+            }
+        }
+        if keys.len() > MAX_TOKEN_KEYS { Err(Rejection::TooManyTokenKeys) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,153 @@
+//! What the chain's entries do. The leader has checked each edit, so applying one can't fail.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use immutable_chunkmap::map::MapS;
+use tidecast_wire::catalogue::{Catalogue, Title};
+use tidecast_wire::ids::Name;
+
+use super::edit::Edit;
+use super::entry::{Body, Place, Start, Verdict};
+use super::guard::Guard;
+use super::roster::Members;
+use crate::error::Rejection;
+
+/// The result of applying a chain. Clones share what they have in common.
+#[derive(Clone, Debug, Default)]
+pub struct State {
+    /// The last entry applied.
+    pub head: Place,
+    /// It has no epochs, which exist only in a group's memory.
+    pub catalogue: Arc<Catalogue>,
+    /// The edges.
+    pub members: Arc<Members>,
+    /// Lists of revoked certificates, in PEM.
+    pub revoked_certificates: Arc<BTreeSet<String>>,
+    /// The last `Start`, whose place names the present group.
+    pub(crate) group: Place,
+    pub(crate) start: Arc<Start>,
+    /// The highest epoch number that any group has been given.
+    pub(crate) reserved: u64,
+    pub(super) guard: Guard,
+    /// The slot in which each edit was decided, by its stamp's ID, with any refusal.
+    pub(crate) decided: MapS<u64, (u64, Option<Arc<Rejection>>)>,
+}
+
+impl State {
+    pub(super) fn apply(&mut self, place: Place, body: Body) {
+        self.head = place;
+        match body {
+            Body::Genesis(first) => {
+                let catalogue = self.catalogue();
+                (catalogue.titles, catalogue.revoked) = (first.titles, first.revoked);
+                (catalogue.network, catalogue.token_keys) = (first.network, first.token_keys);
+                self.revoked_certificates = first.revoked_certificates.into();
+                self.reserved = first.highest_epoch;
+                self.edit_members(|members| *members = first.members);
+            }
+            Body::Start(start) => {
+                self.edit_members(|members| members.voters = start.voters.clone());
+                (self.group, self.reserved, self.start) = (place, start.last_epoch, start.into());
+            }
+            Body::Verdicts(verdicts) => {
+                verdicts.iter().for_each(|(id, verdict)| self.decide(*id, verdict, place.slot));
+            }
+            Body::Reserve(last_epoch) => self.reserved = last_epoch,
+            Body::Voters(voters) => self.edit_members(|members| members.voters = voters),
+            Body::Joined(edge) => self.edit_members(|members| _ = members.joining.remove(&edge)),
+        }
+    }
+
+    pub(crate) fn decide(&mut self, id: u64, verdict: &Verdict, slot: u64) {
+        let mut refusal = None;
+        match verdict {
+            Verdict::Made(edit) => {
+                self.guard.note(edit, slot, !edit.is_ban());
+                self.make(edit);
+            }
+            Verdict::Reinstated(edit) => {
+                self.guard.note(edit, slot, false);
+                self.restrict(edit);
+            }
+            Verdict::Refused(rejection) => refusal = Some(rejection.clone().into()),
+        }
+        self.decided.insert_cow(id, (slot, refusal));
+    }
+
+    /// Makes an edit's [restriction](Edit::restriction), which brings no release forward.
+    pub(crate) fn restrict(&mut self, restriction: &Edit) {
+        match restriction {
+            Edit::Reschedule(name, at) => {
+                self.edit_title(name, |title| title.release_at = title.release_at.max(Some(*at)));
+            }
+            ban => self.make(ban),
+        }
+    }
+
+    pub(super) fn make(&mut self, edit: &Edit) {
+        match edit {
+            Edit::Publish(name, title) => {
+                self.catalogue().titles.insert(name.clone(), title.clone().into());
+            }
+            Edit::Withdraw(name) => self.edit_title(name, |title| title.withdrawn = true),
+            Edit::Reschedule(name, at) => self.edit_title(name, |it| it.release_at = Some(*at)),
+            Edit::Revoke(consoles) => {
+                let revoked = &mut self.catalogue().revoked;
+                consoles.iter().for_each(|console| _ = revoked.insert_cow(console.clone()));
+            }
+            Edit::Unrevoke(consoles) => {
+                let revoked = &mut self.catalogue().revoked;
+                consoles.iter().for_each(|console| _ = revoked.remove_cow(console));
+            }
+            Edit::SetNetwork(map) => self.catalogue().network = Some(map.clone()),
+            Edit::SeedNetwork(map) => _ = self.catalogue().network.get_or_insert(map.clone()),
+            Edit::AddTokenKeys(added) => {
+                let keys = Arc::make_mut(self.catalogue().token_keys.get_or_insert_default());
+                keys.extend(added.iter().map(|key| (key.id(), key.clone())));
+            }
+            Edit::RemoveTokenKey(key) => {
+                Arc::make_mut(self.catalogue().token_keys.get_or_insert_default()).remove(key);
+            }
+            Edit::SeedTokenKeys(keys) => {
+                self.catalogue().token_keys.get_or_insert(keys.clone().into());
+            }
+            Edit::RevokeCertificates(lists) => {
+                Arc::make_mut(&mut self.revoked_certificates).insert(lists.clone());
+            }
+            Edit::AddEdge(edge) => self.edit_members(|members| {
+                if members.edges.insert(edge.peer.id, edge.clone()).is_none() {
+                    members.joining.insert(edge.peer.id);
+                }
+            }),
+            Edit::MoveEdge(peer) => self.edit_members(|members| {
+                members.edges.entry(peer.id).and_modify(|edge| edge.peer = *peer);
+            }),
+            Edit::RemoveEdge(edge) => self.edit_members(|members| {
+                members.joining.remove(edge);
+                members.removed.extend(members.edges.get(edge).map(|edge| edge.peer.id));
+            }),
+        }
+    }
+
+    fn catalogue(&mut self) -> &mut Catalogue {
+        Arc::make_mut(&mut self.catalogue)
+    }
+
+    fn edit_title(&mut self, name: &Name, edit: impl FnOnce(&mut Title)) {
+        if let Some(title) = self.catalogue().titles.get_mut(name) {
+            edit(Arc::make_mut(title));
+        }
+    }
+
+    fn edit_members(&mut self, edit: impl FnOnce(&mut Members)) {
+        let members = Arc::make_mut(&mut self.members);
+        edit(members);
+        members.edges.retain(|id, _| !members.removed.contains(id) || members.voters.contains(*id));
+        let catalogue = Arc::make_mut(&mut self.catalogue);
+        let serving = || members.settled().filter(|edge| edge.serves).map(|edge| edge.peer);
+        catalogue.edges = serving().map(|peer| (peer.id, peer.console_address)).collect();
+        catalogue.ipv6_edges = serving().filter_map(|it| Some((it.id, it.ipv6_address?))).collect();
+        catalogue.voters = &members.voters.new - &members.removed;
+    }
+}
