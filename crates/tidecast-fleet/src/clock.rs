@@ -4,13 +4,11 @@
 //! still keeps the time, and an anchor from one era is never used in another.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::RwLock;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
-use tokio::sync::Notify;
 
 /// Two machines' clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 5000;
@@ -19,6 +17,9 @@ const MISSED_PAUSE: Duration = Duration::from_millis(500);
 /// How long readings must stay behind a clock before they set it back. If it is the leader's clock
 /// that stood still, the other edges' datagrams have shown it that by then.
 const BEHIND_FOR: Duration = Duration::from_secs(3);
+/// For how long another edge's agreement bears a clock out. It is under the 2 s that are promised, since a datagram
+/// may have waited through the pause.
+const BORNE_OUT_FOR: Duration = Duration::from_millis(1700);
 
 /// A random name for an unbroken run of fleet time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,7 @@ pub struct Reading {
 }
 
 /// A reading, with when this edge asked for it and got it.
+#[derive(Clone, Copy)]
 pub struct TimedReading {
     pub asked: Time,
     pub reading: Reading,
@@ -48,17 +50,14 @@ impl TimedReading {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Clock {
-    setting: RwLock<Setting>,
-    voided: Notify,
-}
-
-#[derive(Default)]
-struct Setting {
-    /// The era of the applied log.
+    /// The era that the group has agreed on.
     era: Era,
     anchor: Option<Anchor>,
+    trusted_until: Time,
+    /// When each edge's last datagram came.
+    heard: BTreeMap<EdgeId, Time>,
     /// The edges whose last datagram came from this edge's future.
     ahead: BTreeSet<EdgeId>,
     /// How far ahead each edge was, if only slightly, that has been heard since [`Clock::lead`].
@@ -68,7 +67,7 @@ struct Setting {
 }
 
 #[derive(Clone, Copy)]
-struct Anchor {
+pub struct Anchor {
     era: Era,
     local: Time,
     fleet: FleetTime,
@@ -77,9 +76,14 @@ struct Anchor {
 }
 
 impl Anchor {
-    fn at(&self, now: Time) -> FleetTime {
+    pub fn at(&self, now: Time) -> FleetTime {
         // One of the two differences saturates at zero.
         self.fleet + (now - self.local) - (self.local - now)
+    }
+
+    /// A time that has certainly been reached.
+    pub fn at_least(&self, now: Time) -> (Era, FleetTime) {
+        (self.era, self.at(now) - self.error_at(now))
     }
 
     fn error_at(&self, now: Time) -> Duration {
@@ -87,126 +91,98 @@ impl Anchor {
     }
 }
 
-impl Setting {
-    fn anchor(&self) -> Option<Anchor> {
+impl Clock {
+    pub fn anchor(&self) -> Option<Anchor> {
         self.anchor.filter(|anchor| anchor.era == self.era)
     }
-}
 
-impl Clock {
     pub fn at(&self, now: Time) -> Option<FleetTime> {
-        self.setting.read().unwrap().anchor().map(|anchor| anchor.at(now))
+        self.anchor().map(|anchor| anchor.at(now))
+    }
+
+    /// Until when keys may be used by this clock. A machine that wakes cut off, with every clock stopped, can't
+    /// tell that it was paused. It can only tell that nobody bears its time out.
+    pub fn trusted_until(&self) -> Time {
+        self.trusted_until
+    }
+
+    pub fn trust_until(&mut self, time: Time) {
+        self.trusted_until = self.trusted_until.max(time);
     }
 
     /// Answers a question that arrived at `asked`.
     pub fn reading(&self, asked: Time, now: Time) -> Option<Reading> {
-        let anchor = self.setting.read().unwrap().anchor()?;
+        let anchor = self.anchor()?;
         Some(Reading { era: anchor.era, time: anchor.at(now), held: now - asked })
     }
 
-    /// A time that has certainly been reached.
-    pub fn at_least(&self, now: Time) -> Option<(Era, FleetTime)> {
-        let anchor = self.setting.read().unwrap().anchor()?;
-        Some((anchor.era, anchor.at(now) - anchor.error_at(now)))
-    }
-
-    /// Takes note of a time that another edge had reached, and voids the anchor once `witnesses` edges are ahead.
-    ///
-    /// When a hypervisor pauses a machine, it can stop all of its clocks, and then only other edges can show
-    /// it. They may not show all of the pause, which is why the anchor is voided and not moved.
-    pub fn compare(
-        &self,
-        edge: EdgeId,
-        theirs: Option<(Era, FleetTime)>,
-        now: Time,
-        witnesses: usize,
-    ) {
-        let mut setting = self.setting.write().unwrap();
-        let both = setting.anchor().zip(theirs).filter(|(anchor, (era, _))| *era == anchor.era);
+    /// Takes note of a time that another edge had reached, and returns whether enough edges are ahead to show
+    /// that this clock stood still. They may not show all of the pause, so the anchor must be voided and not moved.
+    pub fn compare(&mut self, edge: EdgeId, theirs: Option<(Era, FleetTime)>, now: Time) -> bool {
+        let both = self.anchor().zip(theirs).filter(|(anchor, (era, _))| *era == anchor.era);
         let gain = both
             .map_or(Duration::ZERO, |(own, (_, time))| time - (own.at(now) + own.error_at(now)));
-        setting.gains.insert(edge, gain.min(MISSED_PAUSE));
-        if gain <= MISSED_PAUSE {
-            setting.ahead.remove(&edge);
-            return;
+        self.heard.insert(edge, now);
+        self.gains.insert(edge, gain.min(MISSED_PAUSE));
+        if gain > MISSED_PAUSE {
+            self.ahead.insert(edge);
+            return self.ahead.len() >= self.witnesses(now);
         }
-        setting.ahead.insert(edge);
-        if setting.ahead.len() >= witnesses {
-            tracing::warn!("this machine's clock has stood still; asking the fleet for the time");
-            drop(setting);
-            self.void();
-        }
+        self.ahead.remove(&edge);
+        both.inspect(|_| self.trust_until(now + BORNE_OUT_FOR));
+        false
     }
 
     /// Makes a leader's anchor exact, since the others go by it. Otherwise its error would grow until it hid a pause.
     ///
-    /// It also keeps up with any `witnesses` edges that have gained on it, as they do while its clock is slewed back.
-    pub fn lead(&self, now: Time, witnesses: usize) {
-        let mut setting = self.setting.write().unwrap();
-        let mut gains = Vec::from_iter(std::mem::take(&mut setting.gains).into_values());
+    /// It also keeps up with edges that have gained on it, as they do while its clock is slewed back.
+    pub fn lead(&mut self, now: Time) {
+        let mut gains = Vec::from_iter(std::mem::take(&mut self.gains).into_values());
         gains.sort_unstable();
-        let gain = gains.into_iter().nth_back(witnesses.saturating_sub(1)).unwrap_or_default();
-        if let Some(old) = setting.anchor() {
-            let fleet = old.at(now) + gain;
-            setting.anchor = Some(Anchor { local: now, fleet, error: Duration::ZERO, ..old });
+        let gain = gains.into_iter().nth_back(self.witnesses(now).saturating_sub(1));
+        if let Some(old) = self.anchor() {
+            let fleet = old.at(now) + gain.unwrap_or_default();
+            self.anchor = Some(Anchor { local: now, fleet, error: Duration::ZERO, ..old });
         }
     }
 
     /// Drops the anchor, and with it the lease, until another edge has told the time.
-    pub fn void(&self) {
-        let mut setting = self.setting.write().unwrap();
-        (setting.anchor, setting.ahead, setting.gains) = Default::default();
-        self.voided.notify_waiters();
+    pub fn void(&mut self) {
+        *self = Self { era: self.era, heard: std::mem::take(&mut self.heard), ..Self::default() };
     }
 
-    /// Resolves once there is no anchor.
-    pub async fn unanchored(&self) {
-        loop {
-            let voided = self.voided.notified();
-            if self.setting.read().unwrap().anchor().is_none() {
-                return;
-            }
-            voided.await;
-        }
+    /// Follows the group into an era.
+    pub fn enter(&mut self, era: Era) {
+        self.era = era;
     }
 
-    /// Imitates a pause of the machine that its clock did not count.
-    #[cfg(test)]
-    pub fn lose(&self, span: Duration) {
-        self.setting.write().unwrap().anchor.as_mut().unwrap().local += span;
-    }
-
-    /// Follows the log into an era.
-    pub fn enter(&self, era: Era) {
-        if std::mem::replace(&mut self.setting.write().unwrap().era, era) != era {
-            self.voided.notify_waiters();
-        }
-    }
-
-    /// Sets the time of an era that this edge is about to propose. It counts once the log enters that era.
-    pub fn propose(&self, era: Era, fleet: FleetTime, now: Time) {
-        self.setting.write().unwrap().anchor =
-            Some(Anchor { era, local: now, fleet, error: Duration::ZERO });
+    /// Sets the time of an era that this edge is about to propose. It counts once the group enters that era.
+    pub fn propose(&mut self, era: Era, fleet: FleetTime, now: Time) {
+        self.anchor = Some(Anchor { era, local: now, fleet, error: Duration::ZERO });
     }
 
     /// Takes a timed reading if it is tighter than the anchor, or shows that the anchor is wrong.
-    pub fn adjust(&self, timed: &TimedReading) {
+    pub fn adjust(&mut self, timed: &TimedReading) {
         let (reading, answered, error) = (timed.reading, timed.answered, timed.round_trip() / 2);
         let new = Anchor { era: reading.era, local: answered, fleet: reading.time + error, error };
-        let mut setting = self.setting.write().unwrap();
         let is_behind = |old: Anchor| new.fleet + error + old.error_at(answered) < old.at(answered);
-        let since = setting.behind_since.unwrap_or(answered);
-        setting.behind_since = setting.anchor().is_some_and(is_behind).then_some(since);
-        if setting.behind_since.is_some_and(|since| answered - since < BEHIND_FOR) {
+        let since = self.behind_since.unwrap_or(answered);
+        self.behind_since = self.anchor().is_some_and(is_behind).then_some(since);
+        if self.behind_since.is_some_and(|since| answered - since < BEHIND_FOR) {
             return;
         }
         let improves = |old: Anchor| {
             let old_error = old.error_at(answered);
             error <= old_error || old.at(answered).0.abs_diff(new.fleet.0) > error + old_error
         };
-        if new.era == setting.era && setting.anchor().is_none_or(improves) {
-            setting.anchor = Some(new);
+        if new.era == self.era && self.anchor().is_none_or(improves) {
+            self.anchor = Some(new);
         }
+    }
+
+    /// How many edges must be ahead to count: two, so that one fast clock shows nothing, unless only one is heard.
+    fn witnesses(&self, now: Time) -> usize {
+        self.heard.values().filter(|at| now - **at < BORNE_OUT_FOR).take(2).count()
     }
 }
 
@@ -224,7 +200,7 @@ mod tests {
     }
 
     fn anchored() -> Clock {
-        let clock = Clock::default();
+        let mut clock = Clock::default();
         clock.enter(Era(1));
         clock.adjust(&timed(1000, (1, 50_000, 96), 1100));
         clock
@@ -238,21 +214,21 @@ mod tests {
 
     #[test]
     fn a_reading_that_was_held_up_moves_nothing() {
-        let clock = anchored();
+        let mut clock = anchored();
         clock.adjust(&timed(2100, (1, 51_003, 0), 32_100));
         assert_eq!(clock.at(Time(ms(32_100))), Some(FleetTime(ms(81_002))));
     }
 
     #[test]
     fn a_looser_reading_wins_when_the_two_cant_both_be_right() {
-        let clock = anchored();
+        let mut clock = anchored();
         clock.adjust(&timed(2100, (1, 52_000, 0), 2120));
         assert_eq!(clock.at(Time(ms(2120))), Some(FleetTime(ms(52_010))));
     }
 
     #[test]
     fn readings_from_a_clock_that_stood_still_count_only_if_they_go_on() {
-        let clock = anchored();
+        let mut clock = anchored();
         clock.adjust(&timed(2100, (1, 39_002, 0), 2100));
         assert_eq!(clock.at(Time(ms(2100))), Some(FleetTime(ms(51_002))));
         clock.adjust(&timed(5100, (1, 42_002, 0), 5100));
@@ -261,48 +237,43 @@ mod tests {
 
     #[test]
     fn enough_edges_from_the_future_void_the_anchor() {
-        let (clock, now) = (anchored(), Time(ms(1100)));
-        let hear = |edge, era, time| {
-            clock.compare(EdgeId(edge), Some((Era(era), FleetTime(ms(time)))), now, 2)
+        let (mut clock, now) = (anchored(), Time(ms(1100)));
+        clock.compare(EdgeId(2), None, now);
+        let mut shows_pause = |edge, era, time| {
+            clock.compare(EdgeId(edge), Some((Era(era), FleetTime(ms(time)))), now)
         };
-        hear(1, 1, 62_000);
-        hear(1, 1, 62_100);
-        hear(2, 1, 50_400);
-        hear(3, 2, 62_000);
-        assert!(
-            clock.at(now).is_some(),
-            "one fast clock, a small error and another era show no pause"
-        );
-        hear(2, 1, 62_000);
-        assert_eq!(clock.at(now), None);
+        // One fast clock, a small error and another era show nothing.
+        for (edge, era, time) in [(1, 1, 62_000), (1, 1, 62_100), (2, 1, 50_400), (3, 2, 62_000)] {
+            assert!(!shows_pause(edge, era, time));
+        }
+        assert!(shows_pause(2, 1, 62_000));
     }
 
     #[test]
     fn an_edge_that_has_led_for_a_day_notices_a_short_pause() {
-        let (clock, now) = (anchored(), Time(Duration::from_hours(24)));
-        clock.lead(now, 2);
+        let (mut clock, now) = (anchored(), Time(Duration::from_hours(24)));
+        clock.lead(now);
         let theirs = Some((Era(1), clock.at(now).unwrap() + ms(2000)));
-        (1..3).for_each(|edge| clock.compare(EdgeId(edge), theirs, now, 2));
-        assert_eq!(clock.at(now), None);
+        assert!((1..3).all(|edge| clock.compare(EdgeId(edge), theirs, now)));
     }
 
     #[test]
     fn a_leader_keeps_up_with_two_edges_that_gain_on_it_and_not_with_one() {
-        let (clock, now) = (anchored(), Time(ms(1100)));
-        clock.lead(now, 2);
+        let (mut clock, now) = (anchored(), Time(ms(1100)));
+        clock.lead(now);
         for (gains, moved) in [([30, 0], 0), ([30, 20], 20)] {
             let before = clock.at(now).unwrap();
             for (edge, gain) in (1..).zip(gains) {
-                clock.compare(EdgeId(edge), Some((Era(1), before + ms(gain))), now, 2);
+                clock.compare(EdgeId(edge), Some((Era(1), before + ms(gain))), now);
             }
-            (0..2).for_each(|_| clock.lead(now, 2));
+            (0..2).for_each(|_| clock.lead(now));
             assert_eq!(clock.at(now), Some(before + ms(moved)));
         }
     }
 
     #[test]
     fn an_anchor_is_void_in_another_era() {
-        let clock = anchored();
+        let mut clock = anchored();
         clock.enter(Era(2));
         clock.adjust(&timed(2000, (1, 50_902, 0), 2000));
         assert_eq!(clock.at(Time(ms(2000))), None);

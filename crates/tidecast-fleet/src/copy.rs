@@ -101,6 +101,8 @@ impl LocalCopy {
             let mut options = File::options();
             let file = options.write(true).create(true).mode(0o600).open(folder.join(COPY_FILE))?;
             file.lock()?;
+            // The last process may have died between a write and its sync.
+            file.sync_data()?;
             File::open(folder)?.sync_all()?;
             Ok(Self { folder: folder.to_owned(), file })
         };

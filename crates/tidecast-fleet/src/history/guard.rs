@@ -23,10 +23,10 @@ pub enum Subject {
 impl fmt::Display for Subject {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Title(name) => write!(f, "the title {:?}", name.as_str()),
-            Self::Console(id) => write!(f, "the console {:?}", id.as_str()),
+            Self::Title(name) => write!(f, "the title {name}"),
+            Self::Console(id) => write!(f, "the console {id}"),
             Self::TokenKey(key) => write!(f, "the token key {key}"),
-            Self::Network => f.write_str("the map"),
+            Self::Network => f.write_str("the network map"),
         }
     }
 }

@@ -1,0 +1,168 @@
+//! Asking the archive one thing at a time, and acting on its answers.
+//!
+//! Any answer that was not expected leads to a read of the archive's last entries, and `reconcile` decides from those.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidecast_wire::time::Time;
+
+use super::Node;
+use super::calls::CALL_TIMEOUT;
+use super::host::{Host, Rule, within};
+use crate::archive::{ArchiveError, ArchiveRequest, Found, Job};
+use crate::history::entry::{ArchiveId, Place};
+
+/// How often an edge with no leader reads the archive.
+const READ_EVERY: Duration = Duration::from_secs(1);
+/// For how long a read shows that the archive answers.
+const READ_LASTS: Duration = Duration::from_secs(3);
+/// The pause after a request has failed.
+const RETRY: Duration = Duration::from_millis(500);
+/// The same after a bad entry was found, which takes many reads and seldom mends itself.
+const RETRY_BAD_ENTRY: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Default)]
+pub struct ArchiveClient {
+    pending: Option<Purpose>,
+    retry_at: Time,
+    /// Since when requests have failed, and why the last one did.
+    fault: Option<(Time, ArchiveError)>,
+    /// A slot from which the archive must be read before anything else is asked of it.
+    suspect: Option<u64>,
+    /// When it was last found to agree with the chain, and how many slots it then had with no gap.
+    agreed: Option<(Time, u64)>,
+}
+
+#[derive(Clone)]
+pub enum Purpose {
+    Read { is_whole: bool },
+    Look { may_be_empty: bool },
+    /// A group's entries up to a slot.
+    Store(Place, u64),
+    /// A group's epoch.
+    Mark(Place, u64),
+    /// This `Start`.
+    Start(Bytes),
+    /// It was asked before the machine may have been rolled back.
+    Forgotten,
+}
+
+impl ArchiveClient {
+    pub fn fault(&self) -> Option<&ArchiveError> {
+        self.fault.as_ref().map(|(_, error)| error)
+    }
+
+    pub fn is_down(&self, now: Time) -> bool {
+        self.fault.as_ref().is_some_and(|(since, _)| now - *since > CALL_TIMEOUT)
+    }
+
+    /// How many slots it has with no gap, if it has just been read and the chain has all that it holds.
+    pub fn unbroken(&self, now: Time) -> Option<u64> {
+        let (at, slots) = self.agreed.filter(|_| self.fault.is_none())?;
+        (now - at < READ_LASTS).then_some(slots)
+    }
+
+    pub fn suspect(&mut self, slot: u64) {
+        self.suspect = Some(self.suspect.map_or(slot, |earlier| earlier.min(slot)));
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.suspect.is_some()
+    }
+
+    pub fn is_writing_start(&self) -> bool {
+        matches!(self.pending, Some(Purpose::Start(_)))
+    }
+
+    pub fn forget(&mut self) {
+        self.agreed = None;
+        self.pending = self.pending.take().map(|_| Purpose::Forgotten);
+    }
+}
+
+impl Node {
+    pub(super) fn use_archive(&mut self, host: &mut dyn Host) {
+        let (now, head) = (host.now(), self.chain.head().slot);
+        if self.archive.pending.is_some() || now < self.archive.retry_at {
+            return;
+        }
+        let read = |known| (Purpose::Read { is_whole: known == 0 }, Job::Read(known));
+        let is_fresh = within(self.archive.agreed.map(|(at, _)| at), READ_EVERY, now);
+        let next = match self.archive.suspect {
+            Some(slot) => Some(read(slot.min(head))),
+            None if self.leader.is_some() => self.next_archive_duty(host),
+            None => (self.write_start(host))
+                .or_else(|| (!self.has_leader(now) && !is_fresh).then(|| read(head))),
+        };
+        if let Some((purpose, job)) = next {
+            let archive = match host.breaks(Rule::RefuseOldArchive) {
+                true => ArchiveId::default(),
+                false => self.saver.notes().archive,
+            };
+            self.archive.pending = Some(purpose);
+            host.ask_archive(ArchiveRequest { archive, job });
+        }
+    }
+
+    pub(super) fn hear_archive(&mut self, reply: Result<Found, ArchiveError>, host: &mut dyn Host) {
+        let Some(purpose) = self.archive.pending.take() else { return };
+        let (now, last) = (host.now(), self.archive.fault.take());
+        match reply.and_then(|found| self.act_on(purpose, found, host)) {
+            Ok(()) => last.iter().for_each(|_| tracing::info!("the archive answers again")),
+            Err(error) => {
+                if last.as_ref().is_none_or(|(_, last)| is_news(last, &error)) {
+                    tracing::warn!("{error}");
+                }
+                let is_bad_entry = matches!(error, ArchiveError::Entry(_));
+                self.archive.retry_at = now + if is_bad_entry { RETRY_BAD_ENTRY } else { RETRY };
+                if error == ArchiveError::Replaced {
+                    // It may be a later archive that this edge has not heard of.
+                    self.archive.suspect(self.chain.head().slot);
+                }
+                self.archive.fault = Some((last.map_or(now, |(since, _)| since), error));
+            }
+        }
+    }
+
+    fn act_on(&mut self, purpose: Purpose, found: Found, host: &mut dyn Host) -> Result<(), ArchiveError> {
+        let group = self.chain.state().group;
+        match (purpose, found, &mut self.leader) {
+            (Purpose::Read { is_whole }, Found::Tail(tail), _) => {
+                self.archive.agreed = None;
+                if !self.reconcile(&tail, is_whole, host)? {
+                    self.archive.suspect(0);
+                    return Ok(());
+                }
+                self.archive.suspect = None;
+                self.archive.agreed = Some((host.now(), tail.unbroken));
+                self.leader.iter_mut().for_each(|it| it.archiver.note_unbroken(tail.unbroken));
+            }
+            (Purpose::Start(start), Found::Same, _) => {
+                // It fails only if the pledge has lapsed, and the chain has moved on.
+                self.chain.push(start).ok();
+                self.review_group(true, host);
+            }
+            (Purpose::Store(of, slot), Found::Same, Some(leader)) if of == group => {
+                leader.archiver.note_stored(slot);
+            }
+            (Purpose::Mark(of, epoch), found, Some(leader)) if of == group => {
+                leader.archiver.marked = epoch;
+                if matches!(found, Found::OtherMark) {
+                    leader.doubt("a clone of the group has used its epoch numbers");
+                }
+            }
+            (Purpose::Look { may_be_empty: true }, Found::Slot(_, None), _) => {}
+            (Purpose::Look { .. }, Found::Slot(slot, Some(sealed)), _)
+                if self.chain.contains(Place::of(slot, &sealed)) => {}
+            (_, Found::Slot(slot, _), _) => self.archive.suspect(slot),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// A store words each of its failures differently.
+fn is_news(last: &ArchiveError, next: &ArchiveError) -> bool {
+    last != next && !matches!((last, next), (ArchiveError::Store(_), ArchiveError::Store(_)))
+}

@@ -1,0 +1,242 @@
+//! The application's calls, from when they are made until they are answered.
+//!
+//! An edge sends an edit to each leader in turn until its own chain shows a verdict, and gives up when the call does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::{FleetTime, Time};
+
+use super::Node;
+use super::host::Host;
+use super::message::{GroupMessage, Request};
+use super::reads::STOPPED_AFTER;
+use crate::error::{Error, Rejection, edge_list};
+use crate::history::edit::Edit;
+use crate::history::entry::{ArchiveId, Stamp};
+use crate::history::state::State;
+
+/// How long a call waits for a leader or the archive. It outlasts an election, and leaves time to ask another edge.
+pub const CALL_TIMEOUT: Duration = Duration::from_secs(4);
+/// How often an edit is sent to the same leader.
+const SEND_EVERY: Duration = Duration::from_millis(700);
+/// The orphans that are sent at a time.
+const ORPHANS_AT_ONCE: usize = 64;
+/// How long the voters that the operator gives up get to show that they are running.
+const LISTEN_FOR_GIVEN_UP: Duration = Duration::from_secs(1);
+/// How long the rest then get to start a group.
+const GO_ON_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// What the application can ask of a node.
+#[derive(Clone, Debug)]
+pub enum Call {
+    /// Makes an edit.
+    Edit(Stamp, Box<Edit>),
+    /// Ends once the catalogue shows every change that was in force before the call.
+    CatchUp,
+    /// Ends once the edge has synced that it must use no archive below this one.
+    LeaveArchive(ArchiveId),
+    /// Starts a group without these voters, which the operator has turned off.
+    ContinueWithout(BTreeSet<EdgeId>),
+}
+
+/// An edit's outcome. Other calls have none.
+pub type Answer = Option<Outcome>;
+
+/// What has become of an edit that the fleet took.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// How safe it is.
+    pub standing: Standing,
+    /// Where it fell.
+    pub position: Position,
+}
+
+/// How far an edit has got. Most voters have synced it in any case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Standing {
+    /// It grants access, so it has no effect until the archive has it.
+    Waiting,
+    /// It has taken effect and outlasts a power cut, but the archive lacks it.
+    InForce,
+    /// The archive has it too, so it outlasts the loss of every edge's disk.
+    Confirmed,
+}
+
+/// Where a change fell in the history, and among the epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Position {
+    /// Its entry.
+    pub slot: u64,
+    /// Every epoch with this number or a higher one is committed after it.
+    pub next_epoch: u64,
+    /// When the epoch before that one starts.
+    pub last_epoch_start: FleetTime,
+}
+
+#[derive(Clone, Default)]
+pub struct Calls {
+    waiting: BTreeMap<u64, Waiting>,
+    orphans_sent: Sent,
+}
+
+#[derive(Clone)]
+struct Waiting {
+    call: Call,
+    began: Time,
+    sent: Sent,
+    shown: Option<Shown>,
+}
+
+/// In which term something was last sent to the leader, and when.
+#[derive(Clone, Copy, Default)]
+struct Sent(Option<(u64, Time)>);
+
+/// When an edit's effect first showed on this edge.
+#[derive(Clone, Copy)]
+struct Shown {
+    at: Time,
+    index: u64,
+    is_whole: bool,
+    position: Position,
+}
+
+impl Sent {
+    fn renew(&mut self, term: u64, now: Time) -> bool {
+        let is_due = self.0.is_none_or(|(then, at)| then != term || now - at >= SEND_EVERY);
+        self.0 = if is_due { Some((term, now)) } else { self.0 };
+        is_due
+    }
+}
+
+impl Calls {
+    pub fn has_bans(&self, state: &State) -> bool {
+        self.waiting.values().any(|waiting| match &waiting.call {
+            Call::Edit(stamp, edit) => edit.is_ban() && state.decided.get(&stamp.id).is_none(),
+            _ => false,
+        })
+    }
+
+    /// Terms and indexes mean nothing in another group.
+    pub fn forget_progress(&mut self) {
+        self.orphans_sent = Sent::default();
+        self.waiting.values_mut().for_each(|it| (it.sent, it.shown) = (Sent::default(), None));
+    }
+}
+
+impl Node {
+    pub(super) fn begin_call(&mut self, number: u64, call: Call, now: Time) {
+        match call {
+            Call::CatchUp => self.member.iter_mut().for_each(|member| member.reads.due = now),
+            Call::LeaveArchive(archive) => self.saver.hear_of(archive),
+            Call::Edit(..) | Call::ContinueWithout(_) => {}
+        }
+        let waiting = Waiting { call, began: now, sent: Sent::default(), shown: None };
+        self.calls.waiting.insert(number, waiting);
+    }
+
+    pub(super) fn send_edits(&mut self, host: &mut dyn Host) {
+        let (Some(member), Some(_)) = (&self.member, self.known_leader()) else { return };
+        let (term, now, mut requests) = (member.term, host.now(), Vec::new());
+        let is_open = |stamp: &Stamp| self.chain.state().decided.get(&stamp.id).is_none();
+        let orphans = &self.saver.notes().orphans;
+        if !orphans.is_empty() && self.calls.orphans_sent.renew(term, now) {
+            let open = orphans.iter().filter(|(stamp, _)| is_open(stamp)).take(ORPHANS_AT_ONCE);
+            requests.extend(open.cloned().map(|(stamp, edit)| Request { stamp, edit, is_orphan: true }));
+        }
+        for Waiting { call, sent, .. } in self.calls.waiting.values_mut() {
+            if let Call::Edit(stamp, edit) = call
+                && is_open(stamp)
+                && sent.renew(term, now)
+            {
+                requests.push(Request { stamp: *stamp, edit: Edit::clone(edit), is_orphan: false });
+            }
+        }
+        for request in requests {
+            self.tell_leader(GroupMessage::Propose(request.into()), host);
+        }
+    }
+
+    pub(super) fn finish_calls(&mut self, host: &mut dyn Host) {
+        let (mut calls, now) = (std::mem::take(&mut self.calls.waiting), host.now());
+        self.cold_start.given_up.clear();
+        calls.retain(|number, waiting| {
+            self.answer(waiting, now).map(|answer| host.answer(*number, answer)).is_none()
+        });
+        self.calls.waiting = calls;
+    }
+
+    fn answer(&mut self, waiting: &mut Waiting, now: Time) -> Option<Result<Answer, Error>> {
+        let (waited, is_late) = (now - waiting.began, now - waiting.began > CALL_TIMEOUT);
+        let current_at = self.member.as_ref().and_then(|member| member.reads.current_at);
+        let has_read = current_at >= Some(waiting.began);
+        match &waiting.call {
+            Call::Edit(stamp, edit) => match self.progress(stamp, edit, &mut waiting.shown, now) {
+                Some(Ok((outcome, is_everywhere))) => {
+                    let is_final = outcome.standing == Standing::Confirmed
+                        || is_late
+                        || self.member.as_ref()?.progress.archive_is_down;
+                    (is_final && is_everywhere).then_some(Ok(Some(outcome)))
+                }
+                Some(Err(rejection)) => Some(Err(rejection.into())),
+                None => is_late.then_some(Err(Error::NoQuorum)),
+            },
+            Call::CatchUp if has_read => Some(Ok(None)),
+            Call::CatchUp => is_late.then_some(Err(Error::NoQuorum)),
+            Call::LeaveArchive(_) if self.saver.are_notes_synced() => Some(Ok(None)),
+            Call::LeaveArchive(_) => self.saver.fault(now).map(|cause| Err(Error::NotSynced(cause))),
+            Call::ContinueWithout(edges) => {
+                let voters = &self.chain.state().members.voters;
+                let runs = |edge: &EdgeId| *edge == self.id || self.cold_start.report(*edge).is_some();
+                let running = Vec::from_iter(edges.iter().copied().filter(runs));
+                let refusal = if !edges.iter().any(|edge| voters.contains(*edge)) && has_read {
+                    return Some(Ok(None));
+                } else if has_read {
+                    "the fleet has a quorum, so use `tidecast remove-edge` instead".into()
+                } else if !running.is_empty() {
+                    format!("turn off {} first", edge_list(&running))
+                } else if waited > GO_ON_TIMEOUT {
+                    format!("the fleet is still waiting for {}", self.waiting_for(now)?)
+                } else {
+                    let is_sure = waited > LISTEN_FOR_GIVEN_UP;
+                    self.cold_start.given_up.extend(edges.iter().filter(|_| is_sure));
+                    return None;
+                };
+                Some(Err(Error::CantGoOn(refusal)))
+            }
+        }
+    }
+
+    /// How an edit stands once most voters have synced its verdict, and whether no edge can still serve without it.
+    fn progress(
+        &self,
+        stamp: &Stamp,
+        edit: &Edit,
+        shown: &mut Option<Shown>,
+        now: Time,
+    ) -> Option<Result<(Outcome, bool), Rejection>> {
+        let member = self.member.as_ref().filter(|member| member.reads.has_caught_up())?;
+        let (applied, &(slot, ref refusal)) = (&member.applied, self.chain.state().decided.get(&stamp.id)?);
+        let last = applied.epochs.last().filter(|_| slot <= applied.head.slot)?;
+        let is_put_off = matches!(edit, Edit::Reschedule(name, at)
+            if self.served.shown().titles.get(name).is_some_and(|it| it.release_at == Some(*at)));
+        let standing = match slot <= applied.confirmed {
+            true => Standing::Confirmed,
+            false if edit.is_ban() || is_put_off => Standing::InForce,
+            false => Standing::Waiting,
+        };
+        let is_whole = standing != Standing::Waiting;
+        shown.take_if(|shown| shown.is_whole != is_whole);
+        let position = Position { slot, next_epoch: last.sequence + 1, last_epoch_start: last.start };
+        let shown = shown.get_or_insert(Shown { at: now, index: applied.version.index, is_whole, position });
+        if slot > member.progress.in_force.max(applied.confirmed) {
+            return None;
+        } else if let Some(refusal) = refusal {
+            return Some(Err(Rejection::clone(refusal)));
+        }
+        let is_everywhere = member.progress.everywhere >= shown.index || now - shown.at >= STOPPED_AFTER;
+        Some(Ok((Outcome { standing, position: shown.position }, is_everywhere)))
+    }
+}

@@ -1,0 +1,117 @@
+//! Getting the entries that the chain lacks.
+//!
+//! Another edge can only extend a chain, since a longer chain need not be a newer one. Only the archive can make an
+//! edge give entries up.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidecast_wire::ids::EdgeId;
+
+use super::Node;
+use super::host::{Host, Rule, within};
+use super::message::Message;
+use crate::archive::Tail;
+use crate::history::chain::BadEntry;
+use crate::history::entry::{Place, Stamp};
+use crate::history::seal::Flaw;
+
+/// How long an edge waits for entries before it asks again.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(400);
+
+impl Node {
+    pub(super) fn fetch(&mut self, from: EdgeId, host: &mut dyn Host) {
+        if !within(self.fetched_at, FETCH_TIMEOUT, host.now()) {
+            self.fetched_at = Some(host.now());
+            host.send(from, Message::Fetch(self.chain.head()));
+        }
+    }
+
+    /// A voter takes a seat only by a `Start` that it has read in its own archive, so all have the same archive.
+    pub(super) fn look_for_start(&mut self, from: EdgeId, host: &mut dyn Host) {
+        match self.cold_start.is_pledged() {
+            true => self.archive.suspect(self.chain.head().slot),
+            false => self.fetch(from, host),
+        }
+    }
+
+    pub(super) fn hear_fetch(&self, from: EdgeId, after: Place, host: &mut dyn Host) {
+        let answer = match self.chain.contains(after) {
+            true => Message::Entries(after, self.chain.page_after(after.slot)),
+            false => Message::Lacks(after, self.chain.head()),
+        };
+        host.send(from, answer);
+    }
+
+    pub(super) fn hear_entries(
+        &mut self,
+        after: Place,
+        entries: Vec<Bytes>,
+        host: &mut dyn Host,
+    ) {
+        if after != self.chain.head() || self.cold_start.is_pledged() || entries.is_empty() {
+            return;
+        }
+        self.unreadable = entries.into_iter().try_for_each(|entry| self.chain.push(entry)).err();
+        self.fetched_at = self.fetched_at.filter(|_| self.unreadable.is_some());
+        self.review_group(false, host);
+    }
+
+    /// Makes the chain hold all that the archive does. Returns false if that takes a read of the whole archive.
+    pub(super) fn reconcile(
+        &mut self,
+        tail: &Tail,
+        is_whole: bool,
+        host: &mut dyn Host,
+    ) -> Result<bool, BadEntry> {
+        let mut chain = self.chain.clone();
+        match tail.extend(&mut chain) {
+            Ok(()) => self.chain = chain,
+            Err(BadEntry { flaw: Flaw::Diverges, .. }) if !is_whole => return Ok(false),
+            Err(bad) if bad.flaw == Flaw::Diverges && !host.breaks(Rule::DropLosingTail) => {
+                self.drop_tail(tail, bad, host)?;
+            }
+            Err(bad) => return Err(bad),
+        }
+        self.saver.hear_of(tail.archive);
+        self.review_group(true, host);
+        Ok(true)
+    }
+
+    /// Takes the archive's entries in place of the chain's from `fork` on, and keeps the bans among those.
+    fn drop_tail(&mut self, tail: &Tail, fork: BadEntry, host: &mut dyn Host) -> Result<(), BadEntry> {
+        let mut chain = self.chain.prefix(fork.slot - 1);
+        let seen = chain.head();
+        tail.extend(&mut chain)?;
+        self.dissolve("the archive holds another history", host);
+        // A `Start` enters a chain only after it has won its slot, so an archive that lacks it was rolled back.
+        if self.chain.state().group.slot >= fork.slot
+            && self.chain.archive() >= tail.archive
+            && !host.breaks(Rule::StopAtConflict)
+        {
+            return Err(fork);
+        }
+        let lost = fork.slot..=self.chain.head().slot;
+        tracing::warn!(?lost, "giving up entries whose slots the archive holds differently");
+        // Under its own ID, a restriction could be mistaken for a retry of its edit that was refused.
+        let orphan = |(id, edit): (u64, _)| (Stamp { seen, id: id.wrapping_add(1) }, edit);
+        self.saver.cut(seen.slot, self.chain.restrictions(lost).into_iter().map(orphan));
+        self.chain = chain;
+        Ok(())
+    }
+
+    /// Acts on a `Start` that the chain may have gained.
+    pub(super) fn review_group(&mut self, is_from_archive: bool, host: &mut dyn Host) {
+        let state = self.chain.state();
+        let seat = state.start.pledged.get(&self.id).copied().filter(|_| is_from_archive);
+        if self.member.as_ref().is_some_and(|member| member.group != state.group) {
+            match self.leader {
+                Some(_) => self.dissolve("a later group has started", host),
+                None => self.leave(),
+            }
+        }
+        if let Some(seat) = seat.filter(|seat| self.cold_start.redeem(*seat)) {
+            self.take_seat(seat, host);
+        }
+    }
+}

@@ -1,0 +1,328 @@
+//! Starting a group when most voters have none that works.
+//!
+//! Voters with no leader ask every edge how it stands. The lowest that hears a quorum of ready voters, and has all
+//! that any edge in reach has, invites them. Each leaves its old group for good and pledges a new incarnation, so the
+//! old group can commit nothing more. The founder then creates a `Start` in the archive's next slot, and whoever wins
+//! that slot has formed the group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::Rng;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+
+use super::Node;
+use super::archive_client::Purpose;
+use super::epochs::FIRST_RESERVATION;
+use super::host::{Host, Rule, within};
+use super::message::{Message, Report, Stance};
+use crate::archive::Job;
+use crate::history::chain::Summary;
+use crate::history::entry::{Body, Incarnation, Place, Start};
+use crate::history::roster::Voters;
+
+const ASK_EVERY: Duration = Duration::from_millis(150);
+/// For how long a report counts.
+const REPORT_LASTS: Duration = Duration::from_millis(700);
+/// How long a founder waits for other founders to show themselves, and for edges that have not answered.
+const SETTLE: Duration = Duration::from_millis(200);
+const WAIT_FOR_ABSENT: Duration = Duration::from_secs(1);
+/// How long it collects pledges. Each lasts for longer, so there is a moment at which all are out of the old group.
+const GATHER_FOR: Duration = Duration::from_millis(700);
+const PLEDGE_LASTS: Duration = Duration::from_millis(1200);
+/// How long a pledge waits for the archive to show its `Start`.
+const PLEDGE_AT_MOST: Duration = Duration::from_secs(5);
+/// How long a group whose quorum is in reach gets to elect a leader.
+const REVIVAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Setbacks that are closer together than this make an edge wait before it founds again, for twice as long each time.
+const SETBACKS_COUNT_FOR: Duration = Duration::from_secs(60);
+const LONGEST_BACK_OFF_S: u64 = 16;
+/// An archive may be seeded from a copy that lacks reservations, so its first group skips at least so many numbers.
+const LEAP: u64 = 1 << 22;
+
+#[derive(Clone, Default)]
+pub struct ColdStart {
+    reports: BTreeMap<EdgeId, (Time, Report)>,
+    /// For each edge, a head of this chain and a head of its own which does not follow from that.
+    forks: BTreeMap<EdgeId, (Place, Place)>,
+    asked_at: Option<Time>,
+    revivable_since: Option<Time>,
+    founder_since: Option<Time>,
+    pledge: Option<Pledge>,
+    founding: Option<Founding>,
+    setbacks: Option<(Time, u32)>,
+    /// The voters that the operator has said are off.
+    pub given_up: BTreeSet<EdgeId>,
+}
+
+#[derive(Clone, Copy)]
+struct Pledge {
+    founder: EdgeId,
+    attempt: u64,
+    incarnation: Incarnation,
+    invited: Time,
+}
+
+#[derive(Clone)]
+struct Founding {
+    attempt: u64,
+    began: Time,
+    invited: BTreeSet<EdgeId>,
+    pledges: BTreeMap<EdgeId, (Incarnation, Summary)>,
+    is_written: bool,
+}
+
+impl ColdStart {
+    pub fn is_pledged(&self) -> bool {
+        self.pledge.is_some()
+    }
+
+    /// Uses up the pledge, if it is for this seat.
+    pub fn redeem(&mut self, seat: Incarnation) -> bool {
+        let is_pledged = self.pledge.is_some_and(|pledge| pledge.incarnation == seat);
+        if is_pledged {
+            self.forget();
+        }
+        is_pledged
+    }
+
+    pub fn forget(&mut self) {
+        *self = Self { setbacks: self.setbacks, ..Self::default() };
+    }
+
+    pub fn back_off(&mut self, now: Time) {
+        let recent = self.setbacks.filter(|(at, _)| now - *at < SETBACKS_COUNT_FOR);
+        self.setbacks = Some((now, recent.map_or(0, |(_, earlier)| earlier + 1)));
+    }
+
+    pub fn note_fork(&mut self, edge: EdgeId, own: Place, theirs: Place) {
+        self.forks.insert(edge, (own, theirs));
+    }
+
+    pub fn report(&self, edge: EdgeId) -> Option<&Report> {
+        self.reports.get(&edge).map(|(_, report)| report)
+    }
+
+    fn is_backing_off(&self, now: Time) -> bool {
+        self.setbacks.is_some_and(|(at, earlier)| {
+            now - at < Duration::from_secs((2u64.saturating_pow(earlier) - 1).min(LONGEST_BACK_OFF_S))
+        })
+    }
+}
+
+impl Node {
+    pub(super) fn consider_cold_start(&mut self, host: &mut dyn Host) {
+        let now = host.now();
+        self.end_lapsed_attempt(now);
+        self.cold_start.reports.retain(|_, (at, _)| now - *at < REPORT_LASTS);
+        if self.has_leader(now) || !self.chain.state().members.voters.contains(self.id) {
+            (self.cold_start.revivable_since, self.cold_start.founder_since) = (None, None);
+            return;
+        }
+        let since = |is: bool, since: Option<Time>| is.then(|| since.unwrap_or(now));
+        let is_revivable = self.is_revivable() && !host.breaks(Rule::StayIfRevivable);
+        self.cold_start.revivable_since = since(is_revivable, self.cold_start.revivable_since);
+        self.cold_start.founder_since = since(self.can_found(host), self.cold_start.founder_since);
+        if self.is_due_to_found(now) {
+            let invited = self.ready_voters();
+            let (attempt, pledges) = (host.random().random(), BTreeMap::new());
+            self.cold_start.founding =
+                Some(Founding { attempt, began: now, invited, pledges, is_written: false });
+            self.cold_start.asked_at = None;
+        }
+        if within(self.cold_start.asked_at, ASK_EVERY, now) {
+            return;
+        }
+        self.cold_start.asked_at = Some(now);
+        for edge in self.others() {
+            host.send(edge, Message::Hello(self.chain.summary()));
+        }
+        if let Some(Founding { attempt, invited, .. }) = self.cold_start.founding.clone() {
+            invited.into_iter().for_each(|edge| self.tell(edge, Message::Invite(attempt), host));
+        }
+    }
+
+    pub(super) fn hear_hello(&mut self, from: EdgeId, theirs: Summary, host: &mut dyn Host) {
+        let stance = match self.stance(host) {
+            Stance::Ready if self.cold_start.founder_since.is_some() => Stance::Founder,
+            other => other,
+        };
+        let member = self.member.as_ref().map(|member| member.incarnation);
+        let (chain, archive) = (self.chain.summary(), self.saver.notes().archive);
+        host.send(from, Message::Report(Report { chain, archive, member, stance }));
+        // Those entries may make this edge a voter.
+        if !self.chain.state().members.voters.contains(self.id) && !self.has_leader(host.now()) {
+            self.fetch_if_longer(from, &theirs, host);
+        }
+    }
+
+    pub(super) fn hear_report(&mut self, from: EdgeId, report: Report, host: &mut dyn Host) {
+        self.saver.hear_of(report.archive);
+        self.cold_start.reports.insert(from, (host.now(), report));
+        self.fetch_if_longer(from, &report.chain, host);
+    }
+
+    pub(super) fn hear_invite(&mut self, founder: EdgeId, attempt: u64, host: &mut dyn Host) {
+        let incarnation = match self.cold_start.pledge {
+            Some(pledge) if pledge.attempt == attempt => pledge.incarnation,
+            // Of two founders, the lower goes ahead.
+            Some(pledge) if founder >= pledge.founder => return,
+            None if self.stance(host) < Stance::Ready => return,
+            _ => Incarnation(host.random().random()),
+        };
+        self.leave();
+        self.cold_start.pledge = Some(Pledge { founder, attempt, incarnation, invited: host.now() });
+        self.tell(founder, Message::Pledge(attempt, incarnation, self.chain.summary()), host);
+    }
+
+    pub(super) fn hear_pledge(&mut self, from: EdgeId, attempt: u64, pledge: (Incarnation, Summary), now: Time) {
+        if let Some(founding) = &mut self.cold_start.founding
+            && founding.attempt == attempt
+            && now - founding.began < GATHER_FOR
+        {
+            founding.pledges.insert(from, pledge);
+        }
+    }
+
+    /// Once the pledges are in, the job that archives what only copies have, and then the `Start`.
+    pub(super) fn write_start(&mut self, host: &mut dyn Host) -> Option<(Purpose, Job)> {
+        let founding = self.cold_start.founding.as_mut().filter(|it| !it.is_written)?;
+        if founding.pledges.len() < founding.invited.len() && host.now() - founding.began < GATHER_FOR {
+            return None;
+        }
+        founding.is_written = true;
+        let pledges = founding.pledges.clone();
+        let unbroken = self.archive.unbroken(host.now())?;
+        if !self.can_start_with(|edge| pledges.contains_key(&edge))
+            || !pledges.iter().all(|(edge, (_, theirs))| self.has_all_of(*edge, theirs, host))
+        {
+            return None;
+        }
+        if self.served.confirmed().group != self.chain.state().group {
+            // The last group never served, and this one may fare no better.
+            self.cold_start.back_off(host.now());
+        }
+        let start = self.start(pledges.into_iter().map(|(edge, (seat, _))| (edge, seat)).collect(), host);
+        let start = self.chain.seal_next(Body::Start(start), host.random().random());
+        let entries = (unbroken + 1..).zip(self.chain.after(unbroken).chain([start.clone()]));
+        let job = Job::Write { after: self.chain.place(unbroken)?, entries: entries.collect() };
+        Some((Purpose::Start(start), job))
+    }
+
+    /// Whether this chain has every entry of another edge's that can still count.
+    pub(super) fn has_all_of(&self, edge: EdgeId, theirs: &Summary, host: &dyn Host) -> bool {
+        host.breaks(Rule::ConsultCopies)
+            || self.chain.has_start_of(theirs) && !self.may_extend(edge, theirs)
+    }
+
+    /// The voters that are ready to start a group, with this one.
+    pub(super) fn ready_voters(&self) -> BTreeSet<EdgeId> {
+        let voters = &self.chain.state().members.voters;
+        let reports = self.cold_start.reports.iter();
+        let ready = reports.filter(|(edge, (_, it))| it.stance >= Stance::Ready && voters.contains(**edge));
+        ready.map(|(edge, _)| *edge).chain([self.id]).collect()
+    }
+
+    pub(super) fn can_start_with(&self, is_in: impl Fn(EdgeId) -> bool) -> bool {
+        match self.remaining_voters() {
+            Some(remaining) => remaining.into_iter().all(is_in),
+            None => self.chain.state().members.voters.is_quorum(is_in),
+        }
+    }
+
+    /// The voters that are left, if the operator has given some up.
+    fn remaining_voters(&self) -> Option<BTreeSet<EdgeId>> {
+        let given_up = Some(&self.cold_start.given_up).filter(|edges| !edges.is_empty())?;
+        let voters = self.chain.state().members.voters.sets().flatten();
+        Some(voters.copied().filter(|edge| !given_up.contains(edge)).collect())
+    }
+
+    fn start(&self, pledged: BTreeMap<EdgeId, Incarnation>, host: &dyn Host) -> Start {
+        let (state, archive) = (self.chain.state(), self.saver.notes().archive);
+        // It is random, as the same copy may seed another archive.
+        let leap = LEAP + u64::from(archive.random) % (3 * LEAP);
+        let first_epoch = match host.breaks(Rule::ReserveEpochs) {
+            true => state.start.first_epoch + 1,
+            false => state.reserved + 1 + if archive == state.start.archive { 0 } else { leap },
+        };
+        let mut known = state.members.edges.keys().chain(&state.members.removed);
+        Start {
+            archive,
+            founder: Some(self.id),
+            voters: self.remaining_voters().map_or_else(|| state.members.voters.clone(), Voters::of),
+            first_epoch,
+            last_epoch: first_epoch + FIRST_RESERVATION - 1,
+            has_stragglers: state.reserved > 0 && known.any(|edge| !pledged.contains_key(edge)),
+            pledged,
+        }
+    }
+
+    fn stance(&self, host: &dyn Host) -> Stance {
+        let now = host.now();
+        let has_read = self.archive.unbroken(now).is_some() || host.breaks(Rule::StayIfRevivable);
+        if self.has_leader(now) || within(self.cold_start.revivable_since, REVIVAL_TIMEOUT, now) {
+            Stance::Against
+        } else if has_read && !self.cold_start.is_pledged() && !self.is_stopping {
+            Stance::Ready
+        } else {
+            Stance::Unready
+        }
+    }
+
+    fn is_revivable(&self) -> bool {
+        let Some(member) = &self.member else { return false };
+        member.accepted.agreed.is_quorum(|edge, seat| {
+            seat == member.incarnation
+                || self.cold_start.report(edge).is_some_and(|report| report.member == Some(seat))
+        })
+    }
+
+    fn can_found(&self, host: &dyn Host) -> bool {
+        let allows = |(edge, (_, report)): (&EdgeId, &(Time, Report))| {
+            report.stance != Stance::Against && self.has_all_of(*edge, &report.chain, host)
+        };
+        self.stance(host) == Stance::Ready
+            && !self.cold_start.is_backing_off(host.now())
+            && self.cold_start.reports.iter().all(allows)
+            && {
+                let ready = self.ready_voters();
+                self.can_start_with(|edge| ready.contains(&edge))
+            }
+    }
+
+    fn is_due_to_found(&self, now: Time) -> bool {
+        let Some(since) = self.cold_start.founder_since else { return false };
+        let stances = Vec::from_iter(self.others().into_iter().map(|edge| {
+            (edge, self.cold_start.report(edge).map_or(Stance::Unready, |report| report.stance))
+        }));
+        let wait = match stances.iter().map(|(_, stance)| *stance).min() {
+            None => Duration::ZERO,
+            Some(Stance::Ready | Stance::Founder) => SETTLE,
+            Some(_) => WAIT_FOR_ABSENT,
+        };
+        now - since >= wait && !stances.iter().any(|it| it.0 < self.id && it.1 == Stance::Founder)
+    }
+
+    fn end_lapsed_attempt(&mut self, now: Time) {
+        let ColdStart { pledge, founding, .. } = &mut self.cold_start;
+        let limit = if self.archive.is_suspect() { PLEDGE_AT_MOST } else { PLEDGE_LASTS };
+        pledge.take_if(|pledge| now - pledge.invited > limit);
+        founding.take_if(|founding| {
+            pledge.is_none_or(|pledge| pledge.attempt != founding.attempt)
+                || (founding.is_written || now - founding.began > PLEDGE_AT_MOST)
+                    && !self.archive.is_writing_start()
+        });
+    }
+
+    fn may_extend(&self, edge: EdgeId, theirs: &Summary) -> bool {
+        let own = self.chain.head();
+        theirs.head.slot > own.slot && self.cold_start.forks.get(&edge) != Some(&(own, theirs.head))
+    }
+
+    fn fetch_if_longer(&mut self, from: EdgeId, theirs: &Summary, host: &mut dyn Host) {
+        if self.may_extend(from, theirs) && !host.breaks(Rule::ConsultCopies) {
+            self.fetch(from, host);
+        }
+    }
+}

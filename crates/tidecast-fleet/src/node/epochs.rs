@@ -1,0 +1,134 @@
+//! The leader's duty to commit key epochs, and to keep the time by which they start.
+//!
+//! An epoch is proposed `EPOCH_LEAD` before it starts and never sooner, so no key outlasts a later revocation by more
+//! than `EPOCH_LEAD + EPOCH_LENGTH`. A channel's rows and authentication keys follow from the epoch's number, so a
+//! group uses only numbers that a confirmed entry has reserved for it.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
+use tidecast_wire::secret::Secret;
+use tidecast_wire::time::{FleetTime, Time};
+
+use super::Node;
+use super::group::Agreed;
+use super::host::{Host, Rule};
+use super::reads::STOPPED_AFTER;
+use crate::clock::{Era, TimedReading};
+use crate::history::entry::Body;
+
+/// The numbers that a `Start` reserves. They are few, so that a fleet which keeps starting does not use up all 2^32.
+pub const FIRST_RESERVATION: u64 = 1024;
+/// A group that has lasted for this many epochs reserves more.
+const PROBATION: u64 = 3;
+/// It then keeps between half of this and all of it in hand, which lasts a week.
+const RESERVATION: u64 = 65_536;
+/// The next two epochs, the one in use, and the one before it for late repair.
+const EPOCHS_KEPT: usize = 4;
+/// How long after a group has ended its edges may still have keys.
+const LONGEST_LEASE: Duration = Duration::from_secs(25);
+/// Bans that waited through an election get this long to reach the new leader before its first epoch.
+const BANS_FIRST: Duration = Duration::from_millis(400);
+/// Any epoch waits up to this long while an edge that is up has some.
+const BANS_AT_MOST: Duration = Duration::from_secs(2);
+/// How long a leader that has lost the time collects the others' readings.
+const LISTEN_FOR: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Default)]
+pub struct Timekeeping {
+    search: Option<Search>,
+    due_since: Option<Time>,
+}
+
+/// A leader's search for the time.
+#[derive(Clone)]
+struct Search {
+    began: Time,
+    first_round: u64,
+    /// The reading that is furthest ahead, since a clock that is wrong has stood still.
+    best: Option<TimedReading>,
+}
+
+impl Timekeeping {
+    pub fn hear(&mut self, round: u64, timed: TimedReading) {
+        if let Some(search) = self.search.as_mut().filter(|search| round >= search.first_round) {
+            let reached = |it: &TimedReading| it.reading.time + (timed.answered - it.answered);
+            search.best = search.best.into_iter().chain([timed]).max_by_key(reached);
+        }
+    }
+}
+
+impl Node {
+    /// The group's value with its next epoch, if that is due.
+    pub(super) fn next_epoch(&mut self, host: &mut dyn Host) -> Option<Agreed> {
+        let (now, time) = (host.now(), self.leaders_time(host.now())?);
+        let (member, leader) = (self.member.as_ref()?, self.leader.as_mut()?);
+        let (last, start) = (member.applied.epochs.last(), &self.chain.state().start);
+        if last.zip(time).is_some_and(|(last, time)| time < last.end - EPOCH_LEAD) {
+            return None;
+        }
+        let follows = last.zip(time).is_some_and(|(last, time)| time <= last.end);
+        // A number is skipped after a gap, so that epochs with adjacent numbers are adjacent in time.
+        let sequence = last.map_or(start.first_epoch, |it| it.sequence + 2 - u64::from(follows));
+        if sequence > self.served.confirmed().reserved || member.applied.confirmed < member.group.slot {
+            return None;
+        }
+        let has_stragglers = start.has_stragglers && !host.breaks(Rule::WaitForStragglers);
+        let has_bans = |edge: &_| leader.recent(*edge, BANS_FIRST, now).is_some_and(|it| it.holds.has_bans);
+        let has_bans = leader.followers.keys().any(has_bans)
+            || leader.queue.iter().any(|request| request.edit.is_ban());
+        let waited = now - *leader.timekeeping.due_since.get_or_insert(now);
+        let must_wait = match last {
+            None => has_stragglers && now - member.entered < STOPPED_AFTER,
+            Some(_) => member.term > 1 && now - leader.elected < BANS_FIRST,
+        };
+        if must_wait || has_bans && waited < BANS_AT_MOST {
+            return None;
+        }
+        leader.timekeeping = Timekeeping::default();
+
+        let mut next = Agreed::clone(&member.applied);
+        // Fleet time follows the numbers from one group to the next, so no edge sees it go back.
+        let first = FleetTime(EPOCH_LENGTH * sequence as u32).max(self.served.last_epoch_end());
+        let end = last.map_or(first, |last| last.end);
+        if time.is_none() {
+            // Nothing bounds how long the clocks stood still, so time resumes after every committed epoch.
+            next.era = Era(host.random().random());
+            self.clock.propose(next.era, end, now);
+            if last.map_or(has_stragglers, |it| next.stragglers_until > it.start - EPOCH_LEAD) {
+                next.stragglers_until = end + (LONGEST_LEASE - STOPPED_AFTER);
+            }
+        }
+        let (start, secret) = (end.max(time.unwrap_or(end)), Secret::new(host.random().random()));
+        next.epochs.push(Epoch { sequence, start, end: start + EPOCH_LENGTH, secret });
+        next.epochs.drain(..next.epochs.len().saturating_sub(EPOCHS_KEPT));
+        Some(next)
+    }
+
+    pub(super) fn next_reservation(&self, agreed: &Agreed) -> Option<Body> {
+        let (state, last) = (self.chain.state(), agreed.epochs.last()?.sequence);
+        let is_due = last + 1 >= state.start.first_epoch + PROBATION
+            && state.reserved < last + RESERVATION / 2;
+        is_due.then_some(Body::Reserve(last + RESERVATION))
+    }
+
+    /// The fleet's time, or `Some(None)` once a quorum has answered and none of them had it.
+    fn leaders_time(&mut self, now: Time) -> Option<Option<FleetTime>> {
+        let (member, leader) = (self.member.as_ref()?, self.leader.as_mut()?);
+        if self.clock.at(now).is_some() || member.applied.epochs.is_empty() {
+            leader.timekeeping.search = None;
+            return Some(self.clock.at(now));
+        } else if now < self.trusts_others_from {
+            leader.timekeeping.search = None;
+            return None;
+        }
+        let new = Search { began: now, first_round: leader.round + 1, best: None };
+        let search = leader.timekeeping.search.get_or_insert(new);
+        if now - search.began < LISTEN_FOR || leader.answered < search.first_round {
+            return None;
+        }
+        search.best.iter().for_each(|best| self.clock.adjust(best));
+        Some(self.clock.at(now))
+    }
+}

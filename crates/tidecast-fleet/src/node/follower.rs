@@ -1,0 +1,114 @@
+//! Accepting and applying what the leader sends. Edges with no seat do the same, and are not counted.
+
+use std::sync::Arc;
+
+use tidecast_wire::ids::EdgeId;
+
+use super::Node;
+use super::election::LEADER_TIMEOUT_MS;
+use super::group::{Agreed, Following, Member, Proposal};
+use super::host::{Host, jitter};
+use super::message::{Ack, Append, GroupMessage, Holds, Message};
+
+impl Node {
+    pub(super) fn hear_append(&mut self, from: EdgeId, append: Append, host: &mut dyn Host) {
+        self.raise_term(append.term);
+        let Some(member) = &mut self.member else { return };
+        if append.term < member.term {
+            return self.acknowledge(from, host);
+        } else if self.leader.is_some() {
+            return self.dissolve("a term has two leaders, so a vote was forgotten", host);
+        }
+        let round = member.following.map_or(0, |it| it.round).max(append.round);
+        member.following = Some(Following { leader: from, round, heard: host.now(), told: None });
+        member.campaign = None;
+        member.campaign_at = host.now() + jitter(host, LEADER_TIMEOUT_MS);
+        self.led_at = Some(host.now());
+        if round == append.round {
+            member.progress = append.progress;
+        }
+        let offers = member.offered.take().into_iter().chain(append.proposal);
+        member.offered = offers.max_by_key(|proposal| proposal.agreed.version);
+        let announced = member.announced.take().into_iter().chain(append.committed);
+        member.announced = announced.max_by_key(|agreed| agreed.version);
+    }
+
+    /// Takes what the chain has reached, asks for the entries that it lacks, and tells the leader.
+    pub(super) fn follow(&mut self, host: &mut dyn Host) {
+        let Some(member) = &mut self.member else { return };
+        let Some(Following { leader, told, .. }) = member.following else { return };
+        if let Some(agreed) = member.announced.take() {
+            let waits = !self.apply(&agreed, host);
+            self.member.iter_mut().for_each(|it| it.announced = waits.then(|| agreed.clone()));
+        }
+        let Some(member) = &mut self.member else { return };
+        member.offered.take_if(|offer| offer.agreed.version <= member.accepted.agreed.version);
+        let is_reached = |offer: &mut Proposal| {
+            let is_next = offer.agreed.head.slot == self.chain.head().slot + 1;
+            let follows = |entry| self.chain.open_after(self.chain.head(), entry).is_ok();
+            self.chain.contains(offer.agreed.head)
+                || is_next && offer.entry.as_deref().is_some_and(follows)
+        };
+        if let Some(offer) = member.offered.take_if(is_reached) {
+            member.accepted = offer;
+        }
+        if member.offered.is_some() || member.announced.is_some() {
+            self.fetch(leader, host);
+        }
+        if self.member.as_ref().is_some_and(|member| Some(self.holds(member)) != told) {
+            self.acknowledge(leader, host);
+        }
+    }
+
+    /// Applies a committed value, and returns false if the chain has yet to reach it.
+    pub(super) fn apply(&mut self, agreed: &Arc<Agreed>, host: &mut dyn Host) -> bool {
+        let Some(member) = &mut self.member else { return false };
+        if agreed.version <= member.applied.version {
+            return true;
+        }
+        if let Some(entry) = &member.accepted.entry
+            && member.accepted.agreed.head == agreed.head
+            && !self.chain.contains(agreed.head)
+        {
+            self.unreadable = self.chain.push(entry.clone()).err();
+        }
+        if !self.chain.contains(agreed.head) {
+            return false;
+        }
+        if agreed.version >= member.accepted.agreed.version {
+            (member.accepted.agreed, member.accepted.entry) = (agreed.clone(), None);
+        }
+        member.applied = agreed.clone();
+        self.clock.enter(agreed.era);
+        self.served.follow(&self.chain, agreed, host);
+        if member.reads.has_caught_up() {
+            self.served.show(agreed);
+        }
+        true
+    }
+
+    pub(super) fn holds(&self, member: &Member) -> Holds {
+        Holds {
+            accepted: member.accepted.agreed.version,
+            applied: member.applied.version.index,
+            head: self.chain.head(),
+            // So a group confirms nothing until it has the bans that were in force before it.
+            synced: if self.saver.notes().orphans.is_empty() { self.saver.synced() } else { 0 },
+            has_bans: self.calls.has_bans(self.chain.state()),
+        }
+    }
+
+    pub(super) fn acknowledge(&mut self, to: EdgeId, host: &mut dyn Host) {
+        let Some(holds) = self.member.as_ref().map(|member| self.holds(member)) else { return };
+        let Some(member) = &mut self.member else { return };
+        let Member { term, incarnation, .. } = *member;
+        let archive = self.saver.notes().archive;
+        let mut ack = Ack { term, round: 0, incarnation, holds, archive, time: None };
+        if let Some(following) = member.following.as_mut().filter(|it| it.leader == to) {
+            following.told = Some(holds);
+            ack.round = following.round;
+            ack.time = self.clock.reading(following.heard, host.now());
+        }
+        host.send(to, Message::Group(member.group, GroupMessage::Ack(ack)));
+    }
+}

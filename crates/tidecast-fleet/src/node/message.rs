@@ -1,0 +1,152 @@
+//! What edges tell each other. A group is named by the place of its `Start`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidecast_wire::time::Time;
+
+use super::group::{Agreed, Proposal, Version};
+use crate::clock::Reading;
+use crate::history::chain::Summary;
+use crate::history::edit::Edit;
+use crate::history::entry::{ArchiveId, Incarnation, Place, Stamp};
+
+/// A message between edges. Any that matters is repeated until it has had its effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// For the members of one group.
+    Group(Place, GroupMessage),
+    /// From a voter that has no leader, which asks for a [`Message::Report`].
+    Hello(Summary),
+    /// How an edge stands.
+    Report(Report),
+    /// Asks a voter to leave its group for the cold start with this random number.
+    Invite(u64),
+    /// Says that it has, and what its chain held then.
+    Pledge(u64, Incarnation, Summary),
+    /// Asks for the entries after this one.
+    Fetch(Place),
+    /// The next entries after that one.
+    Entries(Place, Vec<Bytes>),
+    /// The first of these entries is not in the chain that ends with the second.
+    Lacks(Place, Place),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum GroupMessage {
+    Append(Append),
+    Ack(Ack),
+    Canvass(Canvass),
+    Vote(Canvass, Incarnation),
+    /// From the leader of this term: campaign now.
+    TakeOver(u64),
+    Propose(Box<Request>),
+    /// Asks the leader for a quorum read, at this time on the asker's clock.
+    Read(Incarnation, Time),
+    ReadReply(ReadReply),
+    /// This incarnation has forgotten what it had accepted.
+    Retire(Incarnation),
+    /// The group's history is not the fleet's any more.
+    Dissolve,
+}
+
+/// The leader's heartbeat, with whatever the follower lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub term: u64,
+    /// Counts the leader's heartbeats.
+    pub round: u64,
+    pub proposal: Option<Proposal>,
+    pub committed: Option<Arc<Agreed>>,
+    pub progress: Progress,
+}
+
+/// What only the leader can tell.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The last slot that most voters have synced.
+    pub in_force: u64,
+    /// The last index that every edge which may be current has applied.
+    pub everywhere: u64,
+    /// Whether the archive has failed for so long that commands should not wait for it.
+    pub archive_is_down: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ack {
+    pub term: u64,
+    pub round: u64,
+    pub incarnation: Incarnation,
+    pub holds: Holds,
+    pub archive: ArchiveId,
+    pub time: Option<Reading>,
+}
+
+/// How far a member has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holds {
+    pub accepted: Version,
+    pub applied: u64,
+    pub head: Place,
+    pub synced: u64,
+    /// Whether it has a ban that the leader has yet to decide.
+    pub has_bans: bool,
+}
+
+/// A request for a vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Canvass {
+    pub term: u64,
+    pub candidate: Incarnation,
+    pub accepted: Version,
+    pub ballot: Ballot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ballot {
+    /// It binds nobody, so an edge that can't win raises no term (Ongaro's thesis, section 9.6).
+    PreVote,
+    Vote,
+    /// A vote that the last leader asked for.
+    Handover,
+}
+
+/// An edit on its way to the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Request {
+    pub stamp: Stamp,
+    pub edit: Edit,
+    /// Whether it is a restriction from an entry that lost its slot.
+    pub is_orphan: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadReply {
+    pub asker: Incarnation,
+    pub asked: Time,
+    /// Everything that was committed before the question is at or below this index.
+    pub index: u64,
+    pub reading: Reading,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub chain: Summary,
+    pub archive: ArchiveId,
+    /// Its incarnation in its chain's last group.
+    pub member: Option<Incarnation>,
+    pub stance: Stance,
+}
+
+/// What an edge makes of a cold start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stance {
+    /// It has a leader, or enough of its group is in reach to elect one.
+    Against,
+    /// It can't read the archive, or has pledged to another start.
+    Unready,
+    Ready,
+    /// It is ready, and would found the group.
+    Founder,
+}

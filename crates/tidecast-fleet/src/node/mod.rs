@@ -1,0 +1,193 @@
+//! One edge's part in the fleet, as a state machine that does no I/O. A real edge and the simulation both drive it.
+//!
+//! These always hold:
+//!
+//! - The chain has only committed entries, and a `Start` only after it has won its slot in the archive.
+//! - A node is a member of no group but its chain's last, and under an incarnation that no earlier member had.
+//! - No vote, term or epoch is ever stored, so nothing that comes back from a disk can be out of date but the chain.
+
+mod archive_client;
+mod archiver;
+mod calls;
+mod catch_up;
+mod cold_start;
+mod election;
+mod epochs;
+mod follower;
+mod group;
+mod host;
+mod leader;
+mod message;
+mod proposals;
+mod reads;
+mod saver;
+mod seats;
+mod served;
+mod view;
+
+use std::time::Duration;
+
+use tidecast_trust::ArchiveKey;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+
+use self::archive_client::ArchiveClient;
+use self::calls::Calls;
+pub use self::calls::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
+use self::cold_start::ColdStart;
+use self::group::Member;
+use self::host::within;
+pub use self::host::{Host, Input, Rule};
+use self::leader::Leader;
+use self::message::GroupMessage;
+pub use self::message::Message;
+use self::saver::Saver;
+use self::served::Served;
+pub use self::view::Timing;
+pub use crate::archive::{ArchiveReply, ArchiveRequest};
+use crate::clock::Clock;
+pub use crate::clock::Era;
+pub use crate::copy::{CopyBytes, CopyWrite};
+use crate::history::chain::{BadEntry, Chain};
+use crate::history::entry::Place;
+use crate::history::roster::Edge;
+
+/// How often a node must be given [`Input::Tick`].
+pub const TICK: Duration = Duration::from_millis(50);
+/// An edge that has had no leader for this long, which is more than an election takes, looks into a cold start.
+const LEADERLESS_AFTER: Duration = Duration::from_millis(1500);
+
+/// All of an edge's state in the fleet. A clone of it is what a snapshot of the machine's memory would hold.
+#[derive(Clone)]
+pub struct Node {
+    id: EdgeId,
+    chain: Chain,
+    saver: Saver,
+    archive: ArchiveClient,
+    served: Served,
+    clock: Clock,
+    /// Readings of the time that were asked for before this may have missed a pause.
+    trusts_others_from: Time,
+    member: Option<Member>,
+    leader: Option<Leader>,
+    /// When it last heard its leader, or as the leader, a quorum.
+    led_at: Option<Time>,
+    /// A group that it will not enter again.
+    dissolved: Option<Place>,
+    cold_start: ColdStart,
+    calls: Calls,
+    fetched_at: Option<Time>,
+    /// The last entry that another edge sent, if the chain would not take it.
+    unreadable: Option<BadEntry>,
+    is_stopping: bool,
+}
+
+impl Node {
+    /// A node that starts from what its local copy holds, however old that is.
+    pub fn new(id: EdgeId, key: &ArchiveKey, copy: CopyBytes) -> Self {
+        let (chain, mut notes) = copy.parse(key);
+        notes.archive = notes.archive.max(chain.archive());
+        Self {
+            id,
+            saver: Saver::new(chain.head().slot, notes),
+            chain,
+            archive: ArchiveClient::default(),
+            served: Served::default(),
+            clock: Clock::default(),
+            trusts_others_from: Time::default(),
+            member: None,
+            leader: None,
+            led_at: None,
+            dissolved: None,
+            cold_start: ColdStart::default(),
+            calls: Calls::default(),
+            fetched_at: None,
+            unreadable: None,
+            is_stopping: false,
+        }
+    }
+
+    /// Takes an input, and does all that has become possible or due.
+    pub fn handle(&mut self, input: Input, host: &mut dyn Host) {
+        match input {
+            Input::Tick => {}
+            Input::Message(from, _) | Input::Clock(from, _) if self.shuns(from) => return,
+            Input::Message(from, message) => self.hear(from, message, host),
+            Input::Clock(from, time) => return self.hear_clock(from, time, host.now()),
+            Input::ClockJumped(gap) => self.notice_jump(gap, host),
+            Input::Written(outcome) => self.saver.finish(outcome, host.now()),
+            Input::Archive(reply) => self.hear_archive(reply.map(|reply| reply.0), host),
+            Input::Call(number, call) => self.begin_call(number, call, host.now()),
+            Input::Stopping => self.is_stopping = true,
+        }
+        if host.breaks(Rule::CheckTime) {
+            self.clock.trust_until(host.now() + LEADERLESS_AFTER);
+        }
+        self.consider_cold_start(host);
+        self.campaign_if_due(host);
+        self.send_edits(host);
+        self.follow(host);
+        self.read_if_due(host);
+        self.lead(host);
+        if self.is_stopping && self.may_propose() {
+            self.hand_over(host);
+        }
+        self.finish_reads();
+        self.finish_calls(host);
+        self.use_archive(host);
+        self.saver.save(&self.chain, host);
+    }
+
+    /// The edges that it talks to. One that is being removed is among them until that is confirmed.
+    pub fn peers(&self) -> impl Iterator<Item = &Edge> {
+        let present = &self.chain.state().members.edges;
+        let leaving = self.confirmed().members.edges.values();
+        let leaving = leaving.filter(|edge| !present.contains_key(&edge.peer.id));
+        present.values().chain(leaving).filter(|edge| edge.peer.id != self.id)
+    }
+
+    /// Whether an edge has been removed. Its certificate may still be valid.
+    pub fn shuns(&self, edge: EdgeId) -> bool {
+        self.chain.state().members.removed.contains(&edge)
+            && self.peers().all(|peer| peer.peer.id != edge)
+    }
+
+    fn hear(&mut self, from: EdgeId, message: Message, host: &mut dyn Host) {
+        match message {
+            Message::Group(group, message) => self.hear_group(from, group, message, host),
+            Message::Hello(theirs) => self.hear_hello(from, theirs, host),
+            Message::Report(report) => self.hear_report(from, report, host),
+            Message::Invite(attempt) => self.hear_invite(from, attempt, host),
+            Message::Pledge(attempt, incarnation, theirs) => {
+                self.hear_pledge(from, attempt, (incarnation, theirs), host.now());
+            }
+            Message::Fetch(after) => self.hear_fetch(from, after, host),
+            Message::Entries(after, entries) => self.hear_entries(after, entries, host),
+            Message::Lacks(own, theirs) => self.cold_start.note_fork(from, own, theirs),
+        }
+    }
+
+    fn others(&self) -> Vec<EdgeId> {
+        self.peers().map(|edge| edge.peer.id).collect()
+    }
+
+    fn has_leader(&self, now: Time) -> bool {
+        within(self.led_at, LEADERLESS_AFTER, now)
+    }
+
+    fn known_leader(&self) -> Option<EdgeId> {
+        let followed = || Some(self.member.as_ref()?.following?.leader);
+        self.leader.as_ref().map(|_| self.id).or_else(followed)
+    }
+
+    /// Sends a message, which may be to this edge itself.
+    fn tell(&mut self, to: EdgeId, message: Message, host: &mut dyn Host) {
+        if to == self.id { self.hear(to, message, host) } else { host.send(to, message) }
+    }
+
+    fn tell_leader(&mut self, message: GroupMessage, host: &mut dyn Host) {
+        if let Some(leader) = self.known_leader() {
+            self.tell(leader, Message::Group(self.chain.state().group, message), host);
+        }
+    }
+}

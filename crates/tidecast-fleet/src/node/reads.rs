@@ -1,0 +1,131 @@
+//! Timed quorum reads, which anchor an edge's clock and prove that its catalogue is current.
+//!
+//! An edge is current for [`CURRENT_FOR`] from when it asked for a quorum read that it has since applied. Nothing
+//! else shows it: a heartbeat may come from a deposed leader, or have lain in a socket through a pause. That bounds
+//! how long an edge which misses a change goes on as before, whatever keeps the change from it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::{FleetTime, Time};
+
+use super::Node;
+use super::host::{Host, Rule};
+use super::message::{GroupMessage, ReadReply};
+use crate::clock::{Era, TimedReading};
+
+/// It outlasts an election, so that replacing a leader stops no download.
+pub const CURRENT_FOR: Duration = Duration::from_secs(2);
+/// The same, with time for an edge to act on its end, and for what it has sent to arrive.
+pub const STOPPED_AFTER: Duration = CURRENT_FOR.saturating_add(Duration::from_millis(500));
+/// The time between reads. With an election added, it is still less than an edge stays current for.
+const READ_EVERY: Duration = Duration::from_millis(250);
+/// The same for an edge that does not know the time.
+const RETRY: Duration = Duration::from_millis(50);
+/// A first read with a longer round trip is made again, for a tighter anchor.
+const QUICK: Duration = Duration::from_millis(10);
+/// Reads that may wait for the chain to catch up.
+const MAX_UNAPPLIED: usize = 8;
+/// A shorter jump is a clock being corrected, or a migration. No machine is saved and restored so fast.
+const ROLLBACK: Duration = Duration::from_secs(10);
+/// Edges that were paused along with this one have noticed within this long, and dropped their time too.
+const NOTICE_JUMP: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Default)]
+pub struct Reads {
+    pub due: Time,
+    /// The term whose leader was last asked.
+    term: u64,
+    /// How much longer than `QUICK` a first round trip may be. It grows until the network can meet it.
+    tolerance: Duration,
+    unapplied: VecDeque<ReadReply>,
+    /// When this edge asked for the last read that it has applied.
+    pub current_at: Option<Time>,
+    has_caught_up: bool,
+}
+
+impl Reads {
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+}
+
+impl Node {
+    pub(super) fn read_if_due(&mut self, host: &mut dyn Host) {
+        let (leader, now) = (self.known_leader(), host.now());
+        let (Some(member), Some(_)) = (&mut self.member, leader) else { return };
+        if now < member.reads.due && member.reads.term == member.term {
+            return;
+        }
+        // All edges read at the same moments of fleet time, so that the leader asks its quorum once for many.
+        let into_period = |time: FleetTime| (time.0.as_nanos() % READ_EVERY.as_nanos()) as u64;
+        let wait = |time| READ_EVERY - Duration::from_nanos(into_period(time));
+        member.reads.due = now + self.clock.at(now).map_or(RETRY, wait);
+        member.reads.term = member.term;
+        let read = GroupMessage::Read(member.incarnation, now);
+        self.tell_leader(read, host);
+    }
+
+    pub(super) fn hear_read_reply(&mut self, reply: ReadReply, now: Time) {
+        let Some(member) = self.member.as_mut().filter(|it| it.incarnation == reply.asker) else {
+            return;
+        };
+        if !(self.trusts_others_from..=now).contains(&reply.asked) {
+            return;
+        }
+        let timed = TimedReading { asked: reply.asked, reading: reply.reading, answered: now };
+        let reads = &mut member.reads;
+        if self.leader.is_some() {
+            self.clock.lead(now);
+        } else if self.clock.at(now).is_none() && timed.round_trip() > QUICK + reads.tolerance {
+            reads.tolerance += (QUICK + reads.tolerance) / 2;
+        } else {
+            reads.tolerance = Duration::ZERO;
+            self.clock.adjust(&timed);
+        }
+        if self.clock.at(now).is_some() && reads.unapplied.len() < MAX_UNAPPLIED {
+            reads.unapplied.push_back(reply);
+        }
+    }
+
+    pub(super) fn finish_reads(&mut self) {
+        let Some(member) = &mut self.member else { return };
+        let (reads, applied) = (&mut member.reads, &member.applied);
+        while let Some(read) = reads.unapplied.pop_front_if(|it| it.index <= applied.version.index) {
+            reads.current_at = reads.current_at.max(Some(read.asked));
+            self.clock.trust_until(read.asked + CURRENT_FOR);
+            if !std::mem::replace(&mut reads.has_caught_up, true) {
+                tracing::info!("caught up with the fleet");
+                self.served.show(applied);
+            }
+        }
+    }
+
+    pub(super) fn hear_clock(&mut self, from: EdgeId, time: Option<(Era, FleetTime)>, now: Time) {
+        if self.clock.compare(from, time, now) {
+            tracing::warn!("this machine's clock has stood still; asking the fleet for the time");
+            self.forget_time(now);
+        }
+    }
+
+    /// A machine that is rolled back with its memory wakes as from a pause, and may have forgotten a vote.
+    pub(super) fn notice_jump(&mut self, gap: Duration, host: &mut dyn Host) {
+        tracing::warn!("this machine may have been paused; asking the fleet for the time");
+        self.forget_time(host.now() + NOTICE_JUMP);
+        if gap >= ROLLBACK && !host.breaks(Rule::RetireAfterJump) {
+            self.leave();
+            self.cold_start.forget();
+            self.archive.forget();
+        }
+    }
+
+    fn forget_time(&mut self, trusts_others_from: Time) {
+        self.clock.void();
+        self.trusts_others_from = trusts_others_from;
+        if let Some(Reads { current_at, unapplied, .. }) = self.member.as_mut().map(|it| &mut it.reads) {
+            *current_at = None;
+            unapplied.clear();
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Keeping the local copy in step with the chain. Nothing waits for the disk but the word "in force".
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidecast_wire::time::Time;
+
+use super::calls::CALL_TIMEOUT;
+use super::host::Host;
+use crate::copy::{CopyWrite, Notes};
+use crate::history::chain::Chain;
+use crate::history::edit::Edit;
+use crate::history::entry::{ArchiveId, Stamp};
+
+const RETRY: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub struct Saver {
+    notes: Notes,
+    are_notes_new: bool,
+    /// How many of the chain's entries the copy has.
+    synced: u64,
+    writing: Option<Writing>,
+    /// When the last write failed, and why.
+    failure: Option<(Time, String)>,
+}
+
+#[derive(Clone, Copy)]
+struct Writing {
+    began: Time,
+    reaches: u64,
+    has_notes: bool,
+}
+
+impl Saver {
+    pub fn new(synced: u64, notes: Notes) -> Self {
+        Self { notes, are_notes_new: false, synced, writing: None, failure: None }
+    }
+
+    pub fn notes(&self) -> &Notes {
+        &self.notes
+    }
+
+    pub fn synced(&self) -> u64 {
+        self.synced
+    }
+
+    pub fn are_notes_synced(&self) -> bool {
+        !self.are_notes_new && self.writing.is_none_or(|writing| !writing.has_notes)
+    }
+
+    pub fn fault(&self, now: Time) -> Option<String> {
+        let hangs = self.writing.is_some_and(|writing| now - writing.began > CALL_TIMEOUT);
+        let hanging = || {
+            let limit = CALL_TIMEOUT.as_secs();
+            format!("a write to its copy of the fleet's history has waited over {limit} s")
+        };
+        self.failure.as_ref().map(|(_, cause)| cause.clone()).or_else(|| hangs.then(hanging))
+    }
+
+    pub fn hear_of(&mut self, archive: ArchiveId) {
+        if archive > self.notes.archive {
+            (self.notes.archive, self.are_notes_new) = (archive, true);
+        }
+    }
+
+    /// Takes note that the chain has given up its entries after a slot.
+    pub fn cut(&mut self, slot: u64, orphans: impl Iterator<Item = (Stamp, Edit)>) {
+        self.synced = self.synced.min(slot);
+        self.writing.iter_mut().for_each(|writing| writing.reaches = writing.reaches.min(slot));
+        self.notes.orphans.extend(orphans);
+        self.are_notes_new = true;
+    }
+
+    pub fn save(&mut self, chain: &Chain, host: &mut dyn Host) {
+        let (now, orphans) = (host.now(), self.notes.orphans.len());
+        let slot_of = |stamp: &Stamp| chain.state().decided.get(&stamp.id).map(|(slot, _)| *slot);
+        self.notes.orphans.retain(|(stamp, _)| slot_of(stamp).is_none_or(|it| it > self.synced));
+        self.are_notes_new |= self.notes.orphans.len() < orphans;
+        let (reaches, has_notes) = (chain.head().slot, self.are_notes_new);
+        let is_resting = self.failure.as_ref().is_some_and(|(at, _)| now - *at < RETRY);
+        if self.writing.is_some() || is_resting || self.synced == reaches && !has_notes {
+            return;
+        }
+        let notes = has_notes.then(|| self.notes.sealed(chain, host.random().random()));
+        self.writing = Some(Writing { began: now, reaches, has_notes });
+        self.are_notes_new = false;
+        host.write_copy(CopyWrite { notes, ..CopyWrite::of(chain, self.synced) });
+    }
+
+    pub fn finish(&mut self, outcome: Result<(), String>, now: Time) {
+        let Some(writing) = self.writing.take() else { return };
+        match outcome {
+            Ok(()) => (self.synced, self.failure) = (writing.reaches, None),
+            Err(cause) => {
+                if self.failure.is_none() {
+                    tracing::error!("{cause}");
+                }
+                self.are_notes_new |= writing.has_notes;
+                self.failure = Some((now, cause));
+            }
+        }
+    }
+}

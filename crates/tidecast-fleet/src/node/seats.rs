@@ -1,0 +1,86 @@
+//! The leader's duty to keep the right edges voting.
+//!
+//! A voter that has restarted gets its seat back in the group alone, so that needs no archive. A change of the voters
+//! is in the chain, since a cold start must know whom to count. It has four steps, and each is read off the state, so
+//! a new leader carries on: the entry "old and new" is confirmed, the group seats both sets, the entry "new" is
+//! confirmed, and the group drops the old seats. So a cold start's quorum always meets the group's.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+
+use super::Node;
+use super::group::Seats;
+use super::host::{Host, Rule};
+use super::message::Ack;
+use crate::history::entry::Body;
+use crate::history::roster::{Members, Voters};
+
+/// An edge is given a seat or a vote only if it has answered within this long.
+const UP_WITHIN: Duration = Duration::from_millis(500);
+/// A removal counts on an edge that has been silent for less, as it may only be slow.
+const DOWN_AFTER: Duration = Duration::from_millis(1500);
+/// A voter that is silent for this long is replaced. A restart takes less.
+const DEAD_AFTER: Duration = Duration::from_secs(20);
+
+impl Node {
+    /// The next step from the group's seats towards those of the confirmed voters' present incarnations.
+    pub(super) fn next_seats(&self, now: Time) -> Option<Vec<Seats>> {
+        let member = self.member.as_ref()?;
+        let present = &member.applied.seats;
+        let voters = match member.applied.confirmed >= member.group.slot {
+            true => &self.served.confirmed().members.voters,
+            false => &self.chain.state().start.voters,
+        };
+        let seat = |edge: &EdgeId| {
+            let held = || present.iter().rev().find_map(|seats| *seats.get(edge)?);
+            (*edge, self.up_to_date(*edge, now).map(|ack| ack.incarnation).or_else(held))
+        };
+        let is_same = |(seats, set): (&Seats, &BTreeSet<EdgeId>)| {
+            seats.iter().map(|(edge, seat)| (*edge, *seat)).eq(set.iter().map(seat))
+        };
+        if present.len() == voters.sets().count() && present.iter().zip(voters.sets()).all(is_same) {
+            return None;
+        }
+        let wanted: Vec<Seats> = voters.sets().map(|set| set.iter().map(seat).collect()).collect();
+        let added = Vec::from_iter(wanted.iter().filter(|it| !present.contains(it)).cloned());
+        Some(if added.is_empty() { wanted } else { [present.clone(), added].concat() })
+    }
+
+    pub(super) fn next_change_of_members(&self, host: &dyn Host) -> Option<Body> {
+        let (applied, leader) = (&self.member.as_ref()?.applied, self.leader.as_ref()?);
+        let (members, now) = (&self.chain.state().members, host.now());
+        let voters = &members.voters;
+        let is_up = |edge| self.up_to_date(edge, now).is_some();
+        let is_dead = |edge| leader.silence(edge, now) > DEAD_AFTER;
+        let body = if let Some(edge) = members.joining.iter().find(|edge| is_up(**edge)) {
+            Body::Joined(*edge)
+        } else if voters.old.is_some() {
+            Body::Voters(Voters::of(voters.new.clone()))
+        } else {
+            let old = Some(&voters.new).filter(|_| !host.breaks(Rule::JointVoters));
+            let joint = Voters { new: members.better_voters(is_up, is_dead)?, old: old.cloned() };
+            Body::Voters(Some(joint).filter(|joint| joint.is_quorum(is_up))?)
+        };
+        let is_seated = applied.seats.len() == voters.sets().count()
+            && applied.seats.iter().zip(voters.sets()).all(|(seats, set)| seats.keys().eq(set));
+        let is_ready = is_seated && *members == self.served.confirmed().members;
+        ((is_ready || host.breaks(Rule::JointVoters)) && self.archive.fault().is_none()).then_some(body)
+    }
+
+    /// Whether most of the voters that would be left without an edge are up.
+    pub(super) fn can_spare(&self, members: &Members, edge: EdgeId, now: Time) -> bool {
+        let is_up = |edge| self.leader.as_ref().is_some_and(|it| it.silence(edge, now) < DOWN_AFTER);
+        let mut staying = &members.voters.new - &members.removed;
+        !staying.remove(&edge) || Voters::of(staying).is_quorum(is_up)
+    }
+
+    /// The last answer of an edge that is up and has every confirmed entry.
+    fn up_to_date(&self, edge: EdgeId, now: Time) -> Option<&Ack> {
+        let confirmed = self.member.as_ref()?.applied.confirmed;
+        let ack = self.leader.as_ref()?.recent(edge, UP_WITHIN, now)?;
+        (ack.holds.applied > 0 && ack.holds.head.slot >= confirmed).then_some(ack)
+    }
+}

@@ -1,0 +1,76 @@
+//! The catalogue by which an edge serves: what is confirmed, less what any committed entry takes away.
+//!
+//! So a ban takes effect at once, while a grant waits for the archive, and never undoes a later ban meanwhile.
+
+use std::sync::Arc;
+
+use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::time::FleetTime;
+
+use super::group::Agreed;
+use super::host::{Host, Rule};
+use crate::history::chain::Chain;
+use crate::history::state::State;
+
+#[derive(Clone, Default)]
+pub struct Served {
+    confirmed: State,
+    /// The same, with the restrictions of the entries up to its `head`.
+    restricted: State,
+    /// Empty until the edge first catches up, since its chain may be from an old disk.
+    shown: Arc<Catalogue>,
+    /// The catalogue that `shown` adds the epochs to.
+    shown_from: Arc<Catalogue>,
+    last_epoch_end: FleetTime,
+}
+
+impl Served {
+    pub fn confirmed(&self) -> &State {
+        &self.confirmed
+    }
+
+    pub fn shown(&self) -> &Arc<Catalogue> {
+        &self.shown
+    }
+
+    pub fn last_epoch_end(&self) -> FleetTime {
+        self.last_epoch_end
+    }
+
+    pub fn follow(&mut self, chain: &Chain, agreed: &Agreed, host: &dyn Host) {
+        if agreed.confirmed < chain.state().group.slot {
+            return;
+        }
+        if chain.place(agreed.confirmed) != Some(self.confirmed.head)
+            || !chain.contains(self.restricted.head)
+        {
+            self.restricted = State::default();
+            self.confirmed = chain.state_at(agreed.confirmed, std::mem::take(&mut self.confirmed));
+            self.restricted = self.confirmed.clone();
+        }
+        for (_, edit) in chain.restrictions(self.restricted.head.slot + 1..=agreed.head.slot) {
+            self.restricted.restrict(&edit);
+        }
+        self.restricted.head = self.restricted.head.max(agreed.head);
+        if host.breaks(Rule::GrantsWait) {
+            self.restricted = chain.state().clone();
+        }
+    }
+
+    pub fn show(&mut self, agreed: &Agreed) {
+        let catalogue = &self.restricted.catalogue;
+        if !Arc::ptr_eq(catalogue, &self.shown_from) || self.shown.epochs != agreed.epochs {
+            let epochs = agreed.epochs.clone();
+            self.last_epoch_end = epochs.last().map_or(self.last_epoch_end, |epoch| epoch.end);
+            self.shown = Arc::new(Catalogue { epochs, ..Catalogue::clone(catalogue) });
+            self.shown_from = catalogue.clone();
+        }
+    }
+
+    /// The titles and revocations stay.
+    pub fn end_lease(&mut self) {
+        if !self.shown.epochs.is_empty() {
+            self.shown = Arc::new(Catalogue { epochs: Vec::new(), ..Catalogue::clone(&self.shown) });
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! What a node shows the application and the operator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::{FleetTime, Time};
+
+use super::Node;
+use super::calls::Position;
+use super::reads::CURRENT_FOR;
+use crate::clock::{Anchor, Era};
+use crate::error::edge_list;
+use crate::history::chain::Chain;
+use crate::history::state::State;
+use crate::status::FleetStatus;
+
+/// An epoch counts as in use this long after its start, when every edge's clock has passed it.
+const CLOCK_MARGIN: Duration = Duration::from_millis(250);
+
+/// What an edge may go by without asking its node again. All of it runs out by the boot clock.
+#[derive(Clone, Copy, Default)]
+pub struct Timing {
+    anchor: Option<Anchor>,
+    trusted_until: Time,
+    current_at: Option<Time>,
+    stragglers_until: FleetTime,
+}
+
+impl Timing {
+    /// The fleet's time, while a quorum read or another edge's clock has lately borne it out.
+    pub fn fleet_time(&self, now: Time) -> Option<FleetTime> {
+        self.anchor.filter(|_| now < self.trusted_until).map(|anchor| anchor.at(now))
+    }
+
+    /// A time that has certainly been reached, for other edges to check theirs by.
+    pub fn at_least(&self, now: Time) -> Option<(Era, FleetTime)> {
+        self.anchor.map(|anchor| anchor.at_least(now))
+    }
+
+    /// Whether the catalogue has every change that was in force over two seconds before `now`.
+    pub fn is_current(&self, now: Time) -> bool {
+        self.current_at.is_some_and(|at| now - at < CURRENT_FOR)
+    }
+
+    /// Whether every epoch that begins from now on is closed to the consoles that were revoked at a position.
+    pub fn has_locked_out(&self, revocation: Position, now: Time) -> bool {
+        let due = (revocation.last_epoch_start + CLOCK_MARGIN).max(self.stragglers_until);
+        self.is_current(now) && self.fleet_time(now) >= Some(due)
+    }
+}
+
+impl Node {
+    /// The catalogue to serve by. It is empty until the edge first catches up with a leader.
+    pub fn catalogue(&self) -> &Arc<Catalogue> {
+        self.served.shown()
+    }
+
+    /// Every entry that the edge knows to be committed.
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// The state after the last entry that it knows to be confirmed.
+    pub fn confirmed(&self) -> &State {
+        self.served.confirmed()
+    }
+
+    /// See [`Timing`].
+    pub fn timing(&self) -> Timing {
+        let member = self.member.as_ref().filter(|member| member.reads.has_caught_up());
+        member.map_or_else(Timing::default, |member| Timing {
+            anchor: self.clock.anchor(),
+            trusted_until: self.clock.trusted_until(),
+            current_at: member.reads.current_at,
+            stragglers_until: member.applied.stragglers_until,
+        })
+    }
+
+    /// The edge's view of the fleet. A node knows nothing of connections and wall clocks, so it leaves those out.
+    pub fn status(&self, now: Time) -> FleetStatus {
+        let (members, member) = (&self.chain.state().members, self.member.as_ref());
+        let (timing, caught_up) = (self.timing(), member.is_some_and(|it| it.reads.has_caught_up()));
+        let votes = member.is_some_and(|member| {
+            let mut seats = member.applied.seats.iter().filter_map(|seats| seats.get(&self.id));
+            member.applied.seats(self.id, member.incarnation)
+                && seats.all(|seat| *seat == Some(member.incarnation))
+        });
+        let needs_no_seat = !members.voters.contains(self.id)
+            && members.voters.new.len() >= crate::MAX_VOTERS
+            && self.confirmed().members.settled().any(|edge| edge.peer.id == self.id);
+        let epoch = timing.fleet_time(now).and_then(|time| self.catalogue().epoch_at(time));
+        FleetStatus {
+            edge: self.id,
+            fleet_id: self.chain.place(1).map(|first| hex::encode(&first.hash[..8])),
+            leader: self.known_leader().filter(|_| self.has_leader(now)),
+            group: member.map(|member| member.group.slot),
+            term: member.map_or(0, |member| member.term),
+            voters: members.voters.new.iter().copied().collect(),
+            votes,
+            is_settled: caught_up && (votes || needs_no_seat),
+            joining: members.joining.iter().copied().collect(),
+            vital_sites: members.vital_sites().into_iter().cloned().collect(),
+            reachable: Vec::new(),
+            caught_up,
+            current: timing.is_current(now),
+            waiting_for: self.waiting_for(now),
+            epoch: epoch.map(|epoch| epoch.sequence),
+            applied: self.chain.head().slot,
+            confirmed: self.confirmed().head.slot,
+            archive: self.saver.notes().archive,
+            archive_fault: (self.archive.fault())
+                .filter(|_| self.leader.is_some() || !self.has_leader(now))
+                .map(ToString::to_string),
+            log_fault: self.saver.fault(now),
+            clock_fault: None,
+        }
+    }
+
+    /// What keeps the edge from being current, if anything does.
+    pub(super) fn waiting_for(&self, now: Time) -> Option<String> {
+        if self.timing().is_current(now) {
+            return None;
+        }
+        let (members, ready) = (&self.chain.state().members, self.ready_voters());
+        let conflicts = |edge: &EdgeId| {
+            self.cold_start.report(*edge).is_some_and(|it| !self.chain.has_start_of(&it.chain))
+        };
+        Some(if members.removed.contains(&self.id) {
+            "nothing, since it was removed from the fleet".into()
+        } else if let Some(entry) = &self.unreadable {
+            format!("an upgrade or a restart, since {entry}")
+        } else if self.has_leader(now) {
+            "its leader to bring it up to date".into()
+        } else if let Some(fault) = self.archive.fault() {
+            format!("a leader or the archive ({fault})")
+        } else if self.chain.head().slot == 0 {
+            "a leader or the archive".into()
+        } else if !self.can_start_with(|edge| ready.contains(&edge)) && members.voters.contains(self.id) {
+            let absent = Vec::from_iter(&(&members.voters.new - &ready) - &self.cold_start.given_up);
+            format!("a leader, or for more of the voters: {}", edge_list(&absent))
+        } else if let Some(edge) = self.others().into_iter().find(conflicts) {
+            format!("entries that edge {edge} has, and the archive lacks")
+        } else {
+            "a leader".into()
+        })
+    }
+}
