@@ -1,6 +1,8 @@
-//! Private networks and mounts for tests. Making them takes root.
+//! Private networks and mounts for tests, and an S3 server. Making a namespace takes root.
 //!
 //! Without that right a test is skipped with a notice, unless `CI` is set, where it fails.
+
+mod minio;
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -9,6 +11,8 @@ use std::process::Command;
 use std::{env, panic, thread};
 
 use nix::sched::{CloneFlags, setns, unshare};
+
+pub use crate::minio::Minio;
 
 /// Runs `test` in a new network namespace that has only a loopback interface.
 /// The threads and processes that it starts are in that namespace too.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
-use tidecast_wire::ids::EdgeId;
 use time::OffsetDateTime;
 
 use super::{
