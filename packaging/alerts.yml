@@ -13,15 +13,16 @@ groups:
           summary: Too few edges of {{ $labels.job }} are serving, so every download waits.
           action: >-
             Run `tidecast status`. Start the edges that are down, or mend the network between them.
-            If restarted edges wait for one that is gone for good, run `tidecast continue-without`.
-      - alert: TidecastHeld
-        expr: max by (job) (tidecast_held) == 1
+            If most have restarted, the archive must answer too.
+      - alert: TidecastArchiveFailing
+        expr: max by (job) (tidecast_archive_failing) == 1
+        for: 2m
         labels: { severity: page }
         annotations:
-          summary: '{{ $labels.job }} may have lost changes, so it serves no console until its operator says.'
+          summary: An edge of {{ $labels.job }} can't use the archive, which changes and cold starts need.
           action: >-
-            Run `tidecast status` to see why. Run `tidecast restore` with each admin's folder, and then
-            `tidecast restore --resume`.
+            Run `tidecast status` to see which edge and why. Restart no more than one edge at a time.
+            If the archive is lost, run `tidecast seed-archive`.
       - alert: TidecastNoEdgeToSpare
         # Some edges are out, and the rest are a majority that one more failure would end.
         expr: >-

@@ -160,17 +160,17 @@ tests:
           - { labels: '{alertname="TidecastCertificateExpiring",job="tidecast",holder="edge-0"}', value: 1 }
           - { labels: '{alertname="TidecastCertificateExpiring",job="tidecast",holder="edge-1"}', value: 1 }
 
-  - name: one fleet of two is held
+  - name: one edge has lost its archive, and another fleet's was away for a moment
     interval: 1m
     input_series:
-      - { series: 'tidecast_held{job="tidecast",instance="a"}', values: 0 1 }
-      - { series: 'tidecast_held{job="tidecast",instance="b"}', values: 0 1 }
-      - { series: 'tidecast_held{job="tidecast-west",instance="w"}', values: 0 0 }
+      - { series: 'tidecast_archive_failing{job="tidecast",instance="a"}', values: 0 1 1 1 }
+      - { series: 'tidecast_archive_failing{job="tidecast",instance="b"}', values: 0 0 0 0 }
+      - { series: 'tidecast_archive_failing{job="tidecast-west",instance="w"}', values: 0 0 1 1 }
     promql_expr_test:
       - expr: *firing
-        eval_time: 1m
+        eval_time: 3m
         exp_samples:
-          - { labels: '{alertname="TidecastHeld",job="tidecast"}', value: 1 }
+          - { labels: '{alertname="TidecastArchiveFailing",job="tidecast"}', value: 1 }
 
   - name: one bad link of two, as two edges report it
     interval: 1m

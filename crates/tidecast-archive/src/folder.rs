@@ -33,6 +33,15 @@ impl Folder {
         Self { root: root.into().into(), calls: Arc::new(Semaphore::new(MAX_CALLS)) }
     }
 
+    /// Makes the folder, durably, unless it exists.
+    pub fn make(&self) -> Result<(), Error> {
+        let missing = self.root.ancestors().take_while(|folder| !folder.exists()).count();
+        let mut parents = self.root.ancestors().skip(1).take(missing);
+        fs::create_dir_all(&self.root)
+            .and_then(|()| parents.try_for_each(|parent| File::open(parent)?.sync_all()))
+            .map_err(|cause| Error::of(self, cause))
+    }
+
     /// Runs `work` on the root and the path of `key`, on a thread that may block.
     fn call<'a, T: Send + 'static>(
         &'a self,

@@ -179,7 +179,18 @@ fn figures(report: &EdgeReport) -> Vec<(&'static str, &'static str, Kind, u64)> 
     let mut figures = stats.figures();
     figures.extend([
         ("serving", "1 if this edge serves consoles.", Gauge, serving.into()),
-        ("held", "1 while the fleet is held for its operator.", Gauge, fleet.hold.is_some().into()),
+        (
+            "archive_failing",
+            "1 while this edge can't use the archive.",
+            Gauge,
+            fleet.archive_fault.is_some().into(),
+        ),
+        (
+            "unconfirmed_entries",
+            "Entries of the history that are not yet confirmed.",
+            Gauge,
+            fleet.applied.saturating_sub(fleet.confirmed),
+        ),
         ("titles_lacking", "Titles that this edge has no copy of.", Gauge, *titles_lacking),
         ("leader", "1 if this edge coordinates the fleet.", Gauge, leading.into()),
         ("key_epoch", "The key epoch in use, or 0.", Gauge, fleet.epoch.unwrap_or(0)),

@@ -1,6 +1,6 @@
 //! The lab as the fleet's operator. It uses the admin commands that a real one has.
 
-use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -19,8 +19,6 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// How long edges have to find each other, and then to fetch the objects. Other hosts may still be
 /// generating theirs.
 const WAIT_FOR_FLEET: Duration = Duration::from_secs(180);
-/// How long host 0 leaves a restored fleet held, for other hosts to repeat their revocations.
-const WAIT_FOR_REPEATS: Duration = Duration::from_secs(2);
 /// The release time of an embargoed object until time 0 is known: the year 2096.
 const UNSCHEDULED: u64 = 4_000_000_000;
 
@@ -28,8 +26,6 @@ const UNSCHEDULED: u64 = 4_000_000_000;
 pub(crate) struct Operator {
     client: Arc<Client>,
     alive: Arc<()>,
-    /// Every console that it has been asked to revoke.
-    revoked: Arc<Mutex<Vec<ConsoleId>>>,
     inputs: mpsc::Sender<Input>,
 }
 
@@ -43,7 +39,7 @@ struct AdminSession {
 impl Operator {
     pub fn new(fleet: &FleetDir, inputs: mpsc::Sender<Input>) -> Result<Self, Error> {
         let client = Client::new(fleet).map_err(cannot("act as the operator"))?;
-        Ok(Self { client: Arc::new(client), alive: Arc::new(()), revoked: Arc::default(), inputs })
+        Ok(Self { client: Arc::new(client), alive: Arc::new(()), inputs })
     }
 
     /// Waits for every edge, sets the map, publishes `objects`, and waits until every edge holds them.
@@ -87,7 +83,6 @@ impl Operator {
     }
 
     pub fn revoke(&self, event: usize, consoles: Vec<ConsoleId>) {
-        self.revoked.lock().unwrap().extend_from_slice(&consoles);
         self.command(move |session| {
             Some(match session.persist(|| session.client.revoke(consoles.clone()))? {
                 Ok(locked_out_from) => Input::RemovalConfirmed { event, locked_out_from },
@@ -112,28 +107,6 @@ impl Operator {
         self.command(|session| {
             for status in session.statuses(STATUS_INTERVAL) {
                 session.inputs.send(Input::Status(status.into())).ok()?;
-            }
-            None
-        });
-    }
-
-    /// Does what `tidecast restore` would whenever old disks have left the fleet held: it repeats
-    /// this host's revocations, and then lets the fleet serve if it `resumes`.
-    pub fn attend_to_restores(&self, resumes: bool) {
-        let revoked = self.revoked.clone();
-        self.command(move |session| {
-            for _ in session.statuses(STATUS_INTERVAL).filter(|status| status.hold.is_some()) {
-                let consoles = revoked.lock().unwrap().clone();
-                if !consoles.is_empty()
-                    && let Err(error) =
-                        session.persist(|| session.client.revoke(consoles.clone()))?
-                {
-                    return Some(Input::Trouble(format!("a revocation was not repeated: {error}")));
-                }
-                sleep(WAIT_FOR_REPEATS);
-                if resumes && let Err(error) = session.persist(|| session.client.resume())? {
-                    return Some(Input::Trouble(format!("the fleet did not resume: {error}")));
-                }
             }
             None
         });

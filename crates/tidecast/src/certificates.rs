@@ -7,12 +7,11 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use serde::Serialize;
-use tidecast_edge::admin::{Client, Showing, Step};
+use tidecast_edge::admin::{self, Client, Step};
 use tidecast_trust::units::Span;
 use tidecast_trust::{CERTIFICATE_LIFE, Certificate, FleetDir, Role, Serial};
 use tidecast_wire::ids::EdgeId;
 
-use crate::record::{Admins, Change, Record, is_named_admin};
 use crate::{FleetOption, note, plain_name, print_json, print_table, say};
 
 #[derive(Subcommand)]
@@ -101,7 +100,7 @@ enum State {
     Current,
     /// It is newer than the one that its edge shows.
     NotInstalled,
-    /// It is the newest of an edge that has left, whose backup can't be restored without one.
+    /// It is the newest of an edge that has left.
     Left,
     Superseded,
     Expired,
@@ -185,10 +184,7 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
 impl Renew {
     fn run(self) -> Result<()> {
         let ((fleet, _lock), life) = (self.fleet.open_to_change()?, self.life.checked()?);
-        let former = Vec::from_iter(fleet.roster().former.iter().map(|edge| Role::Edge(edge.id)));
-        let edges = Vec::from_iter(
-            fleet.edges().iter().map(|edge| Role::Edge(edge.id)).chain(former.clone()),
-        );
+        let edges = Vec::from_iter(fleet.edges().iter().map(|edge| Role::Edge(edge.id)));
         if let Some(stranger) =
             self.holders.iter().find(|role| **role != Role::Admin && !edges.contains(role))
         {
@@ -198,9 +194,6 @@ impl Renew {
         // The admin comes first, since the edges may no longer accept the old certificate.
         if is_wanted(&Role::Admin) {
             report_renewal(fleet.renew(Role::Admin, life)?.certificate())?;
-        }
-        for role in former.into_iter().filter(|role| self.holders.contains(role)) {
-            report_renewal(fleet.renew(role, life)?.certificate())?;
         }
         let mut missed = Vec::new();
         let edges = Vec::from_iter(
@@ -245,32 +238,16 @@ impl IssueAdmin {
         let ((fleet, _lock), holder) =
             (self.fleet.open_to_change()?, format!("admin-{}", self.name));
         let is_empty = self.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
-        // Another fleet's folder has a record of changes that this one never had, and would hold it.
-        let folder = FleetDir::open(&self.dir).ok().filter(|it| it.is_of_same_fleet(&fleet));
+        let folder = FleetDir::open(&self.dir)
+            .ok()
+            .filter(|it| it.authority_fingerprint() == fleet.authority_fingerprint());
         let old = folder.and_then(|folder| folder.admin_certificate().ok());
         ensure!(
             is_empty || old.as_ref().is_some_and(|old| old.holder == holder),
             "{} is neither empty nor the folder of {holder} in this fleet",
             self.dir.display()
         );
-        let mut admins = Admins::of(&fleet)?;
-        let new = fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate();
-        admins.retire(|it| Some(it) == old.as_ref());
-        admins.folders.extend(new.clone());
-        admins.save()?;
-        report_renewal(new)?;
-        let client = Client::new(&fleet)?;
-        if is_empty && client.status().can_serve {
-            let theirs = [Record::of(&self.dir)];
-            let record = self.fleet.record();
-            match record.add(&theirs, &client, &Change::AdminAdded(holder)) {
-                Ok(()) => _ = record.warn_if_lost(&client),
-                Err(error) => {
-                    note!("Warning: the folder is written, but that can't be recorded: {error:#}")
-                }
-            }
-        }
-        Ok(())
+        report_renewal(fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate())
     }
 }
 
@@ -295,8 +272,7 @@ impl Revoke {
         let mut shut_out = Vec::from_iter(in_use.filter_map(|listed| edge_of(&listed.certificate)));
         shut_out.dedup();
 
-        let (client, mut admins) = (Client::new(&fleet)?, Admins::of(&fleet)?);
-        admins.save()?;
+        let client = Client::new(&fleet)?;
         let work = || revoke(&fleet, &client, &serials, &shut_out);
         match shut_out[..] {
             _ if self.force => work(),
@@ -312,29 +288,10 @@ impl Revoke {
                 holder.map_or("a holder that this folder doesn't know", |l| &l.certificate.holder);
             say!("Revoked the certificate {serial} of {holder}")?;
         }
-        // A named admin's newer certificate may be in another folder than the record.
-        let strands_a_record = |it: &Listed| {
-            is_named_admin(&it.certificate)
-                || edge_of(&it.certificate).is_none() && it.state != State::Superseded
-        };
-        let lists_revoked = admins.strike_revoked(&fleet, |_| true)?;
-        if chosen().any(strands_a_record)
-            || self.superseded && lists_revoked
-            || serials.iter().any(|it| chosen().all(|known| known.certificate.serial != *it))
-        {
-            // A held fleet may lack some of the bans.
-            let has_all = client.hold().is_ok_and(|hold| hold.is_none());
-            self.fleet.record().take_over(&client).context(
-                "the certificate is revoked, but this folder has no copy of its holder's bans yet: run this again",
-            )?;
-            match has_all {
-                true => admins.save()?,
-                // It may have been this admin's.
-                false => _ = client.show(Showing { cancels_resume: true, ..Showing::default() })?,
-            }
-        }
         if serials.is_empty() {
             say!("No certificate is superseded")?;
+        } else {
+            self.fleet.copy_history_or_warn(&client);
         }
         if self.superseded {
             let current = |id| {
@@ -371,7 +328,9 @@ pub fn revoke(
     for edge in uninformed {
         note!("Edge {edge} has not confirmed this. It learns from the first edge that it reaches");
     }
-    Ok(())
+    client
+        .archive_revocations()
+        .context("the edges have the revocation, but their history does not: run this again")
 }
 
 impl Life {

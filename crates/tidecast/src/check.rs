@@ -6,14 +6,17 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use rustix::net::netdevice::name_to_index;
+use tidecast_edge::admin::{Client, check_archive_of};
 use tidecast_net::Network;
-use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir, RelayConfig, read_toml};
+use tidecast_trust::{
+    ArchiveAddress, ArchiveConfig, ConsoleProfile, EdgeConfig, FleetDir, RelayConfig, read_toml,
+};
 
 use crate::say;
 
 #[derive(Args)]
 pub struct Check {
-    /// An edge.toml, a relay.toml, a console.toml, a fleet.toml, or a fleet's folder with all that it holds
+    /// An edge.toml, a relay.toml, an archive.toml, a console.toml, a fleet.toml, or a fleet's folder with all that it holds
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
 }
@@ -31,6 +34,12 @@ fn check(path: &Path) -> Result<()> {
     let keys: toml::Table = read_toml(path)?;
     if keys.contains_key("next_edge_id") && !keys.contains_key("peers") {
         check_fleet(&FleetDir::open(path.parent().unwrap_or(path))?)
+    } else if keys.contains_key("archive_dir") {
+        Ok(say!(
+            "{}: an archive's server on {}",
+            path.display(),
+            ArchiveConfig::load(path)?.listen
+        )?)
     } else if keys.contains_key("listen") {
         let config = RelayConfig::load(path)?;
         Ok(say!(
@@ -44,8 +53,14 @@ fn check(path: &Path) -> Result<()> {
         let edges = Vec::from_iter(edges.iter().map(ToString::to_string)).join(", ");
         Ok(say!("{}: a console profile for the edges [{edges}]", path.display())?)
     } else {
-        check_edge(path, &EdgeConfig::load(path)?)
+        let config = EdgeConfig::load(path)?;
+        check_edge(path, &config)?;
+        report_archive(&config.archive, check_archive_of(&config)?)
     }
+}
+
+fn report_archive(archive: &ArchiveAddress, entries: u64) -> Result<()> {
+    Ok(say!("{archive}: the fleet's history, up to entry {entries}")?)
 }
 
 fn check_edge(path: &Path, config: &EdgeConfig) -> Result<()> {
@@ -81,6 +96,16 @@ fn check_fleet(fleet: &FleetDir) -> Result<()> {
     say!("{}: a fleet of {} edges", fleet.path().display(), fleet.edges().len())?;
     let configs = fleet.edges().iter().map(|edge| fleet.edge_config_path(edge.id));
     // An edge's folder may have been moved to its host.
-    let mut here = configs.chain([fleet.console_profile_path()]).filter(|path| path.exists());
-    here.try_for_each(|path| check(&path))
+    for path in configs.filter(|path| path.exists()) {
+        let config = EdgeConfig::load(&path)?;
+        config.archive_key()?;
+        check_edge(&path, &config)?;
+    }
+    if has("console.toml") {
+        check(&fleet.console_profile_path())?;
+    }
+    if fleet.has_archive_key() {
+        report_archive(fleet.archive()?, Client::new(fleet)?.check_archive(fleet.archive()?)?)?;
+    }
+    Ok(())
 }

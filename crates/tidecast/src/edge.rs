@@ -15,18 +15,13 @@ pub struct Edge {
     /// The edge's edge.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// A file in which to note the newest change, so that a rollback of data_dir shows. It must be
-    /// outside data_dir [default: witness, beside edge.toml]
-    #[arg(long, value_name = "FILE")]
-    witness: Option<PathBuf>,
     #[command(flatten)]
     log: LogOptions,
 }
 
 impl Edge {
     pub fn run(self) -> Result<()> {
-        let mut config = EdgeConfig::load(&self.config)?;
-        config.witness_file = self.witness.unwrap_or(config.witness_file);
+        let config = EdgeConfig::load(&self.config)?;
         crate::memory::fit_edge(config.threads)?;
         let _log = self.log.start_queued()?;
         Ok(tidecast_edge::run(config, &FabricSockets, || {

@@ -2,20 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use tidecast_edge::admin::Genesis;
 use tidecast_net::Network;
 use tidecast_trust::units::Rate;
-use tidecast_trust::{
-    ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer,
-};
+use tidecast_trust::{ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::mtu::Mtu;
 
+use crate::archive::{self, ArchiveOption};
 use crate::{note, say};
 
 const METRICS_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9433);
@@ -66,6 +66,8 @@ pub struct Init {
     dscp: u8,
     #[command(flatten)]
     ports: Ports,
+    #[command(flatten)]
+    archive: ArchiveOption,
 }
 
 /// Where on its host a new edge listens.
@@ -104,7 +106,7 @@ impl Init {
             "give every edge an IPv6 address too, or none"
         );
         ensure!(self.port_rate != Some(Rate(0)), "--port-rate must be above 0");
-        let mut fleet = FleetDir::create_with(&self.dir, &spec, channels)?;
+        let mut fleet = create(&self.dir, &spec, channels, &self.archive)?;
         for edge in fleet.edges() {
             set_port_rate(&fleet, edge.id, self.port_rate)?;
         }
@@ -123,9 +125,10 @@ impl Init {
                 "Warning: a shared link is slower than the fastest line, so it will hold those lines back."
             );
         }
+        archive::explain(&fleet)?;
         say!("On each host, run `tidecast edge --config edge-N/edge.toml`.")?;
         say!(
-            "Then start the fleet with `tidecast status --fleet {} --wait 1m`.",
+            "Then wait for the fleet with `tidecast status --fleet {} --wait 1m`.",
             self.dir.display()
         )?;
         Ok(say!("Give each console console.toml, and a token from `tidecast token`.")?)
@@ -133,18 +136,6 @@ impl Init {
 }
 
 impl Ports {
-    /// What `add-edge` must be given to make an edge with these addresses.
-    pub fn arguments_for(edge: &Peer) -> String {
-        let (console, peer) = (edge.console_address.port(), edge.peer_address.port());
-        let words = [
-            Some(edge.console_address.ip().to_string()),
-            edge.ipv6_address.map(|address| format!("+{}", address.ip())),
-            (console != CONSOLE_PORT).then(|| format!(" --console-port {console}")),
-            (peer != PEER_PORT).then(|| format!(" --peer-port {peer}")),
-        ];
-        words.into_iter().flatten().collect()
-    }
-
     /// An edge on `host`. Unless told otherwise, it serves metrics the way that `sibling` does.
     pub fn on(&self, host: &str, sibling: Option<&EdgeConfig>) -> Result<EdgeSpec> {
         let (ip, ipv6) = resolve(host)?;
@@ -164,6 +155,24 @@ impl Ports {
             peer_address: (ip, self.peer_port).into(),
             metrics_listen: Some(metrics),
         })
+    }
+}
+
+/// Makes a fleet's folder, and begins its history. If the archive is unfit, it leaves no fleet.
+pub fn create(
+    dir: &Path,
+    spec: &FleetSpec,
+    channels: ChannelSettings,
+    archive: &ArchiveOption,
+) -> Result<FleetDir> {
+    let archive = archive.for_fleet_in(dir)?;
+    let fleet = FleetDir::create_with(dir, spec, channels, archive.clone())?;
+    match archive::found(&fleet, &archive, Genesis::default()) {
+        Ok(()) => Ok(fleet),
+        Err(error) => {
+            fleet.undo_create()?;
+            Err(error.context("no fleet was made, as it needs an --archive that works"))
+        }
     }
 }
 
@@ -194,17 +203,5 @@ fn resolve(hosts: &str) -> Result<(IpAddr, Option<IpAddr>)> {
         ref several => {
             bail!("{hosts} has the addresses {several:?}: give the one to use, or IPV4+IPV6")
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_advice_to_add_an_edge_again_has_all_its_addresses() {
-        let ports = Ports { console_port: 443, peer_port: PEER_PORT, metrics_listen: None };
-        let edge = ports.on("192.0.2.1+2001:db8::1", None).unwrap().peer(EdgeId(3));
-        assert_eq!(Ports::arguments_for(&edge), "192.0.2.1+2001:db8::1 --console-port 443");
     }
 }

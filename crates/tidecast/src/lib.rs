@@ -5,13 +5,14 @@
 // `eprintln!` panics if its write fails. `note!` does not.
 #![warn(clippy::print_stderr)]
 
-mod advice;
+mod archive;
 mod certificates;
 mod check;
 mod children;
 mod console_list;
 mod demo;
 mod edge;
+mod fleet_option;
 mod gateway;
 mod get;
 mod init;
@@ -21,12 +22,11 @@ mod logging;
 mod membership;
 mod memory;
 mod meter;
+mod migrate;
 mod network;
 mod output;
 mod plan;
-mod record;
 mod relay;
-mod restore;
 mod revoke;
 mod secrets;
 mod source;
@@ -37,18 +37,18 @@ mod token_file;
 mod token_keys;
 mod up;
 
-use std::fs::File;
 use std::io::{self, Write};
-use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
-use clap::{Args, CommandFactory, Parser};
-use tidecast_edge::admin::Client;
-use tidecast_trust::FleetDir;
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+use tidecast_edge::admin;
 
+use crate::fleet_option::FleetOption;
 use crate::output::{note, print_json, print_table, say};
-use crate::record::Record;
+
+/// The exit code of a change that the fleet has taken, and its archive has not.
+const NOT_YET_CONFIRMED: u8 = 3;
 
 /// Delivers large files to many consoles at once, over encrypted multicast with QUIC for repair.
 #[derive(Parser)]
@@ -82,6 +82,14 @@ enum Command {
     Check(check::Check),
     /// Run one edge, until SIGTERM drains it
     Edge(edge::Edge),
+    /// Serve a folder as a fleet's archive
+    Archive(archive::Serve),
+    /// Make the folder of an archive's server, for a fleet that exists
+    InitArchive(archive::InitArchive),
+    /// Write a lost archive again, or move it, from the edges' copies of the history
+    SeedArchive(archive::SeedArchive),
+    /// Give a fleet of Tidecast 0.1 to 0.4 an archive. Stop every edge first, and afterwards install each edge-N again
+    Migrate(migrate::Migrate),
     /// Make a relay's folder, and print its entry for the map
     InitRelay(relay::InitRelay),
     /// Make the nginx config of a cache in front of a relay, and print its entry for the map
@@ -99,8 +107,6 @@ enum Command {
     Unrevoke(revoke::Consoles),
     /// List the revoked consoles
     Revocations(revoke::Revocations),
-    /// Make good the changes that a fleet has lost, as when its disks were restored from a backup, and end a hold
-    Restore(restore::Restore),
     /// List, renew or revoke the certificates of edges and admins
     #[command(subcommand)]
     Certificate(certificates::Certificates),
@@ -112,7 +118,7 @@ enum Command {
     ReplaceEdge(membership::ReplaceEdge),
     /// Take an edge out of a running fleet for good
     RemoveEdge(membership::OneEdge),
-    /// Let restarted edges go on without absent ones, giving up any change that only those hold
+    /// Let a minority of the edges go on, once you have turned the rest off
     ContinueWithout(membership::ContinueWithout),
     /// Rehearse a release on real processes
     Lab(lab::Lab),
@@ -126,6 +132,10 @@ enum Command {
 pub fn main() -> ExitCode {
     let command = Command::try_parse().unwrap_or_else(|error| secrets::without_urls(error).exit());
     command.run().unwrap_or_else(|error| {
+        if let Some(admin::Error::InForce | admin::Error::Waiting) = error.downcast_ref() {
+            note!("The fleet has the change: {}", error.root_cause());
+            return ExitCode::from(NOT_YET_CONFIRMED);
+        }
         // `tidecast list | head` is no failure worth a message.
         if error.downcast_ref().map(io::Error::kind) != Some(io::ErrorKind::BrokenPipe) {
             note!("error: {error:#}");
@@ -160,7 +170,10 @@ impl Command {
             Self::Revoke(consoles) => consoles.revoke()?,
             Self::Unrevoke(consoles) => consoles.unrevoke()?,
             Self::Revocations(command) => command.run()?,
-            Self::Restore(command) => command.run()?,
+            Self::Archive(command) => command.run()?,
+            Self::InitArchive(command) => command.run()?,
+            Self::SeedArchive(command) => command.run()?,
+            Self::Migrate(command) => command.run()?,
             Self::Drain(edge) => edge.drain()?,
             Self::AddEdge(command) => command.run()?,
             Self::ReplaceEdge(command) => command.run()?,
@@ -184,36 +197,5 @@ fn plain_name(text: &str) -> Result<String, &'static str> {
     match is_plain && (1..=24).contains(&text.len()) {
         true => Ok(text.to_owned()),
         false => Err("a name here is 1 to 24 lower-case letters, digits and hyphens"),
-    }
-}
-
-/// The option that every admin command has.
-#[derive(Args)]
-struct FleetOption {
-    /// The fleet's folder, made by `init` or `up`
-    #[arg(long, value_name = "DIR")]
-    fleet: PathBuf,
-}
-
-impl FleetOption {
-    fn open(&self) -> Result<FleetDir> {
-        FleetDir::open(&self.fleet).context("can't open the fleet's folder")
-    }
-
-    /// Opens the folder once no other command is changing it, and keeps others out while the file
-    /// is open.
-    fn open_to_change(&self) -> Result<(FleetDir, File)> {
-        let path = self.open()?.path().join("changes.lock");
-        let lock = File::create(&path).and_then(|file| file.lock().map(|()| file));
-        let lock = lock.with_context(|| format!("can't lock {}", path.display()))?;
-        Ok((self.open()?, lock))
-    }
-
-    fn record(&self) -> Record {
-        Record::of(&self.fleet)
-    }
-
-    fn client(&self) -> Result<Client> {
-        Ok(Client::new(&self.open()?)?)
     }
 }

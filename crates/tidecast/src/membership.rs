@@ -1,18 +1,14 @@
 //! Changing a running fleet's edges: `add-edge`, `replace-edge`, `remove-edge`, `drain` and `continue-without`.
 
-use std::os::unix::fs::MetadataExt;
-
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use rustix::process::geteuid;
-use tidecast_edge::admin::{self, Client, Fact, Step, Subject};
+use tidecast_edge::admin::{self, Client, Step};
 use tidecast_net::Network;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Role};
 use tidecast_wire::ids::EdgeId;
 
 use crate::init::Ports;
-use crate::record::{Change, Record, is_named_admin};
-use crate::{FleetOption, certificates, note, say};
+use crate::{FleetOption, certificates, say};
 
 #[derive(Args)]
 pub struct NewHost {
@@ -53,7 +49,7 @@ pub struct ReplaceEdge {
 pub struct ContinueWithout {
     #[command(flatten)]
     fleet: FleetOption,
-    /// The numbers of the edges that `status` says the others are waiting for
+    /// The numbers of the edges that are off. If one still runs, it may serve consoles that the others have revoked
     #[arg(required = true, value_name = "EDGE")]
     edges: Vec<u16>,
 }
@@ -62,9 +58,7 @@ impl ContinueWithout {
     pub fn run(self) -> Result<()> {
         let client = self.fleet.client()?;
         client.continue_without(self.edges.into_iter().map(EdgeId).collect())?;
-        say!("The fleet has a leader again. Run `tidecast status` with each admin's folder.")?;
-        self.fleet.record().warn_if_lost(&client);
-        Ok(())
+        Ok(say!("The other edges go on as the fleet.")?)
     }
 }
 
@@ -72,7 +66,9 @@ impl AddEdge {
     pub fn run(self) -> Result<()> {
         let (mut fleet, _lock) = self.fleet.open_to_change()?;
         let spec = self.new.spec(&fleet)?;
-        add(&mut fleet, &spec)
+        add(&mut fleet, &spec)?;
+        self.fleet.copy_history_or_warn(&Client::new(&fleet)?);
+        Ok(())
     }
 }
 
@@ -100,7 +96,8 @@ impl ReplaceEdge {
         let address = spec.peer_address;
         let members = self.old.fleet.client()?.members()?.edges;
         let has_it = |id: &&EdgeId| {
-            members.get(id).is_some_and(|it| it.peer_address == address) && id.0 != self.old.edge
+            members.get(id).is_some_and(|it| it.peer.peer_address == address)
+                && id.0 != self.old.edge
         };
         if let Some(voter) = voters.iter().find(has_it) {
             let old = self.old.edge;
@@ -164,23 +161,6 @@ impl NewHost {
     }
 }
 
-/// Tells a named admin's folder of the edges that others have added and removed. Returns whether it had to.
-///
-/// If that fails, as in a read-only folder, the command goes on with the edges that it has.
-pub fn follow_edges(fleet: &FleetOption, client: &Client) -> bool {
-    let follow = || -> Result<bool> {
-        let folder = fleet.open()?;
-        // A new file would belong to this user, and shut the old one's owner out.
-        let is_own = folder.path().join("fleet.toml").metadata()?.uid() == geteuid().as_raw();
-        if !is_own || !is_named_admin(&folder.admin_certificate()?) {
-            return Ok(false);
-        }
-        let members = client.members()?;
-        Ok(fleet.open()?.follow_edges(members.edges.into_values(), &members.removed)?)
-    };
-    follow().unwrap_or(false)
-}
-
 /// The newest edge whose folder has not been moved to its host. A new edge is set up like it.
 fn sibling(fleet: &FleetDir) -> Option<EdgeConfig> {
     let mut configs = fleet.edges().iter().rev().map(|edge| fleet.edge_config_path(edge.id));
@@ -197,7 +177,6 @@ fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()>
     config.port_rate = sibling.port_rate;
     config.max_members = sibling.max_members;
     config.max_connections = sibling.max_connections;
-    config.max_outage = sibling.max_outage;
     config.scrub_every = sibling.scrub_every;
     config.channels = sibling.channels;
     Ok(config.save(path)?)
@@ -209,11 +188,11 @@ fn add(fleet: &mut FleetDir, spec: &EdgeSpec) -> Result<()> {
         fleet.edges().iter().find(|edge| **edge == spec.peer(edge.id)).map(|edge| edge.id);
     let id = written.unwrap_or(fleet.next_edge_id());
     if written.is_none() {
-        // Edges that are waiting for this folder's list must get it without the new one.
+        // A fleet that is down should leave the folder as it is.
         Client::new(fleet)?.members().context("the edge was not added")?;
         write_folder(fleet, id, spec)?;
     }
-    match Client::new(fleet)?.add_edge(spec.peer(id)) {
+    match Client::new(fleet)?.add_edge(spec.peer(id).into()) {
         Ok(()) => explain_install(id, spec),
         Err(refusal @ admin::Error::Refused(_)) if written.is_none() => {
             fleet.remove_edge(id)?;
@@ -225,16 +204,7 @@ fn add(fleet: &mut FleetDir, spec: &EdgeSpec) -> Result<()> {
 }
 
 fn remove(fleet: &mut FleetDir, client: &Client, id: EdgeId) -> Result<()> {
-    let record = Record::of(fleet.path());
     client.remove_edge(id)?;
-    // The log's members change in entries of their own, so the mark can only follow.
-    let facts = vec![Fact::ban(Subject::Edge(id), admin::UNMARKED)];
-    client
-        .restore(facts.clone())
-        .context("the edge is removed, but that is not recorded: run this again")?;
-    if let Err(error) = record.add(&[], client, &Change::Facts(facts)) {
-        note!("Warning: the edge is removed, but that can't be recorded: {error:#}");
-    }
     fleet.remove_edge(id)?;
     Ok(say!("Removed edge {id}. Stop it if it still runs.")?)
 }

@@ -4,10 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use tidecast_edge::admin::{Fact, Lift, LinkStatus, Subject};
+use tidecast_edge::admin::LinkStatus;
 use tidecast_trust::{parse_map, read_text, spell_map};
 
-use crate::record::Recording;
 use crate::{FleetOption, print_table, say};
 
 #[derive(Args)]
@@ -42,22 +41,17 @@ impl Network {
                 let text = read_text(&file)?;
                 // Its own mistakes are named first, with any lines, so that they need no fleet.
                 parse_map(&file, &text, (1, u64::MAX))?;
-                let recording = Recording::begin_lifting(&fleet)?;
-                let present = recording.client.network()?;
-                let lines = present.description();
-                let map =
-                    parse_map(&file, &text, (lines.slowest_line_bps, lines.fastest_line_bps))?;
+                let map = fleet.change(|client| {
+                    let present = client.network()?;
+                    let lines = present.description();
+                    let map =
+                        parse_map(&file, &text, (lines.slowest_line_bps, lines.fastest_line_bps))?;
+                    client.set_network(map.clone())?;
+                    Ok(map)
+                })?;
                 let links = &map.description().links;
                 let prefixes: usize = links.iter().map(|link| link.prefixes.len()).sum();
                 let (links, relays) = (links.len(), map.relays().len());
-                let narrowed = Vec::from_iter(
-                    present.relays_narrowed_by(&map).map(|key| Subject::Network(Some(key))),
-                );
-                let facts = |mark| {
-                    let bans = narrowed.into_iter().map(|relay| Fact::ban(relay, mark));
-                    bans.chain([Fact::lift(Lift::SetNetwork, &[])]).collect()
-                };
-                recording.make(facts, |client| client.set_network(map))?;
                 say!(
                     "The map is in effect. Links: {links}. Prefixes: {prefixes}. Relays: {relays}."
                 )?;

@@ -4,16 +4,13 @@ use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tidecast_edge::admin::{
-    self, BATCH, Client, Fact, Lift, MAX_REVOKED, Position, Revocation, Subject,
-};
+use tidecast_edge::admin::{self, BATCH, Client, MAX_REVOKED, Outcome, Standing};
 use tidecast_trust::console_id;
 use tidecast_wire::ids::ConsoleId;
 
 use crate::output::counted;
-use crate::record::{Intent, Recording};
 use crate::{FleetOption, console_list, note, print_json, say};
 
 #[derive(Args)]
@@ -45,107 +42,35 @@ impl Consoles {
         if !self.literal {
             console_list::check_arguments(&self.consoles)?;
         }
-        let (consoles, mut recording) =
-            (Vec::from_iter(self.named()?), Recording::open(&self.fleet)?);
+        let (consoles, mut client) = (Vec::from_iter(self.named()?), self.fleet.client()?);
         let count = counted(consoles.len() as u64, "console");
         ensure!(
             consoles.len() <= MAX_REVOKED,
             "that is {count}, and a fleet can hold {MAX_REVOKED}"
         );
-        note!("Confirming this can take up to 15 s");
-        let bans = |batch: &[ConsoleId], mark| {
-            batch.iter().map(|id| Fact::ban(Subject::Console(id.clone()), mark)).collect()
-        };
-        // The intents come first, so that a restore knows of a command that an outage kept waiting.
-        let batches = consoles.chunks(BATCH);
-        let mut intents =
-            Vec::from_iter(batches.map(|batch| recording.intend(|mark| bans(batch, mark))));
-        let unconfirmed =
-            "the fleet did not confirm it. Some may be revoked, and it is safe to run this again";
-        let client = self.fleet.client()?;
-        let check = || if self.literal { Ok(()) } else { check_platforms(&client, &consoles) };
-        // Without a majority the revocation is queued all the same, and the check waits.
-        let is_too_old = |seen| self.fleet.record().lets_in_after(seen, &consoles);
-        let begun = client.seen_at_once(is_too_old).map_err(anyhow::Error::from).and_then(
-            |(seen, is_current)| {
-                recording.see(seen, &mut intents);
-                is_current.then(check).transpose()
-            },
-        );
-        let checked = match begun {
-            Ok(checked) => checked,
-            Err(error) if matches!(error.downcast_ref(), Some(admin::Error::NoQuorum { .. })) => {
-                return Err(error.context(unconfirmed));
-            }
-            Err(error) => {
-                intents.into_iter().for_each(Intent::discard);
-                return Err(error.context("Nothing was revoked"));
-            }
-        };
-        let mut position = None::<Position>;
-        let logged = make_each(recording, intents, &consoles, |client, batch| {
-            position = Some(match position {
-                None => client.begin_revoking(batch)?,
-                Some(_) => client.revoke_more(batch)?,
-            });
-            Ok(())
-        });
-        if let (Err(admin::Error::Overtaken(_)), None) = (&logged, checked) {
-            bail!(
-                "a console that had been let back in is not revoked, as the fleet had no majority to say \
-                 which command began first. Run this again to revoke it"
-            );
+        note!("Confirming this can take up to 25 s");
+        client.begin_patiently().context("Nothing was revoked")?;
+        if !self.literal {
+            check_platforms(&client, &consoles).context("Nothing was revoked")?;
         }
-        logged.context(unconfirmed)?;
-        let epoch =
-            client.await_lockout(position.context("no console was named")?).context(unconfirmed)?;
-        checked.map_or_else(check, Ok).context("those identities are revoked, to no effect")?;
+        let unsure =
+            "the fleet did not confirm it. Some may be revoked, and it is safe to run this again";
+        let Outcome { standing, position } = client.begin_revoking(&consoles).context(unsure)?;
+        self.fleet.copy_history_or_warn(&client);
+        let epoch = client.await_lockout(position).context(unsure)?;
         if self.file.is_some() {
             say!("Revoked {count}: they have no key for epoch {epoch} or any later one")?;
         }
         for console in &self.consoles {
             say!("Revoked {console}: it has no key for epoch {epoch} or any later one")?;
         }
-        Ok(())
+        if standing == Standing::Confirmed { Ok(()) } else { Err(admin::Error::InForce.into()) }
     }
 
     pub fn unrevoke(self) -> Result<()> {
-        let (mut others, recording) = (self.named()?, Recording::begin_lifting(&self.fleet)?);
-        let mut revocations = recording.client.revocations()?;
-        revocations.retain(|revocation| others.remove(&revocation.console));
-        // To run an interrupted command again is no slip, however far it got.
-        for fact in recording.interrupted_facts() {
-            if let Fact::Lift(admin::Lifted { lift: Lift::Unrevoke(console), .. }) = fact
-                && others.remove(&console)
-            {
-                revocations.push(Revocation { console, undone: 0 });
-            }
-        }
-        if let Some(first) = others.first() {
-            let others = match others.len() - 1 {
-                0 => format!("{:?} is not revoked", first.as_str()),
-                more => format!("{:?} and {more} more are not revoked", first.as_str()),
-            };
-            ensure!(!revocations.is_empty(), "{others}");
-            note!("Warning: {others}");
-        }
-        let mut lifts = Vec::new();
-        for batch in revocations.chunks(BATCH) {
-            let subjects =
-                Vec::from_iter(batch.iter().map(|it| Subject::Console(it.console.clone())));
-            let standings = batch.iter().zip(recording.client.standings(&subjects)?);
-            lifts.push(Vec::from_iter(standings.map(|(revocation, standing)| {
-                Fact::lift(Lift::Unrevoke(revocation.console.clone()), &standing.bans)
-            })));
-        }
-        let intents = lifts.into_iter().map(|facts| recording.intend(|_| facts)).collect();
-        make_each(recording, intents, &revocations, Client::unrevoke).with_context(|| {
-            match revocations.len() {
-                ..=BATCH => "the fleet did not confirm it",
-                _ => "the fleet did not confirm it all. Some may be back in",
-            }
-        })?;
-        Ok(say!("Let {} back in", counted(revocations.len() as u64, "console"))?)
+        let named = self.named()?;
+        let count = self.fleet.change(|client| let_in(client, named))?;
+        Ok(say!("Let {} back in", counted(count as u64, "console"))?)
     }
 
     fn named(&self) -> Result<BTreeSet<ConsoleId>> {
@@ -168,28 +93,23 @@ impl Revocations {
     }
 }
 
-/// Makes an edit of each batch of a list, and ends the command. One that is overtaken does not stop the rest.
-fn make_each<T>(
-    mut recording: Recording,
-    intents: Vec<Intent>,
-    list: &[T],
-    mut call: impl FnMut(&Client, &[T]) -> Result<(), admin::Error>,
-) -> Result<(), admin::Error> {
-    let mut failure = None;
-    for (intent, batch) in intents.into_iter().zip(list.chunks(BATCH)) {
-        match failure {
-            None | Some(admin::Error::Overtaken(_)) => {
-                let outcome = call(&recording.client_for(&intent), batch).err();
-                recording.conclude(intent, outcome.as_ref());
-                failure = outcome.or(failure);
-            }
-            // The command was cut short, so the intents of the rest stay.
-            Some(admin::Error::NoQuorum { .. } | admin::Error::Unreachable(_)) => {}
-            Some(_) => intent.discard(),
-        }
+/// Returns how many of the consoles were revoked.
+fn let_in(client: &Client, mut others: BTreeSet<ConsoleId>) -> Result<usize> {
+    let mut revoked = client.revocations()?;
+    revoked.retain(|console| others.remove(console));
+    if let Some(first) = others.first() {
+        let others = match others.len() - 1 {
+            0 => format!("{:?} is not revoked", first.as_str()),
+            more => format!("{:?} and {more} more are not revoked", first.as_str()),
+        };
+        ensure!(!revoked.is_empty(), "{others}");
+        note!("Warning: {others}");
     }
-    recording.end();
-    failure.map_or(Ok(()), Err)
+    client.unrevoke(&revoked).with_context(|| match revoked.len() {
+        ..=BATCH => "the fleet did not confirm it",
+        _ => "the fleet did not confirm it all. Some may be back in",
+    })?;
+    Ok(revoked.len())
 }
 
 /// A platform lists its players by their bare subjects, and revoking those locks none of them out.

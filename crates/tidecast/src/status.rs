@@ -7,10 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Args;
 use indicatif::DecimalBytes;
-use tidecast_edge::admin::{self, EdgeReport, EdgeStatus, HoldReason};
+use tidecast_edge::admin::{self, EdgeReport, EdgeStatus};
 use tidecast_trust::units::Span;
 
-use crate::membership::follow_edges;
 use crate::network::print_links;
 use crate::output::counted;
 use crate::relay::print_relays;
@@ -46,48 +45,20 @@ impl Status {
         };
         let ask = || if self.links { client.status_with_links() } else { client.status() };
         let mut status = ask();
-        if has_other_voters(&status) && follow_edges(&self.fleet, &client) {
+        if has_other_voters(&status) && self.fleet.follow_edges(&client) {
             return self.run();
         }
-        // Edges that are empty, or expect a hold, elect a leader only now that this command has called them.
-        let any_starts = |status: &admin::Status| {
-            let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
-            reports.any(|report| !report.fleet.caught_up && !report.fleet.contradicted)
-        };
-        let was_empty = status.voters.is_empty() && any_starts(&status);
-        let is_electing = |status: &admin::Status| match status.hold {
-            Some(_) => any_starts(status),
-            None => was_empty && !status.ready,
-        };
-        while (is_electing(&status) && started.elapsed() < STARTING)
-            || !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0)
-        {
+        while !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0) {
             sleep(Duration::from_millis(100));
             status = ask();
         }
-        let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
-        if status.can_serve
-            || reports.any(|report| report.fleet.caught_up && report.fleet.leader.is_some())
-        {
-            match self.fleet.record().hold_if_lost(&client) {
-                Ok(lost) if lost.is_empty() => {}
-                Ok(lost) => status = held_for(lost.len(), ask()),
-                Err(error) => {
-                    status.warnings.push(format!("can't look for lost changes: {error:#}"));
-                    status.waiting_for.push("a check that it has every recorded change".into());
-                    status.ready = false;
-                }
-            }
-        }
-        if self.fleet.record().interrupted().is_ok_and(|intents| !intents.is_empty()) {
-            let advice = "run it again, or have `tidecast restore` finish it";
-            status
-                .warnings
-                .push(format!("a command ended before its change was confirmed: {advice}"));
-        }
+        let copied = if status.can_serve { self.fleet.copy_history(&client) } else { Ok(()) };
+        let has_lost_changes = matches!(copied, Err(admin::Error::LostHistory(_)));
+        status.ready &= !has_lost_changes;
+        status.warnings.extend(copied.err().map(|error| error.to_string()));
         if self.json { print_json(&status) } else { print_status(&status, &client) }?;
         let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
-        Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if is_well && !has_lost_changes { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
@@ -96,13 +67,6 @@ fn has_other_voters(status: &admin::Status) -> bool {
     let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
     reports.any(|report| report.fleet.current)
         && !status.edges.iter().map(|edge| &edge.id).eq(&status.voters)
-}
-
-/// The status of a fleet that has just been held, which not every edge need have applied yet.
-fn held_for(lost: usize, mut status: admin::Status) -> admin::Status {
-    let lost = counted(lost as u64, "change");
-    status.warnings.push(format!("the fleet has lost {lost} that this folder records"));
-    admin::Status { can_serve: false, ready: false, hold: Some(HoldReason::LostChanges), ..status }
 }
 
 fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {

@@ -7,14 +7,13 @@ use clap::{ArgGroup, Args};
 use indicatif::DecimalBytes;
 use jiff::{SignedDuration, Timestamp};
 use tidecast_edge::admin::{
-    self, Client, Fact, Lift, PublishOptions, Published, Stage, Subject, TimeOfDay, TitleStatus,
+    self, Client, PublishOptions, Published, Stage, TimeOfDay, TitleStatus,
 };
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 
 use crate::meter::Meter;
 use crate::output::counted;
-use crate::record::{Intent, Recording};
 use crate::source::Source;
 use crate::{FleetOption, note, print_json, print_table, say};
 
@@ -80,11 +79,12 @@ pub struct Withdraw {
 
 impl Publish {
     pub fn run(self) -> Result<()> {
-        let recording = Recording::begin_lifting(&self.fleet)?;
-        let release_at = self.release.time(&recording.client, &self.name)?;
-        let published =
-            self.publish(recording, PublishOptions { channels: self.channels, release_at });
-        let published = published.with_context(|| format!("can't publish {}", self.source))?;
+        let published = self.fleet.change(|client| {
+            let release_at = self.release.time(client, &self.name)?;
+            let published =
+                self.publish(client, PublishOptions { channels: self.channels, release_at });
+            published.with_context(|| format!("can't publish {}", self.source))
+        })?;
         if self.json {
             return print_json(&published);
         }
@@ -103,44 +103,31 @@ impl Publish {
         Ok(say!("{}  {}", title.object, title.name)?)
     }
 
-    fn publish(&self, mut recording: Recording, options: PublishOptions) -> Result<Published> {
+    fn publish(&self, client: &Client, options: PublishOptions) -> Result<Published> {
         let (name, expected) = (self.name.clone(), self.source.expect_hash);
         // A fleet that is down, or a name that is taken, should not cost a download to find out.
         if self.source.is_spooled()
-            && let Some(title) =
-                recording.client.list()?.into_iter().find(|title| title.name == name)
+            && let Some(title) = client.list()?.into_iter().find(|title| title.name == name)
             && expected.is_some_and(|hash| hash.to_string() != title.object)
         {
             return Err(admin::Error::NameTaken { name, object: title.object }.into());
         }
         let local = self.source.open(&mut Meter::new())?;
-        let [withdrawals, embargoes] =
-            recording.bans([Subject::Title(name.clone()), Subject::Release(name.clone())])?;
-        let mut intent = Intent::undoing(&[&withdrawals[..], &embargoes].concat());
-        let (mut meter, client) = (Meter::new(), recording.client_for(&intent));
+        let mut meter = Meter::new();
         let outcome =
             client.publish_expecting(&local.path(), expected, name, options, &mut |step| {
                 let stage = match step.stage {
                     Stage::Hashing => "hashing",
                     Stage::Storing => "storing on the edges",
                     Stage::Precoding => "precoding on the edges",
-                    Stage::Listing(layout) => {
-                        let listing = Lift::Publish(
-                            self.name.clone(),
-                            layout.object(),
-                            Some(layout.block_log2()),
-                        );
-                        let mut facts =
-                            Fact::release(&self.name, options.release_at, intent.mark, &embargoes);
-                        facts.push(Fact::lift(listing, &withdrawals));
-                        return recording.write(&mut intent, facts);
-                    }
+                    Stage::Listing(_) => return,
                 };
                 meter.show(step.done_bytes, step.total_bytes, stage.into());
             });
-        recording.conclude(intent, outcome.as_ref().err());
-        recording.end();
-        if matches!(outcome, Ok(_) | Err(admin::Error::UnexpectedHash { .. })) {
+        if matches!(
+            outcome,
+            Ok(_) | Err(admin::Error::UnexpectedHash { .. } | admin::Error::Waiting)
+        ) {
             local.discard();
         }
         Ok(outcome?)
@@ -149,13 +136,11 @@ impl Publish {
 
 impl Reschedule {
     pub fn run(self) -> Result<()> {
-        let (recording, name) = (Recording::begin_lifting(&self.fleet)?, &self.name);
-        let time = self.release.time(&recording.client, name)?.expect("one of the two is required");
-        let [embargoes] = recording.bans([Subject::Release(name.clone())])?;
-        let title = recording.make(
-            |mark| Fact::release(name, Some(time), mark, &embargoes),
-            |client| client.reschedule(name.clone(), time),
-        )?;
+        let name = &self.name;
+        let title = self.fleet.change(|client| {
+            let time = self.release.time(client, name)?.expect("one of the two is required");
+            Ok(client.reschedule(name.clone(), time)?)
+        })?;
         Ok(say!("{name} is {}", state(&title, now(&self.fleet.client()?)))?)
     }
 }
@@ -200,10 +185,7 @@ impl List {
 
 impl Withdraw {
     pub fn run(self) -> Result<()> {
-        Recording::begin(&self.fleet)?.make(
-            |mark| vec![Fact::ban(Subject::Title(self.name.clone()), mark)],
-            |client| client.withdraw(self.name.clone()),
-        )?;
+        self.fleet.change(|client| Ok(client.withdraw(self.name.clone())?))?;
         Ok(say!("Withdrew {}", self.name)?)
     }
 }
@@ -238,13 +220,13 @@ pub fn seconds(time: SystemTime) -> u64 {
 fn state(title: &TitleStatus, now: u64) -> String {
     match held_until(title.release_at, now) {
         _ if title.withdrawn => "withdrawn".into(),
-        _ if title.lost => "lost: publish it again".into(),
+        _ if title.lost => "missing or lost: publish it again".into(),
         held => held.unwrap_or_else(|| "released".into()),
     }
 }
 
 /// Says so, if a release time is still to come.
-pub fn held_until(release_at: Option<u64>, now: u64) -> Option<String> {
+fn held_until(release_at: Option<u64>, now: u64) -> Option<String> {
     let time = Timestamp::from_second(release_at.filter(|at| *at > now)?.try_into().ok()?).ok()?;
     Some(format!("held until {time}"))
 }

@@ -1,20 +1,18 @@
 //! `tidecast token-key`.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use jiff::Timestamp;
-use tidecast_edge::admin::{self, Advice, Client, Fact, Lift, Subject};
+use tidecast_edge::admin::{self, Client};
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::TimeOfDay;
 use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
 
-use crate::record::Recording;
 use crate::titles::seconds;
 use crate::token_file::TokenFile;
 use crate::{FleetOption, note, plain_name, print_json, print_table, say};
@@ -81,7 +79,7 @@ impl TokenKeys {
         match self {
             Self::Add(add) => add.run(),
             Self::Rotate(fleet) => rotate(&fleet),
-            Self::Remove { fleet, key } => remove(&fleet, key),
+            Self::Remove { fleet, key } => fleet.change(|client| remove(client, key)),
             Self::List { fleet, json } => list(&fleet, json),
             Self::Verify { fleet, file } => verify(&fleet, &file),
         }
@@ -93,10 +91,16 @@ impl Add {
         let bytes = fs::read(&self.file).with_context(|| self.file.display().to_string())?;
         let found = parse_public_keys(&self.file, &bytes)?;
         found.skipped.iter().for_each(|cause| note!("Skipped: {cause}"));
-        let platform = self.platform.map(Name::try_from).transpose()?;
-        let recording = Recording::begin_lifting(&self.fleet)?;
-        let trusted = recording.client.token_keys()?;
-        let mut keys = Vec::from_iter(found.usable.into_iter().map(|key| TokenKey {
+        for key in self.fleet.change(|client| self.trust(client, found.usable))? {
+            say!("The fleet trusts the {:?} key {}", algorithm(&key.public), key.id())?;
+        }
+        Ok(())
+    }
+
+    fn trust(&self, client: &Client, found: Vec<TokenKey>) -> Result<Vec<TokenKey>> {
+        let platform = self.platform.clone().map(Name::try_from).transpose()?;
+        let trusted = client.token_keys()?;
+        let keys = Vec::from_iter(found.into_iter().map(|key| TokenKey {
             platform: platform.clone(),
             audience: Some(self.audience.clone()).filter(|_| !self.no_audience),
             is_shared: is_shared(&key.public, self.issuer.as_ref(), trusted.values()),
@@ -104,17 +108,6 @@ impl Add {
             title_prefix: self.title_prefix.clone(),
             ..key
         }));
-        // A key that a restore has lost gets its old name, whichever issuer is added first.
-        let lost = lost_keys(&recording.client)?;
-        for key in keys.iter_mut().filter(|key| key.issuer.is_some()) {
-            let is_it = |it: &TokenKey| it.public == key.public && it.issuer == key.issuer;
-            if !trusted.values().any(is_it) {
-                let had_own = lost
-                    .get(&key.public.fingerprint())
-                    .is_some_and(|it| it.as_ref().is_some_and(is_it));
-                key.is_shared = lost.contains_key(&key.shared_id()) || key.is_shared && !had_own;
-            }
-        }
         let is_overlapped = |key: &&TokenKey| {
             key.issuer.is_none()
                 && trusted.values().any(|it| it.public == key.public && it.is_shared)
@@ -122,31 +115,9 @@ impl Add {
         if let Some(key) = keys.iter().find(is_overlapped) {
             bail!("the key {} is trusted for one issuer's tokens, so give --issuer", key.id());
         }
-        trust(recording, keys.clone())?;
-        for key in &keys {
-            say!("The fleet trusts the {:?} key {}", algorithm(&key.public), key.id())?;
-        }
-        Ok(())
+        client.add_token_keys(keys.clone())?;
+        Ok(keys)
     }
-}
-
-fn trust(recording: Recording, keys: Vec<TokenKey>) -> Result<()> {
-    let subjects = Vec::from_iter(keys.iter().map(|key| Subject::TokenKey(key.id())));
-    let standings = keys.iter().zip(recording.client.standings(&subjects)?);
-    let facts = Vec::from_iter(standings.map(|(key, standing)| {
-        Fact::lift(Lift::AddTokenKey(key.id(), Some(key.clone().into())), &standing.bans)
-    }));
-    Ok(recording.make(|_| facts, |client| client.add_token_keys(keys))?)
-}
-
-/// The keys that `restore` advises adding. Records from before 0.4 have only their names.
-fn lost_keys(client: &Client) -> Result<BTreeMap<Fingerprint, Option<TokenKey>>> {
-    let key = |advice| match advice {
-        Advice::Redo { lift: Lift::AddTokenKey(id, key), .. }
-        | Advice::Check { lift: Lift::AddTokenKey(id, key), .. } => Some((id, key.map(|key| *key))),
-        _ => None,
-    };
-    Ok(client.advice()?.into_iter().filter_map(key).collect())
 }
 
 /// Whether a key for `issuer` needs a name of its own, beside the same key for another issuer.
@@ -167,11 +138,8 @@ fn is_shared<'a>(
 fn rotate(option: &FleetOption) -> Result<()> {
     let (mut fleet, _lock) = option.open_to_change()?;
     let new = fleet.next_token_key()?;
-    let (recording, old) =
-        (Recording::begin_lifting(option)?, fleet.token_public_key().fingerprint());
-    // The folder is about to lose the old key, which a restore needs for as long as it is trusted.
-    let trusted = recording.client.token_keys()?.remove(&old);
-    trust(recording, trusted.into_iter().chain([new.clone().into()]).collect())?;
+    let old = fleet.token_public_key().fingerprint();
+    option.change(|client| Ok(client.add_token_keys(vec![new.clone().into()])?))?;
     fleet.adopt_next_token_key()?;
     say!("token.key is now the key {}. Give it to whatever issues tokens.", new.fingerprint())?;
     if old != new.fingerprint() {
@@ -182,33 +150,22 @@ fn rotate(option: &FleetOption) -> Result<()> {
     Ok(())
 }
 
-fn remove(fleet: &FleetOption, key: Fingerprint) -> Result<()> {
-    let recording = Recording::begin(fleet)?;
-    let mut others = recording.client.token_keys()?;
+fn remove(client: &Client, key: Fingerprint) -> Result<()> {
+    let mut others = client.token_keys()?;
     let removed = others.remove(&key);
     if let Some(renamed) = others.values().find(|other| other.shared_id() == key) {
         bail!("the key {key} has been added again as {}, so remove that", renamed.id());
     }
-    // To run an interrupted command again is no slip, however far it got.
-    let is_repeat =
-        || recording.interrupted_facts().any(|it| it.subject() == Subject::TokenKey(key));
-    // Nor is it one to strike off a lost key that `restore` advises adding.
-    let lost = if removed.is_none() { lost_keys(&recording.client)?.remove(&key) } else { None };
-    ensure!(removed.is_some() || is_repeat() || lost.is_some(), "the fleet has no token key {key}");
-    recording.make(
-        |mark| vec![Fact::ban(Subject::TokenKey(key), mark)],
-        |client| client.remove_token_key(key),
-    )?;
-    let removed = removed.or(lost.flatten());
-    let public = removed.as_ref().map_or(key, |removed| removed.public.fingerprint());
-    others.retain(|_, other| other.public.fingerprint() == public);
+    let removed = removed.with_context(|| format!("the fleet has no token key {key}"))?;
+    client.remove_token_key(key)?;
+    others.retain(|_, other| other.public == removed.public);
     for (id, other) in &others {
         let issuer = other.issuer.as_deref().unwrap_or_default();
         note!(
             "Warning: the same key is still trusted for {issuer:?}. If it was stolen, remove {id} too"
         );
     }
-    let whose = removed.and_then(|key| key.issuer).filter(|_| !others.is_empty());
+    let whose = removed.issuer.filter(|_| !others.is_empty());
     let whose = whose.map(|issuer| format!(" for {issuer:?}")).unwrap_or_default();
     Ok(say!("The fleet refuses every token that the key {key} signed{whose}")?)
 }

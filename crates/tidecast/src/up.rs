@@ -10,16 +10,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tidecast_edge::admin::{Client, Health, HoldReason};
+use tidecast_edge::admin::Client;
 use tidecast_fabric::{Fabric, FreePorts, Node, Options, Topology, edge_address};
 use tidecast_net::Network;
-use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer};
+use tidecast_trust::{ChannelSettings, EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer};
 use tidecast_wire::catalogue::Provider;
 
+use crate::archive::ArchiveOption;
 use crate::children::{Children, this_program};
 use crate::interrupt::Interrupt;
-use crate::record::{Admins, Record};
-use crate::{note, say};
+use crate::migrate::migrate;
+use crate::{init, note, say};
 
 const TICK: Duration = Duration::from_millis(100);
 const DEFAULT_EDGES: u16 = 3;
@@ -43,6 +44,8 @@ pub struct Up {
     /// The fleet's folder, with its logs and objects. A fleet that is there already is started again
     #[arg(long, visible_alias = "fleet")]
     dir: PathBuf,
+    #[command(flatten)]
+    archive: ArchiveOption,
 }
 
 /// The fabric's process. It prints how to attach to it, and runs until its input closes.
@@ -56,6 +59,7 @@ impl Up {
         let interrupt = Interrupt::catch()?;
         let existing = self.existing_fleet()?;
         let _only_user = self.lock()?;
+        let existing = existing.map(|fleet| self.with_archive(fleet)).transpose()?;
         let edges = match &existing {
             Some(fleet) => fleet.edges().iter().map(|edge| edge.id.0 + 1).max().unwrap_or(0),
             None => self.edges.unwrap_or(DEFAULT_EDGES),
@@ -66,9 +70,10 @@ impl Up {
             Some(fleet) => move_to(fleet, network)?,
             None => {
                 let spec = FleetSpec { edges: on_free_ports(edges)?, network, provider: PROVIDER };
-                FleetDir::create(&self.dir, &spec)?
+                init::create(&self.dir, &spec, ChannelSettings::default(), &self.archive)?
             }
         };
+        say!("archive: {}", fleet.archive()?)?;
         for edge in fleet.edges() {
             start_edge(&mut children, &fleet, edge)?;
         }
@@ -87,19 +92,10 @@ impl Up {
             }
             sleep(TICK);
         }
-        // The folder has both the disks and the record, so a lone admin's record can speak for a long outage.
-        let has_lost_nothing = Record::of(&self.dir).hold_if_lost(&client)?.is_empty()
-            && Admins::of(&fleet)?.folders.is_empty();
-        if has_lost_nothing && client.status().hold == Some(HoldReason::LongOutage) {
-            client.resume()?;
-        }
         let dir = self.dir.display();
         say!("The fleet is up until Ctrl-C. In another terminal:")?;
         say!("  tidecast publish --fleet {dir} FILE --name NAME")?;
         say!("  tidecast get --fleet {dir} NAME -o COPY")?;
-        if let Some(why) = client.status().hold {
-            say!("It serves nothing until `tidecast restore --fleet {dir} --resume`, as {why}.")?;
-        }
         // An edge that ends stays down, so that failures can be tried out by hand.
         while !interrupt.happened() {
             match children.take_ended() {
@@ -124,6 +120,20 @@ impl Up {
             "{dir} holds a fleet of {found} edges: leave out --edges, or use a new folder"
         );
         Ok(Some(fleet))
+    }
+
+    /// Migrates an old fleet, or follows an archive that has been moved.
+    fn with_archive(&self, mut fleet: FleetDir) -> Result<FleetDir> {
+        if fleet.archive().is_err() {
+            migrate(&mut fleet, &self.archive, Vec::new(), &[])?;
+        } else if self.archive.archive.is_some() {
+            let moved = self.archive.for_fleet_in(&self.dir)?;
+            if moved != *fleet.archive()? {
+                Client::new(&fleet)?.check_archive(&moved)?;
+                fleet.set_archive(moved)?;
+            }
+        }
+        Ok(fleet)
     }
 
     fn lock(&self) -> Result<File> {
@@ -198,12 +208,12 @@ fn move_to(mut fleet: FleetDir, network: Network) -> Result<FleetDir> {
 
 /// The first edge that does not serve yet, and why.
 fn hindrance(client: &Client) -> Option<String> {
-    client.status().edges.into_iter().find_map(|edge| {
+    let status = client.status();
+    // Only the operator can bring back a title that no edge holds.
+    let lost = status.titles.iter().filter(|title| title.lost).count() as u64;
+    status.edges.into_iter().find_map(|edge| {
         let why = match edge.report {
-            Some(it)
-                if it.fleet.caught_up
-                    && matches!(it.health, Health::Serving | Health::Restored) =>
-            {
+            Some(report) if report.health.takes_consoles() && report.titles_lacking <= lost => {
                 return None;
             }
             Some(report) => report.condition(),

@@ -49,6 +49,7 @@ impl Edge {
         let network = Network::Kernel { interface: Some("lo".to_owned()), ttl: 0 };
         let spec = FleetSpec { edges, network, provider };
         let fleet = FleetDir::create(scratch.path().join("fleet"), &spec)?;
+        Client::new(&fleet)?.found()?;
         let path = fleet.edge_config_path(EdgeId(0));
         let mut config = EdgeConfig::load(&path)?;
         config.threads = Some(shards);

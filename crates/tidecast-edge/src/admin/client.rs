@@ -1,17 +1,12 @@
 //! The operator's side.
 
-use std::cell::Cell;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use futures_util::future::select_ok;
+use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
-use tidecast_fleet::{
-    Advice, Fact, HoldReason, Members, Place, Position, Records, Revocation, Showing, Stamp,
-    Standing, Subject,
-};
-use tidecast_trust::{FleetDir, KeyAndCertificate, Peer};
+use tidecast_fleet::{Edge, Genesis, Members, Outcome, Place, Position, Stamp, Standing};
+use tidecast_trust::{ArchiveAddress, FleetDir, KeyAndCertificate};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
@@ -20,27 +15,19 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::link::{
-    EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_all_until, ask_edge, ask_fleet, ask_fleet_if,
-};
+use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if};
 use super::maintenance::Locks;
 use super::protocol::{
-    Detail, Done, Failure, Held, Lockout, LogEnd, Network, Report, Request, Revocations, Standings,
-    Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked, Whole,
+    Detail, Done, Failure, Head, Lockout, Network, Report, Request, Revocations, TimeOfDay, Titles,
+    TrustedKeys,
 };
 use super::{
-    Error, Health, Progress, PublishOptions, Published, Status, Step, TitleStatus, certificates,
-    publish, status,
+    Error, Health, Progress, PublishOptions, Published, Seed, Status, Step, TitleStatus,
+    certificates, history, publish, seeding, status,
 };
 
-/// The most consoles or facts in one edit. So many of the longest names fit one message.
+/// The most consoles in one edit. So many of the longest names fit one message.
 pub const BATCH: usize = 16_384;
-/// And so many marks.
-const MARK_BATCH: usize = 100_000;
-/// How much longer than the nearest edge the others may take to answer.
-const FURTHER_EDGES: Duration = Duration::from_millis(100);
-/// How long a revocation waits for an edge with a newer log. After that, queueing it matters more.
-const BETTER_EDGE: Duration = Duration::from_secs(5);
 
 /// Runs admin commands against a fleet. Calls block, and several threads may make them at once.
 ///
@@ -49,8 +36,9 @@ const BETTER_EDGE: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub struct Client {
     fleet: FleetDir,
-    runtime: Arc<Runtime>,
-    stamp: Option<Stamp>,
+    runtime: Runtime,
+    /// What the command had seen when it began.
+    seen: Option<Place>,
     /// Those of [`Self::if_spare`], while it runs.
     locks: Mutex<Option<Locks>>,
 }
@@ -62,21 +50,49 @@ impl Client {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build();
         Ok(Self {
             fleet: fleet.clone(),
-            runtime: runtime.map_err(Error::Start)?.into(),
-            stamp: None,
+            runtime: runtime.map_err(Error::Start)?,
+            seen: None,
             locks: Mutex::default(),
         })
     }
 
-    /// A client for the one edit that has this stamp. Any other client's edits are in no record, and
-    /// have seen what was confirmed before their calls.
-    pub fn stamped(&self, stamp: Stamp) -> Self {
-        Self {
-            fleet: self.fleet.clone(),
-            runtime: self.runtime.clone(),
-            stamp: Some(stamp),
-            locks: Mutex::default(),
-        }
+    /// Begins a command: no later edit of this client undoes a change that comes after this call.
+    /// Without it, that holds from the start of each edit's own call.
+    pub fn begin(&mut self) -> Result<(), Error> {
+        self.seen = Some(self.head()?);
+        Ok(())
+    }
+
+    /// The same for a ban, which is tried for 90 s even with every edge down.
+    pub fn begin_patiently(&mut self) -> Result<(), Error> {
+        self.seen = Some(self.ask_all(Request::Head {}).map(|Head { place }| place)?);
+        Ok(())
+    }
+
+    /// Begins the history of a new fleet that has the folder's edges, in the folder's archive.
+    pub fn found(&self) -> Result<(), Error> {
+        self.found_with(self.fleet.archive()?, Genesis::default())
+    }
+
+    /// The same in any archive, for a fleet that starts with more than its edges.
+    pub fn found_with(&self, archive: &ArchiveAddress, genesis: Genesis) -> Result<(), Error> {
+        self.runtime.block_on(history::begin(&self.fleet, archive, genesis))
+    }
+
+    /// Checks every entry of an archive, and that it takes writes. Returns how many it has.
+    pub fn check_archive(&self, archive: &ArchiveAddress) -> Result<u64, Error> {
+        let store = history::open(archive, &self.fleet)?;
+        self.runtime.block_on(history::check(store, &self.fleet.archive_key()?))
+    }
+
+    /// Brings the folder's copy of the history up to date.
+    pub fn copy_history(&self) -> Result<(), Error> {
+        self.runtime.block_on(history::update_copy(&self.fleet))
+    }
+
+    /// Writes a new archive, and has the edges refuse the old one. Returns how many entries it has.
+    pub fn seed_archive(&self, archive: &ArchiveAddress, from: Seed) -> Result<u64, Error> {
+        self.runtime.block_on(seeding::seed(&self.fleet, archive, from))
     }
 
     /// Publishes a file. It returns once a majority of edges have synced it and the log lists it.
@@ -113,34 +129,6 @@ impl Client {
         self.runtime.block_on(publish::held(&self.fleet, layout, name, (options, self.stamp()?)))
     }
 
-    /// How far the log reaches now, for a [`Stamp`].
-    pub fn seen(&self) -> Result<Place, Error> {
-        self.ask(Request::Seen { at_once: false }).map(|LogEnd { seen, .. }| seen)
-    }
-
-    /// The same with no need of a majority, and whether there was one. It is tried for 90 s.
-    ///
-    /// With no majority it goes by the longest log that it hears of, and waits a little if that `is_too_old`.
-    pub fn seen_at_once(&self, is_too_old: impl Fn(Place) -> bool) -> Result<(Place, bool), Error> {
-        let (longest, began) = (Cell::new(Place::default()), Instant::now());
-        let check = async |end: LogEnd| {
-            if end.is_current {
-                return Ok(end);
-            }
-            longest.set(end.seen.max(longest.get()));
-            sleep(FURTHER_EDGES).await;
-            match longest.get() {
-                seen if began.elapsed() < BETTER_EDGE && is_too_old(seen) => {
-                    Err(Failure::Silent("its log is out of date".into()))
-                }
-                seen => Ok(LogEnd { seen, ..end }),
-            }
-        };
-        let request = Request::Seen { at_once: true };
-        let end = self.runtime.block_on(ask_all_until(&self.fleet, &[], &request, &check))?;
-        Ok((end.seen, end.is_current))
-    }
-
     /// The time by which the fleet releases titles and judges tokens.
     pub fn time_of_day(&self) -> Result<TimeOfDay, Error> {
         self.ask(Request::TimeOfDay {})
@@ -154,45 +142,14 @@ impl Client {
         self.runtime.block_on(select_ok(asked)).ok().map(|(time, _)| time)
     }
 
-    /// Every subject that may be under a ban, but for consoles and for titles whose bans have no mark.
-    pub fn subjects(&self) -> Result<Vec<Subject>, Error> {
-        self.ask(Request::Subjects {}).map(|Subjects { subjects }| subjects)
-    }
-
-    /// The bans that each of these is under.
-    pub fn standings(&self, subjects: &[Subject]) -> Result<Vec<Standing>, Error> {
-        let mut all = Vec::new();
-        for batch in subjects.chunks(BATCH) {
-            let Standings { standings } =
-                self.ask(Request::Standings { subjects: batch.to_vec() })?;
-            all.extend(standings);
-        }
-        Ok(all)
-    }
-
-    /// Gives the log what a record says of changes that it has lost.
-    pub fn restore(&self, mut facts: Vec<Fact>) -> Result<(), Error> {
-        facts.sort_by_key(Fact::precedence);
-        // A fact names up to 16 marks, which a console's name alone does not.
-        facts.chunks(BATCH / 4).try_for_each(|batch| {
-            let stamp = Stamp { mark: Some(rand::random()), ..Stamp::default() };
-            self.change(Request::Restore { stamp, facts: batch.to_vec() })
-        })
-    }
-
-    /// If the log has this entry, the index before which it has all that followed.
-    pub fn whole_until(&self, place: Place) -> Result<Option<u64>, Error> {
-        self.ask(Request::WholeSince { place }).map(|Whole { until }| until)
-    }
-
-    /// Tells a held fleet whose records it has been given, and returns all that it has been told.
-    pub fn show(&self, showing: Showing) -> Result<Records, Error> {
-        self.ask(Request::Show { showing })
-    }
-
-    /// What restores have left to the operator, up to [`MAX_ADVICE`](super::MAX_ADVICE) things.
-    pub fn advice(&self) -> Result<Vec<Advice>, Error> {
-        self.ask(Request::ToDo {}).map(|ToDo { advice }| advice)
+    /// The edges that are running, whatever their version.
+    pub fn running_edges(&self) -> Vec<EdgeId> {
+        let if_running = async |edge| match Link::connect(&self.fleet, edge).await {
+            Err(Failure::Silent(_)) => None,
+            _ => Some(edge),
+        };
+        let asked = join_all(self.fleet.edges().iter().map(|edge| if_running(edge.id)));
+        self.runtime.block_on(asked).into_iter().flatten().collect()
     }
 
     /// Asks every edge at once. Dead or frozen edges hold it up by 0.4 s, or 3 s if all are.
@@ -246,6 +203,12 @@ impl Client {
         self.runtime.block_on(certificates::spread(&self.fleet, shut_out))
     }
 
+    /// Puts the folder's revoked certificates in the history, so that they outlast every disk.
+    pub fn archive_revocations(&self) -> Result<(), Error> {
+        let lists = self.fleet.revocations()?.to_pem();
+        self.change(Request::RevokeCertificates { stamp: self.stamp()?, lists })
+    }
+
     /// Every title, withdrawn ones too, by name.
     pub fn list(&self) -> Result<Vec<TitleStatus>, Error> {
         let Titles { titles } = self.ask(Request::Titles {})?;
@@ -278,30 +241,34 @@ impl Client {
 
     /// Removes consoles, and returns the first key epoch that locks them out.
     pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
-        self.await_lockout(self.begin_revoking(&consoles)?)
+        let Outcome { standing, position } = self.begin_revoking(&consoles)?;
+        let epoch = self.await_lockout(position)?;
+        if standing == Standing::Confirmed { Ok(epoch) } else { Err(Error::InForce) }
     }
 
-    /// The first step of [`Self::revoke`], which returns once the log has the consoles.
+    /// The first step of [`Self::revoke`], which returns once the ban is in force.
     ///
-    /// It is tried for 90 s, even with every edge down. An edge takes it before it has a quorum, so
-    /// that a fleet that comes back commits it ahead of any new key.
-    pub fn begin_revoking(&self, consoles: &[ConsoleId]) -> Result<Position, Error> {
-        let stamp = self
-            .stamp
-            .clone()
-            .map_or_else(|| self.seen_at_once(|_| false).map(|(seen, _)| seen.into()), Ok)?;
-        // One at a time, or a long list would wait in the edges' queues for longer than a change may.
-        let mut batches = consoles.chunks(BATCH);
-        let first = batches.next().ok_or_else(|| Error::Refused("no console was named".into()))?;
-        let position =
-            self.ask_all(Request::Revoke { stamp: stamp.clone(), consoles: first.to_vec() })?;
-        let client = self.stamped(stamp);
-        batches.try_fold(position, |_, batch| client.revoke_more(batch))
+    /// It is tried for 90 s, even with every edge down.
+    pub fn begin_revoking(&self, consoles: &[ConsoleId]) -> Result<Outcome, Error> {
+        let mut last = None;
+        for batch in consoles.chunks(BATCH) {
+            last = Some(self.revoke_batch(batch)?);
+        }
+        // Entries are confirmed in order, so the last speaks for all.
+        last.ok_or_else(|| Error::Refused("no console was named".into()))
     }
 
-    /// The same for a further [`BATCH`] of a list, which goes to one edge.
-    pub fn revoke_more(&self, consoles: &[ConsoleId]) -> Result<Position, Error> {
-        self.ask(Request::Revoke { stamp: self.stamp()?, consoles: consoles.to_vec() })
+    /// A command that is still running has the last word, so it asks again if another came between.
+    fn revoke_batch(&self, consoles: &[ConsoleId]) -> Result<Outcome, Error> {
+        loop {
+            let Head { place } = self.ask_all(Request::Head {})?;
+            let request = Request::Revoke { stamp: Stamp::new(place), consoles: consoles.to_vec() };
+            // No one edge that hangs can delay a short list. A long one would fill the operator's line.
+            match if consoles.len() < BATCH { self.ask_all(request) } else { self.ask(request) } {
+                Err(Error::Overtaken(_)) => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// The second step, which takes up to one key epoch.
@@ -309,68 +276,36 @@ impl Client {
         self.ask_all(Request::AwaitLockout { revocation }).map(|Lockout { epoch }| epoch)
     }
 
-    /// The revocations that are in force, in order of identity.
-    pub fn revocations(&self) -> Result<Vec<Revocation>, Error> {
-        let mut all = Vec::<Revocation>::new();
+    /// The consoles that are revoked, in order of identity.
+    pub fn revocations(&self) -> Result<Vec<ConsoleId>, Error> {
+        let mut all = Vec::new();
         loop {
-            let after = all.last().map(|last| last.console.clone());
-            let Revocations { revocations } = self.ask(Request::Revocations { after })?;
-            if revocations.is_empty() {
+            let after = all.last().cloned();
+            let Revocations { consoles } = self.ask(Request::Revocations { after })?;
+            if consoles.is_empty() {
                 return Ok(all);
             }
-            all.extend(revocations);
+            all.extend(consoles);
         }
     }
 
     /// Whether one console is revoked.
     pub fn is_revoked(&self, console: &ConsoleId) -> Result<bool, Error> {
-        Ok(self.standings(&[Subject::Console(console.clone())])?.iter().any(|it| it.is_shut_out))
+        let Revocations { consoles } = self.ask(Request::IsRevoked { console: console.clone() })?;
+        Ok(!consoles.is_empty())
     }
 
-    /// Undoes revocations that [`Self::revocations`] listed, and no later ones of the same consoles.
-    pub fn unrevoke(&self, revocations: &[Revocation]) -> Result<(), Error> {
-        let (stamp, mut batches) = (self.stamp()?, revocations.chunks(BATCH));
-        batches.try_for_each(|batch| {
-            self.change(Request::Unrevoke { stamp: stamp.clone(), revocations: batch.to_vec() })
+    /// Lets consoles back in.
+    pub fn unrevoke(&self, consoles: &[ConsoleId]) -> Result<(), Error> {
+        let (seen, mut batches) = (self.stamp()?.seen, consoles.chunks(BATCH).map(<[_]>::to_vec));
+        batches.try_for_each(|consoles| {
+            self.change(Request::Unrevoke { stamp: Stamp::new(seen), consoles })
         })
-    }
-
-    /// Puts numbers in the log. A log that has one has every change that was confirmed before it.
-    pub fn mark(&self, marks: &[u64]) -> Result<(), Error> {
-        let mut batches = marks.chunks(MARK_BATCH);
-        batches.try_for_each(|batch| self.change(Request::Mark { marks: batch.to_vec() }))
-    }
-
-    /// Those of `marks` that the log lacks.
-    pub fn unmarked(&self, marks: &[u64]) -> Result<Vec<u64>, Error> {
-        let mut lacking = Vec::new();
-        for batch in marks.chunks(MARK_BATCH) {
-            let Unmarked { marks } = self.ask(Request::Unmarked { marks: batch.to_vec() })?;
-            lacking.extend(marks);
-        }
-        Ok(lacking)
-    }
-
-    /// Holds the fleet if its log lacks any of `marks`.
-    pub fn hold_unless_marked(&self, marks: &[u64]) -> Result<(), Error> {
-        let mut batches = marks.chunks(MARK_BATCH).map(<[_]>::to_vec);
-        batches.try_for_each(|marks| self.change(Request::HoldUnlessMarked { marks }))
-    }
-
-    /// Why the fleet is held, if it is.
-    pub fn hold(&self) -> Result<Option<HoldReason>, Error> {
-        self.ask(Request::Held {}).map(|Held { hold }| hold)
     }
 
     /// The edges that the log has, which may not be those of the folder.
     pub fn members(&self) -> Result<Members, Error> {
         self.ask(Request::Members {})
-    }
-
-    /// Lets a fleet that is held serve consoles, once it knows of the folder's revoked certificates.
-    pub fn resume(&self) -> Result<(), Error> {
-        self.spread_revocations(&self.members()?.joining)?;
-        self.change(Request::Resume { stamp: self.stamp()? })
     }
 
     /// Runs `work`, which takes an edge out, unless that would leave the fleet with no majority or a
@@ -428,8 +363,8 @@ impl Client {
     }
 
     /// Adds an edge to the running fleet.
-    pub fn add_edge(&self, peer: Peer) -> Result<(), Error> {
-        self.change(Request::AddEdge { peer })
+    pub fn add_edge(&self, edge: Edge) -> Result<(), Error> {
+        self.change(Request::AddEdge { stamp: self.stamp()?, edge })
     }
 
     /// Takes an edge out of the running fleet.
@@ -441,12 +376,11 @@ impl Client {
         self.runtime.block_on(removal).map(|Done {}| ())
     }
 
-    /// Has restarted edges stop waiting for `edges`, which gives up any change that only those hold.
+    /// Has the other edges go on without `edges`, which the operator must have turned off.
     pub fn continue_without(&self, edges: Vec<EdgeId>) -> Result<(), Error> {
         if self.fleet.edges().iter().all(|peer| edges.contains(&peer.id)) {
             return Err(Error::Refused("that would leave no edge to go on".into()));
         }
-        // An edge that is cut off from the others knows of no one who waits for it.
         let request = Request::ContinueWithout { edges: edges.clone() };
         self.runtime.block_on(ask_all(&self.fleet, &edges, &request)).map(|Done {}| ())
     }
@@ -459,7 +393,11 @@ impl Client {
     }
 
     fn stamp(&self) -> Result<Stamp, Error> {
-        self.stamp.clone().map_or_else(|| self.seen().map(Stamp::from), Ok)
+        self.seen.map_or_else(|| self.head(), Ok).map(Stamp::new)
+    }
+
+    fn head(&self) -> Result<Place, Error> {
+        self.ask(Request::Head {}).map(|Head { place }| place)
     }
 
     fn ask_all<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {

@@ -36,13 +36,8 @@ pub(super) struct Link(AdminConnection);
 
 impl Link {
     pub async fn connect(fleet: &FleetDir, edge: EdgeId) -> Answer<Self> {
-        within(EDGE_WAIT, async {
-            let link = Self(admin_connect(fleet, edge).await.map_err(failure)?);
-            // Any command may be a new fleet's first. If this fails, so does the call that follows it.
-            link.start(&Request::Edges { roster: fleet.roster() }).await.ok();
-            Ok(link)
-        })
-        .await
+        within(EDGE_WAIT, async { admin_connect(fleet, edge).await.map(Self).map_err(failure) })
+            .await
     }
 
     /// Sends a request, and leaves the stream open for whatever follows it.
@@ -123,6 +118,8 @@ pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<
                 return Err(Error::Refused(cause));
             }
             Err(Failure::Overtaken(cause)) => return Err(Error::Overtaken(cause)),
+            Err(Failure::InForce) => return Err(Error::InForce),
+            Err(Failure::Waiting) => return Err(Error::Waiting),
             Err(Failure::NameTaken { name, object }) => {
                 return Err(Error::NameTaken { name, object: object.to_string() });
             }
@@ -154,20 +151,10 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
     except: &[EdgeId],
     request: &Request,
 ) -> Result<T, Error> {
-    ask_all_until(fleet, except, request, &async |answer| Ok(answer)).await
-}
-
-/// The same, for the first answer that passes `check`.
-pub(super) async fn ask_all_until<T: DeserializeOwned>(
-    fleet: &FleetDir,
-    except: &[EdgeId],
-    request: &Request,
-    check: &impl AsyncFn(T) -> Answer<T>,
-) -> Result<T, Error> {
     let ask = |edge, pause| async move {
         sleep(pause).await;
         let answer = async { Link::connect(fleet, edge).await?.ask(request, FLEET_WAIT).await };
-        (edge, async { check(answer.await?).await }.await)
+        (edge, answer.await)
     };
     let edges = fleet.edges().iter().filter(|edge| !except.contains(&edge.id));
     let mut asked: FuturesUnordered<_> = edges.map(|edge| ask(edge.id, Duration::ZERO)).collect();

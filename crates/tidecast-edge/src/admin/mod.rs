@@ -3,11 +3,13 @@
 mod certificates;
 mod client;
 mod disk_faults;
+mod history;
 mod link;
 mod maintenance;
 mod protocol;
 mod publish;
 mod report;
+mod seeding;
 mod server;
 mod spread;
 mod status;
@@ -16,21 +18,17 @@ use std::time::Duration;
 
 pub use client::{BATCH, Client};
 pub use disk_faults::watch_disk;
+pub use history::check_archive_of;
 pub use maintenance::Step;
 pub use protocol::{PublishOptions, TimeOfDay};
 pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
+pub use seeding::Seed;
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
-pub use tidecast_fleet::{
-    Advice, Ban, Fact, HoldReason, Lift, Lifted, MAX_REVOKED, Members, Place, Position, Records,
-    Revocation, Seen, Showing, Stamp, Standing, Subject, UNMARKED,
-};
+pub use tidecast_fleet::{Edge, Genesis, MAX_REVOKED, Members, Outcome, Standing};
 pub use tidecast_sender::links::{LinkStatus, RelayStatus};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
-
-/// The most things to do that the fleet lists at once.
-pub const MAX_ADVICE: usize = 100_000;
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
@@ -57,6 +55,30 @@ pub enum Error {
         /// What the last edge to be asked said.
         cause: String,
     },
+    /// Most voters have synced the ban, but the archive has not taken it yet. The fleet keeps trying.
+    #[error(
+        "it is in force, but not yet confirmed, as the archive has not taken it. The fleet keeps trying: see `tidecast status`"
+    )]
+    InForce,
+    /// The same for a change that grants access, which it does only once it is confirmed.
+    #[error(
+        "it is not yet confirmed, and grants nothing until the archive takes it. The fleet keeps trying: see `tidecast status`"
+    )]
+    Waiting,
+    /// The archive did not answer, or is not fit to be one.
+    #[error(transparent)]
+    Archive(#[from] tidecast_archive::Error),
+    /// A history can't begin in this archive.
+    #[error("{0} has a history of this fleet already")]
+    HasHistory(String),
+    /// The folder's copy of the history can't be read or written.
+    #[error(transparent)]
+    Copy(#[from] tidecast_fleet::Error),
+    /// The folder's copy ends with this entry, which the fleet lacks.
+    #[error(
+        "the fleet has lost changes: its history lacks entry {0} of this folder's copy. See `tidecast seed-archive --help`"
+    )]
+    LostHistory(u64),
     /// The fleet turned the command down.
     #[error("{0}")]
     Refused(String),

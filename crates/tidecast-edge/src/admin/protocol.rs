@@ -8,11 +8,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidecast_fleet::{
-    Advice, Fact, HoldReason, Place, Position, Revocation, Showing, Stamp, Standing, Subject,
-};
-use tidecast_trust::{KeyAndCertificate, Peer, Roster};
+use tidecast_fleet::{ArchiveId, Edge, Place, Position, Stamp};
+use tidecast_trust::KeyAndCertificate;
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
@@ -27,8 +26,6 @@ use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
 pub(super) enum Request {
     /// [`Done`], if the edge is current, and in touch with a leader.
     Ready {},
-    /// [`Done`]. These are the edges in the caller's folder. Edges that can't tell from their disks wait for this.
-    Edges { roster: Roster },
     /// [`Report`].
     Report {
         /// Whether to list the links too.
@@ -41,8 +38,14 @@ pub(super) enum Request {
         #[serde(default)]
         detail: Detail,
     },
-    /// [`LogEnd`]. With `at_once`, the edge answers even if it has no majority.
-    Seen { at_once: bool },
+    /// [`Head`].
+    Head {},
+    /// [`Entries`]: the next confirmed ones, or none at the end.
+    Confirmed { after: u64 },
+    /// [`OwnCopy`], even from an edge that is in no group.
+    OwnCopy { after: u64 },
+    /// [`Done`], once the edge has synced that it refuses every earlier archive.
+    LeaveArchive { next: ArchiveId },
     /// [`Titles`].
     Titles {},
     /// [`Prepared`].
@@ -66,46 +69,28 @@ pub(super) enum Request {
     Reschedule { stamp: Stamp, name: Name, release_at: u64 },
     /// [`Done`].
     Withdraw { stamp: Stamp, name: Name },
-    /// [`Position`], once the log has them.
+    /// [`Outcome`](tidecast_fleet::Outcome).
     Revoke { stamp: Stamp, consoles: Vec<ConsoleId> },
     /// [`Lockout`], once the last epoch before the revocation is in use.
     AwaitLockout { revocation: Position },
     /// [`Revocations`]: the next of them in order of identity, or none at the end.
     Revocations { after: Option<ConsoleId> },
     /// [`Done`].
-    Unrevoke { stamp: Stamp, revocations: Vec<Revocation> },
-    /// [`Done`].
-    Mark { marks: Vec<u64> },
-    /// [`Subjects`].
-    Subjects {},
-    /// [`Standings`].
-    Standings { subjects: Vec<Subject> },
-    /// [`Done`].
-    Restore { stamp: Stamp, facts: Vec<Fact> },
-    /// [`Whole`].
-    WholeSince { place: Place },
-    /// [`Records`](super::Records).
-    Show { showing: Showing },
-    /// [`ToDo`].
-    ToDo {},
+    Unrevoke { stamp: Stamp, consoles: Vec<ConsoleId> },
+    /// [`Revocations`]: this console, if it is revoked.
+    IsRevoked { console: ConsoleId },
+    /// [`Done`], once the history has these lists, which are in PEM.
+    RevokeCertificates { stamp: Stamp, lists: String },
     /// [`TimeOfDay`], by the edges' clocks.
     TimeOfDay {},
-    /// [`Held`].
-    Held {},
     /// [`Members`](tidecast_fleet::Members).
     Members {},
-    /// [`Unmarked`].
-    Unmarked { marks: Vec<u64> },
-    /// [`Done`].
-    HoldUnlessMarked { marks: Vec<u64> },
-    /// [`Done`].
-    Resume { stamp: Stamp },
     /// [`Locked`]. The edge gives its maintenance lock to nobody else until the stream ends.
     Lock {},
     /// [`Done`].
     Drain {},
     /// [`Done`].
-    AddEdge { peer: Peer },
+    AddEdge { stamp: Stamp, edge: Edge },
     /// [`Done`].
     RemoveEdge { edge: EdgeId },
     /// [`Done`], once the fleet has a leader.
@@ -126,12 +111,11 @@ pub(super) enum Request {
 
 impl Request {
     /// Whether a majority must first say that the caller's certificate is not revoked. The others
-    /// change nothing in the log and must work in an outage, or are checked when they leave a queue.
+    /// change nothing in the log and must work in an outage.
     pub fn needs_confirmed_caller(&self) -> bool {
         !matches!(
             self,
             Self::Ready {}
-                | Self::Edges { .. }
                 | Self::Report { .. }
                 | Self::Titles {}
                 | Self::Network {}
@@ -143,9 +127,11 @@ impl Request {
                 | Self::Drain {}
                 | Self::ContinueWithout { .. }
                 | Self::InstallCertificate { .. }
-                | Self::Revoke { .. }
                 | Self::AwaitLockout { .. }
-                | Self::Seen { .. }
+                | Self::Head {}
+                | Self::Confirmed { .. }
+                | Self::OwnCopy { .. }
+                | Self::LeaveArchive { .. }
                 | Self::TimeOfDay {}
         )
     }
@@ -154,25 +140,18 @@ impl Request {
     pub fn reads_catalogue(&self) -> bool {
         matches!(
             self,
-            Self::Titles {} | Self::Network {} | Self::TokenKeys {} | Self::Prepare { .. }
+            Self::Titles {}
+                | Self::Network {}
+                | Self::TokenKeys {}
+                | Self::Prepare { .. }
+                | Self::IsRevoked { .. }
+                | Self::Confirmed { .. }
         )
     }
 
-    /// Whether it changes the fleet, other than by holding it.
-    pub fn is_a_change(&self) -> bool {
-        match self {
-            Self::Revoke { .. } | Self::Drain {} | Self::ContinueWithout { .. } => true,
-            Self::Revocations { .. }
-            | Self::Standings { .. }
-            | Self::Subjects {}
-            | Self::WholeSince { .. }
-            | Self::ToDo {}
-            | Self::Held {}
-            | Self::Members {}
-            | Self::Unmarked { .. }
-            | Self::HoldUnlessMarked { .. } => false,
-            _ => self.needs_confirmed_caller(),
-        }
+    /// Whether only the fleet's own folder may make it, since no other has the archive's key.
+    pub fn needs_owner(&self) -> bool {
+        matches!(self, Self::Confirmed { .. } | Self::OwnCopy { .. } | Self::LeaveArchive { .. })
     }
 }
 
@@ -192,6 +171,12 @@ pub(super) enum Failure {
     /// Another command has changed the same thing since the call's stamp.
     #[error("{0}")]
     Overtaken(String),
+    /// The ban holds, and the archive lacks it.
+    #[error("it is in force, but not yet confirmed")]
+    InForce,
+    /// The change takes effect once the archive has it.
+    #[error("it is not yet confirmed")]
+    Waiting,
     /// The name is bound to another object.
     #[error("{name} is already the object {object}")]
     NameTaken { name: Name, object: ObjectId },
@@ -262,42 +247,30 @@ pub(super) struct Listed {
     pub edges: Vec<EdgeId>,
 }
 
+/// The end of the history, with every change that was in force before the call.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct LogEnd {
-    pub seen: Place,
-    /// Whether a majority has vouched for that.
-    pub is_current: bool,
+pub(super) struct Head {
+    pub place: Place,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Subjects {
-    pub subjects: Vec<Subject>,
+pub(super) struct Entries {
+    pub sealed: Vec<Bytes>,
 }
 
+/// A page of one edge's copy of the history.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Standings {
-    pub standings: Vec<Standing>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Held {
-    pub hold: Option<HoldReason>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Whole {
-    pub until: Option<u64>,
+pub(super) struct OwnCopy {
+    /// The next entries, confirmed or not, or none at the end.
+    pub sealed: Vec<Bytes>,
+    /// The latest archive that the edge has heard of.
+    pub archive: ArchiveId,
 }
 
 /// The edge's queue of uploads has moved.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Queued {
     pub may_send: bool,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct ToDo {
-    pub advice: Vec<Advice>,
 }
 
 /// The time of day, as nearly as the edges' clocks agree on it.
@@ -317,12 +290,7 @@ pub(super) struct Lockout {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Revocations {
-    pub revocations: Vec<Revocation>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Unmarked {
-    pub marks: Vec<u64>,
+    pub consoles: Vec<ConsoleId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

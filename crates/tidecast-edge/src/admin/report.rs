@@ -59,16 +59,12 @@ pub enum Health {
     Filling,
     /// It has not caught up with the fleet since it started, or has no vote yet.
     CatchingUp,
-    /// The fleet went on without changes that it had confirmed. It serves no more until the operator acts.
-    Contradicted,
     /// It is out of touch with a majority, so it admits no console.
     NoQuorum,
     /// Its certificate has expired, so no console will connect to it.
     Expired,
     /// A thread that serves consoles is not running.
     Stalled,
-    /// The fleet is held, as it may have been restored from a backup. It serves no console until the operator says.
-    Restored,
     /// It is sending its consoles to other edges.
     Draining,
     /// It runs a later version, and is in a state that this one doesn't know.
@@ -119,13 +115,10 @@ impl EdgeReport {
         let is_cut_off = !status.current || stats.admissions.any_refuses(Refusal::NoQuorum);
         let health = match () {
             () if draining => Health::Draining,
-            () if status.contradicted => Health::Contradicted,
             () if certificate.time_left(*fleet.wall_clock().end()).is_none() => Health::Expired,
-            () if !status.caught_up && status.hold.is_some() => Health::Restored,
             () if !status.caught_up => Health::CatchingUp,
             () if status.epoch.is_none() => Health::NoQuorum,
-            () if !status.votes => Health::CatchingUp,
-            () if catalogue.held => Health::Restored,
+            () if !status.is_settled => Health::CatchingUp,
             () if stats.admissions.longest_stall(tidecast_net::now()) >= STALL => Health::Stalled,
             () if is_cut_off => Health::NoQuorum,
             () if titles_lacking > 0 => Health::Filling,
@@ -154,15 +147,10 @@ impl EdgeReport {
             titles => Some(format!("it lacks {titles} titles")),
         };
         let waiting = self.fleet.waiting_for.iter().map(|what| format!("waiting for {what}"));
-        let hold = self
-            .fleet
-            .hold
-            .map(|why| format!("the fleet is held, as {why}: run `tidecast restore`"));
         let expiry = (self.health == Health::Expired)
             .then(|| "its certificate has run out: run `tidecast certificate renew`".into());
         let reasons: Vec<_> = expiry
             .into_iter()
-            .chain(hold)
             .chain(self.faults.values().cloned())
             .chain(lacking)
             .chain(waiting)
@@ -188,13 +176,10 @@ impl Health {
 }
 
 impl TitleStatus {
-    /// Every title in this edge's catalogue, held by this edge or by none, if that catalogue is the fleet's.
+    /// Every title in this edge's catalogue, held by this edge or by none.
     pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats) -> Vec<Self> {
-        let (FleetStatus { edge, contradicted, .. }, catalogue) =
+        let (FleetStatus { edge, .. }, catalogue) =
             (fleet.status(), fleet.catalogue().borrow().clone());
-        if contradicted {
-            return Vec::new();
-        }
         let missing = store.missing_objects().borrow().clone();
         let is_readable = store.disk_health().failing.is_none();
         let titles = catalogue.titles.iter().map(|(name, title)| {
@@ -246,11 +231,9 @@ impl fmt::Display for Health {
             Self::Degraded => "degraded",
             Self::Filling => "filling",
             Self::CatchingUp => "catching up",
-            Self::Contradicted => "contradicted",
             Self::NoQuorum => "no quorum",
             Self::Expired => "expired",
             Self::Stalled => "stalled",
-            Self::Restored => "restored",
             Self::Draining => "draining",
             Self::Unknown => "unknown",
         })

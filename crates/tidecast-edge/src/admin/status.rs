@@ -16,9 +16,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, Link};
 use super::protocol::{Answer, Detail, Report};
-use super::{
-    EdgeReport, Health, HoldReason, LinkStatus, RelayStatus, TitleStatus, certificates, majority,
-};
+use super::{EdgeReport, Health, LinkStatus, RelayStatus, TitleStatus, certificates, majority};
 use crate::StatsSnapshot;
 
 /// How much longer than a majority the other edges may take to shake hands.
@@ -29,8 +27,10 @@ const STRAGGLER_WAIT: Duration = Duration::from_millis(400);
 pub struct Status {
     /// Whether a majority of the edges are serving consoles.
     pub can_serve: bool,
-    /// Why it serves none until its operator says, if that is so.
-    pub hold: Option<HoldReason>,
+    /// Why its archive can't be used, by an edge that finds it so.
+    pub archive_fault: Option<String>,
+    /// Entries of its history that are not yet confirmed.
+    pub unconfirmed: u64,
     /// Whether it can serve, and waits for nothing.
     pub ready: bool,
     /// The edges that are catching up or filling, those that it can't do without, and the titles
@@ -83,13 +83,11 @@ pub struct EdgeStatus {
 }
 
 impl Status {
-    /// Whether an edge takes consoles, or would but for a hold, and its vote counts.
+    /// Whether an edge takes consoles and its vote counts.
     pub(super) fn is_dependable(&self, edge: EdgeId) -> bool {
         self.report(edge).is_some_and(|report| {
-            let fleet = &report.fleet;
-            let is_only_held =
-                report.health == Health::Restored && fleet.caught_up && fleet.current;
-            (report.health.takes_consoles() || is_only_held)
+            report.health.takes_consoles()
+                && report.fleet.is_settled
                 && !report.faults.contains_key(Fault::LogFailing.name())
         })
     }
@@ -116,7 +114,6 @@ impl Status {
     fn shortcomings(&self) -> Vec<String> {
         let edges = self.edges.iter().filter_map(|edge| match edge.report.as_ref()?.health {
             Health::CatchingUp => Some(format!("edge {} to catch up", edge.id)),
-            Health::Contradicted => Some(format!("the operator to mend edge {}", edge.id)),
             Health::Expired => {
                 Some(format!("the operator to renew edge {}'s certificate", edge.id))
             }
@@ -133,8 +130,7 @@ impl Status {
                 false => Some(format!("{needed} good copies of {name:?}, which has {copies}")),
             }
         });
-        let held = self.hold.map(|_| "the operator to run `tidecast restore`".to_owned());
-        let edges = held.into_iter().chain(self.split()).chain(edges);
+        let edges = self.split().into_iter().chain(edges);
         let spare = self.lack_of_spare().filter(|_| edges.clone().next().is_none());
         edges.chain(spare).chain(titles).collect()
     }
@@ -190,7 +186,8 @@ impl Status {
             pairs.find(|&(one, other)| !self.are_in_touch(one, other)).map(|(one, other)| {
                 format!("edges {one} and {other} both serve, but can't reach each other")
             });
-        unlisted.chain(strays).chain(apart).chain(without).collect()
+        let archive = self.archive_fault.iter().map(|fault| format!("{fault}. Until that is mended, changes may wait for it, and so would a fleet that lost most of its voters"));
+        archive.chain(unlisted).chain(strays).chain(apart).chain(without).collect()
     }
 }
 
@@ -241,7 +238,7 @@ async fn connect(fleet: &FleetDir) -> Vec<(EdgeId, Answer<Link>)> {
 /// Ranks edges by how far their logs speak for the fleet. Length alone does not show that, since an
 /// edge that is cut off may have a longer log of another history.
 fn authority(view: &FleetStatus) -> impl Ord + use<> {
-    (view.current, !view.contradicted, view.caught_up, view.applied)
+    (view.current, view.caught_up, view.applied)
 }
 
 /// The relays as the edge that hears of most has them. One that has just started knows of few.
@@ -279,32 +276,29 @@ fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
     titles.into_values().collect()
 }
 
-fn summarise(mut edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
-    // An edge of 0.3 does not say whether it is current.
-    for report in edges.iter_mut().filter_map(|edge| edge.report.as_mut()) {
-        report.fleet.current |=
-            report.version.starts_with("0.3.") && report.health.takes_consoles();
-    }
+fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     let reports = || edges.iter().filter_map(|edge| edge.report.as_ref());
     let sum = |figure: fn(&StatsSnapshot) -> u64| reports().map(|r| figure(&r.stats)).sum::<u64>();
     let best = reports().map(|report| &report.fleet).max_by_key(|view| authority(view));
-    let best = best.filter(|view| !view.contradicted);
     let is_as_good = |view: &FleetStatus| {
         best.is_some_and(|best| (&best.fleet_id, best.current) == (&view.fleet_id, view.current))
     };
-    let views = || reports().map(|r| &r.fleet).filter(|it| !it.contradicted && is_as_good(it));
+    let views = || reports().map(|r| &r.fleet).filter(|it| is_as_good(it));
     // A leader that has been cut off goes on saying that it leads, but in an older term.
     let newest = views().max_by_key(|view| (view.term, view.leader == Some(view.edge)));
     let voters = best.map(|view| view.voters.clone()).unwrap_or_default();
     let serving = reports().filter(|r| r.health.takes_consoles() && is_as_good(&r.fleet));
     let serving = serving.filter(|report| voters.contains(&report.fleet.edge));
-    let hold = best.and_then(|view| view.hold);
-    let can_serve = hold.is_none() && serving.count() >= majority(voters.len());
+    let archive_fault = reports().find_map(|EdgeReport { fleet, .. }| {
+        Some(format!("on edge {}, {}", fleet.edge, fleet.archive_fault.as_ref()?))
+    });
+    let can_serve = serving.count() >= majority(voters.len());
     let sent_bytes = sum(StatsSnapshot::total_sent_bytes);
     let delivered_bytes = sum(StatsSnapshot::total_delivered_bytes);
     let status = Status {
         can_serve,
-        hold,
+        archive_fault,
+        unconfirmed: best.map_or(0, |view| view.applied.saturating_sub(view.confirmed)),
         ready: false,
         waiting_for: Vec::new(),
         warnings: Vec::new(),
@@ -341,7 +335,8 @@ pub(super) mod tests {
             let fleet = json!({
                 "edge": id, "term": 1, "voters": voters, "votes": true, "joining": [],
                 "reachable": others, "caught_up": true, "current": true,
-                "applied": 10,
+                "applied": 10, "confirmed": 10, "is_settled": true, "vital_sites": [],
+                "archive": { "generation": 0, "random": 0 },
             });
             let report = json!({
                 "health": "serving", "faults": {}, "titles_lacking": 0, "version": "",
@@ -360,19 +355,9 @@ pub(super) mod tests {
         let status = serving(3, |id, EdgeReport { health, fleet, .. }| {
             if id == 2 {
                 (*health, fleet.current, fleet.applied) = (Health::NoQuorum, false, 99);
-                (fleet.voters, fleet.hold) = (vec![EdgeId(2)], Some(HoldReason::LostChanges));
+                fleet.voters = vec![EdgeId(2)];
             }
         });
         assert_eq!((status.can_serve, status.hold, status.voters.len()), (true, None, 3));
-    }
-
-    #[test]
-    fn a_fleet_can_serve_in_the_middle_of_its_upgrade() {
-        let status = serving(3, |id, report| {
-            if id != 0 {
-                (report.version, report.fleet.current) = ("0.3.0".into(), false);
-            }
-        });
-        assert!(status.can_serve);
     }
 }

@@ -61,6 +61,7 @@ impl TestFleet {
             provider,
         };
         let folder = FleetDir::create(scratch.path().join("fleet"), &spec).unwrap();
+        Client::new(&folder).unwrap().found().unwrap();
         let configs = folder.edges().iter().map(|edge| {
             let mut config = EdgeConfig::load(folder.edge_config_path(edge.id)).unwrap();
             adjust(&mut config);

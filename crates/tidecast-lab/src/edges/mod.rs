@@ -1,5 +1,6 @@
 //! This host's edges: their configs, their processes and what events do to them.
 
+mod archive;
 pub(crate) mod disk;
 mod relay;
 
@@ -15,7 +16,6 @@ use tidecast_fabric::{Fabric, FabricSockets};
 use tidecast_report::record::EdgeRecord;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{Scenario, Seeded};
-use tidecast_trust::units::Span;
 use tidecast_trust::{EdgeConfig, FleetDir};
 use tidecast_wire::ids::EdgeId;
 use tokio::runtime::Handle;
@@ -88,6 +88,9 @@ pub(crate) fn main(config_file: &Path) -> Result<(), Error> {
 
 impl Edges {
     pub fn start(setup: &EdgeSetup<'_>) -> Result<Self, Error> {
+        if setup.own.contains(&0) {
+            archive::start(setup.fleet, setup.runtime)?;
+        }
         let start = |&id: &u16| {
             let mut edge = Edge::configure(id, setup)?;
             edge.spawn()?;
@@ -127,9 +130,6 @@ impl Edges {
                 _ => Ok(()),
             }
             .at(&edge.data)?;
-            if let Action::Kill { disk } = action {
-                edge.age_disk(disk == Disk::Old)?;
-            }
         }
         Ok(())
     }
@@ -226,6 +226,7 @@ impl Edge {
         let path = fleet.edge_config_path(EdgeId(id));
         let mut config = EdgeConfig::load(&path)?;
         config.network = setup.fabric.edge_network(id.into());
+        config.archive = archive::address(fleet);
         config.peers = fleet.edges().to_vec();
         config.max_members = scenario.fleet.max_members_per_edge;
         config.max_connections = scenario.fleet.max_connections_per_edge;
@@ -285,13 +286,6 @@ impl Edge {
         let path = skew_file(&self.config);
         let next = path.with_extension("new");
         fs::write(&next, seconds.to_string()).and_then(|()| fs::rename(next, &path)).at(&path)
-    }
-
-    /// An old disk stands for a backup that is older than `max_outage`, which no run lasts.
-    fn age_disk(&self, is_old: bool) -> Result<(), Error> {
-        let mut config = EdgeConfig::load(&self.config)?;
-        config.max_outage = is_old.then_some(Span(Duration::ZERO));
-        Ok(config.save(&self.config)?)
     }
 
     fn old_disk(&self) -> PathBuf {

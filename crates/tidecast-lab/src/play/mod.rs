@@ -114,9 +114,6 @@ impl Host {
         if self.runs_edges {
             self.operator.watch();
         }
-        if self.uses_old_disks() {
-            self.operator.attend_to_restores(self.record.host == 0);
-        }
         let events = self
             .scenario
             .events

@@ -18,9 +18,14 @@ impl FleetDir {
         ArchiveKey::load(&self.path)
     }
 
-    /// The same, but the key is made if the folder has none yet.
+    /// Whether it has that key, and so keeps a copy of the history.
+    pub fn has_archive_key(&self) -> bool {
+        self.path.join(ArchiveKey::FILE_NAME).exists()
+    }
+
+    /// The key, which is made first if the folder has none.
     pub fn make_archive_key(&self) -> Result<ArchiveKey, Error> {
-        if !self.path.join(ArchiveKey::FILE_NAME).exists() {
+        if !self.has_archive_key() {
             ArchiveKey::generate().save(&self.path)?;
         }
         self.archive_key()

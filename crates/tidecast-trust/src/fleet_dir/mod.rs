@@ -5,7 +5,7 @@
 //! | `fleet.toml`, `admin.pem`, `admin.key` | Admin commands |
 //! | `revoked.crl`, once a certificate is revoked | The same |
 //! | `authority.key`, `certificates.toml` | Whoever adds an edge, or renews or revokes a certificate |
-//! | `archive.key` | Whoever keeps a copy of the fleet's history, or seeds an archive |
+//! | `archive.key`, `history` | Whoever keeps a copy of the fleet's history, or seeds an archive |
 //! | `authority.pem` | Other tools, such as OpenSSL |
 //! | `token.key` | Whoever issues console tokens |
 //! | `console.toml` | Every console |
@@ -38,6 +38,7 @@ use crate::{
 };
 
 const MANIFEST: &str = "fleet.toml";
+const HISTORY: &str = "history";
 const PROFILE: &str = "console.toml";
 const AUTHORITY_KEY: &str = "authority.key";
 const TOKEN_KEY: &str = "token.key";
@@ -127,9 +128,7 @@ impl FleetDir {
         if Self::exists(&path) {
             return Err(Error::invalid(&path, "there is a fleet here already"));
         }
-        let names = [PROFILE, AUTHORITY_KEY, TOKEN_KEY, ADMIN_CERTIFICATE, ADMIN_KEY];
-        let names = names.into_iter().chain(certificates::FILES).chain([ArchiveKey::FILE_NAME]);
-        if let Some(taken) = names.map(|name| path.join(name)).find(|file| file.exists()) {
+        if let Some(taken) = own_files().map(|name| path.join(name)).find(|file| file.exists()) {
             return Err(Error::invalid(
                 &taken,
                 "a new fleet would overwrite this: use another folder",
@@ -168,6 +167,21 @@ impl FleetDir {
         fleet.note_issued(&issued)?;
         fleet.save()?;
         Ok(fleet)
+    }
+
+    /// Removes the files of a fleet that was just made, and any folder that this leaves empty.
+    pub fn undo_create(self) -> Result<(), Error> {
+        let edge_files = ["edge.toml", "edge.pem", "edge.key", ArchiveKey::FILE_NAME];
+        let edges =
+            self.edges().iter().map(|edge| (self.edge_folder(edge.id), edge_files.to_vec()));
+        let own = (self.path.clone(), [MANIFEST].into_iter().chain(own_files()).collect());
+        for (folder, names) in edges.chain([own]) {
+            for file in names.iter().map(|name| folder.join(name)).filter(|file| file.exists()) {
+                fs::remove_file(&file).map_err(|cause| Error::io(&file, cause))?;
+            }
+            fs::remove_dir(folder).ok();
+        }
+        Ok(())
     }
 
     /// Whether `dir` holds a fleet.
@@ -400,6 +414,12 @@ impl FleetDir {
         write_toml(&self.console_profile_path(), &self.console_profile())?;
         write_toml(&self.path.join(MANIFEST), &self.manifest)
     }
+}
+
+/// The files that a new fleet may write in its folder, but for the manifest.
+fn own_files() -> impl Iterator<Item = &'static str> {
+    let keys = [AUTHORITY_KEY, TOKEN_KEY, ADMIN_KEY, ArchiveKey::FILE_NAME];
+    [PROFILE, ADMIN_CERTIFICATE, HISTORY].into_iter().chain(keys).chain(certificates::FILES)
 }
 
 fn check(edges: &[Peer], provider: &Provider, channels: &ChannelSettings) -> Result<(), String> {

@@ -1,13 +1,12 @@
 //! The edge's side: answers admin calls, and hands other edges' requests to the store.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::{BoxFuture, FutureExt};
 use quinn::{RecvStream, SendStream};
 use serde::Serialize;
-use tidecast_fleet::{Edit, Fleet, Rejection, Service, Stamp, rpc};
+use tidecast_fleet::{Edit, Fleet, Outcome, Rejection, Service, Stamp, Standing, rpc};
 use tidecast_store::Store;
 use tidecast_trust::{Certificate, EdgeConfig, Role};
 use tidecast_wire::catalogue::Provider;
@@ -20,10 +19,10 @@ use tokio::time::timeout;
 
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
-    Answer, Detail, Done, Failure, Held, Locked, Lockout, LogEnd, Network, Report, Request,
-    Revocations, Standings, Subjects, TimeOfDay, Titles, ToDo, TrustedKeys, Unmarked, Whole,
+    Answer, Detail, Done, Entries, Failure, Head, Locked, Lockout, Network, OwnCopy, Report,
+    Request, Revocations, TimeOfDay, Titles, TrustedKeys,
 };
-use super::{EdgeReport, MAX_ADVICE, TitleStatus, VERSION};
+use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
 
 mod network;
@@ -36,8 +35,6 @@ const MAX_STREAMS: usize = 1024;
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
 /// So many of the longest identities fit one answer.
 const REVOCATIONS_PAGE: usize = 100_000;
-/// How long a revocation waits for a majority's word on how far the log reaches.
-const BRIEF_READ: Duration = Duration::from_millis(400);
 /// How often an edge looks whether it should give the log what a new fleet starts with.
 const SEED_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -63,7 +60,6 @@ pub async fn serve(
         first_token_keys,
         drain,
         maintenance,
-        has_heard_owner: AtomicBool::new(false),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
@@ -87,8 +83,6 @@ struct Server {
     first_token_keys: TokenKeys,
     drain: watch::Sender<bool>,
     maintenance: Mutex<()>,
-    /// Whether the fleet's own folder has said which certificates are revoked, since this edge started.
-    has_heard_owner: AtomicBool,
 }
 
 impl Server {
@@ -138,17 +132,9 @@ impl Server {
             return reply::<Done>(send, Err(failure)).await;
         }
         match request {
-            Request::Ready {} => reply(send, self.ready(caller)).await,
-            Request::Edges { roster } => {
-                // A named admin's folder is not told when others change the edges.
-                if is_owner(caller) {
-                    fleet.hear_owner(roster);
-                }
-                reply(send, Ok(Done {})).await;
-            }
+            Request::Ready {} => reply(send, self.ready()).await,
             Request::Report { links, revoked, detail } => {
                 fleet.learn_revocations(&revoked);
-                self.has_heard_owner.fetch_or(is_owner(caller), Relaxed);
                 let revoked = fleet.credentials().stored_revocations();
                 if detail == Detail::Probed {
                     self.store.probe_copies().await;
@@ -166,7 +152,29 @@ impl Server {
                 };
                 reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
             }
-            Request::Seen { at_once } => reply(send, self.log_end(at_once).await).await,
+            Request::Head {} => {
+                reply(send, agreed(fleet.seen().boxed()).await.map(|place| Head { place })).await
+            }
+            Request::Confirmed { after } => {
+                reply(
+                    send,
+                    agreed(fleet.confirmed_after(after).boxed())
+                        .await
+                        .map(|sealed| Entries { sealed }),
+                )
+                .await
+            }
+            Request::OwnCopy { after } => {
+                let sealed = agreed(fleet.copy_after(after).boxed()).await;
+                reply(
+                    send,
+                    sealed.map(|sealed| OwnCopy { sealed, archive: fleet.status().archive }),
+                )
+                .await
+            }
+            Request::LeaveArchive { next } => {
+                reply(send, agreed(fleet.leave_archive(next).boxed()).await.map(|()| Done {})).await
+            }
             Request::TimeOfDay {} => {
                 let (earliest, latest) = fleet.wall_clock().into_inner();
                 reply(send, Ok(TimeOfDay { earliest, latest })).await
@@ -207,7 +215,7 @@ impl Server {
                 confirm(send, self.edit(stamp, Edit::Withdraw(name))).await
             }
             Request::Revoke { stamp, consoles } => {
-                reply(send, agreed(fleet.revoke(stamp, consoles, Some(caller)).boxed()).await).await
+                reply(send, agreed(self.edit(stamp, Edit::Revoke(consoles))).await).await
             }
             Request::AwaitLockout { revocation } => {
                 let epoch = agreed(fleet.await_lockout(revocation).boxed()).await;
@@ -215,50 +223,33 @@ impl Server {
             }
             Request::Revocations { after } => {
                 let page = agreed(fleet.revocations(after, REVOCATIONS_PAGE).boxed()).await;
-                reply(send, page.map(|revocations| Revocations { revocations })).await
+                reply(send, page.map(|consoles| Revocations { consoles })).await
             }
-            Request::Unrevoke { stamp, revocations } => {
-                confirm(send, self.edit(stamp, Edit::Unrevoke(revocations))).await
+            Request::Unrevoke { stamp, consoles } => {
+                confirm(send, self.edit(stamp, Edit::Unrevoke(consoles))).await
             }
-            Request::Subjects {} => {
-                let subjects = agreed(fleet.subjects().boxed()).await;
-                reply(send, subjects.map(|subjects| Subjects { subjects })).await
+            Request::IsRevoked { console } => {
+                let consoles =
+                    Vec::from_iter(fleet.catalogue().borrow().revoked.get(&console).cloned());
+                reply(send, Ok(Revocations { consoles })).await
             }
-            Request::Standings { subjects } => {
-                let standings = agreed(fleet.standings(&subjects).boxed()).await;
-                reply(send, standings.map(|standings| Standings { standings })).await
-            }
-            Request::Restore { stamp, facts } => {
-                confirm(send, self.change_token_keys(stamp, Edit::Restore(facts))).await
-            }
-            Request::WholeSince { place } => {
-                let until = agreed(fleet.whole_until(place).boxed()).await;
-                reply(send, until.map(|until| Whole { until })).await
-            }
-            Request::Show { showing } => {
-                reply(send, agreed(fleet.show(showing).boxed()).await).await
-            }
-            Request::ToDo {} => {
-                let advice = agreed(fleet.advice(MAX_ADVICE).boxed()).await;
-                reply(send, advice.map(|advice| ToDo { advice })).await
-            }
-            Request::Held {} => {
-                reply(send, agreed(fleet.hold().boxed()).await.map(|hold| Held { hold })).await
+            Request::RevokeCertificates { stamp, lists } => {
+                // This drops any list that the authority has not signed.
+                fleet.learn_revocations(&lists);
+                confirm(
+                    send,
+                    self.edit(stamp, Edit::RevokeCertificates(fleet.credentials().revocations())),
+                )
+                .await
             }
             Request::Members {} => reply(send, agreed(fleet.members().boxed()).await).await,
-            Request::Mark { marks } => confirm(send, fleet.mark(marks).boxed()).await,
-            Request::Unmarked { marks } => {
-                let marks = agreed(fleet.unmarked(marks).boxed()).await;
-                reply(send, marks.map(|marks| Unmarked { marks })).await
+            Request::AddEdge { stamp, edge } => {
+                confirm(send, self.edit(stamp, Edit::AddEdge(edge))).await
             }
-            Request::HoldUnlessMarked { marks } => {
-                confirm(send, fleet.hold_unless_marked(marks).boxed()).await
-            }
-            Request::Resume { stamp } => confirm(send, self.edit(stamp, Edit::Resume)).await,
-            Request::AddEdge { peer } => confirm(send, fleet.add_edge(peer).boxed()).await,
             Request::RemoveEdge { edge } => confirm(send, fleet.remove_edge(edge).boxed()).await,
             Request::ContinueWithout { edges } => {
-                confirm(send, fleet.continue_without(edges).boxed()).await
+                reply(send, agreed(fleet.continue_without(edges).boxed()).await.map(|()| Done {}))
+                    .await
             }
             Request::InstallCertificate { new } => {
                 let installed = fleet.install_certificate(new).boxed().await;
@@ -275,39 +266,20 @@ impl Server {
         }
     }
 
-    /// A fleet that is held may also have forgotten which admins are revoked. Only its own folder, where
-    /// they were revoked, can tell it, so the other admins wait for that.
     async fn admit(&self, request: &Request, caller: &Certificate) -> Answer<()> {
-        let needs_majority = request.needs_confirmed_caller();
-        if needs_majority {
+        if request.needs_owner() && caller.holder != Role::Admin.name() {
+            return Err(refused("that takes the fleet's own folder"));
+        }
+        if request.needs_confirmed_caller() {
             agreed(self.fleet.confirm_caller(caller).boxed()).await?;
         }
         if request.reads_catalogue() {
             agreed(self.fleet.catch_up().boxed()).await?;
         }
-        if !request.is_a_change() || is_owner(caller) || self.has_heard_owner.load(Relaxed) {
-            return Ok(());
-        }
-        let hold = match needs_majority {
-            true => agreed(self.fleet.hold().boxed()).await?,
-            false => self.fleet.status().hold,
-        };
-        hold.map_or(Ok(()), |_| Err(refused(owner_first(caller))))
+        Ok(())
     }
 
-    async fn log_end(&self, at_once: bool) -> Answer<LogEnd> {
-        let current = agreed(self.fleet.seen().boxed());
-        let seen = match at_once {
-            true => timeout(BRIEF_READ, current).await.ok().and_then(Result::ok),
-            false => Some(current.await?),
-        };
-        Ok(match seen {
-            Some(seen) => LogEnd { seen, is_current: true },
-            None => LogEnd { seen: self.fleet.seen_at_once().boxed().await, is_current: false },
-        })
-    }
-
-    fn edit(&self, stamp: Stamp, edit: Edit) -> Change<'_, ()> {
+    fn edit(&self, stamp: Stamp, edit: Edit) -> Change<'_, Outcome> {
         self.fleet.edit(stamp, edit).boxed()
     }
 
@@ -327,13 +299,10 @@ impl Server {
         }
     }
 
-    fn ready(&self, caller: &Certificate) -> Answer<Done> {
+    fn ready(&self) -> Answer<Done> {
         let status = self.fleet.status();
         if status.current && status.leader.is_some() {
             return Ok(Done {});
-        }
-        if status.hold.is_some() && !is_owner(caller) && !self.has_heard_owner.load(Relaxed) {
-            return Err(Failure::NotNow(owner_first(caller)));
         }
         let waiting_for = status.waiting_for.unwrap_or_else(|| "a leader".into());
         Err(Failure::NotNow(format!("it is waiting for {waiting_for}")))
@@ -349,18 +318,6 @@ impl Server {
             tokio::time::sleep(LOST_LOCK).await;
         }
     }
-}
-
-fn owner_first(caller: &Certificate) -> String {
-    format!(
-        "the fleet is held, and can't tell whether {} has been revoked. First run `tidecast \
-         status` with the fleet's own folder, whose certificate is that of `admin`",
-        caller.holder
-    )
-}
-
-fn is_owner(caller: &Certificate) -> bool {
-    caller.holder == Role::Admin.name()
 }
 
 /// A client that has gone away needs no answer, so a failure to send is not one.
@@ -384,12 +341,20 @@ async fn agreed<T>(change: Change<'_, T>) -> Answer<T> {
             Failure::NameTaken { name, object }
         }
         tidecast_fleet::Error::Rejected(_)
-        | tidecast_fleet::Error::NotWaitingFor(_)
+        | tidecast_fleet::Error::CantGoOn(_)
         | tidecast_fleet::Error::ShutOut(_) => refused(error),
         _ => Failure::NotNow(error.to_string()),
     })
 }
 
-async fn confirm(send: &mut SendStream, change: Change<'_, ()>) {
-    reply(send, agreed(change).await.map(|()| Done {})).await;
+async fn confirmed(change: Change<'_, Outcome>) -> Answer<Done> {
+    match agreed(change).await?.standing {
+        Standing::Confirmed => Ok(Done {}),
+        Standing::InForce => Err(Failure::InForce),
+        Standing::Waiting => Err(Failure::Waiting),
+    }
+}
+
+async fn confirm(send: &mut SendStream, change: Change<'_, Outcome>) {
+    reply(send, confirmed(change).await).await;
 }

@@ -15,7 +15,7 @@ use tidecast_wire::secret::Secret;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::{Server, agreed, refused, reply};
+use super::{Server, confirmed, refused, reply};
 use crate::admin::TitleStatus;
 use crate::admin::protocol::{Answer, Done, Failure, Listed, Prepared, PublishOptions, Queued};
 
@@ -32,7 +32,7 @@ impl Server {
         let title = self.title(&name);
         let block_log2 = match &title {
             Some(title) if title.layout.length() == length => title.layout.block_log2(),
-            _ => self.block_log2(&name, length, &self.provider_for(length, channels)?),
+            _ => plan::block_log2(length, &self.provider_for(length, channels)?),
         };
         let existing = title.map(|title| TitleStatus::new(name, &title));
         let revoked = self.fleet.credentials().revocations();
@@ -110,9 +110,9 @@ impl Server {
             Some(title) if title.layout.stored() == layout => {
                 Title { release_at: options.release_at, ..Title::clone(&title) }
             }
-            _ => self.new_title(&name, layout, options).await?,
+            _ => self.new_title(layout, options).await?,
         };
-        agreed(self.edit(stamp, Edit::Publish(name.clone(), title))).await?;
+        confirmed(self.edit(stamp, Edit::Publish(name.clone(), title))).await?;
         tracing::info!(name = name.as_str(), object = %layout.object(), "published");
         Ok(Listed { title: self.edited(name)?, edges: self.edges() })
     }
@@ -123,7 +123,7 @@ impl Server {
         name: Name,
         release_at: u64,
     ) -> Answer<TitleStatus> {
-        agreed(self.edit(stamp, Edit::Reschedule(name.clone(), release_at))).await?;
+        confirmed(self.edit(stamp, Edit::Reschedule(name.clone(), release_at))).await?;
         tracing::info!(name = name.as_str(), release_at, "rescheduled");
         self.edited(name)
     }
@@ -139,14 +139,9 @@ impl Server {
         Ok(TitleStatus::new(name, &title))
     }
 
-    async fn new_title(
-        &self,
-        name: &Name,
-        layout: Layout,
-        options: PublishOptions,
-    ) -> Answer<Title> {
+    async fn new_title(&self, layout: Layout, options: PublishOptions) -> Answer<Title> {
         let provider = self.provider_for(layout.length(), options.channels)?;
-        let block_log2 = self.block_log2(name, layout.length(), &provider);
+        let block_log2 = plan::block_log2(layout.length(), &provider);
         if block_log2 != layout.block_log2() {
             return Err(refused(format_args!(
                 "the object is stored in blocks of 2^{} bytes, and this edge plans for 2^{block_log2}; \
@@ -165,13 +160,6 @@ impl Server {
         });
         let title = title.await.map_err(|error| Failure::NotNow(error.to_string()))?;
         Ok(Title { first_group: Some(first_group), release_at: options.release_at, ..title })
-    }
-
-    /// A title that a restore has lost keeps its blocks whatever the map, so that its downloads go on.
-    fn block_log2(&self, name: &Name, length: u64, provider: &Provider) -> u8 {
-        let fits = |log2: &u8| Layout::new(ObjectId::of_nothing(), length, *log2).is_ok();
-        let earlier = self.fleet.lost_block_log2(name).filter(fits);
-        earlier.unwrap_or_else(|| plan::block_log2(length, provider))
     }
 
     /// What to plan for, if a title can have this length and this limit.

@@ -1,7 +1,7 @@
 //! The keys that sign consoles' tokens, as the log holds them.
 
 use futures_util::FutureExt;
-use tidecast_fleet::{Edit, Stamp};
+use tidecast_fleet::{Edit, Outcome, Stamp};
 use tidecast_wire::token::TokenKeys;
 
 use super::{Change, Server};
@@ -14,7 +14,7 @@ impl Server {
     }
 
     /// Makes a change on top of the first key, which would otherwise never reach the log.
-    pub(super) fn change_token_keys(&self, stamp: Stamp, edit: Edit) -> Change<'_, ()> {
+    pub(super) fn change_token_keys(&self, stamp: Stamp, edit: Edit) -> Change<'_, Outcome> {
         async move {
             self.seed_token_keys().await?;
             self.edit(stamp, edit).await

@@ -1,0 +1,98 @@
+//! The operator's side of the fleet's history: beginning it, checking it, and the folder's copy.
+
+use std::sync::Arc;
+
+use tidecast_archive::{Store, probe};
+use tidecast_fleet::{
+    Archive, ArchiveError, ArchiveId, Chain, Edge, Genesis, LocalCopy, Members, with_deadlines,
+};
+use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir};
+use tokio::runtime::Builder;
+
+use super::Error;
+use super::link::ask_fleet;
+use super::protocol::{Entries, Head, Request};
+
+/// Checks, as this edge, every entry of its archive and that it can write there. Returns how many it has.
+pub fn check_archive_of(config: &EdgeConfig) -> Result<u64, Error> {
+    let store = tidecast_archive::for_edge(&config.archive, Credentials::open(config)?.into())?;
+    let runtime = Builder::new_current_thread().enable_all().build().map_err(Error::Start)?;
+    let outcome = runtime.block_on(check(with_deadlines(store), &config.archive_key()?));
+    // A mount that hangs keeps its thread.
+    runtime.shutdown_background();
+    outcome
+}
+
+pub(super) async fn check(store: Arc<dyn Store>, key: &ArchiveKey) -> Result<u64, Error> {
+    let mut chain = Chain::new(key);
+    Archive::new(store.clone(), key).catch_up(&mut chain).await.map_err(unusable(&*store))?;
+    probe(&*store).await?;
+    Ok(chain.head().slot)
+}
+
+pub(super) fn open(address: &ArchiveAddress, fleet: &FleetDir) -> Result<Arc<dyn Store>, Error> {
+    Ok(with_deadlines(tidecast_archive::for_admin(address, fleet)?))
+}
+
+/// Opens the place for a new archive, and makes sure that it is fit for one.
+pub(super) async fn prepare(
+    address: &ArchiveAddress,
+    fleet: &FleetDir,
+) -> Result<Arc<dyn Store>, Error> {
+    if let ArchiveAddress::Folder(root) = address {
+        tidecast_archive::Folder::new(root).make()?;
+    }
+    let store = open(address, fleet)?;
+    probe(&*store).await?;
+    Ok(store)
+}
+
+pub(super) async fn begin(
+    fleet: &FleetDir,
+    address: &ArchiveAddress,
+    mut genesis: Genesis,
+) -> Result<(), Error> {
+    let store = prepare(address, fleet).await?;
+    if !store.list("log").await?.is_empty() {
+        return Err(Error::HasHistory(store.to_string()));
+    }
+    let (key, revoked) = (fleet.make_archive_key()?, fleet.revocations()?.to_pem());
+    genesis.revoked_certificates.extend(Some(revoked).filter(|lists| !lists.is_empty()));
+    let members = Members::first(fleet.edges().iter().copied().map(Edge::from));
+    genesis.members = Members { removed: genesis.members.removed, ..members };
+    let chain = Chain::begin(&key, genesis, rand::random());
+    LocalCopy::open(fleet.path())?.save(&chain, 0)?;
+    let archive = Archive::new(store.clone(), &key);
+    archive.seed(&chain, ArchiveId::default()).await.map_err(unusable(&*store))
+}
+
+/// Adds the fleet's confirmed entries to the folder's copy.
+///
+/// The copy is locked only while it is read or written, so a command that waits holds up no other.
+pub(super) async fn update_copy(fleet: &FleetDir) -> Result<(), Error> {
+    let key = fleet.archive_key()?;
+    let mut chain = LocalCopy::open(fleet.path())?.chain(&key)?;
+    let (known, Head { place }) = (chain.head(), ask_fleet(fleet, &Request::Head {}).await?);
+    if place.slot <= known.slot {
+        return if place == known { Ok(()) } else { Err(Error::LostHistory(known.slot)) };
+    }
+    while chain.head().slot < place.slot {
+        let request = Request::Confirmed { after: chain.head().slot };
+        let Entries { sealed } = ask_fleet(fleet, &request).await?;
+        if sealed.is_empty() {
+            break;
+        }
+        let pushed = sealed.into_iter().try_for_each(|entry| chain.push(entry));
+        pushed.map_err(|_| Error::LostHistory(known.slot))?;
+    }
+    let mut copy = LocalCopy::open(fleet.path())?;
+    let kept = copy.chain(&key)?.head();
+    if chain.contains(kept) {
+        copy.save(&chain, kept.slot)?;
+    }
+    Ok(())
+}
+
+pub(super) fn unusable(store: &dyn Store) -> impl Fn(ArchiveError) -> Error {
+    move |cause| Error::Refused(format!("{store}: {cause}"))
+}

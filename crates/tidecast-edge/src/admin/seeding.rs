@@ -1,0 +1,162 @@
+//! Writing a new archive from the copies of the history.
+//!
+//! A confirmed change is in most voters' copies, so the newest of any majority's has them all. The
+//! edges leave the old archive before their copies are taken, so that no later change is confirmed there.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use tidecast_fleet::{Archive, ArchiveError, ArchiveId, BadEntry, Chain, Flaw, LocalCopy};
+use tidecast_trust::{ArchiveAddress, ArchiveKey, FleetDir};
+use tidecast_wire::ids::EdgeId;
+
+use super::link::{FLEET_WAIT, Link};
+use super::protocol::{Answer, Done, Failure, OwnCopy, Request};
+use super::{Error, history};
+
+/// Which copies a new archive is made from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seed {
+    /// Those of most voters, which loses nothing.
+    MostVoters,
+    /// Whichever can be had. Any later change is given up.
+    Newest,
+    /// This edge's alone.
+    Edge(EdgeId),
+    /// That in the fleet's folder alone.
+    Folder,
+}
+
+/// Returns how many entries the archive has.
+pub(super) async fn seed(
+    fleet: &FleetDir,
+    address: &ArchiveAddress,
+    from: Seed,
+) -> Result<u64, Error> {
+    let key = fleet.archive_key()?;
+    let folder = LocalCopy::open(fleet.path())?.chain(&key)?;
+    let mut copies = Copies {
+        folder,
+        archives: Vec::new(),
+        edges: BTreeMap::new(),
+        latest: ArchiveId::default(),
+    };
+    copies.ask_edges(fleet, &key, None).await;
+    if let Ok(old) = history::open(fleet.archive()?, fleet) {
+        // It is usually lost or damaged, and whatever it has left is one more copy.
+        copies.read(&Archive::new(old, &key), &key).await.ok();
+    }
+    let chain = copies.choose(from)?;
+
+    let store = history::prepare(address, fleet).await?;
+    let (archive, unusable) = (Archive::new(store.clone(), &key), history::unusable(&*store));
+    let in_the_way = |cause| {
+        Error::Refused(format!("{}. Move that aside, or seed another place", unusable(cause)))
+    };
+    let held = copies.read(&archive, &key).await.map_err(in_the_way)?;
+    let mut shared = 1..=held.head().slot.min(chain.head().slot);
+    if let Some(slot) = shared.find(|slot| held.place(*slot) != chain.place(*slot)) {
+        return Err(in_the_way(BadEntry { slot, flaw: Flaw::Diverges }.into()));
+    }
+
+    let id = copies.latest.max(copies.folder.archive()).next();
+    copies.ask_edges(fleet, &key, Some(id)).await;
+    let chain = copies.choose(from)?;
+    archive.seed(&chain, id).await.map_err(&unusable)?;
+    LocalCopy::open(fleet.path())?.save(&chain, 0)?;
+    Ok(chain.head().slot)
+}
+
+struct Copies {
+    folder: Chain,
+    archives: Vec<Chain>,
+    /// An edge with an empty disk vouches for nothing, and is left out.
+    edges: BTreeMap<EdgeId, Chain>,
+    /// The latest archive that any of them knows of.
+    latest: ArchiveId,
+}
+
+impl Copies {
+    /// Takes an archive's entries up to any gap, and returns them.
+    async fn read(&mut self, archive: &Archive, key: &ArchiveKey) -> Result<Chain, ArchiveError> {
+        let mut chain = Chain::new(key);
+        let outcome = archive.catch_up(&mut chain).await;
+        self.archives.push(chain.clone());
+        match outcome {
+            Ok(id) => self.latest = self.latest.max(id),
+            Err(
+                ArchiveError::Empty | ArchiveError::Entry(BadEntry { flaw: Flaw::Missing, .. }),
+            ) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(chain)
+    }
+
+    async fn ask_edges(
+        &mut self,
+        fleet: &FleetDir,
+        key: &ArchiveKey,
+        leave_for: Option<ArchiveId>,
+    ) {
+        let ask = async |edge| Some((edge, copy_of(fleet, edge, key, leave_for).await.ok()?));
+        let answers = join_all(fleet.edges().iter().map(|edge| ask(edge.id))).await;
+        self.edges.clear();
+        for (edge, (chain, archive)) in answers.into_iter().flatten() {
+            self.latest = self.latest.max(archive);
+            self.edges.extend((chain.head().slot > 0).then_some((edge, chain)));
+        }
+    }
+
+    fn choose(&self, from: Seed) -> Result<Chain, Error> {
+        let refused = |cause: String| Err(Error::Refused(cause));
+        let all = self.edges.values().chain(&self.archives).chain([&self.folder]);
+        let candidates = match from {
+            Seed::MostVoters | Seed::Newest => all.cloned().collect(),
+            Seed::Edge(edge) => Vec::from_iter(self.edges.get(&edge).cloned()),
+            Seed::Folder => vec![self.folder.clone()],
+        };
+        let newest = match Chain::newest(&candidates) {
+            Ok(newest) => newest,
+            Err(BadEntry { flaw: Flaw::Missing, .. }) => {
+                return refused("no such copy of the history can be had".into());
+            }
+            Err(BadEntry { slot, .. }) => {
+                return refused(format!(
+                    "the copies differ at entry {slot}: choose one with --from"
+                ));
+            }
+        };
+        let has_copy = |edge| self.edges.contains_key(&edge);
+        if from == Seed::MostVoters && !newest.state().members.voters.is_quorum(has_copy) {
+            let edges = Vec::from_iter(self.edges.keys().map(|edge| edge.0));
+            return refused(format!(
+                "it takes the copies of most voters, and only the edges {edges:?} gave one. Start the \
+                 others, or go on from entry {} with --give-up-later-changes",
+                newest.head().slot
+            ));
+        }
+        Ok(newest.clone())
+    }
+}
+
+/// An edge's copy, and the latest archive that it knows of.
+async fn copy_of(
+    fleet: &FleetDir,
+    edge: EdgeId,
+    key: &ArchiveKey,
+    leave_for: Option<ArchiveId>,
+) -> Answer<(Chain, ArchiveId)> {
+    let (link, mut chain) = (Link::connect(fleet, edge).await?, Chain::new(key));
+    if let Some(next) = leave_for {
+        let Done {} = link.ask(&Request::LeaveArchive { next }, FLEET_WAIT).await?;
+    }
+    loop {
+        let request = Request::OwnCopy { after: chain.head().slot };
+        let OwnCopy { sealed, archive } = link.ask(&request, FLEET_WAIT).await?;
+        if sealed.is_empty() {
+            return Ok((chain, archive));
+        }
+        let pushed = sealed.into_iter().try_for_each(|entry| chain.push(entry));
+        pushed.map_err(|flaw| Failure::NotNow(flaw.to_string()))?;
+    }
+}
