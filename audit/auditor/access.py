@@ -143,9 +143,7 @@ def check_access(downloads: list[Download], requests: list[Request], calls: list
             findings.breach("hang-or-crash", str(call))
         elif call.verb == "revoked admin" and call.ok:
             findings.breach("revoked-admin-obeyed", str(call))
-        elif call.verb == "status when held" and call.ok:
-            findings.breach("not-held", str(call))
-        elif call.healed and not call.ok and call.verb not in ("revoked admin", "status when held"):
+        elif call.healed and not call.ok and call.verb != "revoked admin":
             findings.breach("not-recovered", str(call))
     outcomes = Counter(download.status for download in downloads)
     if unseen := sorted({"OK", *CAUSES} - set(outcomes)):

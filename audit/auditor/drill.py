@@ -31,6 +31,12 @@ KEPT_BACK = "kept-back-"
 LATER = ("--release-in", "1d")
 
 
+def secret_in(key: Path) -> bytes:
+    """The part of a key's file that no other has. The archive's key is one line, and the rest are PEM."""
+    lines = key.read_bytes().splitlines()
+    return lines[0] if len(lines) == 1 else b"".join(lines[1:-1])[24:]
+
+
 class Drill:
     def __init__(self, fleet: LocalFleet, folder: Path, edges: int, seed: int) -> None:
         self.fleet, self.folder, self.edges, self.seed = fleet, folder, edges, seed
@@ -186,9 +192,9 @@ class Drill:
             findings.breach("hang-or-crash", crash)
         keys = list(self.fleet.folder.rglob("*.key"))
         secrets = [("a token", token) for token in self.tokens]
-        secrets += [(str(key), b"".join(key.read_bytes().splitlines()[1:-1])[24:]) for key in keys]
+        secrets += [(str(key), secret_in(key)) for key in keys]
         check_leaks([*self.fleet.folder.rglob("*.log"), self.folder / "history.jsonl"], secrets, findings)
-        check_private([*keys, *self.fleet.folder.glob("*/data/fleet-log.redb")], findings)
+        check_private([*keys, *self.fleet.folder.glob("*/data/history")], findings)
         return findings
 
 

@@ -259,13 +259,8 @@ class SdkDrill:
         """Goes back to the backup, which is older than every ban. No ban may lapse, even for a moment."""
         self.healed = False
         self.fleet.restore()
-        time.sleep(8)
-        self.admin("status").verb = "status when held"
         self.ask_every_edge()
         self.healed = True
-        revoked = {call.name for call in self.calls if call.verb == "revoked admin"}
-        self.admin("restore", *(f"--record={it}" for it in self.folder.glob("temp*") if it.name not in revoked))
-        self.admin("restore", "--resume")
         self.admin("status", "--wait", "60s")
         self.ask_every_edge()
         for call in [call for call in self.calls if call.verb == "revoked admin"][-1:]:

@@ -14,7 +14,6 @@ CALLS = [
     Call("unrevoke", 50, 51, 0, console="thief"),
     Call("token-key remove", 10, 11, 0, name="stolen"),
     Call("revoked admin", 10, 11, 1, healed=True),
-    Call("status when held", 10, 11, 1),
 ]
 GOOD = Download("patch", "player", end=25, status="OK", whole=True, blocks=[5, 24], refusals=[(10, 5)], healed=True)
 REVOKED = Download("patch", "thief", end=26, status="REVOKED", blocks=[25])
@@ -79,8 +78,7 @@ def test_a_wrong_response(planted: Request, check: str) -> None:
     ("call", "check"),
     [
         (Call("revoked admin", 20, 21, 0), "revoked-admin-obeyed"),
-        (Call("status when held", 20, 21, 0), "not-held"),
-        (Call("restore", 20, 21, 1, healed=True), "not-recovered"),
+        (Call("status", 20, 21, 1, healed=True), "not-recovered"),
         (Call("certificate renew", 20, 21, -11), "hang-or-crash"),
     ],
 )

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tidecast_edge::admin::{self, BATCH, Client, MAX_REVOKED, Outcome, Standing};
+use tidecast_edge::admin::{self, BATCH, Client, Edit, MAX_REVOKED, Outcome, Standing};
 use tidecast_trust::console_id;
 use tidecast_wire::ids::ConsoleId;
 
@@ -102,7 +102,10 @@ fn let_in(client: &Client, mut others: BTreeSet<ConsoleId>) -> Result<usize> {
             0 => format!("{:?} is not revoked", first.as_str()),
             more => format!("{:?} and {more} more are not revoked", first.as_str()),
         };
-        ensure!(!revoked.is_empty(), "{others}");
+        ensure!(
+            !revoked.is_empty() || client.has_edited(Edit::Unrevoke(vec![first.clone()]))?,
+            "{others}"
+        );
         note!("Warning: {others}");
     }
     client.unrevoke(&revoked).with_context(|| match revoked.len() {

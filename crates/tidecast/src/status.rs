@@ -43,22 +43,28 @@ impl Status {
             let all_answer = status.edges.iter().all(|edge| edge.report.is_some());
             status.ready && (all_answer || started.elapsed() >= STARTING)
         };
-        let ask = || if self.links { client.status_with_links() } else { client.status() };
-        let mut status = ask();
+        let ask = || self.ask(&client);
+        let (mut status, mut has_lost_changes) = ask();
         if has_other_voters(&status) && self.fleet.follow_edges(&client) {
             return self.run();
         }
         while !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0) {
             sleep(Duration::from_millis(100));
-            status = ask();
+            (status, has_lost_changes) = ask();
         }
+        if self.json { print_json(&status) } else { print_status(&status, &client) }?;
+        let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
+        Ok(if is_well && !has_lost_changes { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// The status, and whether the folder's copy of the history has changes that the fleet lacks.
+    fn ask(&self, client: &admin::Client) -> (admin::Status, bool) {
+        let mut status = if self.links { client.status_with_links() } else { client.status() };
         let copied = if status.can_serve { self.fleet.copy_history(&client) } else { Ok(()) };
         let has_lost_changes = matches!(copied, Err(admin::Error::LostHistory(_)));
         status.ready &= !has_lost_changes;
         status.warnings.extend(copied.err().map(|error| error.to_string()));
-        if self.json { print_json(&status) } else { print_status(&status, &client) }?;
-        let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
-        Ok(if is_well && !has_lost_changes { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        (status, has_lost_changes)
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use jiff::Timestamp;
-use tidecast_edge::admin::{self, Client};
+use tidecast_edge::admin::{self, Client, Edit};
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
 use tidecast_wire::refusal::Refusal;
@@ -156,16 +156,20 @@ fn remove(client: &Client, key: Fingerprint) -> Result<()> {
     if let Some(renamed) = others.values().find(|other| other.shared_id() == key) {
         bail!("the key {key} has been added again as {}, so remove that", renamed.id());
     }
-    let removed = removed.with_context(|| format!("the fleet has no token key {key}"))?;
+    ensure!(
+        removed.is_some() || client.has_edited(Edit::RemoveTokenKey(key))?,
+        "the fleet has no token key {key}"
+    );
     client.remove_token_key(key)?;
-    others.retain(|_, other| other.public == removed.public);
+    let public = removed.as_ref().map_or(key, |removed| removed.public.fingerprint());
+    others.retain(|_, other| other.public.fingerprint() == public);
     for (id, other) in &others {
         let issuer = other.issuer.as_deref().unwrap_or_default();
         note!(
             "Warning: the same key is still trusted for {issuer:?}. If it was stolen, remove {id} too"
         );
     }
-    let whose = removed.issuer.filter(|_| !others.is_empty());
+    let whose = removed.and_then(|key| key.issuer).filter(|_| !others.is_empty());
     let whose = whose.map(|issuer| format!(" for {issuer:?}")).unwrap_or_default();
     Ok(say!("The fleet refuses every token that the key {key} signed{whose}")?)
 }

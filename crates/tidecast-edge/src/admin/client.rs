@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
-use tidecast_fleet::{Edge, Genesis, Members, Outcome, Place, Position, Stamp, Standing};
+use tidecast_fleet::{Edge, Edit, Genesis, Members, Outcome, Place, Position, Stamp, Standing};
 use tidecast_trust::{ArchiveAddress, FleetDir, KeyAndCertificate};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
@@ -18,8 +18,8 @@ use tokio::time::{sleep, timeout};
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if};
 use super::maintenance::Locks;
 use super::protocol::{
-    Detail, Done, Failure, Head, Lockout, Network, Report, Request, Revocations, TimeOfDay, Titles,
-    TrustedKeys,
+    Detail, Done, Edited, Failure, Head, Lockout, Network, Report, Request, Revocations, TimeOfDay,
+    Titles, TrustedKeys,
 };
 use super::{
     Error, Health, Progress, PublishOptions, Published, Seed, Status, Step, TitleStatus,
@@ -295,6 +295,11 @@ impl Client {
         Ok(!consoles.is_empty())
     }
 
+    /// Whether everything that an edit names has been changed before, which tells a repeat from a slip.
+    pub fn has_edited(&self, edit: Edit) -> Result<bool, Error> {
+        self.ask(Request::HasEdited { edit }).map(|Edited { has }| has)
+    }
+
     /// Lets consoles back in.
     pub fn unrevoke(&self, consoles: &[ConsoleId]) -> Result<(), Error> {
         let (seen, mut batches) = (self.stamp()?.seen, consoles.chunks(BATCH).map(<[_]>::to_vec));
@@ -396,7 +401,8 @@ impl Client {
         self.seen.map_or_else(|| self.head(), Ok).map(Stamp::new)
     }
 
-    fn head(&self) -> Result<Place, Error> {
+    /// The end of the history, with every change that is in force.
+    pub fn head(&self) -> Result<Place, Error> {
         self.ask(Request::Head {}).map(|Head { place }| place)
     }
 

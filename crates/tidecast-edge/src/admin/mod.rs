@@ -26,7 +26,7 @@ pub use report::{EdgeReport, Health, TitleStatus};
 pub use seeding::Seed;
 pub use server::serve;
 pub use status::{EdgeStatus, Status};
-pub use tidecast_fleet::{Edge, Genesis, MAX_REVOKED, Members, Outcome, Standing};
+pub use tidecast_fleet::{Edge, Edit, Genesis, MAX_REVOKED, Members, Outcome, Standing};
 pub use tidecast_sender::links::{LinkStatus, RelayStatus};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 

@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidecast_fleet::{ArchiveId, Edge, Place, Position, Stamp};
+use tidecast_fleet::{ArchiveId, Edge, Edit, Place, Position, Stamp};
 use tidecast_trust::KeyAndCertificate;
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
@@ -77,6 +77,8 @@ pub(super) enum Request {
     Revocations { after: Option<ConsoleId> },
     /// [`Done`].
     Unrevoke { stamp: Stamp, consoles: Vec<ConsoleId> },
+    /// [`Edited`].
+    HasEdited { edit: Edit },
     /// [`Revocations`]: this console, if it is revoked.
     IsRevoked { console: ConsoleId },
     /// [`Done`], once the history has these lists, which are in PEM.
@@ -144,6 +146,7 @@ impl Request {
                 | Self::Network {}
                 | Self::TokenKeys {}
                 | Self::Prepare { .. }
+                | Self::HasEdited { .. }
                 | Self::IsRevoked { .. }
                 | Self::Confirmed { .. }
         )
@@ -256,6 +259,11 @@ pub(super) struct Head {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Entries {
     pub sealed: Vec<Bytes>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Edited {
+    pub has: bool,
 }
 
 /// A page of one edge's copy of the history.

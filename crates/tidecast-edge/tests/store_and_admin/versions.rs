@@ -45,7 +45,7 @@ fn call<T: DeserializeOwned>(fleet: &TestFleet, call: impl Serialize) -> Result<
 fn builds_skip_each_others_fields_and_an_unknown_call_is_named() {
     let fleet = TestFleet::start(1);
     fleet.publish("patch", b"bytes").unwrap();
-    let stamp = Stamp::from(fleet.client.seen().unwrap());
+    let stamp = Stamp::new(fleet.client.head().unwrap());
     let Done {} =
         call(&fleet, LaterCall::Withdraw { reason: "a bug", name: "patch", stamp }).unwrap();
     let report: EarlierReport = call(&fleet, LaterCall::Report { with_history: true }).unwrap();

@@ -275,3 +275,35 @@ fn up_says_why_an_edge_does_not_start() {
     assert!(up.stop(Signal::INT).success());
     work.start("up --dir fleet").wait_to_print("waiting for edge 0: its certificate is revoked");
 }
+
+#[test]
+fn a_named_admin_sends_nothing_to_an_edge_that_the_owner_has_revoked() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("certificate revoke --fleet fleet edge-0");
+    work.write("secret", 1000);
+    work.run("publish --fleet ana secret --name secret --release-in 48h");
+    assert!(!work.path("ana/revoked.crl").exists(), "a read-only folder could not publish");
+    assert_eq!(work.tool("find", &["fleet/edge-0/data/objects", "-name", "data"]), "");
+}
+
+#[test]
+fn an_admins_folder_of_another_fleet_is_refused() {
+    let work = Workdir::new();
+    for fleet in ["old", "new"] {
+        work.run(&format!("init --dir {fleet} --backbone 1Gbit --interface lo 127.0.0.2"));
+    }
+    work.run("certificate issue-admin --fleet old ana --dir ana");
+    work.refuse("certificate issue-admin --fleet new ana --dir ana", "in this fleet");
+}
+
+#[test]
+fn a_revoked_certificate_supersedes_no_other() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    let issued = work.run("certificate issue-admin --fleet fleet ana --dir mislaid");
+    let serial = issued.split([' ', ',']).nth(4).unwrap();
+    work.run(&format!("certificate revoke --fleet fleet {serial}"));
+    work.run("certificate revoke --fleet fleet --superseded");
+    work.run("list --fleet ana");
+}

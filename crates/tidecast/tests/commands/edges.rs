@@ -85,14 +85,13 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
     work.run("status --fleet fleet --wait 60s");
     let object = work.publish("patch", 2_000_000);
 
-    let tuning = "s/^mtu = .*/mtu = 1280/; 1i max_outage = \"15m\"";
+    let tuning = "s/^mtu = .*/mtu = 1280/; 1i scrub_every = \"15m\"";
     work.tool("sed", &["-i", tuning, "fleet/edge-1/edge.toml"]);
     work.run(&format!("add-edge --fleet fleet 127.0.0.4 {ports}"));
-    // The unit runs this before each start.
     assert!(work.run("check fleet/edge-0/edge.toml").contains("edge 0 in a fleet of 3"));
     work.run("check fleet/fleet.toml");
     let config = std::fs::read_to_string(work.path("fleet/edge-2/edge.toml")).unwrap();
-    assert!(config.contains("mtu = 1280") && config.contains("max_outage"), "{config}");
+    assert!(config.contains("mtu = 1280") && config.contains("scrub_every"), "{config}");
     edges.push(start_edge(&work, 2));
     voters_are(json!([0, 1, 2]));
 
@@ -122,28 +121,29 @@ fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
         std::fs::remove_dir_all(work.path(&format!("fleet/edge-{edge}/data"))).unwrap();
     }
     let _edges = [start_edge(&work, 2), start_edge(&work, 3)];
-    work.run("restore --fleet fleet --resume");
+    wait_for("the title to be missed", || work.status()["titles"][0]["lost"] == true);
+    work.run("publish --fleet fleet patch --name patch");
     work.run("status --fleet fleet --wait 60s");
-    assert_eq!(work.status()["titles"], json!([]));
 }
 
 #[test]
-fn status_names_the_command_that_lets_a_restarted_fleet_go_on_without_an_edge() {
+fn an_edge_that_restarts_while_another_is_down_needs_nobody_and_a_minority_needs_one_command() {
     let (work, up) = Workdir::with_fleet();
     let object = work.publish("patch", 100_000);
-    work.refuse("continue-without --fleet fleet 0", "no edge is waiting for only edge 0");
+    work.run("status --fleet fleet --wait 60s");
+    assert_eq!(work.start("continue-without --fleet fleet 0 1").end().code(), Some(1));
     let edges = up.children()[1..3].to_vec();
     edges.iter().for_each(|pid| kill_process(*pid, Signal::KILL).unwrap());
 
     // At once, while the kernel may still be closing the old process's ports.
-    let _restarted = start_edge(&work, 1);
-    wait_for("status to name the command", || {
-        let status = work.command("status --fleet fleet").output().unwrap();
-        String::from_utf8_lossy(&status.stdout).contains("run `tidecast continue-without 0`")
-    });
-    work.run("continue-without --fleet fleet 0");
-    work.run("get --fleet fleet patch -o copy");
-    assert_eq!(work.hash("copy"), object);
+    let restarted = start_edge(&work, 1);
+    work.wait_until_serving(1);
+    assert!(work.run("get --fleet fleet patch -o copy").contains(&object));
+
+    drop(restarted);
+    wait_for("the last edge to stop serving", || work.health(2) != "serving");
+    work.run("continue-without --fleet fleet 0 1");
+    assert!(work.run("get --fleet fleet patch -o another").contains(&object));
 }
 
 #[test]
@@ -205,7 +205,7 @@ fn a_named_admins_folder_learns_of_the_edges_that_replaced_most_of_its_own() {
         work.run("status --fleet ana --wait 60s");
         work.write("next", 1000);
         work.run("publish --fleet bo next --name next");
-        work.run("restore --fleet cy --resume");
+        work.run("withdraw --fleet cy next");
         work.run("token-key rotate --fleet fleet");
         work.run("certificate renew --fleet fleet");
         work.run("check fleet ana");
@@ -223,22 +223,24 @@ fn a_backup_is_restored_though_the_other_edges_addresses_are_gone() {
             std::fs::write(work.path(file), kept.replace("127.0.0.2:", "127.0.0.9:")).unwrap();
         }
         let _first = start_edge(&work, 0);
-        wait_for("its advice", || work.status().to_string().contains("continue-without 1 2"));
         work.run("continue-without --fleet fleet 1 2");
-        work.run("restore --fleet fleet --resume");
+        for edge in [1, 2] {
+            work.run(&format!("remove-edge --fleet fleet {edge}"));
+        }
         let _second = add_edge(&work, 3);
         work.run("get --fleet fleet patch -o copy --unicast-only");
     });
 }
 
 #[test]
-fn an_edge_that_has_not_joined_is_not_needed_for_a_resume() {
+fn an_edge_that_has_not_joined_is_not_needed_for_a_cold_start() {
     in_private_network(|| {
-        let (work, [_first, _second, third]) = fleet_on_loopback();
+        let (work, edges) = fleet_on_loopback();
         work.run("certificate renew --fleet fleet admin");
         work.run("certificate revoke --fleet fleet --superseded");
         work.run("add-edge --fleet fleet 127.0.0.5");
-        drop(third);
-        work.run("restore --fleet fleet --resume");
+        drop(edges);
+        let _edges = [0, 1].map(|edge| start_edge(&work, edge));
+        work.run("get --fleet fleet patch -o copy --unicast-only");
     });
 }

@@ -1,7 +1,7 @@
 //! The commands as an operator runs them, on real processes.
 
 mod addresses;
-mod backups;
+mod archives;
 mod blocked_udp;
 mod bridge;
 mod certificates;
@@ -16,12 +16,12 @@ mod old_stores;
 mod planning;
 mod real_homes;
 mod real_multicast;
-mod records;
 mod regions;
 mod relays;
 mod releases;
-mod resuming;
 mod revocations;
+mod rollbacks;
+mod seeding;
 mod setup;
 mod several_titles;
 mod sources;

@@ -426,8 +426,6 @@ fn an_edge_whose_clock_is_behind_takes_no_expired_token() {
         work.start(&format!("lab process lab-edge {parent} fleet/edge-{edge}/edge.toml"))
     };
     let _edges = [0, 1].map(start);
-    wait_for("both to wait", || work.status().to_string().matches("continue-without").count() == 2);
-    work.run("continue-without --fleet fleet 2");
     let get = format!("get --profile {} patch -o copy --token-file", work.profile_for(0));
     work.run(&format!("{get} lasting"));
     fs::remove_file(work.path("copy")).unwrap();

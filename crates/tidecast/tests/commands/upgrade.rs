@@ -11,6 +11,7 @@ use tidecast_testing::{in_private_network, system};
 use crate::certificates::{assert_openssl_accepts, openssl_finds_revoked, states};
 use crate::gateway::Gateway;
 use crate::harness::{Running, Workdir, wait_for};
+use crate::rollbacks::{put_back, start_edge};
 
 const RESUME: &str = "get --profile fleet/console.toml --token-file player.token patch -o copy";
 
@@ -18,8 +19,7 @@ const RESUME: &str = "get --profile fleet/console.toml --token-file player.token
 fn a_fleet_and_a_partial_download_of_version_1_open_whole() {
     in_private_network(|| {
         let work = unpack(1);
-        work.run("check fleet");
-        let edges = restore_edges(&work);
+        let edges = migrate(&work);
         check_catalogue(&work);
         work.refuse(RESUME, "token");
         fs::write(work.path("player.token"), work.run("token --fleet fleet player")).unwrap();
@@ -38,8 +38,17 @@ fn a_fleet_a_gateways_store_and_a_partial_download_of_version_2_open_whole() {
 
 #[test]
 fn so_do_those_of_version_3_and_a_relays_store() {
+    open_with_relay(3);
+}
+
+#[test]
+fn so_do_those_of_version_4_with_a_ban_that_it_had_restored() {
+    open_with_relay(4);
+}
+
+fn open_with_relay(version: u32) {
     in_private_network(|| {
-        let work = unpack(3);
+        let work = unpack(version);
         let edges = open_fleet_and_gateway(&work);
         let written = || {
             let copies = fs::read_dir(work.path("relay/data/objects/v1")).unwrap();
@@ -61,52 +70,45 @@ fn so_do_those_of_version_3_and_a_relays_store() {
 }
 
 #[test]
-fn an_upgrade_in_place_is_not_held_within_max_outage() {
+fn a_fleet_whose_logs_lack_a_recorded_change_is_refused_unchanged() {
     in_private_network(|| {
-        let work = unpack(3);
-        allow_any_outage(&work);
-        let _edges = start_edges(&work);
-        assert_eq!(work.status()["hold"], Value::Null);
-    });
-}
-
-#[test]
-fn an_upgrade_that_stops_every_edge_waits_for_each_admin_that_0_3_had() {
-    in_private_network(|| {
-        let work = unpack(3);
-        let _edges = spawn_edges(&work);
-        wait_for("the fleet to be held", || work.status()["hold"] == "long_outage");
-        work.refuse("restore --fleet fleet --resume", "and admin-ben");
-        work.refuse(
-            "restore --fleet fleet --resume --without admin-ben",
-            "the record of admin-ana",
-        );
-        assert!(work.run("restore --fleet ana").contains("The fleet serves consoles"));
-        work.run("certificate revoke --fleet fleet --superseded");
-        (0..3).for_each(|edge| work.wait_until_serving(edge));
-        check_catalogue(&work);
-    });
-}
-
-#[test]
-fn an_old_log_is_held_however_new_its_file_looks() {
-    in_private_network(|| {
-        let work = unpack(2);
-        for edge in 0..3 {
-            work.tool("touch", &[&format!("fleet/edge-{edge}/data/fleet-log.redb")]);
+        let work = unpack(4);
+        for (folder, arguments) in [("ana", "--record ana"), ("fleet", "")] {
+            let change = format!("{folder}/changes/20270101T000000.000000Z-{:016x}.json", 7);
+            fs::write(work.path(&change), r#"{"revoked":["thief"]}"#).unwrap();
+            put_back(&work, "fleet", "before");
+            work.refuse(&format!("migrate --fleet fleet {arguments}"), "finish `tidecast restore");
+            work.tool("diff", &["-r", "fleet", "before"]);
+            assert!(!work.path("fleet.archive").exists());
         }
-        drop(restore_edges(&work));
     });
 }
 
 #[test]
-fn a_log_of_0_2_has_no_time_for_max_outage_to_go_by() {
+fn the_logs_of_most_edges_are_needed_and_a_folder_is_migrated_only_once() {
     in_private_network(|| {
-        let work = unpack(2);
-        allow_any_outage(&work);
-        assert!(
-            restore_edges(&work)[0].printed().contains("does not say when it was last written")
-        );
+        let work = unpack(4);
+        put_back(&work, "fleet", "before");
+        for edge in 0..3 {
+            work.tool(
+                "mv",
+                &[&format!("fleet/edge-{edge}/data/fleet-log.redb"), &format!("{edge}.redb")],
+            );
+        }
+        work.tool("truncate", &["--size=-20000", "2.redb"]);
+        work.tool("sed", &["-i", "1i max_outage = \"15m\"", "fleet/edge-0/edge.toml"]);
+        work.refuse("migrate --fleet fleet", "no edge's log is here");
+        work.refuse("migrate --fleet fleet 0.redb 0.redb", "those of [1, 2] are missing");
+        work.refuse("migrate --fleet fleet 0.redb 2.redb", "can't read 2.redb");
+        work.run("migrate --fleet fleet 0.redb 1.redb 2.redb");
+        assert!(work.run("migrate --fleet fleet").contains("needs no migration"));
+        let edges = start_edges(&work);
+        check_catalogue(&work);
+
+        work.refuse("migrate --fleet before", "stop every edge");
+        drop(edges);
+        put_back(&work, "before", "fleet");
+        work.refuse("migrate --fleet fleet", "from before its migration");
     });
 }
 
@@ -115,7 +117,7 @@ fn a_fleet_of_version_1_gets_new_certificates_and_its_consoles_keep_their_profil
     in_private_network(|| {
         let work = unpack(1);
         work.tool("cp", &["-r", "fleet", "before"]);
-        let edges = restore_edges(&work);
+        let edges = migrate(&work);
         work.run("certificate renew --fleet fleet");
         work.run("certificate revoke --fleet fleet --superseded");
         let holders = ["admin", "edge-0", "edge-1", "edge-2"];
@@ -139,8 +141,8 @@ fn a_fleet_of_version_1_gets_new_certificates_and_its_consoles_keep_their_profil
 
 /// Starts the edges, and checks all that they and the gateway have stored since version 2.
 fn open_fleet_and_gateway(work: &Workdir) -> [Running; 3] {
-    work.run("check fleet ana");
-    let edges = restore_edges(work);
+    work.run("check ana");
+    let edges = migrate(work);
     check_catalogue(work);
     let saved = |name| fs::read_to_string(work.path(name)).unwrap();
     let parsed = |text: String| serde_json::from_str::<Value>(&text).unwrap();
@@ -194,31 +196,15 @@ fn unpack(version: u32) -> Workdir {
     work
 }
 
-fn allow_any_outage(work: &Workdir) {
-    for edge in 0..3 {
-        let config = format!("fleet/edge-{edge}/edge.toml");
-        work.tool("sed", &["-i", "1i max_outage = \"36500d\"", &config]);
-    }
-}
-
-fn spawn_edges(work: &Workdir) -> [Running; 3] {
-    [0, 1, 2].map(|id| work.start(&format!("edge --config fleet/edge-{id}/edge.toml")))
-}
-
-/// Unpacking an archive is restoring an old backup, after which a fleet waits for its operator.
-fn restore_edges(work: &Workdir) -> [Running; 3] {
-    let edges = spawn_edges(work);
-    wait_for("the fleet to be held", || work.status()["hold"] == "long_outage");
-    let admins = ["ana", "ben"].into_iter().filter(|admin| work.path(admin).exists());
-    let records = String::from_iter(admins.map(|admin| format!(" --record {admin}")));
-    let redone = work.run(&format!("restore --fleet fleet --resume{records}"));
-    assert!(!redone.contains("again"), "the log lacked a change: {redone}");
-    (0..3).for_each(|edge| work.wait_until_serving(edge));
-    edges
+fn migrate(work: &Workdir) -> [Running; 3] {
+    work.refuse("edge --config fleet/edge-0/edge.toml", "tidecast migrate");
+    work.run("migrate --fleet fleet");
+    work.run("check fleet");
+    start_edges(work)
 }
 
 fn start_edges(work: &Workdir) -> [Running; 3] {
-    let edges = spawn_edges(work);
+    let edges = [0, 1, 2].map(|edge| start_edge(work, edge));
     (0..3).for_each(|edge| work.wait_until_serving(edge));
     edges
 }

@@ -19,8 +19,8 @@ use tokio::time::timeout;
 
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
-    Answer, Detail, Done, Entries, Failure, Head, Locked, Lockout, Network, OwnCopy, Report,
-    Request, Revocations, TimeOfDay, Titles, TrustedKeys,
+    Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, OwnCopy,
+    Report, Request, Revocations, TimeOfDay, Titles, TrustedKeys,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
@@ -227,6 +227,9 @@ impl Server {
             }
             Request::Unrevoke { stamp, consoles } => {
                 confirm(send, self.edit(stamp, Edit::Unrevoke(consoles))).await
+            }
+            Request::HasEdited { edit } => {
+                reply(send, Ok(Edited { has: fleet.has_edited(&edit) })).await
             }
             Request::IsRevoked { console } => {
                 let consoles =

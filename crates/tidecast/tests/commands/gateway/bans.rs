@@ -291,6 +291,7 @@ fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
     in_private_network(|| {
         let work = Workdir::new();
         work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2");
+        work.tool("cp", &["-a", "fleet.archive", "first-entry"]);
         let start_edge = || {
             let edge = work.start("edge --config fleet/edge-0/edge.toml");
             work.wait_until_serving(0);
@@ -301,8 +302,9 @@ fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
         let gateway = Gateway::start(&work, "--max-rate 8Mbit");
         let mut cut = gateway.begin("patch", &[]);
         edge.stop(Signal::KILL);
-        // The record and the witness file would keep the name's bytes, so those are lost too.
-        work.tool("rm", &["-r", "fleet/edge-0/data", "fleet/edge-0/witness", "fleet/changes"]);
+        // Any copy of the history would keep the name's bytes, so all of them are lost.
+        work.tool("rm", &["-r", "fleet/edge-0/data", "fleet/history", "fleet.archive"]);
+        work.tool("mv", &["first-entry", "fleet.archive"]);
         let _edge = start_edge();
         let new = work.write("other", 3_000_000);
         work.run("publish --fleet fleet other --name patch");

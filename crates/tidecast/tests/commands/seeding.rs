@@ -1,0 +1,119 @@
+//! An archive that is lost, rolled back or moved.
+
+use rustix::process::Signal;
+use tidecast_testing::in_private_network;
+
+use crate::harness::{Workdir, wait_for};
+use crate::rollbacks::{kill_edges, put_back, start_edge};
+
+const RECALLED: &str = "get --fleet fleet recalled -o no";
+
+fn recall(work: &Workdir) {
+    work.publish("recalled", 1000);
+    work.run("withdraw --fleet fleet recalled");
+}
+
+/// Shows that the archive alone has the recall. No edge may be running.
+fn wipe_and_check(work: &Workdir) {
+    work.tool("sh", &["-c", "rm -r fleet/edge-*/data fleet/history"]);
+    let _edges = [0, 1, 2].map(|edge| start_edge(work, edge));
+    work.refuse(RECALLED, "withdrawn");
+}
+
+#[test]
+fn one_command_seeds_a_lost_archive_under_a_download_with_a_ban_that_it_never_had() {
+    let (work, up) = Workdir::with_fleet();
+    let patch = work.publish("patch", 30_000_000);
+    work.publish("recalled", 1000);
+    let mut get = work.start("get --fleet fleet patch -o copy --max-rate 12Mbit");
+    work.wait_for_partial("copy", 1);
+    work.tool("mv", &["fleet.archive", "lost"]);
+    assert_eq!(work.start("withdraw --fleet fleet recalled").end().code(), Some(3));
+    work.run("seed-archive --fleet fleet");
+    work.publish("next", 1000);
+    get.succeed();
+    assert_eq!(work.hash("copy"), patch);
+    kill_edges(&up);
+    wipe_and_check(&work);
+}
+
+#[test]
+fn an_archive_that_is_rolled_back_in_a_power_cut_is_filled_again_by_most_voters() {
+    let (work, up) = Workdir::with_fleet();
+    kill_edges(&up);
+    put_back(&work, "fleet.archive", "backup");
+    let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    recall(&work);
+    drop(edges);
+    put_back(&work, "backup", "fleet.archive");
+    let edges = [1, 2].map(|edge| start_edge(&work, edge));
+    work.refuse(RECALLED, "withdrawn");
+    drop(edges);
+    wipe_and_check(&work);
+}
+
+#[test]
+fn with_fewer_copies_than_most_voters_it_takes_a_flag_and_the_folders_copy_is_enough() {
+    let (work, up) = Workdir::with_fleet();
+    recall(&work);
+    kill_edges(&up);
+    work.tool("sh", &["-c", "rm -r fleet.archive fleet/edge-*/data"]);
+    let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    (0..3).for_each(|edge| assert_eq!(work.health(edge), "catching_up"));
+    work.refuse("seed-archive --fleet fleet", "--give-up-later-changes");
+    assert!(!work.path("fleet.archive").exists());
+    work.run("seed-archive --fleet fleet --give-up-later-changes");
+    work.refuse(RECALLED, "withdrawn");
+}
+
+#[test]
+fn the_folder_shows_and_mends_a_rollback_of_the_archive_together_with_every_edge() {
+    let (work, up) = Workdir::with_fleet();
+    kill_edges(&up);
+    work.tool("sh", &["-c", "tar cf backup fleet.archive fleet/edge-*"]);
+    let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    recall(&work);
+    drop(edges);
+    work.tool("sh", &["-c", "rm -r fleet.archive fleet/edge-*; tar xf backup"]);
+    let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    (0..3).for_each(|edge| work.wait_until_serving(edge));
+    work.refuse("status --fleet fleet", "the fleet has lost changes");
+    work.refuse("seed-archive --fleet fleet", "choose one with --from");
+    let seed = "seed-archive --fleet fleet --from folder --give-up-later-changes";
+    work.refuse(seed, "Move that aside");
+    work.tool("mv", &["fleet.archive", "aside"]);
+    work.run(seed);
+    work.run("status --fleet fleet --wait 60s");
+    work.refuse(RECALLED, "withdrawn");
+}
+
+#[test]
+fn an_archive_moves_to_a_server_and_the_edges_then_refuse_the_old_one() {
+    in_private_network(|| {
+        let (work, up) = Workdir::with_fleet();
+        put_back(&work, "fleet/edge-0/edge.toml", "fleet/edge-0/old.toml");
+        put_back(&work, "fleet/edge-1/edge.toml", "fleet/edge-1/old.toml");
+        work.run("init-archive --fleet fleet 127.0.0.9:4437 --out server");
+        let mut server = work.start("archive --config server/archive.toml");
+        server.wait_to_print("serving the archive");
+        work.run("seed-archive --fleet fleet --archive tidecast://127.0.0.9:4437");
+        kill_edges(&up);
+        let stale = [0, 1].map(|id| work.start(&format!("edge --config fleet/edge-{id}/old.toml")));
+        wait_for("their refusal", || work.status()["archive_fault"].to_string().contains("latest"));
+        assert_eq!(work.status()["can_serve"], false);
+        drop(stale);
+        let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+        recall(&work);
+        drop(edges);
+        wipe_and_check(&work);
+    });
+}
+
+#[test]
+fn up_follows_an_archive_that_was_moved_and_no_other() {
+    let (work, mut up) = Workdir::with_fleet();
+    assert!(up.stop(Signal::INT).success());
+    work.tool("sh", &["-c", "mv fleet.archive moved; mkdir empty"]);
+    work.refuse("up --dir fleet --archive empty", "the archive is empty");
+    work.start("up --dir fleet --archive moved").wait_to_print("The fleet is up");
+}
