@@ -110,7 +110,12 @@ pub fn found(fleet: &FleetDir, archive: &ArchiveAddress, genesis: Genesis) -> Re
     let place = match archive {
         ArchiveAddress::Server(address) => {
             let folder = FleetDir::folder_beside(fleet.path())?;
-            &ArchiveAddress::Folder(write_server(fleet, address, &folder)?.archive_dir)
+            let is_ours =
+                |it: &ArchiveConfig| it.archive_dir.join(fleet.authority_fingerprint()).exists();
+            let begun =
+                ArchiveConfig::load(folder.join(ArchiveConfig::FILE_NAME)).ok().filter(is_ours);
+            let server = begun.map_or_else(|| write_server(fleet, address, &folder), Ok)?;
+            &ArchiveAddress::Folder(server.archive_dir)
         }
         other => other,
     };

@@ -9,9 +9,11 @@ use clap::Args;
 use rustix::fs::{Access, access};
 use rustix::process::geteuid;
 use tidecast_edge::admin::{self, Client};
-use tidecast_trust::{FleetDir, Role};
+use tidecast_trust::FleetDir;
 
 use crate::output::note;
+
+const LOCK: &str = "changes.lock";
 
 /// The option that every admin command has.
 #[derive(Args)]
@@ -29,7 +31,7 @@ impl FleetOption {
     /// Opens the folder once no other command is changing it, and keeps others out while the file
     /// is open.
     pub fn open_to_change(&self) -> Result<(FleetDir, File)> {
-        let path = self.open()?.path().join("changes.lock");
+        let path = self.open()?.path().join(LOCK);
         let lock = File::create(&path).and_then(|file| file.lock().map(|()| file));
         let lock = lock.with_context(|| format!("can't lock {}", path.display()))?;
         Ok((self.open()?, lock))
@@ -65,18 +67,19 @@ impl FleetOption {
         }
     }
 
-    /// Tells a named admin's folder of the edges that others have added and removed. Returns whether it had to.
+    /// Tells the folder of the edges that were added and removed without it. Returns whether it had to.
     ///
     /// If that fails, as in a read-only folder, the command goes on with the edges that it has.
     pub fn follow_edges(&self, client: &Client) -> bool {
         let follow = || -> Result<bool> {
-            let folder = self.open()?;
             // A new file would belong to this user, and shut the old one's owner out.
-            let is_own = folder.path().join("fleet.toml").metadata()?.uid() == geteuid().as_raw();
-            if !is_own || folder.admin_certificate()?.holder == Role::Admin.name() {
+            let is_own = self.fleet.join("fleet.toml").metadata()?.uid() == geteuid().as_raw();
+            if !is_own {
                 return Ok(false);
             }
             let members = client.members()?;
+            let lock = File::create(self.fleet.join(LOCK))?;
+            lock.try_lock()?;
             let edges = members.edges.values().map(|edge| edge.peer);
             Ok(self.open()?.follow_edges(edges, &members.removed)?)
         };

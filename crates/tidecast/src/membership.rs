@@ -64,6 +64,7 @@ impl ContinueWithout {
 
 impl AddEdge {
     pub fn run(self) -> Result<()> {
+        self.fleet.follow_edges(&self.fleet.client()?);
         let (mut fleet, _lock) = self.fleet.open_to_change()?;
         let spec = self.new.spec(&fleet)?;
         add(&mut fleet, &spec)?;

@@ -53,7 +53,8 @@ pub(super) async fn begin(
     mut genesis: Genesis,
 ) -> Result<(), Error> {
     let store = prepare(address, fleet).await?;
-    if !store.list("log").await?.is_empty() {
+    let is_empty = store.list("log").await?.is_empty();
+    if !is_empty && !fleet.has_archive_key() {
         return Err(Error::HasHistory(store.to_string()));
     }
     let (key, revoked) = (fleet.make_archive_key()?, fleet.revocations()?.to_pem());
@@ -61,8 +62,15 @@ pub(super) async fn begin(
     let members = Members::first(fleet.edges().iter().copied().map(Edge::from));
     genesis.members = Members { removed: genesis.members.removed, ..members };
     let chain = Chain::begin(&key, genesis, rand::random());
-    LocalCopy::open(fleet.path())?.save(&chain, 0)?;
     let archive = Archive::new(store.clone(), &key);
+    if !is_empty {
+        // A command that was cut short may have begun the same history.
+        let mut begun = Chain::new(&key);
+        archive.catch_up(&mut begun).await.map_err(unusable(&*store))?;
+        let is_same = begun.head().slot == 1 && begun.state().catalogue == chain.state().catalogue;
+        return is_same.then_some(()).ok_or_else(|| Error::HasHistory(store.to_string()));
+    }
+    LocalCopy::open(fleet.path())?.save(&chain, 0)?;
     archive.seed(&chain, ArchiveId::default()).await.map_err(unusable(&*store))
 }
 

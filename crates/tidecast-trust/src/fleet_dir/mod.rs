@@ -329,7 +329,13 @@ impl FleetDir {
         let next = edges.iter().map(|edge| EdgeId(edge.id.0.saturating_add(1)));
         self.manifest.next_edge_id = next.fold(self.next_edge_id(), Ord::max);
         self.set_edges(edges)?;
-        write_toml(&self.path.join(MANIFEST), &self.manifest).map(|()| true)
+        self.update_peer_lists()?;
+        // A named admin's folder has no profile.
+        match self.console_profile_path().exists() {
+            true => self.save()?,
+            false => write_toml(&self.path.join(MANIFEST), &self.manifest)?,
+        }
+        Ok(true)
     }
 
     /// Records that the whole fleet now uses another network, as a local one does on each start.

@@ -101,6 +101,9 @@ fn the_logs_of_most_edges_are_needed_and_a_folder_is_migrated_only_once() {
         work.refuse("migrate --fleet fleet 0.redb 0.redb", "those of [1, 2] are missing");
         work.refuse("migrate --fleet fleet 0.redb 2.redb", "can't read 2.redb");
         work.run("migrate --fleet fleet 0.redb 1.redb 2.redb");
+        // As if it had been killed before its last write.
+        put_back(&work, "before/fleet.toml", "fleet/fleet.toml");
+        work.run("migrate --fleet fleet 0.redb 1.redb");
         assert!(work.run("migrate --fleet fleet").contains("needs no migration"));
         let edges = start_edges(&work);
         check_catalogue(&work);
