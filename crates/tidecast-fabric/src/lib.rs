@@ -23,6 +23,7 @@ pub use change::{Change, ChangeId, Target};
 pub use counters::{Counters, GroupCounters, Health, LineCounters, LinkCounters, Series};
 pub use fabric::{Fabric, Placement};
 pub use free_ports::FreePorts;
+pub use model::drive::{Access, Drive, DriveCounters, DriveKind, DriveSpec};
 pub use model::household::Household;
 pub use node::message::recode_peer_message;
 pub use node::{Node, Options};

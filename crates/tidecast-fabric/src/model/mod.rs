@@ -1,5 +1,6 @@
 //! The network model. It has no sockets and reads no clock: packets come with times, and leave with later ones.
 
+pub(crate) mod drive;
 pub(crate) mod egress;
 pub(crate) mod gateway;
 pub(crate) mod group_stats;
