@@ -36,11 +36,16 @@ pub enum ArchiveError {
     #[error("the archive is empty: it is not mounted, or it was lost and must be seeded again")]
     Empty,
     /// The fleet has moved to a later one.
-    #[error("the archive is not the fleet's latest: another was seeded, or its seeding did not finish")]
+    #[error(
+        "the archive is not the fleet's latest: another was seeded, or its seeding did not finish"
+    )]
     Replaced,
     /// One of its entries can't be used.
     #[error("the archive's {0}")]
     Entry(#[from] BadEntry),
+    /// Nor can the object that holds its ID, which this names.
+    #[error("the archive's {0} {1}")]
+    Id(String, Flaw),
 }
 
 impl From<tidecast_archive::Error> for ArchiveError {
@@ -133,7 +138,7 @@ impl Archive {
         let writes = Vec::from_iter(lacking.map(&write));
         stream::iter(writes).buffered(AT_ONCE).try_collect::<()>().await?;
         let name = id_name(id);
-        self.store.create(&name, self.seal.close(&name, &id, rand::random())).await?;
+        self.claim(&name, &self.seal.close(&name, &id, rand::random())).await?;
         write(1).await
     }
 
@@ -148,7 +153,7 @@ impl Archive {
     pub async fn perform(&self, request: ArchiveRequest) -> Result<ArchiveReply, ArchiveError> {
         let is_meant = async || match self.store.get(&id_name(request.archive)).await? {
             Some(_) => Ok(()),
-            None => self.id().await.and(Err(ArchiveError::Replaced)),
+            None => self.latest_id().await.and(Err(ArchiveError::Replaced)),
         };
         let found = match request.job {
             Job::Read(known) => match self.read(known).await? {
@@ -173,6 +178,7 @@ impl Archive {
     }
 
     async fn read(&self, known: u64) -> Result<Tail, ArchiveError> {
+        let id = self.latest_id().await?;
         let mut slots = self.slots().await?;
         let unbroken = slots.iter().zip(1..).take_while(|(slot, n)| *slot == n).count() as u64;
         match slots.first() {
@@ -187,7 +193,9 @@ impl Archive {
             let opened = self.seal.open::<Entry>(&entry_name(*slot), sealed);
             opened.map_err(|flaw| BadEntry { slot: *slot, flaw })?;
         }
-        Ok(Tail { archive: self.id().await?, entries, unbroken })
+        let sealed = self.store.get(&id).await?.ok_or(ArchiveError::Empty)?;
+        let archive = self.seal.open(&id, &sealed).map_err(|flaw| ArchiveError::Id(id, flaw))?;
+        Ok(Tail { archive, entries, unbroken })
     }
 
     async fn write(&self, after: Place, entries: Vec<(u64, Bytes)>) -> Result<Found, ArchiveError> {
@@ -227,11 +235,8 @@ impl Archive {
         stream::iter(gets).buffered(AT_ONCE).try_collect().await
     }
 
-    async fn id(&self) -> Result<ArchiveId, ArchiveError> {
-        let latest = self.store.list("ids").await?.pop().ok_or(ArchiveError::Empty)?;
-        let name = format!("ids/{latest}");
-        let sealed = self.store.get(&name).await?.ok_or(ArchiveError::Empty)?;
-        self.seal.open(&name, &sealed).map_err(|flaw| ArchiveError::Store(format!("{name} {flaw}")))
+    async fn latest_id(&self) -> Result<String, ArchiveError> {
+        Ok(format!("ids/{}", self.store.list("ids").await?.pop().ok_or(ArchiveError::Empty)?))
     }
 }
 

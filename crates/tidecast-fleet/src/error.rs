@@ -24,6 +24,12 @@ pub enum Error {
     /// The fleet won't go on without some of its voters, for this reason.
     #[error("{0}")]
     CantGoOn(String),
+    /// An edge is told nothing once it is removed, so it could not confirm that.
+    #[error("an edge can't remove itself, so another must be asked")]
+    OwnRemoval,
+    /// A write to the local copy has failed or hangs, for this reason.
+    #[error("{0}")]
+    NotSynced(String),
     /// There is no working connection to an edge.
     #[error("edge {0} does not answer")]
     Unreachable(EdgeId),

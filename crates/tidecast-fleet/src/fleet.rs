@@ -3,71 +3,69 @@
 use std::collections::HashSet;
 use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use quinn::{RecvStream, SendStream};
-use tidecast_trust::{
-    Certificate, Credentials, EdgeConfig, KeyAndCertificate, Peer, Roster, console_id,
-};
+use tidecast_trust::{Certificate, Credentials, EdgeConfig, KeyAndCertificate, console_id};
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
+use tidecast_wire::ids::{ConsoleId, EdgeId, ObjectId};
 use tidecast_wire::network_map::NetworkMap;
-use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::{FleetTime, Time};
 use tidecast_wire::token::TokenKeys;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
-use crate::error::Error;
-use crate::log::command::{Command, Edit, HoldReason, Position, Revocation, Stamp};
-use crate::log::fact::{Advice, Place, Standing, Subject};
-use crate::log::records::{Records, Showing};
-use crate::log::state::State;
-use crate::node::Node;
-use crate::protocol::Change;
-use crate::start;
+use crate::error::{Error, Rejection};
+use crate::history::edit::Edit;
+use crate::history::entry::{ArchiveId, Place, Stamp};
+use crate::history::roster::Members;
+use crate::node::{Answer, CALL_TIMEOUT, Call, Node, Outcome, Position, Standing, TICK};
+use crate::runtime::driver::{Event, View};
+use crate::runtime::thread::{self, Running};
 use crate::status::FleetStatus;
-use crate::tasks::changes::{CHANGE_TIMEOUT, confirmed, submit};
-use crate::tasks::membership::Members;
-use crate::tasks::{certificates, currency, reads, rejoin, revocations};
+use crate::transport::certificates;
 use crate::transport::listener::Inbox;
 use crate::transport::service::Service;
 
-/// How long [`Fleet::seen_at_once`] tries for a majority.
+/// How long [`Fleet::seen_at_once`] tries for a quorum.
 const BRIEF_READ: Duration = Duration::from_millis(100);
+/// No lockout takes this long while the fleet has a quorum.
+const LOCKOUT_TIMEOUT: Duration = Duration::from_secs(25);
+/// A wall clock that is further off than this is not being synchronised.
+const CLOCK_TOLERANCE_S: i64 = 10;
 
 /// This edge's part in the fleet. It stops when the last clone is dropped.
-///
-/// Any edge can make a change: it is passed to the leader. A change returns once it is synced on a
-/// majority and shows in this edge's catalogue.
 #[derive(Clone)]
 pub struct Fleet {
-    pub(crate) node: Arc<Node>,
+    pub(crate) node: Running,
     stop: watch::Sender<bool>,
 }
 
 impl Fleet {
-    /// Opens the log and binds the peer address. It does not wait for other edges.
+    /// Reads the local copy and binds the peer address. It waits for neither other edges nor the archive.
     ///
-    /// The calling runtime drives bulk streams. The log and datagrams have a thread of their own.
+    /// The calling runtime drives bulk streams. The node and datagrams have a thread of their own.
     pub async fn start(config: &EdgeConfig) -> Result<(Self, Inbox), Error> {
         let (stop, stopping) = watch::channel(false);
-        let (node, inbox) = start::spawn(config.clone(), stopping).await?;
+        let (node, inbox) = thread::spawn(config.clone(), stopping).await?;
         Ok((Self { node, stop }, inbox))
     }
 
     /// What the fleet has agreed on. It is empty until this edge has caught up with a leader.
     pub fn catalogue(&self) -> watch::Receiver<Arc<Catalogue>> {
-        self.node.applied.catalogue.subscribe()
+        let mut catalogue = self.node.catalogue.clone();
+        catalogue.mark_unchanged();
+        catalogue
     }
 
-    /// The fleet's time at `now`, once this edge has anchored it. A tighter anchor can move it back slightly.
+    /// The fleet's time at `now`, while other edges bear this one's clock out. A tighter anchor can move it back slightly.
     ///
     /// The edge has a lease while the catalogue has an epoch at that time.
     pub fn fleet_time(&self, now: Time) -> Option<FleetTime> {
-        self.node.clock.at(now)
+        self.node.mesh.clocks.timing().fleet_time(now)
     }
 
     /// The earliest and the latest that the time of day can be, by the edges' wall clocks.
@@ -75,9 +73,12 @@ impl Fleet {
         self.node.mesh.clocks.wall.bounds(tidecast_net::now())
     }
 
-    /// Whether the catalogue has every change that was confirmed over two seconds before `now`.
+    /// Whether the catalogue has every change that was in force over two seconds before `now`.
     pub fn is_current(&self, now: Time) -> bool {
-        currency::is_current(&self.node, now)
+        let mesh = &self.node.mesh;
+        // One machine's wall clock may be wrong.
+        mesh.clocks.timing().is_current(now)
+            && (mesh.gatekeeper.is_alone.load(Relaxed) || mesh.clocks.wall.hears_another(now))
     }
 
     /// Sends 1 to [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) bytes to every other edge, unreliably. It never blocks.
@@ -94,198 +95,131 @@ impl Fleet {
         self.node.mesh.open(edge, service).await
     }
 
-    /// Resolves once [`Self::catalogue`] shows every change that was confirmed before the call.
+    /// Resolves once [`Self::catalogue`] shows every change that was in force before the call.
     pub async fn catch_up(&self) -> Result<(), Error> {
-        let position = self.current().await?.position();
-        confirmed(&self.node, async { Some(Ok(position)) }).await.map(drop)
+        self.call(Call::CatchUp).await.map(drop)
     }
 
-    /// What a command that begins now has seen: every change that has been confirmed.
+    /// What a command that begins now has seen: every change that has been committed.
     pub async fn seen(&self) -> Result<Place, Error> {
-        Ok(self.current().await?.place())
+        self.catch_up().await?;
+        Ok(self.node.view.borrow().committed.head)
     }
 
-    /// The same, or with no majority in reach, as much as this edge knows to be committed.
+    /// The same, or with no quorum in reach, as much as this edge knows to be committed.
     pub async fn seen_at_once(&self) -> Place {
-        timeout(BRIEF_READ, reads::barrier(&self.node)).await.ok();
-        let committed = self.node.store.contents().last_committed();
-        let known = committed.max(self.node.applied.state.borrow().applied);
-        Place::of(known.filter(|_| !self.node.gate.is_shut()))
+        timeout(BRIEF_READ, self.catch_up()).await.ok();
+        self.node.view.borrow().committed.head
     }
 
-    /// If the log has this entry, the index before which it has all that followed.
-    pub async fn whole_until(&self, place: Place) -> Result<Option<u64>, Error> {
-        Ok(self.current().await?.history.whole_until(place))
-    }
-
-    /// Makes an edit, unless another command has edited the same thing since the stamp's `seen`.
+    /// Makes an edit, unless another command has edited the same thing since the stamp's `seen`. Any edge can.
     ///
-    /// If an edge has missed it, this waits until that edge has stopped answering consoles.
-    pub async fn edit(&self, stamp: impl Into<Stamp>, edit: Edit) -> Result<(), Error> {
-        // A restore is many edits, and the marks that follow them wait for all.
-        let waits = !matches!(edit, Edit::Restore(_) | Edit::Show(_));
-        let position = self.command(Command::Stamped(vec![(stamp.into(), edit)])).await?;
-        if waits {
-            sleep(currency::time_to_stop(position)).await;
-        }
-        Ok(())
+    /// It waits up to 4 s for the archive. If an edge has missed the edit, it then waits until that edge has stopped
+    /// answering consoles.
+    pub async fn edit(&self, stamp: Stamp, edit: Edit) -> Result<Outcome, Error> {
+        let edit = match edit {
+            Edit::Revoke(consoles) => Edit::Revoke(spelled_plainly(consoles)),
+            other => other,
+        };
+        Ok(self.call(Call::Edit(stamp, edit.into())).await?.expect("an edit has an outcome"))
     }
 
     /// Sets the map, unless the fleet has one.
     pub async fn seed_network(&self, map: Arc<NetworkMap>) -> Result<(), Error> {
-        self.command(Command::SeedNetwork(map)).await.map(drop)
+        self.seed(Edit::SeedNetwork(map), |catalogue| catalogue.network.is_some()).await
     }
 
     /// Sets the token keys, unless the fleet has had any.
     pub async fn seed_token_keys(&self, keys: TokenKeys) -> Result<(), Error> {
-        self.command(Command::SeedTokenKeys(keys)).await.map(drop)
+        self.seed(Edit::SeedTokenKeys(keys), |catalogue| catalogue.token_keys.is_some()).await
     }
 
-    /// Revokes consoles, and returns once the log has them. Unlike [`Self::edit`], the call is queued even
-    /// with no majority, and is dropped if one then says that the `caller`'s certificate is revoked.
-    pub async fn revoke(
-        &self,
-        stamp: impl Into<Stamp>,
-        consoles: Vec<ConsoleId>,
-        caller: Option<&Certificate>,
-    ) -> Result<Position, Error> {
-        revocations::revoke(&self.node, &stamp.into(), &spelled_plainly(consoles), caller).await
+    /// Whether everything that an edit names has been edited before, which tells a repeat from a mistake.
+    pub fn has_edited(&self, edit: &Edit) -> bool {
+        self.node.view.borrow().committed.has_edited(edit)
     }
 
-    /// The first epoch that a revocation locks out. It returns once the epoch before that one is in use,
-    /// which takes up to `EPOCH_LEAD`.
+    /// The first epoch that a revocation locks out. It returns once the epoch before that one is in use, which takes
+    /// up to 15 s, and once no edge can have keys from before a cold start, which takes up to 25 s.
     pub async fn await_lockout(&self, revocation: Position) -> Result<u64, Error> {
-        revocations::await_lockout(&self.node, revocation).await
+        let locked_out = async {
+            while !self.node.mesh.clocks.timing().has_locked_out(revocation, tidecast_net::now()) {
+                sleep(TICK).await;
+            }
+        };
+        timeout(LOCKOUT_TIMEOUT, locked_out).await.map_err(|_| Error::NoQuorum)?;
+        Ok(revocation.next_epoch)
     }
 
-    /// Up to `most` of the revocations that are in force, in order of identity.
+    /// Up to `most` of the consoles that are revoked, in order of identity.
     pub async fn revocations(
         &self,
         after: Option<ConsoleId>,
         most: usize,
-    ) -> Result<Vec<Revocation>, Error> {
-        let state = self.current().await?;
+    ) -> Result<Vec<ConsoleId>, Error> {
+        self.catch_up().await?;
+        let revoked = self.node.catalogue.borrow().revoked.clone();
         let from = after.map_or(Bound::Unbounded, Bound::Excluded);
-        let consoles = state.catalogue.revoked.range((from, Bound::Unbounded)).take(most);
-        Ok(consoles.map(|console| state.revocation(console.clone())).collect())
+        Ok(revoked.range((from, Bound::Unbounded)).take(most).cloned().collect())
     }
 
-    /// Every subject that may be under a ban, but for consoles and for titles whose bans have no mark.
-    pub async fn subjects(&self) -> Result<Vec<Subject>, Error> {
-        let state = self.current().await?;
-        Ok(spawn_blocking(move || state.subjects()).await.expect("it does not panic"))
-    }
-
-    /// The bans that each of these is under.
-    pub async fn standings(&self, subjects: &[Subject]) -> Result<Vec<Standing>, Error> {
-        let state = self.current().await?;
-        Ok(subjects.iter().map(|subject| state.standing(subject)).collect())
-    }
-
-    /// Up to `most` of the things that restores have left to the operator, with consoles last.
-    pub async fn advice(&self, most: usize) -> Result<Vec<Advice>, Error> {
-        let state = self.current().await?;
-        Ok(spawn_blocking(move || state.advice().take(most).collect())
-            .await
-            .expect("it does not panic"))
-    }
-
-    /// The size of the blocks that a title had before the log lost it, as a power of two.
-    pub fn lost_block_log2(&self, name: &Name) -> Option<u8> {
-        self.node.applied.state.borrow().lost_block_log2(name)
-    }
-
-    /// The objects of which the log may have lost a publish, whatever the catalogue says of them.
+    /// The objects to keep whatever the catalogue says, since a publish or a withdrawal may not be confirmed yet.
     pub fn objects_in_doubt(&self) -> HashSet<ObjectId> {
-        self.node.applied.state.borrow().objects_in_doubt().collect()
+        let view = self.node.view.borrow();
+        let both = [&view.committed, &view.confirmed].map(|state| state.catalogue.clone());
+        drop(view);
+        let titles = both.iter().flat_map(|catalogue| catalogue.titles.values());
+        titles.filter(|title| !title.withdrawn).map(|title| title.layout.object()).collect()
     }
 
-    /// Puts numbers in the log, by which an operator can later tell whether it has lost its end.
-    pub async fn mark(&self, marks: Vec<u64>) -> Result<(), Error> {
-        sleep(currency::time_to_stop(self.command(Command::Mark(marks)).await?)).await;
-        Ok(())
-    }
-
-    /// Those of `marks` that the log lacks.
-    pub async fn unmarked(&self, marks: Vec<u64>) -> Result<Vec<u64>, Error> {
-        Ok(self.current().await?.unmarked(marks).into_iter().collect())
-    }
-
-    /// Holds the fleet if its log lacks any of `marks`.
-    pub async fn hold_unless_marked(&self, marks: Vec<u64>) -> Result<(), Error> {
-        let position = self.command(Command::HoldUnlessMarked(marks)).await?;
-        sleep(currency::time_to_stop(position)).await;
-        Ok(())
-    }
-
-    /// Holds the fleet if a console's receipt is for a change that the log has lost. It never blocks.
-    pub fn check_receipt(&self, receipt: Receipt) {
-        let lacks = |state: &State| state.series_if_lost(&receipt).is_some();
-        let stored = self.node.stored.lock().unwrap().clone();
-        if stored.as_deref().is_some_and(lacks) || lacks(&self.node.applied.state.borrow()) {
-            self.node.receipts.try_send(receipt).ok();
-        }
-    }
-
-    /// Why the fleet is held, if it is, by every change that was confirmed before the call.
-    pub async fn hold(&self) -> Result<Option<HoldReason>, Error> {
-        Ok(self.current().await?.hold())
-    }
-
-    /// Tells a held fleet whose records it has been given, and returns all that it has been told.
-    pub async fn show(&self, showing: Showing) -> Result<Records, Error> {
-        self.edit(Stamp::default(), Edit::Show(showing)).await?;
-        Ok(Records::clone(&self.current().await?.records))
-    }
-
-    /// The edges that the log has, by every change that was confirmed before the call.
+    /// The fleet's edges, by every change that was committed before the call.
     pub async fn members(&self) -> Result<Members, Error> {
-        let state = self.current().await?;
-        let edges = state.membership.nodes().map(|(node, at)| {
-            let (id, ipv6_address) =
-                (node.edge, state.catalogue.ipv6_edges.get(&node.edge).copied());
-            (id, Peer { id, peer_address: at.peer, console_address: at.console, ipv6_address })
-        });
-        let owners_edges = self.node.owners_edges.lock().unwrap().clone();
-        let members = state.membership.nodes().map(|(node, _)| node.edge);
-        let joining = members.filter(|edge| !state.catalogue.edges.contains_key(edge)).collect();
-        Ok(Members {
-            edges: edges.collect(),
-            joining,
-            removed: state.removed.clone(),
-            owners_edges,
-        })
+        self.catch_up().await?;
+        Ok(Members::clone(&self.node.view.borrow().committed.members))
     }
 
-    /// Takes note of the edges in the fleet's own folder. Edges whose disks are all empty, or may all be old, wait for this.
-    pub fn hear_owner(&self, roster: Roster) {
-        *self.node.owners_edges.lock().unwrap() = Some(roster);
-    }
-
-    /// Lets an edge join. It enters the catalogue once it is up and has the log.
-    ///
-    /// It is refused if the fleet has an edge with that ID and other addresses.
-    pub async fn add_edge(&self, peer: Peer) -> Result<(), Error> {
-        self.change(Change::AddEdge(peer.id, (&peer).into())).await.map(drop)
-    }
-
-    /// Takes an edge out of the fleet. It gets no further key.
-    pub async fn remove_edge(&self, edge: EdgeId) -> Result<(), Error> {
-        let removal = submit(&self.node, Change::RemoveEdge(edge));
-        if edge == self.node.id.edge {
-            // Its own log may end before it learns that the removal was committed.
-            timeout(CHANGE_TIMEOUT, removal).await.map_err(|_| Error::NoQuorum)??;
-        } else {
-            confirmed(&self.node, async { Some(removal.await) }).await?;
+    /// Takes another edge out of the fleet, and waits until it has lost its vote. It gets no further key.
+    pub async fn remove_edge(&self, edge: EdgeId) -> Result<Outcome, Error> {
+        let FleetStatus { edge: own, voters, .. } = self.status();
+        if voters == [edge] {
+            return Err(Rejection::NeededForQuorum(edge).into());
+        } else if edge == own {
+            return Err(Error::OwnRemoval);
         }
-        Ok(())
+        let outcome = self.edit(Stamp::new(Place::default()), Edit::RemoveEdge(edge)).await?;
+        if outcome.standing == Standing::Confirmed {
+            let mut view = self.node.view.clone();
+            let is_gone = |view: &View| !view.confirmed.members.edges.contains_key(&edge);
+            let gone = timeout(CALL_TIMEOUT, view.wait_for(is_gone)).await;
+            gone.ok().and_then(Result::ok).ok_or(Error::NoQuorum)?;
+        }
+        Ok(outcome)
     }
 
-    /// Tells restarted edges to stop waiting for `edges`, and returns once the fleet has a leader.
+    /// Starts a group of the remaining voters, once the operator has turned these off.
     ///
-    /// A change that only those edges hold is given up. If they return, they pass on their revocations.
+    /// A ban that only those edges hold is given up. If they return, they propose it again and get their votes back.
     pub async fn continue_without(&self, edges: Vec<EdgeId>) -> Result<(), Error> {
-        rejoin::continue_without(&self.node, edges).await
+        self.call(Call::ContinueWithout(edges.into_iter().collect())).await.map(drop)
+    }
+
+    /// Refuses every archive below `next` from now on, also after a restart.
+    pub async fn leave_archive(&self, next: ArchiveId) -> Result<(), Error> {
+        self.call(Call::LeaveArchive(next)).await.map(drop)
+    }
+
+    /// A [page](crate::Chain::page_after) of this edge's chain. It needs no other edge.
+    pub async fn copy_after(&self, slot: u64) -> Result<Vec<Bytes>, Error> {
+        self.inspect(move |node| node.chain().page_after(slot)).await
+    }
+
+    /// The same, of only the entries that are confirmed.
+    pub async fn confirmed_after(&self, slot: u64) -> Result<Vec<Bytes>, Error> {
+        let page = move |node: &Node| {
+            let confirmed = node.confirmed().head.slot.saturating_sub(slot);
+            node.chain().page_after(slot).into_iter().take(confirmed as usize).collect()
+        };
+        self.inspect(page).await
     }
 
     /// This edge's certificate, and the revocations that it knows of.
@@ -299,7 +233,7 @@ impl Fleet {
         let credentials = self.credentials();
         spawn_blocking(move || credentials.install(&new)).await.expect("it does not panic")?;
         tracing::info!(serial = %self.credentials().certificate().serial, "showing a new certificate");
-        certificates::reconnect(&self.node).await;
+        certificates::reconnect(&self.node.mesh).await;
         Ok(())
     }
 
@@ -311,7 +245,8 @@ impl Fleet {
 
     /// Asks a majority whether a caller's certificate is revoked, which this edge may have missed.
     pub async fn confirm_caller(&self, caller: &Certificate) -> Result<(), Error> {
-        timeout(CHANGE_TIMEOUT, certificates::catch_up(&self.node))
+        let voters = || self.node.view.borrow().committed.members.voters.clone();
+        timeout(CALL_TIMEOUT, certificates::catch_up(&self.node.mesh, voters))
             .await
             .map_err(|_| Error::NoQuorum)?;
         self.node.mesh.gatekeeper.check(caller)
@@ -324,10 +259,19 @@ impl Fleet {
 
     /// This edge's view of the fleet.
     pub fn status(&self) -> FleetStatus {
-        FleetStatus::of(&self.node)
+        let (status, now) = (self.node.view.borrow().status.clone(), tidecast_net::now());
+        let ahead = self.node.mesh.clocks.wall.seconds_ahead(now);
+        let (seconds, way) = (ahead.abs(), if ahead > 0 { "ahead of" } else { "behind" });
+        FleetStatus {
+            reachable: self.node.mesh.reachable(),
+            current: self.is_current(now),
+            clock_fault: (seconds > CLOCK_TOLERANCE_S)
+                .then(|| format!("its wall clock is {seconds} s {way} the fleet's")),
+            ..status
+        }
     }
 
-    /// Hands over the lead if this edge has it, then closes its connections and its log.
+    /// Hands over the lead if this edge has it, then closes its connections.
     ///
     /// The peer address is free once the streams that came from the inbox are dropped too.
     pub async fn shutdown(&self) {
@@ -335,18 +279,30 @@ impl Fleet {
         self.stop.closed().await;
     }
 
-    /// The state, with every change that was confirmed before the call.
-    async fn current(&self) -> Result<State, Error> {
-        timeout(CHANGE_TIMEOUT, reads::barrier(&self.node)).await.map_err(|_| Error::NoQuorum)?;
-        Ok(self.node.applied.state.borrow().clone())
+    pub(crate) async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.ask(|reply| Event::Inspect(Box::new(move |node| _ = reply.send(look(node))))).await
     }
 
-    async fn command(&self, command: Command) -> Result<Position, Error> {
-        self.change(Change::Command(command.encode())).await
+    /// Nothing is proposed again while it only waits for the archive.
+    async fn seed(&self, edit: Edit, has_it: impl Fn(&Catalogue) -> bool) -> Result<(), Error> {
+        if !has_it(&self.node.view.borrow().committed.catalogue) {
+            self.edit(Stamp::new(Place::default()), edit).await?;
+        }
+        Ok(())
     }
 
-    async fn change(&self, change: Change) -> Result<Position, Error> {
-        confirmed(&self.node, async { Some(submit(&self.node, change).await) }).await
+    async fn call(&self, call: Call) -> Result<Answer, Error> {
+        self.ask(|reply| Event::Call(call, reply)).await?
+    }
+
+    /// A node that has stopped reaches no quorum.
+    async fn ask<T>(&self, event: impl FnOnce(oneshot::Sender<T>) -> Event) -> Result<T, Error> {
+        let (reply, answer) = oneshot::channel();
+        self.node.events.send(event(reply)).await.ok();
+        answer.await.map_err(|_| Error::NoQuorum)
     }
 }
 

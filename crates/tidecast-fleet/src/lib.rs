@@ -1,40 +1,40 @@
-//! What the edges agree on: the replicated log, key epochs and fleet time, and the mutually
+//! What the edges agree on: the fleet's history, key epochs and fleet time, and the mutually
 //! authenticated connections that carry them. [`Fleet`] is the way in; `docs/internals/fleet.md` has the rules.
 
+mod archive;
 mod clock;
 mod codec;
-mod elections;
+mod copy;
 mod error;
 mod fleet;
 #[cfg(any(fuzzing, test))]
 pub mod fuzzing;
-mod leader;
+mod history;
 mod limits;
-mod log;
-mod node;
-mod pause_watch;
-mod protocol;
-mod raft_config;
-mod raft_network;
-mod recovery;
+pub mod node;
 pub mod rpc;
-mod start;
+mod runtime;
 mod status;
-mod tasks;
 #[cfg(test)]
 mod tests;
 mod transport;
 mod wall_clock;
 
+pub use archive::{Archive, ArchiveError};
 pub use codec::Malformed;
+pub use copy::{COPY_FILE, LocalCopy};
 pub use error::{Error, Rejection};
 pub use fleet::Fleet;
+pub use history::chain::{BadEntry, Chain};
+pub use history::edit::Edit;
+pub use history::entry::{ArchiveId, Genesis, Place, Stamp};
+pub use history::roster::{Edge, MAX_VOTERS, Members, Voters};
+pub use history::seal::Flaw;
+pub use history::state::State;
 pub use limits::MAX_REVOKED;
-pub use log::command::{Edit, HoldReason, Position, Revocation, Seen, Stamp};
-pub use log::fact::{Advice, Ban, Fact, Lift, Lifted, Place, Standing, Subject, UNMARKED};
-pub use log::records::{Records, Showing};
+pub use node::{Outcome, Position, Standing};
+pub use runtime::deadlines::with_deadlines;
 pub use status::FleetStatus;
-pub use tasks::membership::Members;
 pub use transport::admin::{AdminConnection, admin_connect};
 pub use transport::datagram::MAX_DATAGRAM;
 pub use transport::gatekeeper::HAS_EXPIRED;

@@ -3,13 +3,13 @@
 //! The time is no earlier than a majority of the edges' wall clocks have reached, and no later than a majority
 //! have yet to pass. An edge that is silent bears out neither bound. Each decision takes the safe one.
 //!
-//! Each machine also remembers the last time that was settled, and carries it forward by its boot clock. That shows a
+//! Each edge also remembers the last time that was settled, and carries it forward by its boot clock. That shows a
 //! step of its wall clock, but not a pause or a slew, which move both. So a memory can only speak against its
 //! own machine's clock, and never against another's.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidecast_trust::EdgeConfig;
@@ -22,18 +22,14 @@ const OWN_READING_LASTS: Duration = Duration::from_millis(200);
 const AGREEMENT: Duration = Duration::from_secs(1);
 /// An edge is heard several times in this long, unless it is down or cut off.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
-/// The start of 2026. A late origin keeps the numbers that count from it small.
-const ORIGIN: Duration = Duration::from_secs(1_767_225_600);
 
 pub struct WallClock {
     config: EdgeConfig,
     /// Each edge's last reading, and when it was taken.
     readings: Mutex<BTreeMap<EdgeId, (WallReading, Time)>>,
-    booted: BootTime,
+    /// When this machine's boot clock read zero, by the last time that was settled.
+    booted: Mutex<Option<Duration>>,
 }
-
-/// When this machine's boot clock read zero, by the last time that was settled. The boot witness keeps it.
-pub type BootTime = Arc<Mutex<Option<Duration>>>;
 
 /// What an edge says of the time of day, since 1970.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,8 +60,8 @@ impl WallReading {
 }
 
 impl WallClock {
-    pub fn new(config: EdgeConfig, booted: BootTime) -> Self {
-        Self { config, readings: Mutex::default(), booted }
+    pub fn new(config: EdgeConfig) -> Self {
+        Self { config, readings: Mutex::default(), booted: Mutex::default() }
     }
 
     pub fn reading(&self, now: Time) -> WallReading {
@@ -126,24 +122,6 @@ impl WallClock {
     pub fn for_certificates(&self, now: Time) -> SystemTime {
         let earliest = *self.bounds(now).start();
         if self.hears_another(now) { earliest } else { earliest.min(UNIX_EPOCH + self.own(now)) }
-    }
-
-    /// Whether these edges are all heard, and their wall clocks agree with this one's, so that none shows a pause.
-    pub fn agrees_with(&self, mut edges: impl Iterator<Item = EdgeId>, now: Time) -> bool {
-        let (own, readings) = (self.own(now), self.readings.lock().unwrap());
-        let agrees = |(reading, taken): &(WallReading, Time)| {
-            now - *taken <= SILENT_AFTER
-                && reading.after(now - *taken).own.abs_diff(own) < AGREEMENT
-        };
-        edges.all(|edge| readings.get(&edge).is_some_and(agrees))
-    }
-
-    /// The later bound since 2026, for numbers that must not recur after a rollback. It has a limit, so that a clock
-    /// which is centuries ahead does not use them up: consoles take no epoch number of over 32 bits.
-    pub fn since_origin(&self, now: Time) -> Duration {
-        let elapsed =
-            self.bounds(now).end().duration_since(UNIX_EPOCH + ORIGIN).unwrap_or_default();
-        elapsed.min(Duration::from_secs(1 << 31))
     }
 
     /// How far this edge's own clock is ahead of the further bound, in whole seconds.

@@ -60,9 +60,8 @@ impl Edit {
     /// The part of it that may take access away. A release time does if it is later than the last.
     pub(crate) fn restriction(&self) -> Option<Self> {
         match self {
-            Self::Publish(name, Title { release_at: Some(at), .. }) | Self::Reschedule(name, at) => {
-                Some(Self::Reschedule(name.clone(), *at))
-            }
+            Self::Publish(name, Title { release_at: Some(at), .. })
+            | Self::Reschedule(name, at) => Some(Self::Reschedule(name.clone(), *at)),
             _ => self.is_ban().then(|| self.clone()),
         }
     }

@@ -37,6 +37,10 @@ impl State {
         }
     }
 
+    pub(crate) fn has_edited(&self, edit: &Edit) -> bool {
+        subjects(edit).iter().all(|subject| self.guard.last(subject).any > 0)
+    }
+
     /// An edit that another has overtaken still succeeds if things are as it asks already.
     fn alters(&self, edit: &Edit, subject: &Subject) -> bool {
         if let Subject::Console(console) = subject {

@@ -43,7 +43,11 @@ impl Seal {
     pub fn close(&self, name: &str, value: &impl Serialize, nonce: [u8; NONCE_LEN]) -> Bytes {
         let mut body = codec::encode(value);
         (self.0)
-            .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(name), &mut body)
+            .seal_in_place_append_tag(
+                Nonce::assume_unique_for_key(nonce),
+                Aad::from(name),
+                &mut body,
+            )
             .expect("an object is far below the cipher's limit");
         [&nonce[..], &body].concat().into()
     }

@@ -15,6 +15,8 @@ use crate::history::entry::{ArchiveId, Place};
 
 /// How often an edge with no leader reads the archive.
 const READ_EVERY: Duration = Duration::from_secs(1);
+/// How often a follower checks that it could, so that a missing mount shows before a power cut does.
+const CHECK_EVERY: Duration = Duration::from_secs(10);
 /// For how long a read shows that the archive answers.
 const READ_LASTS: Duration = Duration::from_secs(3);
 /// The pause after a request has failed.
@@ -25,6 +27,7 @@ const RETRY_BAD_ENTRY: Duration = Duration::from_secs(3);
 #[derive(Clone, Default)]
 pub struct ArchiveClient {
     pending: Option<Purpose>,
+    asked_at: Time,
     retry_at: Time,
     /// Since when requests have failed, and why the last one did.
     fault: Option<(Time, ArchiveError)>,
@@ -36,8 +39,12 @@ pub struct ArchiveClient {
 
 #[derive(Clone)]
 pub enum Purpose {
-    Read { is_whole: bool },
-    Look { may_be_empty: bool },
+    Read {
+        is_whole: bool,
+    },
+    Look {
+        may_be_empty: bool,
+    },
     /// A group's entries up to a slot.
     Store(Place, u64),
     /// A group's epoch.
@@ -92,15 +99,19 @@ impl Node {
         let next = match self.archive.suspect {
             Some(slot) => Some(read(slot.min(head))),
             None if self.leader.is_some() => self.next_archive_duty(host),
-            None => (self.write_start(host))
-                .or_else(|| (!self.has_leader(now) && !is_fresh).then(|| read(head))),
+            None if self.has_leader(now) => {
+                let period = if self.archive.fault.is_some() { READ_EVERY } else { CHECK_EVERY };
+                let check = (Purpose::Look { may_be_empty: true }, Job::Get(0));
+                (now - self.archive.asked_at >= period).then_some(check)
+            }
+            None => self.write_start(host).or_else(|| (!is_fresh).then(|| read(head))),
         };
         if let Some((purpose, job)) = next {
             let archive = match host.breaks(Rule::RefuseOldArchive) {
                 true => ArchiveId::default(),
                 false => self.saver.notes().archive,
             };
-            self.archive.pending = Some(purpose);
+            (self.archive.pending, self.archive.asked_at) = (Some(purpose), now);
             host.ask_archive(ArchiveRequest { archive, job });
         }
     }
@@ -125,7 +136,12 @@ impl Node {
         }
     }
 
-    fn act_on(&mut self, purpose: Purpose, found: Found, host: &mut dyn Host) -> Result<(), ArchiveError> {
+    fn act_on(
+        &mut self,
+        purpose: Purpose,
+        found: Found,
+        host: &mut dyn Host,
+    ) -> Result<(), ArchiveError> {
         let group = self.chain.state().group;
         match (purpose, found, &mut self.leader) {
             (Purpose::Read { is_whole }, Found::Tail(tail), _) => {

@@ -144,7 +144,11 @@ impl Node {
         let orphans = &self.saver.notes().orphans;
         if !orphans.is_empty() && self.calls.orphans_sent.renew(term, now) {
             let open = orphans.iter().filter(|(stamp, _)| is_open(stamp)).take(ORPHANS_AT_ONCE);
-            requests.extend(open.cloned().map(|(stamp, edit)| Request { stamp, edit, is_orphan: true }));
+            requests.extend(open.cloned().map(|(stamp, edit)| Request {
+                stamp,
+                edit,
+                is_orphan: true,
+            }));
         }
         for Waiting { call, sent, .. } in self.calls.waiting.values_mut() {
             if let Call::Edit(stamp, edit) = call
@@ -186,10 +190,13 @@ impl Node {
             Call::CatchUp if has_read => Some(Ok(None)),
             Call::CatchUp => is_late.then_some(Err(Error::NoQuorum)),
             Call::LeaveArchive(_) if self.saver.are_notes_synced() => Some(Ok(None)),
-            Call::LeaveArchive(_) => self.saver.fault(now).map(|cause| Err(Error::NotSynced(cause))),
+            Call::LeaveArchive(_) => {
+                self.saver.fault(now).map(|cause| Err(Error::NotSynced(cause)))
+            }
             Call::ContinueWithout(edges) => {
                 let voters = &self.chain.state().members.voters;
-                let runs = |edge: &EdgeId| *edge == self.id || self.cold_start.report(*edge).is_some();
+                let runs =
+                    |edge: &EdgeId| *edge == self.id || self.cold_start.report(*edge).is_some();
                 let running = Vec::from_iter(edges.iter().copied().filter(runs));
                 let refusal = if !edges.iter().any(|edge| voters.contains(*edge)) && has_read {
                     return Some(Ok(None));
@@ -218,7 +225,8 @@ impl Node {
         now: Time,
     ) -> Option<Result<(Outcome, bool), Rejection>> {
         let member = self.member.as_ref().filter(|member| member.reads.has_caught_up())?;
-        let (applied, &(slot, ref refusal)) = (&member.applied, self.chain.state().decided.get(&stamp.id)?);
+        let (applied, &(slot, ref refusal)) =
+            (&member.applied, self.chain.state().decided.get(&stamp.id)?);
         let last = applied.epochs.last().filter(|_| slot <= applied.head.slot)?;
         let is_put_off = matches!(edit, Edit::Reschedule(name, at)
             if self.served.shown().titles.get(name).is_some_and(|it| it.release_at == Some(*at)));
@@ -229,14 +237,21 @@ impl Node {
         };
         let is_whole = standing != Standing::Waiting;
         shown.take_if(|shown| shown.is_whole != is_whole);
-        let position = Position { slot, next_epoch: last.sequence + 1, last_epoch_start: last.start };
-        let shown = shown.get_or_insert(Shown { at: now, index: applied.version.index, is_whole, position });
+        let position =
+            Position { slot, next_epoch: last.sequence + 1, last_epoch_start: last.start };
+        let shown = shown.get_or_insert(Shown {
+            at: now,
+            index: applied.version.index,
+            is_whole,
+            position,
+        });
         if slot > member.progress.in_force.max(applied.confirmed) {
             return None;
         } else if let Some(refusal) = refusal {
             return Some(Err(Rejection::clone(refusal)));
         }
-        let is_everywhere = member.progress.everywhere >= shown.index || now - shown.at >= STOPPED_AFTER;
+        let is_everywhere =
+            member.progress.everywhere >= shown.index || now - shown.at >= STOPPED_AFTER;
         Some(Ok((Outcome { standing, position: shown.position }, is_everywhere)))
     }
 }

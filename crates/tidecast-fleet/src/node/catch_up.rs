@@ -43,12 +43,7 @@ impl Node {
         host.send(from, answer);
     }
 
-    pub(super) fn hear_entries(
-        &mut self,
-        after: Place,
-        entries: Vec<Bytes>,
-        host: &mut dyn Host,
-    ) {
+    pub(super) fn hear_entries(&mut self, after: Place, entries: Vec<Bytes>, host: &mut dyn Host) {
         if after != self.chain.head() || self.cold_start.is_pledged() || entries.is_empty() {
             return;
         }
@@ -79,7 +74,12 @@ impl Node {
     }
 
     /// Takes the archive's entries in place of the chain's from `fork` on, and keeps the bans among those.
-    fn drop_tail(&mut self, tail: &Tail, fork: BadEntry, host: &mut dyn Host) -> Result<(), BadEntry> {
+    fn drop_tail(
+        &mut self,
+        tail: &Tail,
+        fork: BadEntry,
+        host: &mut dyn Host,
+    ) -> Result<(), BadEntry> {
         let mut chain = self.chain.prefix(fork.slot - 1);
         let seen = chain.head();
         tail.extend(&mut chain)?;

@@ -106,7 +106,8 @@ impl ColdStart {
 
     fn is_backing_off(&self, now: Time) -> bool {
         self.setbacks.is_some_and(|(at, earlier)| {
-            now - at < Duration::from_secs((2u64.saturating_pow(earlier) - 1).min(LONGEST_BACK_OFF_S))
+            now - at
+                < Duration::from_secs((2u64.saturating_pow(earlier) - 1).min(LONGEST_BACK_OFF_S))
         })
     }
 }
@@ -172,11 +173,18 @@ impl Node {
             _ => Incarnation(host.random().random()),
         };
         self.leave();
-        self.cold_start.pledge = Some(Pledge { founder, attempt, incarnation, invited: host.now() });
+        self.cold_start.pledge =
+            Some(Pledge { founder, attempt, incarnation, invited: host.now() });
         self.tell(founder, Message::Pledge(attempt, incarnation, self.chain.summary()), host);
     }
 
-    pub(super) fn hear_pledge(&mut self, from: EdgeId, attempt: u64, pledge: (Incarnation, Summary), now: Time) {
+    pub(super) fn hear_pledge(
+        &mut self,
+        from: EdgeId,
+        attempt: u64,
+        pledge: (Incarnation, Summary),
+        now: Time,
+    ) {
         if let Some(founding) = &mut self.cold_start.founding
             && founding.attempt == attempt
             && now - founding.began < GATHER_FOR
@@ -188,7 +196,9 @@ impl Node {
     /// Once the pledges are in, the job that archives what only copies have, and then the `Start`.
     pub(super) fn write_start(&mut self, host: &mut dyn Host) -> Option<(Purpose, Job)> {
         let founding = self.cold_start.founding.as_mut().filter(|it| !it.is_written)?;
-        if founding.pledges.len() < founding.invited.len() && host.now() - founding.began < GATHER_FOR {
+        if founding.pledges.len() < founding.invited.len()
+            && host.now() - founding.began < GATHER_FOR
+        {
             return None;
         }
         founding.is_written = true;
@@ -203,7 +213,8 @@ impl Node {
             // The last group never served, and this one may fare no better.
             self.cold_start.back_off(host.now());
         }
-        let start = self.start(pledges.into_iter().map(|(edge, (seat, _))| (edge, seat)).collect(), host);
+        let start =
+            self.start(pledges.into_iter().map(|(edge, (seat, _))| (edge, seat)).collect(), host);
         let start = self.chain.seal_next(Body::Start(start), host.random().random());
         let entries = (unbroken + 1..).zip(self.chain.after(unbroken).chain([start.clone()]));
         let job = Job::Write { after: self.chain.place(unbroken)?, entries: entries.collect() };
@@ -220,7 +231,8 @@ impl Node {
     pub(super) fn ready_voters(&self) -> BTreeSet<EdgeId> {
         let voters = &self.chain.state().members.voters;
         let reports = self.cold_start.reports.iter();
-        let ready = reports.filter(|(edge, (_, it))| it.stance >= Stance::Ready && voters.contains(**edge));
+        let ready =
+            reports.filter(|(edge, (_, it))| it.stance >= Stance::Ready && voters.contains(**edge));
         ready.map(|(edge, _)| *edge).chain([self.id]).collect()
     }
 
@@ -250,7 +262,9 @@ impl Node {
         Start {
             archive,
             founder: Some(self.id),
-            voters: self.remaining_voters().map_or_else(|| state.members.voters.clone(), Voters::of),
+            voters: self
+                .remaining_voters()
+                .map_or_else(|| state.members.voters.clone(), Voters::of),
             first_epoch,
             last_epoch: first_epoch + FIRST_RESERVATION - 1,
             has_stragglers: state.reserved > 0 && known.any(|edge| !pledged.contains_key(edge)),

@@ -71,11 +71,14 @@ impl Node {
         let follows = last.zip(time).is_some_and(|(last, time)| time <= last.end);
         // A number is skipped after a gap, so that epochs with adjacent numbers are adjacent in time.
         let sequence = last.map_or(start.first_epoch, |it| it.sequence + 2 - u64::from(follows));
-        if sequence > self.served.confirmed().reserved || member.applied.confirmed < member.group.slot {
+        if sequence > self.served.confirmed().reserved
+            || member.applied.confirmed < member.group.slot
+        {
             return None;
         }
         let has_stragglers = start.has_stragglers && !host.breaks(Rule::WaitForStragglers);
-        let has_bans = |edge: &_| leader.recent(*edge, BANS_FIRST, now).is_some_and(|it| it.holds.has_bans);
+        let has_bans =
+            |edge: &_| leader.recent(*edge, BANS_FIRST, now).is_some_and(|it| it.holds.has_bans);
         let has_bans = leader.followers.keys().any(has_bans)
             || leader.queue.iter().any(|request| request.edit.is_ban());
         let waited = now - *leader.timekeeping.due_since.get_or_insert(now);

@@ -14,11 +14,11 @@ use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
+use super::Node;
 use super::election::{Campaign, LEADER_TIMEOUT_MS};
 use super::host::{Host, Rule, jitter};
 use super::message::{GroupMessage, Holds, Message, Progress};
 use super::reads::Reads;
-use super::Node;
 use crate::clock::Era;
 use crate::history::entry::{Incarnation, Place};
 

@@ -102,7 +102,8 @@ impl Node {
         let Proposal { agreed, entry } = member.accepted.clone();
         let archiver = Archiver::new(agreed.confirmed.max(member.group.slot - 1));
         let now = host.now();
-        self.leader = Some(Leader { elected: now, answered_at: now, archiver, ..Leader::default() });
+        self.leader =
+            Some(Leader { elected: now, answered_at: now, archiver, ..Leader::default() });
         self.propose(Agreed::clone(&agreed), entry, now);
     }
 
@@ -188,7 +189,8 @@ impl Node {
         own.heard = Some(now);
 
         let Proposal { agreed, entry } = &member.accepted;
-        let answered = agreed.quorum_value(|edge, seat| leader.seated(edge, seat).map_or(0, |it| it.round));
+        let answered =
+            agreed.quorum_value(|edge, seat| leader.seated(edge, seat).map_or(0, |it| it.round));
         if answered > leader.answered {
             (leader.answered, leader.answered_at, self.led_at) = (answered, now, Some(now));
         }
@@ -216,7 +218,10 @@ impl Node {
     /// Whether this edge leads, has committed all that it proposed, and has no reason to doubt its group.
     pub(super) fn may_propose(&self) -> bool {
         self.leader.as_ref().is_some_and(|leader| leader.doubt.is_none())
-            && self.member.as_ref().is_some_and(|it| it.applied.version == it.accepted.agreed.version)
+            && self
+                .member
+                .as_ref()
+                .is_some_and(|it| it.applied.version == it.accepted.agreed.version)
     }
 
     fn answer_reads(&mut self, host: &mut dyn Host) {
@@ -269,7 +274,8 @@ impl Node {
     fn send_round(&mut self, host: &mut dyn Host) -> bool {
         let (Some(member), Some(leader)) = (&self.member, &self.leader) else { return false };
         let now = host.now();
-        let wanted = leader.reads.back().map(|it| it.round).max(leader.doubt.map(|(round, _)| round));
+        let wanted =
+            leader.reads.back().map(|it| it.round).max(leader.doubt.map(|(round, _)| round));
         let is_wanted = wanted > Some(leader.round) && leader.answered == leader.round;
         if !leader.has_news && !is_wanted && within(leader.sent.front().copied(), HEARTBEAT, now) {
             return false;

@@ -71,7 +71,8 @@ impl Node {
         let (mut state, mut verdicts, mut weight) = (self.chain.state().clone(), Vec::new(), 0);
         for request in queue {
             let id = request.stamp.id;
-            if weight >= ENTRY_WEIGHT || !(is_started || request.is_orphan || request.edit.is_ban()) {
+            if weight >= ENTRY_WEIGHT || !(is_started || request.is_orphan || request.edit.is_ban())
+            {
                 self.leader.as_mut()?.queue.push_back(request);
             } else if state.decided.get(&id).is_none() {
                 weight += match &request.edit {

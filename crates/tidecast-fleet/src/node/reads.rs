@@ -92,7 +92,8 @@ impl Node {
     pub(super) fn finish_reads(&mut self) {
         let Some(member) = &mut self.member else { return };
         let (reads, applied) = (&mut member.reads, &member.applied);
-        while let Some(read) = reads.unapplied.pop_front_if(|it| it.index <= applied.version.index) {
+        while let Some(read) = reads.unapplied.pop_front_if(|it| it.index <= applied.version.index)
+        {
             reads.current_at = reads.current_at.max(Some(read.asked));
             self.clock.trust_until(read.asked + CURRENT_FOR);
             if !std::mem::replace(&mut reads.has_caught_up, true) {
@@ -123,7 +124,9 @@ impl Node {
     fn forget_time(&mut self, trusts_others_from: Time) {
         self.clock.void();
         self.trusts_others_from = trusts_others_from;
-        if let Some(Reads { current_at, unapplied, .. }) = self.member.as_mut().map(|it| &mut it.reads) {
+        if let Some(Reads { current_at, unapplied, .. }) =
+            self.member.as_mut().map(|it| &mut it.reads)
+        {
             *current_at = None;
             unapplied.clear();
         }

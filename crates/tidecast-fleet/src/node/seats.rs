@@ -41,7 +41,8 @@ impl Node {
         let is_same = |(seats, set): (&Seats, &BTreeSet<EdgeId>)| {
             seats.iter().map(|(edge, seat)| (*edge, *seat)).eq(set.iter().map(seat))
         };
-        if present.len() == voters.sets().count() && present.iter().zip(voters.sets()).all(is_same) {
+        if present.len() == voters.sets().count() && present.iter().zip(voters.sets()).all(is_same)
+        {
             return None;
         }
         let wanted: Vec<Seats> = voters.sets().map(|set| set.iter().map(seat).collect()).collect();
@@ -67,12 +68,14 @@ impl Node {
         let is_seated = applied.seats.len() == voters.sets().count()
             && applied.seats.iter().zip(voters.sets()).all(|(seats, set)| seats.keys().eq(set));
         let is_ready = is_seated && *members == self.served.confirmed().members;
-        ((is_ready || host.breaks(Rule::JointVoters)) && self.archive.fault().is_none()).then_some(body)
+        ((is_ready || host.breaks(Rule::JointVoters)) && self.archive.fault().is_none())
+            .then_some(body)
     }
 
     /// Whether most of the voters that would be left without an edge are up.
     pub(super) fn can_spare(&self, members: &Members, edge: EdgeId, now: Time) -> bool {
-        let is_up = |edge| self.leader.as_ref().is_some_and(|it| it.silence(edge, now) < DOWN_AFTER);
+        let is_up =
+            |edge| self.leader.as_ref().is_some_and(|it| it.silence(edge, now) < DOWN_AFTER);
         let mut staying = &members.voters.new - &members.removed;
         !staying.remove(&edge) || Voters::of(staying).is_quorum(is_up)
     }

@@ -70,7 +70,8 @@ impl Served {
     /// The titles and revocations stay.
     pub fn end_lease(&mut self) {
         if !self.shown.epochs.is_empty() {
-            self.shown = Arc::new(Catalogue { epochs: Vec::new(), ..Catalogue::clone(&self.shown) });
+            self.shown =
+                Arc::new(Catalogue { epochs: Vec::new(), ..Catalogue::clone(&self.shown) });
         }
     }
 }

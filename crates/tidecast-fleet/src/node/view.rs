@@ -81,7 +81,8 @@ impl Node {
     /// The edge's view of the fleet. A node knows nothing of connections and wall clocks, so it leaves those out.
     pub fn status(&self, now: Time) -> FleetStatus {
         let (members, member) = (&self.chain.state().members, self.member.as_ref());
-        let (timing, caught_up) = (self.timing(), member.is_some_and(|it| it.reads.has_caught_up()));
+        let (timing, caught_up) =
+            (self.timing(), member.is_some_and(|it| it.reads.has_caught_up()));
         let votes = member.is_some_and(|member| {
             let mut seats = member.applied.seats.iter().filter_map(|seats| seats.get(&self.id));
             member.applied.seats(self.id, member.incarnation)
@@ -100,6 +101,7 @@ impl Node {
             voters: members.voters.new.iter().copied().collect(),
             votes,
             is_settled: caught_up && (votes || needs_no_seat),
+            only_votes: members.edges.get(&self.id).is_some_and(|edge| !edge.serves),
             joining: members.joining.iter().copied().collect(),
             vital_sites: members.vital_sites().into_iter().cloned().collect(),
             reachable: Vec::new(),
@@ -110,9 +112,7 @@ impl Node {
             applied: self.chain.head().slot,
             confirmed: self.confirmed().head.slot,
             archive: self.saver.notes().archive,
-            archive_fault: (self.archive.fault())
-                .filter(|_| self.leader.is_some() || !self.has_leader(now))
-                .map(ToString::to_string),
+            archive_fault: self.archive.fault().map(ToString::to_string),
             log_fault: self.saver.fault(now),
             clock_fault: None,
         }
@@ -137,8 +137,11 @@ impl Node {
             format!("a leader or the archive ({fault})")
         } else if self.chain.head().slot == 0 {
             "a leader or the archive".into()
-        } else if !self.can_start_with(|edge| ready.contains(&edge)) && members.voters.contains(self.id) {
-            let absent = Vec::from_iter(&(&members.voters.new - &ready) - &self.cold_start.given_up);
+        } else if !self.can_start_with(|edge| ready.contains(&edge))
+            && members.voters.contains(self.id)
+        {
+            let absent =
+                Vec::from_iter(&(&members.voters.new - &ready) - &self.cold_start.given_up);
             format!("a leader, or for more of the voters: {}", edge_list(&absent))
         } else if let Some(edge) = self.others().into_iter().find(conflicts) {
             format!("entries that edge {edge} has, and the archive lacks")

@@ -40,7 +40,13 @@ pub async fn admin_connect(fleet: &FleetDir, edge: EdgeId) -> Result<AdminConnec
     let any: IpAddr =
         if address.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
     let endpoint = bind(SocketAddr::new(any, 0), None)?;
-    let dialer = Dialer { endpoint, config: Kind::Bulk.client(fleet.admin_tls()?), edge, address };
+    let dialer = Dialer {
+        endpoint,
+        config: Kind::Bulk.client(fleet.admin_tls()?),
+        edge,
+        address,
+        is_back: Default::default(),
+    };
     let connection = dialer.dial_briefly().await?;
     match fleet.revocations()?.contains(&peer_certificate(&connection)?.serial) {
         true => Err(Error::ShutOut("its certificate is revoked".into())),

@@ -1,12 +1,14 @@
 //! Datagrams between edges: the sender's clocks, then the payload. An empty payload is a ping.
 
-use std::sync::Arc;
+use std::sync::RwLock;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use tidecast_trust::EdgeConfig;
 use tidecast_wire::time::{FleetTime, Time};
 
-use crate::clock::{Clock, Era};
+use crate::clock::Era;
+use crate::node::Timing;
 use crate::wall_clock::{WallClock, WallReading};
 
 /// The largest payload of a broadcast.
@@ -55,14 +57,31 @@ impl Datagram {
 /// The clocks that edges show each other in every datagram.
 pub struct Clocks {
     pub wall: WallClock,
-    pub fleet: Arc<Clock>,
+    timing: RwLock<Timing>,
 }
 
 impl Clocks {
+    pub fn new(config: &EdgeConfig) -> Self {
+        Self { wall: WallClock::new(config.clone()), timing: RwLock::default() }
+    }
+
+    pub fn timing(&self) -> Timing {
+        *self.timing.read().unwrap()
+    }
+
+    pub fn set_timing(&self, timing: Timing) {
+        *self.timing.write().unwrap() = timing;
+    }
+
     pub fn stamp(&self, payload: Bytes) -> Bytes {
         let sent = tidecast_net::now();
-        Datagram { sent, wall: self.wall.reading(sent), fleet: self.fleet.at_least(sent), payload }
-            .encode()
+        Datagram {
+            sent,
+            wall: self.wall.reading(sent),
+            fleet: self.timing().at_least(sent),
+            payload,
+        }
+        .encode()
     }
 }
 

@@ -5,17 +5,21 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quinn::{Connecting, Connection, Incoming, RecvStream, SendStream};
+use quinn::{Connecting, Connection, RecvStream, SendStream};
 use tidecast_trust::{Certificate, Role};
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::FleetTime;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use super::certificates;
 use super::datagram::{Datagram, StalenessFilter};
 use super::mesh::Mesh;
 use super::quic::{HANDSHAKE_TIMEOUT, Kind};
 use super::service::Service;
-use crate::rpc;
+use crate::clock::Era;
+use crate::node::Message;
+use crate::{codec, rpc};
 
 /// Connections and handshakes at once. A fleet needs two or three for each edge.
 const MAX_CONNECTIONS: usize = 2048;
@@ -24,6 +28,8 @@ const DATAGRAM_QUEUE: usize = 1024;
 /// Streams that may wait to be served. Later ones wait in QUIC, which holds their openers back.
 const STREAM_QUEUE: usize = 256;
 
+/// The largest message has the largest entry.
+const MAX_NODE_MESSAGE: usize = tidecast_archive::MAX_OBJECT + rpc::MAX_MESSAGE;
 /// The bytes that open a bulk stream.
 const MAX_SERVICE_NAME: usize = 64;
 
@@ -36,29 +42,34 @@ pub struct Inbox {
     pub streams: mpsc::Receiver<(Certificate, Service, SendStream, RecvStream)>,
 }
 
-/// A request on a control connection, from the edge that the certificate names.
-pub struct Call {
+/// Something for the node, from the edge that the certificate names.
+pub struct Arrival {
     pub from: EdgeId,
     /// Where it called from, which is where it listens.
     pub address: SocketAddr,
-    pub send: SendStream,
-    pub receive: RecvStream,
+    pub incoming: Incoming,
+}
+
+pub enum Incoming {
+    Message(Box<Message>),
+    /// The fleet time in a datagram.
+    Clock(Option<(Era, FleetTime)>),
 }
 
 struct Listener {
     mesh: Arc<Mesh>,
-    calls: mpsc::Sender<Call>,
+    arrivals: mpsc::Sender<Arrival>,
     datagrams: mpsc::Sender<(EdgeId, Bytes)>,
     streams: mpsc::Sender<(Certificate, Service, SendStream, RecvStream)>,
 }
 
 /// Accepts connections until the mesh is closed.
-pub fn listen(mesh: Arc<Mesh>) -> (mpsc::Receiver<Call>, Inbox) {
-    let (calls, incoming_calls) = mpsc::channel(STREAM_QUEUE);
+pub fn listen(mesh: Arc<Mesh>) -> (mpsc::Receiver<Arrival>, Inbox) {
+    let (arrivals, for_node) = mpsc::channel(DATAGRAM_QUEUE);
     let (datagrams, incoming_datagrams) = mpsc::channel(DATAGRAM_QUEUE);
     let (streams, incoming_streams) = mpsc::channel(STREAM_QUEUE);
-    tokio::spawn(Arc::new(Listener { mesh, calls, datagrams, streams }).accept());
-    (incoming_calls, Inbox { datagrams: incoming_datagrams, streams: incoming_streams })
+    tokio::spawn(Arc::new(Listener { mesh, arrivals, datagrams, streams }).accept());
+    (for_node, Inbox { datagrams: incoming_datagrams, streams: incoming_streams })
 }
 
 impl Listener {
@@ -77,39 +88,57 @@ impl Listener {
         }
     }
 
-    async fn serve_control(self: Arc<Self>, incoming: Incoming) -> Option<()> {
+    async fn serve_control(self: Arc<Self>, incoming: quinn::Incoming) -> Option<()> {
         let (connection, caller) = self.handshake(incoming.accept().ok()?).await?;
         let Role::Edge(from) = caller.role()? else { return None };
         let mut shut_out = pin!(self.mesh.gatekeeper.guard(&connection, &caller));
         let mut staleness = StalenessFilter::default();
+        let caller_at = || (from, connection.remote_address());
+        self.mesh.note_caller(from);
         loop {
             tokio::select! {
                 () = &mut shut_out => return None,
-                datagram = connection.read_datagram() => self.deliver(from, datagram.ok()?, &mut staleness),
+                datagram = connection.read_datagram() => self.deliver(caller_at(), datagram.ok()?, &mut staleness),
+                stream = connection.accept_uni() => drop(tokio::spawn(self.clone().read(caller_at(), stream.ok()?))),
                 stream = connection.accept_bi() => {
-                    let (send, receive) = stream.ok()?;
-                    let address = connection.remote_address();
-                    self.calls.send(Call { from, address, send, receive }).await.ok()?;
+                    tokio::spawn(certificates::answer(self.mesh.clone(), from, stream.ok()?));
                 }
             }
         }
     }
 
-    fn deliver(&self, from: EdgeId, bytes: Bytes, staleness: &mut StalenessFilter) {
+    async fn read(
+        self: Arc<Self>,
+        (from, address): (EdgeId, SocketAddr),
+        mut stream: RecvStream,
+    ) -> Option<()> {
+        let message = codec::decode(&stream.read_to_end(MAX_NODE_MESSAGE).await.ok()?)
+            .inspect_err(|error| tracing::debug!(%from, %error, "dropped a message"));
+        let incoming = Incoming::Message(message.ok()?);
+        self.arrivals.send(Arrival { from, address, incoming }).await.ok()
+    }
+
+    fn deliver(
+        &self,
+        (from, address): (EdgeId, SocketAddr),
+        bytes: Bytes,
+        staleness: &mut StalenessFilter,
+    ) {
         let now = tidecast_net::now();
         if let Some(datagram) = Datagram::decode(bytes)
             && staleness.admits(datagram.sent, now)
             && self.mesh.includes(from)
         {
             self.mesh.clocks.wall.hear(from, datagram.wall, now);
-            self.mesh.clocks.fleet.compare(from, datagram.fleet, now, self.mesh.witnesses());
+            let incoming = Incoming::Clock(datagram.fleet);
+            self.arrivals.try_send(Arrival { from, address, incoming }).ok();
             if !datagram.payload.is_empty() {
                 self.datagrams.try_send((from, datagram.payload)).ok();
             }
         }
     }
 
-    async fn serve_bulk(self: Arc<Self>, incoming: Incoming) -> Option<()> {
+    async fn serve_bulk(self: Arc<Self>, incoming: quinn::Incoming) -> Option<()> {
         let (connection, caller) =
             self.handshake(incoming.accept_with(self.mesh.bulk_server.clone()).ok()?).await?;
         let mut shut_out = pin!(self.mesh.gatekeeper.guard(&connection, &caller));

@@ -20,13 +20,13 @@ use super::peer::PeerConnections;
 use super::quic::{Dialer, Kind, bind};
 use super::service::{Service, open_stream};
 use crate::error::Error;
-use crate::rpc;
+use crate::{codec, rpc};
 
 /// How long closing waits for its goodbyes to go out.
 const GOODBYE: Duration = Duration::from_millis(50);
 
 pub struct Mesh {
-    own: EdgeId,
+    pub(super) own: EdgeId,
     pub(super) listening: Endpoint,
     pub(super) bulk_server: Arc<ServerConfig>,
     /// The runtime that drives bulk connections.
@@ -35,7 +35,7 @@ pub struct Mesh {
     fetching: Endpoint,
     control_client: ClientConfig,
     bulk_client: ClientConfig,
-    /// Where this edge's config says that the others are. It overrides the log.
+    /// Where this edge's config says that the others are. It overrides the history.
     configured: BTreeMap<EdgeId, SocketAddr>,
     peers: RwLock<BTreeMap<EdgeId, Arc<PeerConnections>>>,
     pub clocks: Arc<Clocks>,
@@ -86,6 +86,7 @@ impl Mesh {
                 config: config.clone(),
                 edge,
                 address,
+                is_back: Arc::default(),
             };
             let control = dialer(&self.listening, &self.control_client);
             let bulk = dialer(&self.fetching, &self.bulk_client);
@@ -121,16 +122,11 @@ impl Mesh {
         peers.iter().filter_map(|(edge, peer)| Some((*edge, peer.session()?))).collect()
     }
 
-    /// The same numbers, with the last of each edge that is down.
-    pub fn latest_sessions(&self) -> Vec<(EdgeId, u64)> {
-        let peers = self.peers.read().unwrap();
-        peers.iter().map(|(edge, peer)| (*edge, peer.latest_session())).collect()
-    }
-
-    /// How many edges must be ahead of this one to show that its clock stood still: two, so that one
-    /// fast clock shows nothing, unless only one answers.
-    pub fn witnesses(&self) -> usize {
-        self.peers.read().unwrap().values().filter_map(|peer| peer.control()).take(2).count()
+    /// Sends a message on a stream of its own. It is dropped if the edge is down, or has too much on its way.
+    pub fn send(&self, edge: EdgeId, message: &impl Serialize) {
+        if let Ok(peer) = self.peer(edge) {
+            peer.send(codec::encode(message));
+        }
     }
 
     pub fn broadcast(&self, payload: Bytes) {
@@ -175,6 +171,11 @@ impl Mesh {
         service: Service,
     ) -> Result<(SendStream, RecvStream), Error> {
         open_stream(&self.peer(edge)?.bulk().await?, service).await
+    }
+
+    /// Takes note that an edge has connected to this one, and so is worth dialling now.
+    pub fn note_caller(&self, edge: EdgeId) {
+        self.peer(edge).iter().for_each(|peer| peer.note_caller());
     }
 
     /// See [`PeerConnections::redial`].

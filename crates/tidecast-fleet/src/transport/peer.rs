@@ -8,7 +8,7 @@ use bytes::Bytes;
 use quinn::{Connection, ConnectionError};
 use tidecast_trust::Certificate;
 use tidecast_wire::ids::EdgeId;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, Semaphore, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,8 +29,16 @@ const RETRY: Duration = Duration::from_millis(100);
 const SHUT_OUT_RETRY: Duration = Duration::from_secs(2);
 /// How long a bulk stream waits for a peer that is down. It covers one round of dialling.
 const BULK_WAIT: Duration = Duration::from_millis(250);
+/// The pause after a refusal doubles up to this.
+const LONGEST_RETRY: Duration = Duration::from_secs(2);
+/// Messages that may be on their way to a peer.
+const MAX_SENDING: u32 = 96;
+/// A larger message takes over half of that room, so its repeats are dropped while it crosses a slow link.
+const LARGE_MESSAGE: usize = 64 << 10;
 
 pub struct PeerConnections {
+    sending: Arc<Semaphore>,
+    is_back: Arc<Notify>,
     control: watch::Receiver<Control>,
     upkeep: AbortHandle,
     /// Counts the times that either end has had a new certificate.
@@ -72,10 +80,21 @@ impl PeerConnections {
     ) -> Self {
         let (report, control) = watch::channel(Control::default());
         let (renewals, wanted) = watch::channel(0);
+        let (sending, is_back) =
+            (Semaphore::new(MAX_SENDING as usize).into(), control_dialer.is_back.clone());
         let upkeep =
             tokio::spawn(maintain(control_dialer, report, wanted, clocks, gatekeeper.clone()))
                 .abort_handle();
-        Self { control, upkeep, renewals, bulk_dialer, bulk: Mutex::default(), gatekeeper }
+        Self {
+            sending,
+            is_back,
+            control,
+            upkeep,
+            renewals,
+            bulk_dialer,
+            bulk: Mutex::default(),
+            gatekeeper,
+        }
     }
 
     pub fn address(&self) -> SocketAddr {
@@ -93,9 +112,20 @@ impl PeerConnections {
         control.answering.then_some(control.session)
     }
 
-    /// The present session, or the last one if the peer is down.
-    pub fn latest_session(&self) -> u64 {
-        self.control.borrow().session
+    pub fn note_caller(&self) {
+        self.is_back.notify_waiters();
+    }
+
+    pub fn send(&self, message: Vec<u8>) {
+        let room = if message.len() > LARGE_MESSAGE { MAX_SENDING / 2 + 1 } else { 1 };
+        let room = self.sending.clone().try_acquire_many_owned(room);
+        let (Some(connection), Ok(room)) = (self.control(), room) else { return };
+        tokio::spawn(async move {
+            let mut stream = connection.open_uni().await.ok()?;
+            stream.write_chunk(message.into()).await.ok()?;
+            stream.finish().ok()?;
+            stream.stopped().await.ok().map(|_| drop(room))
+        });
     }
 
     /// Replaces the control connection with one that has both ends' present certificates, and resolves
@@ -204,7 +234,7 @@ async fn maintain(
 }
 
 async fn connect(dialer: &Dialer, gatekeeper: &Gatekeeper) -> (Connection, Certificate) {
-    let mut last_complaint = None;
+    let (mut last_complaint, mut pause) = (None, RETRY);
     loop {
         let admit = |connection| gatekeeper.admit(&connection).map(|peer| (connection, peer));
         let error = match dialer.dial().await.and_then(admit) {
@@ -213,6 +243,8 @@ async fn connect(dialer: &Dialer, gatekeeper: &Gatekeeper) -> (Connection, Certi
         };
         complain(dialer.edge, error.to_string(), &mut last_complaint);
         sleep(RETRY).await;
+        timeout(pause - RETRY, dialer.is_back.notified()).await.ok();
+        pause = (2 * pause).min(LONGEST_RETRY);
     }
 }
 

@@ -5,6 +5,7 @@ use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn::{
     ClientConfig, Connection, ConnectionError, ConnectionId, Endpoint, EndpointConfig, Incoming,
@@ -14,13 +15,14 @@ use rustix::net::sockopt;
 use rustls::AlertDescription;
 use tidecast_trust::edge_server_name;
 use tidecast_wire::ids::EdgeId;
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Error;
 
 /// How long one handshake may take.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often a new handshake starts while none has been answered. QUIC's own retries back off.
+/// How soon a second handshake starts while none has been answered. The wait doubles each time.
 const REDIAL: Duration = Duration::from_millis(200);
 /// quinn sends ten packets in one batch, and a batch must fit one UDP datagram.
 const MAX_PACKET: u16 = 6400;
@@ -29,7 +31,7 @@ const SOCKET_BUFFER: usize = 4 << 20;
 /// What a connection carries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
-    /// The log and datagrams.
+    /// The nodes' messages, and datagrams.
     Control,
     /// Objects and the operator's commands.
     Bulk,
@@ -70,8 +72,8 @@ impl Kind {
 
     fn alpn(self) -> Vec<Vec<u8>> {
         vec![match self {
-            Self::Control => b"tidecast-fleet/3".to_vec(),
-            Self::Bulk => b"tidecast-bulk/3".to_vec(),
+            Self::Control => b"tidecast-fleet/4".to_vec(),
+            Self::Bulk => b"tidecast-bulk/4".to_vec(),
         }]
     }
 
@@ -80,6 +82,7 @@ impl Kind {
         config.max_concurrent_uni_streams(0u8.into()).initial_rtt(Duration::from_millis(100));
         let idle = match self {
             Self::Control => {
+                config.max_concurrent_uni_streams(128u8.into());
                 config.mtu_discovery_config(None).datagram_send_buffer_size(64 << 10);
                 config.datagram_receive_buffer_size(Some(64 << 10));
                 // Packets are too sparse to share an acknowledgement, and a delayed one costs a wake-up.
@@ -125,26 +128,39 @@ pub struct Dialer {
     pub config: ClientConfig,
     pub edge: EdgeId,
     pub address: SocketAddr,
+    /// Ends the back-off, when the edge has shown that it is up.
+    pub is_back: Arc<Notify>,
 }
 
 impl Dialer {
     /// Dials until the edge answers. An error is a refusal or a failed handshake, never silence.
     ///
-    /// Patient handshakes get through to a slow edge, and quick ones find an edge as soon as it is back.
+    /// Patient handshakes get through to a slow edge, and quick ones find an edge as soon as it is back. The quick
+    /// ones back off and stop, or a fleet that is short of CPU would spend the rest on them.
     pub async fn dial(&self) -> Result<Connection, Error> {
         let quick = async {
-            sleep(REDIAL).await;
-            self.dial_every(REDIAL).await
+            let mut delay = REDIAL;
+            loop {
+                let periods = [1, 2, 4, 8].map(|times| REDIAL * times);
+                tokio::select! {
+                    outcome = sleep(delay).then(|()| self.dial_for(periods)) => return outcome,
+                    () = self.is_back.notified() => delay = Duration::ZERO,
+                }
+            }
         };
         tokio::select! {
-            outcome = self.dial_every(HANDSHAKE_TIMEOUT) => outcome,
+            outcome = self.dial_for(std::iter::repeat(HANDSHAKE_TIMEOUT)) => outcome,
             outcome = quick => outcome,
         }
     }
 
-    async fn dial_every(&self, period: Duration) -> Result<Connection, Error> {
+    /// Tries one handshake in each period. If none is answered, it never resolves.
+    async fn dial_for(
+        &self,
+        periods: impl IntoIterator<Item = Duration>,
+    ) -> Result<Connection, Error> {
         let name = edge_server_name(self.edge);
-        loop {
+        for period in periods {
             let connecting =
                 (self.endpoint.connect_with(self.config.clone(), self.address, &name.to_str()))
                     .map_err(|error| Error::Address {
@@ -155,6 +171,7 @@ impl Dialer {
                 return outcome.map_err(|error| self.explain(error));
             }
         }
+        std::future::pending().await
     }
 
     fn explain(&self, error: ConnectionError) -> Error {

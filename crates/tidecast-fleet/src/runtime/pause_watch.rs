@@ -6,26 +6,25 @@
 //! is trusted for the time: a jump only makes the edge ask the fleet again.
 //!
 //! A machine that is rolled back with its memory wakes in the same way, and these clocks are the only sign of
-//! it. So after a long jump the edge also stops vouching for its log, until it has caught up again.
+//! it. So after a long jump the edge also leaves its group, and joins it anew.
 
-use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidecast_wire::time::Time;
+use tokio::sync::mpsc;
 
-use crate::node::{Node, Waking};
+use super::driver::Event;
+use crate::node::Input;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A clock has jumped once it gains this many seconds. The hardware clock shows only whole ones.
 const JUMP: f64 = 1.5;
-/// A shorter jump is a clock being corrected, or a migration. No machine is saved and restored so fast.
-const ROLLBACK: Duration = Duration::from_secs(10);
 /// A clock may gain this share of the time that passes, as it does while NTP slews it.
 const DRIFT: f64 = 0.001;
 const HARDWARE_CLOCK: &str = "/sys/class/rtc/rtc0/since_epoch";
 
 /// Reads a clock in seconds since 1970, if the machine has it.
-pub type ReadClock = Box<dyn Fn() -> Option<f64> + Send>;
+type ReadClock = fn() -> Option<f64>;
 
 /// How far one clock is ahead of the boot clock.
 #[derive(Default)]
@@ -35,41 +34,27 @@ struct Lead {
 }
 
 /// The hardware clock and the wall clock.
-pub fn system_clocks() -> Vec<ReadClock> {
-    let hardware = || std::fs::read_to_string(HARDWARE_CLOCK).ok()?.trim().parse().ok();
-    let wall = || Some(SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_secs_f64());
-    vec![Box::new(hardware), Box::new(wall)]
-}
+const CLOCKS: [ReadClock; 2] = [
+    || std::fs::read_to_string(HARDWARE_CLOCK).ok()?.trim().parse().ok(),
+    || Some(SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_secs_f64()),
+];
 
-/// Acts whenever one of `others` jumps ahead, for as long as `node` is in use. It has a thread of its own,
+/// Tells the node whenever one of the clocks jumps ahead, for as long as it runs. This has a thread of its own,
 /// as a hardware clock can take milliseconds to read.
-pub fn start(node: &Arc<Node>, others: Vec<ReadClock>) -> std::io::Result<()> {
-    let node = Arc::downgrade(node);
-    let mut others: Vec<_> = others.into_iter().map(|read| (read, Lead::default())).collect();
+pub fn start(node: mpsc::Sender<Event>) -> std::io::Result<()> {
+    let mut clocks = CLOCKS.map(|read| (read, Lead::default()));
     let watch = move || {
-        while node.strong_count() > 0 {
-            for (read, lead) in &mut others {
+        while !node.is_closed() {
+            for (read, lead) in &mut clocks {
                 let (before, reading, after) = (tidecast_net::now(), read(), tidecast_net::now());
-                if let Some(gap) = reading.and_then(|reading| lead.jump(before, reading, after))
-                    && let Some(node) = node.upgrade()
-                {
-                    wake(&node, gap);
+                if let Some(gap) = reading.and_then(|reading| lead.jump(before, reading, after)) {
+                    node.blocking_send(Event::Input(Input::ClockJumped(gap))).ok();
                 }
             }
             std::thread::sleep(LOOK_EVERY);
         }
     };
     std::thread::Builder::new().name("pause-watch".into()).spawn(watch).map(drop)
-}
-
-fn wake(node: &Node, gap: Duration) {
-    tracing::warn!("this machine may have been paused; asking the fleet for the time");
-    let mut waking = node.waking.lock().unwrap();
-    if gap >= ROLLBACK && node.freshness.doubt_after(gap) {
-        *waking = Some(Waking { at: tidecast_net::now(), sessions: node.mesh.sessions() });
-    }
-    *node.current_at.lock().unwrap() = None;
-    node.clock.void();
 }
 
 impl Lead {

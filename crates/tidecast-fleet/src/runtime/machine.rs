@@ -1,0 +1,77 @@
+//! The real clock, disk and archive, as a node's host.
+
+use std::sync::mpsc as blocking;
+
+use rand::rand_core::UnwrapErr;
+use rand::rngs::OsRng;
+use rand::{RngCore, TryRngCore};
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+use tokio::sync::mpsc;
+
+use super::driver::Event;
+use crate::archive::{Archive, ArchiveRequest};
+use crate::copy::{CopyWrite, LocalCopy};
+use crate::error::Error;
+use crate::node::{Answer, Host, Input, Message};
+
+pub struct Machine {
+    /// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.
+    random: UnwrapErr<OsRng>,
+    archive: Archive,
+    writes: blocking::Sender<CopyWrite>,
+    events: mpsc::Sender<Event>,
+    /// These wait until the application can see the state that they tell of.
+    pub messages: Vec<(EdgeId, Message)>,
+    pub answers: Vec<(u64, Result<Answer, Error>)>,
+}
+
+impl Machine {
+    /// Starts a thread for the disk, which ends when this is dropped.
+    pub fn new(
+        mut copy: LocalCopy,
+        archive: Archive,
+        events: mpsc::Sender<Event>,
+    ) -> std::io::Result<Self> {
+        let ((writes, queue), written) = (blocking::channel(), events.clone());
+        std::thread::Builder::new().name("fleet-disk".into()).spawn(move || {
+            for write in queue {
+                let outcome = copy.write(&write).map_err(|error| error.to_string());
+                written.blocking_send(Event::Input(Input::Written(outcome))).ok();
+                copy.keep_room();
+            }
+        })?;
+        let (messages, answers) = Default::default();
+        Ok(Self { random: OsRng.unwrap_err(), archive, writes, events, messages, answers })
+    }
+}
+
+impl Host for Machine {
+    fn now(&self) -> Time {
+        tidecast_net::now()
+    }
+
+    fn random(&mut self) -> &mut dyn RngCore {
+        &mut self.random
+    }
+
+    fn send(&mut self, to: EdgeId, message: Message) {
+        self.messages.push((to, message));
+    }
+
+    fn write_copy(&mut self, write: CopyWrite) {
+        self.writes.send(write).expect("the disk's thread outlives this");
+    }
+
+    fn ask_archive(&mut self, request: ArchiveRequest) {
+        let (archive, events) = (self.archive.clone(), self.events.clone());
+        tokio::spawn(async move {
+            let reply = archive.perform(request).await;
+            events.send(Event::Input(Input::Archive(reply))).await.ok();
+        });
+    }
+
+    fn answer(&mut self, call: u64, answer: Result<Answer, Error>) {
+        self.answers.push((call, answer));
+    }
+}

@@ -1,0 +1,100 @@
+//! Starting and stopping the node's thread, which it has so that heartbeats never queue behind the application's work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_trust::EdgeConfig;
+use tidecast_wire::catalogue::Catalogue;
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
+
+use super::deadlines::with_deadlines;
+use super::driver::{Driver, Event, View};
+use super::machine::Machine;
+use super::pause_watch;
+use crate::archive::Archive;
+use crate::copy::LocalCopy;
+use crate::error::Error;
+use crate::node::{Input, Node};
+use crate::transport::certificates;
+use crate::transport::datagram::Clocks;
+use crate::transport::listener::{Inbox, listen};
+use crate::transport::mesh::Mesh;
+
+/// Events that may wait for the node. Later ones wait for room.
+const EVENT_QUEUE: usize = 1024;
+/// How long a leader that stops waits for its successor.
+const HANDOVER_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// The ways to a running node.
+#[derive(Clone)]
+pub struct Running {
+    pub events: mpsc::Sender<Event>,
+    pub catalogue: watch::Receiver<Arc<Catalogue>>,
+    pub view: watch::Receiver<View>,
+    pub mesh: Arc<Mesh>,
+}
+
+/// Runs a node on a new thread until `stop` is true or has no sender left. The thread drops its
+/// receiver once the socket is closed.
+pub async fn spawn(
+    config: EdgeConfig,
+    mut stop: watch::Receiver<bool>,
+) -> Result<(Running, Inbox), Error> {
+    let (application, (started, outcome)) = (Handle::current(), oneshot::channel());
+    let run = move || {
+        let runtime =
+            Builder::new_current_thread().thread_name("fleet-archive").enable_all().build();
+        let runtime = match runtime {
+            Ok(runtime) => runtime,
+            Err(error) => return drop(started.send(Err(cant_start(error)))),
+        };
+        runtime.block_on(async {
+            let outcome = start(&config, application);
+            let running = outcome.as_ref().ok().map(|(running, _)| running.clone());
+            started.send(outcome).ok();
+            if let Some(running) = running {
+                stop.wait_for(|stop| *stop).await.ok();
+                wind_down(running).await;
+            }
+        });
+        // A call to a folder whose mount hangs may never return.
+        runtime.shutdown_background();
+    };
+    std::thread::Builder::new().name("fleet-log".into()).spawn(run).map_err(cant_start)?;
+    outcome.await.map_err(cant_start)?
+}
+
+fn start(config: &EdgeConfig, application: Handle) -> Result<(Running, Inbox), Error> {
+    let key = config.archive_key()?;
+    let mesh = Arc::new(Mesh::bind(config, application, Arc::new(Clocks::new(config)))?);
+    let copy = LocalCopy::open(&config.data_dir)?;
+    let node = Node::new(config.id, &key, copy.read()?);
+    let store = tidecast_archive::for_edge(&config.archive, mesh.gatekeeper.credentials.clone());
+    let archive = Archive::new(with_deadlines(store.map_err(cant_start)?), &key);
+    let (events, queue) = mpsc::channel(EVENT_QUEUE);
+    let machine = Machine::new(copy, archive, events.clone()).map_err(cant_start)?;
+    let driver = Driver::new(node, machine, mesh.clone());
+    let (catalogue, view) = (driver.catalogue.subscribe(), driver.view.subscribe());
+    let (arrivals, inbox) = listen(mesh.clone());
+    pause_watch::start(events.clone()).map_err(cant_start)?;
+    tokio::spawn(driver.run(queue, arrivals));
+    tokio::spawn(certificates::spread(mesh.clone()));
+    tokio::spawn(certificates::store(mesh.clone()));
+    Ok((Running { events, catalogue, view, mesh }, inbox))
+}
+
+async fn wind_down(Running { events, mut view, mesh, .. }: Running) {
+    events.send(Event::Input(Input::Stopping)).await.ok();
+    let status = view.borrow().status.clone();
+    if status.leader == Some(status.edge) && status.voters.len() > 1 {
+        let has_heir = |view: &View| view.status.leader.is_some_and(|leader| leader != status.edge);
+        timeout(HANDOVER_TIMEOUT, view.wait_for(has_heir)).await.ok();
+    }
+    mesh.close().await;
+}
+
+fn cant_start(error: impl ToString) -> Error {
+    Error::Start(error.to_string())
+}
