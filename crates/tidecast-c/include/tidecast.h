@@ -260,7 +260,8 @@ typedef struct tidecast_title {
 } tidecast_title;
 
 // Storage of your own. Each callback returns 0, or an errno value that ends the download. ENOSPC and
-// EDQUOT become `TIDECAST_STATUS_DISK_FULL`, and the rest `TIDECAST_STATUS_STORAGE`.
+// EDQUOT become `TIDECAST_STATUS_DISK_FULL`, and the rest `TIDECAST_STATUS_STORAGE`. If `open` or the
+// very first `write` finds the disk full, and the title's own rows make way, it is called once more.
 typedef struct tidecast_storage {
     // `sizeof(tidecast_storage)`.
     size_t size;
@@ -284,6 +285,22 @@ typedef struct tidecast_storage {
     // as the title. Give the same path to resume. With NULL, it uses $TMPDIR or /var/tmp.
     const char *scratch_path;
 } tidecast_storage;
+
+// An unfinished download that is not running, and can be resumed.
+typedef struct tidecast_paused {
+    // `sizeof(tidecast_paused)`.
+    size_t size;
+    // The path that `tidecast_file_open` was given, or else the download's scratch file.
+    const char *path;
+    // Its title's length in bytes.
+    uint64_t length;
+    // The room that discarding it would free.
+    uint64_t disk_bytes;
+    // When it last stored anything, in seconds since 1970.
+    uint64_t changed;
+    // Its title's BLAKE3 hash.
+    uint8_t hash[32];
+} tidecast_paused;
 
 // An IP address and a port. This struct never grows.
 typedef struct tidecast_address {
@@ -428,6 +445,17 @@ tidecast_status tidecast_file_proven_bytes(const struct tidecast_file *file,
 
 // Syncs and frees a file, or does nothing with NULL. An unfinished one stays on disk, to be resumed.
 void tidecast_file_free(struct tidecast_file *file);
+
+// Calls `each` for every paused download that has files in `folder`, oldest first. With a NULL
+// folder, it lists those of storages that have no `scratch_path`. `context` may be NULL.
+tidecast_status tidecast_paused_list(const char *folder,
+                                     void (*each)(void *context,
+                                                  const struct tidecast_paused *paused),
+                                     void *context);
+
+// Deletes the working files of the paused download with this `path`. A finished file that it was to
+// replace stays. While a download or a `tidecast_file` has them, it gives `TIDECAST_STATUS_IN_USE`.
+tidecast_status tidecast_paused_discard(const char *path);
 
 // Makes a decoder, at or after the first `DECODE` action. On failure, `*decoder` is NULL.
 tidecast_status tidecast_decoder_new(const struct tidecast_receiver *receiver,

@@ -574,12 +574,32 @@ static void no_multicast(void) {
     CHECK(last.multicast_bytes == 0 && last.unicast_bytes >= last.total_bytes && same_files("large", "copy"));
 }
 
+static void discard_each(void *count, const tidecast_paused *paused) {
+    CHECK(strcmp(paused->path, "./copy") == 0 && paused->length > 0 && paused->disk_bytes > 0);
+    OK(tidecast_paused_discard(paused->path));
+    ++*(int *)count;
+}
+
+static void paused_downloads(void) {
+    int count = 0;
+    CHECK(system("tidecast get --fleet fleet large -o copy --max-rate 8Mbit & "
+                 "until grep -qs tidecast copy.resume; do sleep 0.1; done; kill $!; wait") == 0);
+    tidecast_file *file = NULL;
+    OK(tidecast_file_open("copy", &file));
+    FAILS(tidecast_paused_discard("copy"), IN_USE, "another download");
+    tidecast_file_free(file);
+    OK(tidecast_paused_list(".", discard_each, &count));
+    CHECK(count == 1 && access("copy.partial", F_OK) != 0);
+    FAILS(tidecast_paused_discard("large"), STORAGE, "no paused download");
+    INVALID(tidecast_paused_list(NULL, NULL, NULL), "each");
+}
+
 int main(void) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(bad_arguments), CASE(pinned_hash), CASE(pause_cancel_and_resume), CASE(several_titles),
         CASE(own_storage), CASE(token_renewal), CASE(refusals), CASE(no_multicast), CASE(empty_title),
-        CASE(hotfix), CASE(own_storage_with_scratch), CASE(receiver_without_a_network),
+        CASE(hotfix), CASE(own_storage_with_scratch), CASE(receiver_without_a_network), CASE(paused_downloads),
     };
     token = output_of("cat token");
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++) {

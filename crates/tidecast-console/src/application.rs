@@ -9,7 +9,6 @@ use std::{io, mem, panic, thread};
 
 use tidecast_wire::code::{Decoded, HashList};
 
-use crate::scratch::Shortfall;
 use crate::storage::{Finding, Inventory, KeptRows, Settings, Storage};
 use crate::worker::Wake;
 use crate::{Control, Event, Generation, Layout, ProvenBlock, ReceivedRow, Sink, SinkError};
@@ -63,8 +62,6 @@ pub(crate) struct Application<'a> {
     wake: Wake,
     storage: Option<Storage>,
     failure: Option<SinkError>,
-    /// It outlasts the storage.
-    pub shortfall: Option<Shortfall>,
 }
 
 impl<'a> Application<'a> {
@@ -76,16 +73,7 @@ impl<'a> Application<'a> {
     ) -> Self {
         let network = control.clone();
         let wake = Arc::new(move || network.wake());
-        Self {
-            sink,
-            events,
-            settings,
-            control,
-            wake,
-            storage: None,
-            failure: None,
-            shortfall: None,
-        }
+        Self { sink, events, settings, control, wake, storage: None, failure: None }
     }
 
     /// Runs `network` on another thread, and does its jobs until it has ended and none is left.
@@ -149,7 +137,6 @@ impl<'a> Application<'a> {
 
     fn open(&mut self, layout: Layout) -> Result<Done, SinkError> {
         let storage = Storage::open(self.sink, layout, self.settings, self.wake.clone())?;
-        self.shortfall = Some(storage.shortfall);
         let storage = self.storage.insert(storage);
         Ok(Done::Opened { inventory: storage.inventory(), will_search: storage.has_old_versions() })
     }

@@ -14,7 +14,7 @@ use tidecast_wire::message::ALPN;
 use crate::application::{Application, Jobs};
 use crate::driver::{Driver, Observer, WAS_TUNNELLED};
 use crate::resolver::Resolver;
-use crate::scratch::{Shortfall, remove_temporary};
+use crate::scratch::temporary;
 use crate::storage::{KeptRows, Settings};
 use crate::streams::Streams;
 use crate::{
@@ -53,7 +53,6 @@ pub struct Download {
     hurries_all_wanted: bool,
     settings: Settings,
     observer: Observer,
-    shortfall: Option<Shortfall>,
 }
 
 /// A finished download.
@@ -126,7 +125,6 @@ impl Download {
             on_one_thread: false,
             hurries_all_wanted: false,
             observer: Box::new(|_| {}),
-            shortfall: None,
         }
     }
 
@@ -219,11 +217,6 @@ impl Download {
             {
                 Error::Cancelled
             }
-            Error::Sink(full) if full.is_disk_full() => {
-                // A sink that takes its room all at once gave no warning. The next run will fit.
-                self.shortfall.map(Shortfall::make_up);
-                full.into()
-            }
             error => error,
         })
     }
@@ -257,8 +250,11 @@ impl Download {
         }
         sink.finish()?;
         // Until now, the rows may have been all that would survive a power cut.
-        rows.inspect(|rows| rows.finish());
-        remove_temporary(&summary.layout);
+        match rows {
+            Some(rows) => rows.finish(),
+            // A sink that held every block was asked for no scratch space, though a crash may have left some.
+            None => temporary::remove(&summary.layout),
+        }
         self.control.exchange(summary.progress, false);
         Ok(summary)
     }
@@ -307,7 +303,6 @@ impl Download {
         } else {
             application.serve(network)?
         };
-        self.shortfall = application.shortfall;
         let rows = application.close()?;
         Ok((outcome?, rows))
     }

@@ -18,8 +18,10 @@ pub trait Sink {
         let _ = (expected, control);
     }
 
-    /// Called once the object is known. Returns the blocks that need not be fetched. If it finds
-    /// the disk full, it is called again whenever temporary rows have made way.
+    /// Called once the object is known. Returns the blocks that need not be fetched.
+    ///
+    /// Reserve the object's room here, or take it as blocks come. If the system finds the disk full
+    /// here or at the very first block, and the object's own rows make way, that call is made again.
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError>;
 
     /// Takes `block.data()`, which belongs at `offset`.
@@ -37,15 +39,10 @@ pub trait Sink {
     /// Where coded rows wait to be decoded. It is asked after each [`Self::open`] that leaves
     /// blocks to fetch, and `layout` has the title's own symbol size.
     ///
-    /// With `None`, the library keeps a file in the system's temporary folder.
+    /// With `None`, the library keeps a file in [`scratch_folder`](crate::scratch_folder).
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
         let _ = layout;
         Ok(None)
-    }
-
-    /// Any file on the disk that the blocks go to, so that no temporary rows are deleted for it on another.
-    fn disk(&self) -> Option<&File> {
-        None
     }
 
     /// Reads back the blocks that the sink holds, so that each stands in for as many coded rows.

@@ -1,6 +1,6 @@
 //! What is stored of one object: the sink's blocks, and the rows that will become blocks.
 //!
-//! `Sink::write` gets each block at most once, whether it was fetched, decoded or found. A
+//! `Sink::write` stores each block at most once, whether it was fetched, decoded or found. A
 //! generation's rows are released only after the sink has all of its blocks. Rows never stop a
 //! download: when there is no room for more, or blocks need theirs, the rest comes by unicast.
 
@@ -14,7 +14,7 @@ use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 
 use crate::room::{is_disk_full, is_out_of_room};
-use crate::scratch::{Shortfall, has_temporary, open_temporary, temporary_room};
+use crate::scratch::temporary;
 use crate::worker::{Inputs, Order, Task, Wake, Worker, Yield};
 use crate::{
     BlockReader, BlockSet, Generation, Layout, Need, ProvenBlock, ReceivedRow, Scratch, Sink,
@@ -59,7 +59,6 @@ pub struct Storage {
     old_versions: Vec<Arc<dyn BlockReader>>,
     /// The generation that is being searched, if the search goes by generations.
     searching: Option<Generation>,
-    pub(crate) shortfall: Shortfall,
 }
 
 /// Scratch space that is to be told when the sink has finished.
@@ -90,7 +89,7 @@ impl Storage {
         settings: &Settings,
         wake: Wake,
     ) -> Result<Self, SinkError> {
-        let ((held, room), coding) = (open_sink(sink, &layout.stored())?, Coding::new(&layout));
+        let (held, coding) = (open_sink(sink, &layout.stored())?, Coding::new(&layout));
         let (mut missing, mut missing_bytes) = (vec![0; coding.generations() as usize], 0u64);
         for block in (0..layout.blocks()).filter(|block| !held.contains(*block)) {
             missing[coding.generation_of(block) as usize] += 1;
@@ -136,10 +135,6 @@ impl Storage {
             writer: sink.span_writer(),
             old_versions,
             searching: None,
-            shortfall: Shortfall {
-                object: layout.object(),
-                bytes: missing_bytes.saturating_sub(room),
-            },
         };
         if !storage.has_old_versions() {
             storage.check_room_for_rows();
@@ -357,7 +352,18 @@ impl Storage {
             let need = Need { now, in_all, decoded: None };
             while scratch.make_way(&need).map_err(|error| self.explain(error))? {}
         }
-        sink.write(self.layout.block_range(index).start, block)?;
+        let offset = self.layout.block_range(index).start;
+        let (length, missing) = (self.layout.length(), self.missing_bytes.load(Relaxed));
+        match (sink.write(offset, block), &self.scratch) {
+            (Err(error), Some(rows))
+                if error.is_disk_full()
+                    && missing == length
+                    && rows.make_way_for_all(length)? =>
+            {
+                sink.write(offset, block)?
+            }
+            (written, _) => written?,
+        }
         self.note_held(index)
     }
 
@@ -452,19 +458,17 @@ impl Storage {
     }
 }
 
-/// Opens the sink, and again for as long as it finds no room and temporary rows make way.
-/// Returns its blocks, and the room that those rows' disk had before, since a sink may reserve some as it opens.
-fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<(BlockSet, u64), SinkError> {
-    let room = temporary_room(sink.disk());
-    let opened = sink.open(layout).map(|held| (held, room));
-    let needed = match &opened {
-        Err(SinkError::DiskFull { needed }) => Some(*needed),
-        Err(error) if error.is_disk_full() => None,
-        _ => return opened,
-    };
-    let bytes = needed.unwrap_or(layout.length()).saturating_sub(room);
-    let shortfall = Shortfall { object: layout.object(), bytes };
-    if shortfall.make_up_to_open(needed.is_some()) { open_sink(sink, layout) } else { opened }
+/// Opens the sink, and once more if the object's own temporary rows kept it from reserving its room.
+fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<BlockSet, SinkError> {
+    // A reservation that fails may keep what it could get, so this is measured first.
+    let rows_are_in_the_way = temporary::is_in_the_way(layout);
+    match sink.open(layout) {
+        Err(SinkError::Io(error)) if is_disk_full(&error) && rows_are_in_the_way => {
+            temporary::remove(layout);
+            sink.open(layout)
+        }
+        opened => opened,
+    }
 }
 
 /// The sink's scratch space, or else a temporary file. A download that uses no channels opens it too,
@@ -476,8 +480,8 @@ fn open_scratch(
 ) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
     match sink.scratch(layout) {
         Ok(Some(scratch)) => Ok(Some(scratch)),
-        Ok(None) if uses_channels || has_temporary() => {
-            let opened = open_temporary(layout)
+        Ok(None) if uses_channels || temporary::exists(layout) => {
+            let opened = temporary::open(layout)
                 .inspect_err(|error| tracing::warn!(%error, "the temporary folder can't be used"));
             Ok(opened.ok().map(|file| Arc::new(file) as _))
         }

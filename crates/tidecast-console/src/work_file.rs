@@ -1,11 +1,13 @@
 //! A file that one download keeps until it is over.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
@@ -13,6 +15,10 @@ use tidecast_wire::pages::Pages;
 
 use crate::page_cache::PAGE;
 use crate::room;
+
+/// A file's lock is awaited for a second, if whoever has it is only looking whether it is in use.
+const LOCK_TRIES: u32 = 200;
+const LOCK_PAUSE: Duration = Duration::from_millis(5);
 
 /// An open and locked file. Another program may take its name away at any time.
 pub struct WorkFile {
@@ -36,26 +42,52 @@ impl WorkFile {
         options.read(true).write(true).custom_flags(OFlags::NOFOLLOW.bits() as i32);
         // In a sticky folder, even root may not ask to create a file that another user owns.
         let file = options.open(&path).or_else(|_| options.create(true).mode(mode).open(&path));
-        let in_use =
-            || io::Error::new(ErrorKind::ResourceBusy, "another download is writing to it");
         if file.is_err() && is_in_use(&path) {
             return Err(in_use());
         }
-        let file = file.map_err(naming("can't write", &path))?;
-        match file.try_lock() {
-            Ok(()) => Ok(Self { path, file: file.into() }),
-            Err(TryLockError::Error(error)) => Err(naming("can't lock", &path)(error)),
-            Err(TryLockError::WouldBlock) => Err(in_use()),
-        }
+        Self::locked(file.map_err(naming("can't write", &path))?, path)
     }
 
-    /// Keeps downloads from a file that none is using, so that it can be removed. The lock is a shared
-    /// one, which does not count as use.
-    pub fn hold_unused(path: PathBuf) -> Option<Self> {
-        path.symlink_metadata().ok().filter(|found| found.is_file() && found.nlink() == 1)?;
-        // NFS grants a shared lock only to a reader.
-        let file = File::options().read(true).write(true).open(&path).ok()?;
-        file.try_lock_shared().ok().map(|()| Self { path, file: file.into() })
+    /// Locks a file that is to be copied or deleted, and that this user need not be able to write.
+    pub fn lock_to_read(path: PathBuf) -> io::Result<Self> {
+        let flags = OFlags::NOFOLLOW.bits() as i32;
+        // NFS grants the lock only to a writer.
+        let open = |write| File::options().read(true).write(write).custom_flags(flags).open(&path);
+        Self::locked(
+            open(true).or_else(|_| open(false)).map_err(naming("can't read", &path))?,
+            path,
+        )
+    }
+
+    fn locked(file: File, path: PathBuf) -> io::Result<Self> {
+        for _ in 0..LOCK_TRIES {
+            match file.try_lock() {
+                Ok(()) => return Ok(Self { path, file: file.into() }),
+                Err(TryLockError::Error(error)) => return Err(naming("can't lock", &path)(error)),
+                Err(TryLockError::WouldBlock) if is_in_use(&path) => break,
+                Err(TryLockError::WouldBlock) => thread::sleep(LOCK_PAUSE),
+            }
+        }
+        Err(in_use())
+    }
+
+    /// Takes the bytes of `other`, with its holes, and then its name.
+    pub fn supplant(mut self, other: &Self) -> io::Result<Self> {
+        let copy = || {
+            let (length, mut offset) = (other.file.metadata()?.len(), 0);
+            self.file.set_len(0).and_then(|()| self.file.set_len(length))?;
+            while let Some(start) = next_data(&other.file, offset).filter(|it| *it < length) {
+                offset = seek(&other.file, SeekFrom::Hole(start))?;
+                for file in [&self.file, &other.file] {
+                    seek(file, SeekFrom::Start(start))?;
+                }
+                io::copy(&mut (&*other.file).take(offset - start), &mut &*self.file)?;
+            }
+            self.sync().and_then(|()| fs::rename(&self.path, &other.path))
+        };
+        copy().inspect_err(|_| self.remove())?;
+        self.path.clone_from(&other.path);
+        Ok(self)
     }
 
     /// Removes an empty file, unless it is seen to be in use. The lock of another user's private file
@@ -145,6 +177,17 @@ impl WorkFile {
         Err(io::Error::new(ErrorKind::NotFound, why))
     }
 
+    /// Removes it, and returns once its disk has the room back.
+    pub fn delete(self) -> io::Result<()> {
+        self.check_in_place()?;
+        fs::remove_file(&self.path).map_err(naming("can't delete", &self.path))?;
+        // A reader, or a child that any thread is starting, would keep its room.
+        if self.file.metadata()?.nlink() == 0 && self.file.set_len(0).is_ok() {
+            let _commits_the_freed_room = self.file.sync_all();
+        }
+        Ok(())
+    }
+
     /// Removes it, unless its name has gone to another file. A failure only leaves it lying there.
     pub fn remove(&self) {
         if self.is_at(&self.path) {
@@ -166,7 +209,13 @@ impl Drop for WorkFile {
 
 /// Whether a download has it locked. Anyone who may read the file can see that.
 pub fn is_in_use(path: &Path) -> bool {
-    File::open(path).is_ok_and(|it| matches!(it.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    let Ok(file) = File::open(path) else { return false };
+    let looked = file.try_lock_shared().map(|()| file.unlock());
+    matches!(looked, Err(TryLockError::WouldBlock))
+}
+
+fn in_use() -> io::Error {
+    io::Error::new(ErrorKind::ResourceBusy, "another download is writing to it")
 }
 
 fn open_direct(path: &Path, open: &File, options: &mut OpenOptions) -> Option<File> {
@@ -206,6 +255,18 @@ pub fn naming(doing: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_download_gets_its_file_though_another_is_looking_at_it() {
+        let looked_at = tempfile::NamedTempFile::new().unwrap();
+        looked_at.as_file().lock_shared().unwrap();
+        thread::scope(|scope| {
+            let resumed = scope.spawn(|| WorkFile::lock(looked_at.path().to_owned()));
+            thread::sleep(4 * LOCK_PAUSE);
+            looked_at.as_file().unlock().unwrap();
+            assert!(resumed.join().unwrap().is_ok());
+        });
+    }
 
     #[test]
     fn direct_io_opens_this_file_and_no_other() {

@@ -30,13 +30,20 @@ fn with_old_file(owner: (u32, u32), mode: u32, test: impl FnOnce(&Path) + Send) 
     });
 }
 
-/// Replaces the file as this user, or says why that was refused at the start. While it runs, the
-/// working files must have the permissions that the new file ends up with.
-fn replace_as((user, group): (u32, u32), path: &Path) -> Result<(), String> {
-    let replace = || {
+fn run_as<T: Send>((user, group): (u32, u32), task: impl FnOnce() -> T + Send) -> T {
+    let run = || {
         let (uid, gid) = (Uid::from_raw(user), Gid::from_raw(user));
         set_thread_groups(&[Gid::from_raw(group)]).unwrap();
         set_thread_res_gid(gid, gid, gid).and(set_thread_res_uid(uid, uid, uid)).unwrap();
+        task()
+    };
+    thread::scope(|scope| scope.spawn(run).join().unwrap())
+}
+
+/// Replaces the file as this user, or says why that was refused at the start. While it runs, the
+/// working files must have the permissions that the new file ends up with.
+fn replace_as(user: (u32, u32), path: &Path) -> Result<(), String> {
+    let replace = || {
         let layout = Layout::new(lone_block_hash(b"new"), 3, 14).unwrap();
         let mut sink = FileSink::new(path).map_err(|error| error.to_string())?;
         sink.open(&layout).map_err(|error| error.to_string())?;
@@ -49,7 +56,7 @@ fn replace_as((user, group): (u32, u32), path: &Path) -> Result<(), String> {
         assert_eq!(meanwhile, [path; 3].map(permissions));
         Ok(())
     };
-    let outcome = thread::scope(|scope| scope.spawn(replace).join().unwrap());
+    let outcome = run_as(user, replace);
     assert_eq!(fs::read(path).unwrap(), if outcome.is_ok() { b"new" } else { b"old" });
     outcome
 }
@@ -151,9 +158,8 @@ fn a_user_outside_the_group_keeps_a_folders_group_but_no_set_group_id_bit() {
     });
 }
 
-/// A known issue.
 #[test]
-fn a_partial_file_that_root_left_can_still_block_the_owner_until_it_is_deleted() {
+fn the_owner_takes_over_a_partial_file_that_root_left() {
     for has_label in [false, true] {
         with_old_file(PLAYER, 0o644, |path| {
             let partial = path.with_extension("partial");
@@ -162,11 +168,28 @@ fn a_partial_file_that_root_left_can_still_block_the_owner_until_it_is_deleted()
                 chown(&partial, Some(PLAYER.0), Some(PLAYER.1)).unwrap();
                 setxattr(&partial, "security.NTACL", b"root", XattrFlags::empty()).unwrap();
             }
-            assert!(replace_as(PLAYER, path).unwrap_err().contains("game.partial"));
-            fs::remove_file(partial).unwrap();
             replace_as(PLAYER, path).unwrap();
         });
     }
+}
+
+#[test]
+fn another_users_download_is_resumed_once_it_has_ended_and_not_before() {
+    with_old_file(PLAYER, 0o644, |path| {
+        let (path, bytes) = (path.with_file_name("new"), vec![7; 64 << 14]);
+        let layout = Layout::new(lone_block_hash(&bytes), 64 << 14, 14).unwrap();
+        let mut roots = FileSink::new(&path).unwrap();
+        roots.open(&layout).unwrap();
+        for block in prove_all(&layout, &bytes).unwrap().iter().skip(1).step_by(30) {
+            roots.write(layout.block_range(block.index()).start, block).unwrap();
+        }
+        let resume = || FileSink::new(&path).map(|mut sink| sink.open(&layout).unwrap());
+        assert_eq!(run_as(PLAYER, resume).unwrap_err().kind(), std::io::ErrorKind::ResourceBusy);
+        drop(roots);
+        assert_eq!(Vec::from_iter(run_as(PLAYER, resume).unwrap().iter()), [1, 31, 61]);
+        let copy = path.with_extension("partial").metadata().unwrap();
+        assert_eq!((copy.uid(), copy.blocks() * 512), (PLAYER.0, 3 << 14));
+    });
 }
 
 #[test]

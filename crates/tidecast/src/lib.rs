@@ -23,6 +23,7 @@ mod memory;
 mod meter;
 mod network;
 mod output;
+mod paused;
 mod plan;
 mod record;
 mod relay;
@@ -62,6 +63,10 @@ enum Command {
     Publish(titles::Publish),
     /// Download a title, or resume a download
     Get(get::Get),
+    /// List the unfinished downloads on this machine, and the room that they take
+    Paused(paused::Paused),
+    /// Delete an unfinished download
+    Discard(paused::Discard),
     /// Serve titles to any HTTP client, from downloads that come by multicast
     Gateway(gateway::Gateway),
     /// Show edges, titles and traffic. Exits 0 if the fleet can serve
@@ -141,6 +146,8 @@ impl Command {
             Self::Up(command) => command.run()?,
             Self::Publish(command) => command.run()?,
             Self::Get(command) => command.run()?,
+            Self::Paused(command) => command.run()?,
+            Self::Discard(command) => command.run()?,
             Self::Gateway(command) => command.run()?,
             Self::Status(command) => return command.run(),
             Self::List(command) => command.run()?,

@@ -96,6 +96,6 @@ impl File {
     }
 }
 
-fn failure(error: io::Error) -> Failure {
+pub(super) fn failure(error: io::Error) -> Failure {
     Status::of_storage(&error).because(error)
 }

@@ -4,6 +4,7 @@ mod client;
 mod control;
 mod download;
 mod file;
+mod paused;
 mod storage;
 
 use std::ffi::{OsStr, c_char};

@@ -64,10 +64,29 @@ impl Destination {
         read_direct(&self.0, file)
     }
 
-    /// Opens a working file. A new one is private until it has the old file's permissions, since
-    /// whoever had opened it by then could go on reading.
+    /// Opens a working file. If another user left one that this user may not write or relabel, the
+    /// download resumes from a copy, which takes its place.
     pub fn lock(&self, extension: &str) -> io::Result<WorkFile> {
         let path = self.with_extension(extension);
+        let copy_of = |left: &WorkFile| {
+            check_movable(&path)?;
+            let copy = self.lock_at(path.with_added_extension("tidecast-copy"))?;
+            self.prepare(&copy).and_then(|()| copy.supplant(left))
+        };
+        match self.lock_at(path.clone()) {
+            Ok(left) if !left.is_empty() && self.prepare(&left).is_err() => {
+                Ok(copy_of(&left).unwrap_or(left))
+            }
+            Err(denied) if denied.kind() == ErrorKind::PermissionDenied => {
+                WorkFile::lock_to_read(path.clone()).and_then(|it| copy_of(&it)).or(Err(denied))
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// A new file is private until it has the old file's permissions, since whoever had opened it by
+    /// then could go on reading.
+    fn lock_at(&self, path: PathBuf) -> io::Result<WorkFile> {
         // Its owner and mode were chosen for another run.
         WorkFile::remove_if_empty(&path);
         let Ok(Some(old)) = self.occupant() else { return WorkFile::lock(path) };

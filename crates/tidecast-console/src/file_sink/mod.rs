@@ -27,6 +27,7 @@ use checkpoint::{Checkpoints, GENERATIONS_PER_DOUBLE};
 use destination::{Destination, Stamp};
 pub use reader::ProvenReader;
 use record::Record;
+pub(crate) use record::recorded_in;
 use survey::{Leftovers, Survey};
 use tidecast_wire::code::Coding;
 use writer::Writer;
@@ -39,8 +40,10 @@ use crate::{
     SinkError, SpanWriter, page_cache,
 };
 
-/// The extension of the scratch file.
-const ROWS: &str = "partial-rows";
+/// The extensions of the working files.
+pub(crate) const PARTIAL: &str = "partial";
+pub(crate) const RECORD: &str = "resume";
+pub(crate) const ROWS: &str = "partial-rows";
 /// How often blocks that changed on disk are fetched again before the sink gives up.
 const MAX_REPAIRS: u32 = 3;
 
@@ -92,12 +95,12 @@ impl FileSink {
     }
 
     fn lock(destination: Destination, held: ProvenReader, control: Control) -> io::Result<Self> {
-        let is_afresh = !destination.with_extension("partial").exists();
-        if !is_afresh && let Ok(left) = WorkFile::lock(destination.with_extension("partial")) {
+        let is_afresh = !destination.with_extension(PARTIAL).exists();
+        if !is_afresh && let Ok(left) = WorkFile::lock(destination.with_extension(PARTIAL)) {
             keep_for_rows(&left, &destination);
         }
-        let partial = Arc::new(destination.lock("partial")?);
-        let record = Arc::new(Record(destination.lock("resume")?));
+        let partial = Arc::new(destination.lock(PARTIAL)?);
+        let record = Arc::new(Record(destination.lock(RECORD)?));
         if partial.is_empty() && record.is_foreign() {
             let why =
                 format!("{} is in the way: it is no resume record", record.0.path().display());
@@ -432,10 +435,6 @@ impl Sink for FileSink {
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
         self.checkpoints.flush().map_err(|error| self.fail(error))?;
         Ok(Some(self.open_rows(layout)?))
-    }
-
-    fn disk(&self) -> Option<&File> {
-        Some(self.partial.file())
     }
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {

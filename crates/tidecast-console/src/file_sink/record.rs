@@ -4,6 +4,7 @@
 //! 8 big-endian bytes, and the block size's logarithm. Each slot leads to the object's hash by
 //! itself, so damage to one affects no other, and damage to the header affects none.
 
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
@@ -35,11 +36,7 @@ impl Claim {
 impl Record {
     /// The object that the header names, if it can be read.
     pub fn layout(&self) -> Option<Layout> {
-        let mut header = [0; HEADER_LEN];
-        self.0.file().read_exact_at(&mut header, 0).ok()?;
-        let (object, rest) = header.strip_prefix(MAGIC)?.split_first_chunk()?;
-        let (length, block_log2) = rest.split_first_chunk()?;
-        Layout::new(ObjectId(*object), u64::from_be_bytes(*length), block_log2[0]).ok()
+        recorded_in(self.0.file())
     }
 
     /// Whether it begins with something that no download writes.
@@ -83,6 +80,15 @@ impl Record {
         self.0.file().read_exact_at(proof.as_flattened_mut(), slot(layout, block)).ok()?;
         (proof.is_empty() || proof.iter().any(|node| *node != NO_SIBLING)).then_some(proof)
     }
+}
+
+/// The object that a record's header names, if it can be read.
+pub fn recorded_in(file: &File) -> Option<Layout> {
+    let mut header = [0; HEADER_LEN];
+    file.read_exact_at(&mut header, 0).ok()?;
+    let (object, rest) = header.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (length, block_log2) = rest.split_first_chunk()?;
+    Layout::new(ObjectId(*object), u64::from_be_bytes(*length), block_log2[0]).ok()
 }
 
 fn slot(layout: &Layout, block: BlockIndex) -> u64 {

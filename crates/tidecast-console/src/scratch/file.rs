@@ -11,7 +11,6 @@ use tidecast_wire::code::{Coding, HashList, ROW_BYTES};
 use super::format::Format;
 use super::rows::{Rows, named_in};
 use super::syncer::Syncer;
-use super::temporary::{remove_all, unused_beside};
 use super::{EachBatch, Need, Scratch, SymbolCounts, Threads};
 use crate::room::{self, Demand, Plan, Room};
 use crate::work_file::WorkFile;
@@ -40,8 +39,6 @@ pub struct ScratchFile {
     is_full: AtomicBool,
     /// Whether the blocks have once been too many for its disk. They must be going to another.
     has_disk_to_itself: AtomicBool,
-    /// In the temporary folder: the room that there was for its object at the start.
-    first_room: Option<u64>,
 }
 
 impl ScratchFile {
@@ -66,14 +63,7 @@ impl ScratchFile {
             can_punch,
             is_full,
             has_disk_to_itself: false.into(),
-            first_room: None,
         })
-    }
-
-    /// Says that the other files of its folder are rows too, which may go to make its object fit.
-    pub(super) fn among_others(mut self) -> io::Result<Self> {
-        self.first_room = Some(self.rows.file.free_bytes()?.saturating_add(self.rows.file.taken()));
-        Ok(self)
     }
 
     /// What a new file asks of its disk for `missing` bytes, where blocks will take `blocks` bytes more.
@@ -100,7 +90,7 @@ impl ScratchFile {
             && let Ok(file) = WorkFile::lock(path.as_ref().to_owned())
             && named_in(file.file()).is_some_and(|(named, _)| named == object)
         {
-            file.remove();
+            let _leaves_it_lying_there = file.delete();
         }
     }
 
@@ -145,36 +135,16 @@ impl ScratchFile {
         if !self.is_in_the_way(need)? {
             return Ok(false);
         }
+        self.drop_emptiest()
+    }
+
+    /// Takes no more rows, and drops those that are worth least. Returns whether it had any.
+    fn drop_emptiest(&self) -> io::Result<bool> {
         self.is_full.store(true, Relaxed);
         match self.rows.emptiest().filter(|_| self.can_punch) {
             Some(generation) => self.discard(generation).map(|()| true),
             None => self.rows.discard_all(),
         }
-    }
-
-    /// Deletes other objects' rows if they alone keep the blocks from fitting. Blocks may have their room
-    /// already, or go to another disk, so that waits until they have taken half of what there was, or
-    /// have taken some and the next would not fit.
-    fn displace_others(&self, need: &Need) -> io::Result<bool> {
-        let Some(first_room) = self.first_room else { return Ok(false) };
-        let (file, free) = (&self.rows.file, self.rows.file.free_bytes()?);
-        let room = free.saturating_add(file.taken());
-        let is_filling = room <= first_room / 2 && first_room < self.layout.length();
-        if !is_filling && free >= need.now.saturating_add(MARGIN) {
-            return Ok(false);
-        }
-        let others = unused_beside(file, need.in_all.saturating_sub(room));
-        if others.is_empty() {
-            return Ok(false);
-        }
-        if !is_filling && self.drop_decoded(need)? {
-            return Ok(true);
-        }
-        if room.saturating_add(MARGIN / 2) > first_room {
-            return Ok(false);
-        }
-        self.has_disk_to_itself.store(false, Relaxed);
-        Ok(remove_all(others, file.file()))
     }
 
     /// Drops the rows of the generation that is about to be written, and returns whether it had any.
@@ -302,13 +272,20 @@ impl Scratch for ScratchFile {
 
     fn make_way(&self, need: &Need) -> io::Result<bool> {
         self.drop_released(need.now)?;
-        if self.displace_others(need)? {
-            return Ok(true);
-        }
         if need.decoded.is_none() && !self.would_fit(need.in_all)? {
             self.has_disk_to_itself.store(true, Relaxed);
         }
         if self.has_disk_to_itself.load(Relaxed) { Ok(false) } else { self.give_way(need) }
+    }
+
+    fn make_way_for_all(&self, bytes: u64) -> io::Result<bool> {
+        // Whether they would fit was measured before the write, which may have kept what it could get.
+        let (would_fit, mut has_dropped) = (!self.has_disk_to_itself.load(Relaxed), false);
+        while would_fit && self.rows.file.free_bytes()? < bytes + MARGIN && self.drop_emptiest()? {
+            room::settle(self.rows.file.file());
+            has_dropped = true;
+        }
+        Ok(has_dropped)
     }
 }
 

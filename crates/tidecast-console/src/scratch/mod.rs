@@ -6,15 +6,12 @@ mod hotfix;
 mod rows;
 mod scan;
 mod syncer;
-mod temporary;
+pub(crate) mod temporary;
 
 use std::io;
 
 pub use file::ScratchFile;
 pub(crate) use rows::named_in;
-pub(crate) use temporary::{
-    Shortfall, has_temporary, open_temporary, remove_temporary, temporary_room,
-};
 
 use tidecast_wire::code::{HashList, Loader};
 
@@ -140,6 +137,13 @@ pub trait Scratch: Send + Sync {
     /// on either thread, and again for as long as it returns `true`.
     fn make_way(&self, need: &Need) -> io::Result<bool> {
         let _ = need;
+        Ok(false)
+    }
+
+    /// Says that the sink found the disk full at its very first block, at which it may reserve all
+    /// these bytes. Drops the rows that alone keep those from fitting, and returns whether it did.
+    fn make_way_for_all(&self, bytes: u64) -> io::Result<bool> {
+        let _ = bytes;
         Ok(false)
     }
 }

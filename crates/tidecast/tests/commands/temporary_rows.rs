@@ -1,14 +1,17 @@
-//! When a paused title's temporary rows go, for each way in which a storage can take its room.
+//! A download deletes only its own files, whichever way its storage takes room, and the user discards others'.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
-use std::path::Path;
 
-use tidecast_console::{BlockSet, Layout, ProvenBlock, Sink, SinkError};
+use rustix::process::Signal;
+use tidecast_console::{
+    BlockSet, Layout, ObjectId, ProvenBlock, ReceivedRow, Scratch, ScratchFile, Sink, SinkError,
+    discard, paused, scratch_folder,
+};
 use tidecast_testing::{system, with_private_mounts};
 
-use crate::harness::Workdir;
+use crate::harness::{Workdir, wait_for};
 use crate::library::download_of;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,40 +54,91 @@ impl Sink for Storage {
     }
 }
 
-/// The disk has 10 MiB, of which the rows take 4.
+/// Runs `test` while the scratch folder is a disk of 10 MiB, with 4 MiB of this object's rows. They
+/// have one column, so no decode can use them.
+fn with_rows_of(layout: Layout, test: impl FnOnce() + Send) {
+    let folder = scratch_folder();
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder).unwrap();
+    with_private_mounts(|| {
+        system(&format!("mount -t tmpfs -o size=10m,mode=700 tmpfs {}", folder.display()));
+        let rows = ScratchFile::open(folder.join(layout.object().to_string()), &layout).unwrap();
+        for id in (1 << 20..).take((4 << 20) / layout.symbol_size()) {
+            let (symbol_size, bytes) = (layout.symbol_size() as u16, vec![1; layout.symbol_size()]);
+            rows.keep(&ReceivedRow { generation: 0, id, symbol_size, columns: 1, bytes }).unwrap();
+        }
+        drop(rows);
+        test();
+    });
+}
+
+fn fits(work: &Workdir, mebibytes: usize, takes_room: TakesRoom) -> bool {
+    let file = tempfile::tempfile_in(scratch_folder()).unwrap();
+    let mut storage = Storage { file, length: mebibytes << 20, takes_room };
+    storage.reserve(TakesRoom::InAnEarlierRun).unwrap();
+    let outcome = download_of(work, &format!("title-{mebibytes}")).run(&mut storage, &mut drop);
+    // A child that another test is starting would keep its room.
+    storage.file.set_len(0).unwrap();
+    outcome.is_ok()
+}
+
 #[test]
-fn a_paused_titles_rows_go_just_when_the_next_title_fits_only_without_them() {
+fn a_paused_titles_rows_stay_until_the_application_discards_them() {
     use TakesRoom::*;
     let (work, _up) = Workdir::with_fleet();
-    let sizes = [5, 8, 11].map(|it| (it, work.publish(&format!("title-{it}"), it << 20)).0);
-    let parent = std::env::var("TMPDIR").unwrap_or("/var/tmp".into());
-    let folder = Path::new(&parent).join("tidecast-0");
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(&folder).unwrap();
-    // For each size, the run that succeeds, if one does.
-    for (takes_room, runs) in [
-        (InAnEarlierRun, &[Some(1)][..]),
-        (InOpen, &[Some(1), Some(1), None]),
-        (AtTheFirstWrite, &[Some(1), Some(2), None]),
-        (WithEachWrite, &[Some(1), Some(1), None]),
-        (InFinish, &[Some(1), Some(2), None]),
-        (OnAnotherDisk, &[Some(1); 3]),
-    ] {
-        for (mebibytes, run) in sizes.into_iter().zip(runs) {
-            with_private_mounts(|| {
-                system(&format!("mount -t tmpfs -o size=10m,mode=700 tmpfs {}", folder.display()));
-                fs::write(folder.join("rows"), vec![1; 4 << 20]).unwrap();
-                let succeeds = |_: &u32| {
-                    let file = tempfile::tempfile_in(&folder).unwrap();
-                    let mut storage = Storage { file, length: mebibytes << 20, takes_room };
-                    storage.reserve(InAnEarlierRun).unwrap();
-                    download_of(&work, &format!("title-{mebibytes}"))
-                        .run(&mut storage, &mut drop)
-                        .is_ok()
-                };
-                let stays = mebibytes != 8 || takes_room == OnAnotherDisk;
-                let outcome = ((1..=2).find(succeeds), folder.join("rows").exists());
-                assert_eq!(outcome, (*run, stays), "{takes_room:?}, {mebibytes} MiB");
+    [5, 8, 11].into_iter().for_each(|it| _ = work.publish(&format!("title-{it}"), it << 20));
+    let other = Layout::new(ObjectId([1; 32]), 6 << 20, 16).unwrap();
+    with_rows_of(other, || {
+        assert!(fits(&work, 5, InAnEarlierRun) && fits(&work, 11, OnAnotherDisk));
+        assert_eq!(paused(scratch_folder()).unwrap().len(), 1);
+    });
+    for takes_room in [InOpen, AtTheFirstWrite, WithEachWrite, InFinish] {
+        with_rows_of(other, || {
+            let before = paused(scratch_folder()).unwrap().remove(0);
+            File::open(&before.path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+            let fitted = [5, 8, 11].map(|mebibytes| fits(&work, mebibytes, takes_room));
+            assert_eq!(fitted, [true, false, false], "{takes_room:?}");
+            let after = paused(scratch_folder()).unwrap();
+            assert_eq!((after[0].hash, after[0].disk_bytes), (other.object(), before.disk_bytes));
+            after.iter().for_each(|it| discard(&it.path).unwrap());
+            assert!(fits(&work, 8, takes_room), "{takes_room:?}");
+        });
+    }
+}
+
+#[test]
+fn a_titles_own_rows_make_way_for_its_reservation_only_if_it_then_fits() {
+    let (work, _up) = Workdir::with_fleet();
+    for (mebibytes, can_fit) in [(8, true), (11, false)] {
+        let name = format!("title-{mebibytes}");
+        work.publish(&name, mebibytes << 20);
+        let layout = download_of(&work, &name).look_up(&mut drop).unwrap();
+        for takes_room in [TakesRoom::InOpen, TakesRoom::AtTheFirstWrite] {
+            with_rows_of(layout, || {
+                assert_eq!(fits(&work, mebibytes, takes_room), can_fit, "{takes_room:?}");
+                assert_eq!(paused(scratch_folder()).unwrap().is_empty(), can_fit);
             });
         }
     }
+}
+
+#[test]
+fn the_commands_list_and_discard_a_paused_download_and_nothing_else() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("patch", 30_000_000);
+    let others = ["game", "notes.partial", "notes.resume"];
+    others.iter().for_each(|name| fs::write(work.path(name), "mine").unwrap());
+    let listed = || serde_json::from_str::<Vec<serde_json::Value>>(&work.run("paused . --json"));
+    let mut get = work.start("get --fleet fleet patch -o game --max-rate 2Mbit");
+    wait_for("its files", || work.path("game.partial-rows").exists());
+    assert!(listed().unwrap().is_empty());
+    work.refuse("discard game", "another download");
+    get.stop(Signal::KILL);
+
+    let [found] = &listed().unwrap()[..] else { panic!("{:?}", listed()) };
+    assert!(found["path"] == "./game" && found["hash"] == hash && found["length"] == 30_000_000);
+    assert!(work.run("paused .").contains("30.00 MB"));
+    work.refuse("discard notes", "no paused download");
+    work.run("discard game");
+    assert!(listed().unwrap().is_empty() && !work.path("game.partial").exists());
+    assert!(others.iter().all(|name| fs::read(work.path(name)).unwrap() == b"mine"));
 }

@@ -1,0 +1,44 @@
+# A download deletes only its own files
+
+## The problem
+
+A storage with no scratch path keeps its rows in a folder that all of a user's downloads share. Version 0.4 deleted paused titles' rows there when another title seemed to lack room.
+It was never told how much that title lacked, nor on which disk, so `scratch/temporary.rs` had three tiers of guesses, and remembered one in a file's sticky bit
+([460](bug-460-rows-go-on-a-guess.md), [461](bug-461-resume-finds-its-rows-locked.md)). Two scripts showed what was still wrong:
+
+- A title of 180 MB that could not fit cost a paused title all of its 30 MB.
+- A storage that reserves 40 MB at its first write failed in every run, with 55 MB for it and its own rows.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Require a scratch path | Not built. Every C program that leaves `scratch_path` NULL would fail, against the promise of `libtidecast.so.0`, and its paused rows would not be found |
+| Have `open` say what it lacks, and go on deleting | Not built. The library would still choose which of a player's downloads to lose |
+| **Keep the shared folder, delete nothing of another title, and offer `paused` and `discard`** | Chosen. `temporary.rs` went from 498 lines to 69 |
+
+The price is that an abandoned download keeps its room until the application discards it. Version 0.4 deleted it after a week, which also ended the download of a player on holiday.
+No file's format or place changed, so older partial downloads resume as before. `paused` knows a download by the header of its record or its rows, never by a name alone.
+
+## A title's own rows
+
+Those may still go, if the storage reports a full disk in `open` or at the very first block, and the title fits without them. Three points settled the rule:
+
+- The call is made again in the same run. If the run ended, the next would fill the disk with rows again before its first write.
+- The room is measured before the call. On ext4 a failed `fallocate` keeps what it got, so afterwards nothing seems to fit.
+- A later write, or `finish`, costs no rows. Its full disk may be another one, and the rows are then all that the download resumes from. So a storage that takes its room only in `finish` needs room twice, which the manual states.
+
+One wrong case is left: the blocks' own disk is full before the first block, while the rows' disk has room for the title only without them. That title then loses its own rows.
+
+## Another user's files
+
+A partial file that root left used to fail every run of the file's owner. Deleting it would lose its progress, so the download copies it, with its holes, and renames the copy over it.
+Nothing in it is trusted: each block is proven again. A file that can't be read is left alone, since its lock can't be seen.
+
+## Tests that were replaced
+
+| Old | New |
+|---|---|
+| `a_paused_titles_rows_go_just_when_the_next_title_fits_only_without_them`, the 13 unit tests of `temporary.rs`, and `title-that-cant-fit-deletes-rows.py` | `a_paused_titles_rows_stay_until_the_application_discards_them`: the same six storages and three sizes. The race for the lock is `a_download_gets_its_file_though_another_is_looking_at_it` |
+| `own-rows-block-storage-that-writes-late.py` | `a_titles_own_rows_make_way_for_its_reservation_only_if_it_then_fits` |
+| `a_partial_file_that_root_left_can_still_block_the_owner_until_it_is_deleted` | `the_owner_takes_over_a_partial_file_that_root_left` and `another_users_download_is_resumed_once_it_has_ended_and_not_before` |
