@@ -54,7 +54,7 @@ impl Paused {
                 it.hash.to_string(),
             ]
         });
-        Ok(print_table(["PATH", "ON DISK", "SIZE", "PAUSED FOR", "HASH"], rows)?)
+        print_table(["PATH", "ON DISK", "SIZE", "PAUSED FOR", "HASH"], rows)
     }
 }
 
