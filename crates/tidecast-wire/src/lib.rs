@@ -18,7 +18,6 @@ pub mod packet;
 pub mod pages;
 pub mod processor;
 pub mod proof;
-pub mod receipt;
 pub mod refusal;
 pub mod relay;
 pub mod schedule;

@@ -196,9 +196,8 @@ impl SessionTable {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
             (
                 Some(Entry::Unadmitted { .. }),
-                Message::Own(Request::Hello { token, name, receipt }),
+                Message::Own(Request::Hello { token, name }),
             ) => {
-                receipt.into_iter().for_each(|receipt| connections.check_receipt(receipt));
                 self.fleet_view = self.shared.fleet_view();
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
                 in_service(moment, &self.fleet_view, connections)

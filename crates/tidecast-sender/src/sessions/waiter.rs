@@ -50,7 +50,7 @@ impl Outlook {
         for title in catalogue.titles.values() {
             (title.withdrawn, title.release_at.filter(|at| time.earliest < *at)).hash(&mut digest);
         }
-        (catalogue.revoked.len(), catalogue.receipt.map(|it| it.mark)).hash(&mut digest);
+        (catalogue.revoked.len(), catalogue.token_keys.as_ref().map(|keys| keys.len())).hash(&mut digest);
         (keeps_members(moment, fleet_view).is_ok(), has_room(shared)).hash(&mut digest);
         // Whatever else may end a wait, such as a lost place, is found once in each epoch.
         catalogue.epochs.last().map(|epoch| epoch.sequence).hash(&mut digest);
@@ -109,7 +109,7 @@ impl Waiter {
                         }))));
                     }
                     tell(ToConsole::Own(hold_off()));
-                    self.identity.tell_news(moment.catalogue, time, tell);
+                    self.identity.warn_of_expiry(time, tell);
                 }
                 return Ok(true);
             }
@@ -123,7 +123,7 @@ impl Waiter {
             let release = |at| Release { at, left: Duration::from_secs(at - time.earliest) };
             tell(ToConsole::Own(Notice::Wait(at.map(release))));
         }
-        self.identity.tell_news(moment.catalogue, time, tell);
+        self.identity.warn_of_expiry(time, tell);
         if has_room(shared) { Ok(false) } else { Err(reason) }
     }
 

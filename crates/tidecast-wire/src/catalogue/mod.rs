@@ -19,7 +19,6 @@ use crate::ids::{ConsoleId, EdgeId, Name};
 use crate::layout::Layout;
 use crate::network_map::NetworkMap;
 use crate::packet::reference_digest;
-use crate::receipt::Receipt;
 use crate::secret::Secret;
 use crate::time::FleetTime;
 use crate::token::TokenKeys;
@@ -41,7 +40,7 @@ pub struct Catalogue {
     /// In an IPv4 fleet, the edges that serve consoles over IPv6 too, and where.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub ipv6_edges: BTreeMap<EdgeId, SocketAddr>,
-    /// The edges that vote. One that serves no console is not in `edges`.
+    /// The edges that vote. One that serves no console is not in `edges`. If it is empty, all of those vote.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub voters: BTreeSet<EdgeId>,
     /// Every title ever published, withdrawn ones too: a name never changes its bytes.
@@ -51,12 +50,6 @@ pub struct Catalogue {
     /// Consoles that get no further key. Copies share what they have in common, so a change to a
     /// million costs as little as one to a few, both to make and to free.
     pub revoked: SetS<ConsoleId>,
-    /// Whether the log may have lost changes, so that no console is served until the operator says.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub held: bool,
-    /// The receipt for the operators' newest recorded change.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub receipt: Option<Receipt>,
     /// The provider's network. A fleet has none until its first leader has given it one.
     #[serde(default)]
     pub network: Option<Arc<NetworkMap>>,
