@@ -94,12 +94,12 @@ struct Waiting {
 #[derive(Clone, Copy, Default)]
 struct Sent(Option<(u64, Time)>);
 
-/// When an edit's effect first showed on this edge.
+/// When an edit's present standing first showed on this edge.
 #[derive(Clone, Copy)]
 struct Shown {
     at: Time,
     index: u64,
-    is_whole: bool,
+    standing: Standing,
     position: Position,
 }
 
@@ -235,16 +235,10 @@ impl Node {
             false if edit.is_ban() || is_put_off => Standing::InForce,
             false => Standing::Waiting,
         };
-        let is_whole = standing != Standing::Waiting;
-        shown.take_if(|shown| shown.is_whole != is_whole);
-        let position =
-            Position { slot, next_epoch: last.sequence + 1, last_epoch_start: last.start };
-        let shown = shown.get_or_insert(Shown {
-            at: now,
-            index: applied.version.index,
-            is_whole,
-            position,
-        });
+        let here = Position { slot, next_epoch: last.sequence + 1, last_epoch_start: last.start };
+        let position = shown.map_or(here, |earlier| earlier.position);
+        shown.take_if(|shown| shown.standing != standing);
+        let shown = shown.get_or_insert(Shown { at: now, index: applied.version.index, standing, position });
         if slot > member.progress.in_force.max(applied.confirmed) {
             return None;
         } else if let Some(refusal) = refusal {

@@ -1,0 +1,103 @@
+//! What an operator can see and do.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::Rng;
+use tidecast_fleet::node::{Answer, Call, Input, Node};
+use tidecast_fleet::{Archive, ArchiveId, Chain, Edit, Error, FleetStatus, Outcome, Stamp};
+
+use super::{Cluster, finish};
+use crate::store::MemoryStore;
+
+/// Every call to a node that keeps running has ended by then.
+const LONGEST_CALL: Duration = Duration::from_secs(12);
+
+impl Cluster {
+    /// The node of a machine that is running.
+    pub fn node(&self, index: usize) -> &Node {
+        self.machines[index].running().expect("the machine is not running")
+    }
+
+    /// Its status.
+    pub fn status(&self, index: usize) -> FleetStatus {
+        self.node(index).status(self.machines[index].clock(self.now))
+    }
+
+    /// The machines that are running.
+    pub fn running(&self) -> impl Iterator<Item = usize> {
+        (0..self.machines.len()).filter(|index| self.machines[*index].running().is_some())
+    }
+
+    /// A machine whose edge leads a quorum.
+    pub fn leader(&self) -> Option<usize> {
+        self.running().find(|&index| self.status(index).leader == Some(self.machines[index].edge))
+    }
+
+    /// Whether a machine's edge would admit a console and give it a key.
+    pub fn serves(&self, index: usize) -> bool {
+        let machine = &self.machines[index];
+        machine.is_current(self.now) && machine.lease(self.now).is_some()
+    }
+
+    /// Whether there is a leader, and each of its fleet's edges that is running serves and has any seat that it is due.
+    pub fn is_settled(&self) -> bool {
+        let Some(leader) = self.leader() else { return false };
+        let members = &self.node(leader).chain().state().members;
+        let mut present = self.running().filter(|it| members.edges.contains_key(&self.machines[*it].edge));
+        members.voters.old.is_none() && present.all(|it| self.serves(it) && self.status(it).is_settled)
+    }
+
+    /// Makes the archive answer every machine, or none.
+    pub fn set_archive_up(&mut self, is_up: bool) {
+        self.machines.iter_mut().for_each(|machine| machine.reaches_archive = is_up);
+    }
+
+    /// The stamp of a command that begins now, and takes an edge's word for how far the history reaches.
+    pub fn stamp(&mut self, index: usize) -> Stamp {
+        Stamp { seen: self.node(index).chain().head(), id: self.rng.random() }
+    }
+
+    /// Begins a call, and returns the number under which its answer will be.
+    pub fn begin(&mut self, index: usize, call: Call) -> u64 {
+        let number = self.number();
+        self.deliver(index, Duration::from_micros(1), Input::Call(number, call));
+        number
+    }
+
+    /// Waits for the answer to a call. An edge that has stopped gives none.
+    pub fn wait(&mut self, call: u64) -> Result<Answer, Error> {
+        self.run_until(LONGEST_CALL, |cluster| cluster.answers.contains_key(&call));
+        self.answers.remove(&call).unwrap_or(Err(Error::NoQuorum))
+    }
+
+    /// Makes a call, and waits for its answer.
+    pub fn call(&mut self, index: usize, call: Call) -> Result<Answer, Error> {
+        let number = self.begin(index, call);
+        self.wait(number)
+    }
+
+    /// Makes an edit as a command does that begins now.
+    pub fn edit(&mut self, index: usize, edit: Edit) -> Result<Outcome, Error> {
+        self.call(index, Call::CatchUp)?;
+        let stamp = self.stamp(index);
+        Ok(self.call(index, Call::Edit(stamp, edit.into()))?.expect("an edit has an outcome"))
+    }
+
+    /// Seeds a new store from the copies of these running machines, as `seed-archive` does, and returns whether they
+    /// were enough. No machine's config names the store yet.
+    pub fn seed_archive(&mut self, from: &[usize]) -> bool {
+        let Some(last) = self.running().map(|index| self.status(index).archive).max() else {
+            return false;
+        };
+        let id = ArchiveId { generation: last.generation + 1, random: self.rng.random() };
+        let mut from = from.to_vec();
+        from.retain(|index| self.call(*index, Call::LeaveArchive(id)).is_ok());
+        let copies = Vec::from_iter(from.iter().map(|index| self.node(*index).chain().clone()));
+        let has_answered = |edge| from.iter().any(|index| self.machines[*index].edge == edge);
+        let is_enough = |chain: &&Chain| chain.state().members.voters.is_quorum(has_answered);
+        let Some(chain) = Chain::newest(&copies).ok().filter(is_enough) else { return false };
+        self.store = Arc::<MemoryStore>::default();
+        finish(Archive::new(self.store.clone(), &self.key).seed(chain, id)).is_ok()
+    }
+}

@@ -1,0 +1,113 @@
+//! Starting, stopping, pausing and copying machines.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tidecast_fleet::ArchiveError;
+use tidecast_fleet::node::{CopyBytes, Input, Node, TICK};
+use tidecast_wire::ids::EdgeId;
+
+use super::{Cluster, Event, Own};
+use crate::machine::{Machine, Process};
+
+/// A real edge looks at its other clocks this often.
+const NOTICE_JUMP: Duration = Duration::from_millis(100);
+
+impl Cluster {
+    /// Adds a machine for a new edge, and returns its index. It does not run yet.
+    pub fn add_machine(&mut self) -> usize {
+        let index = self.machines.len();
+        self.machines.push(Machine::new(EdgeId(index as u16), self.store.clone()));
+        index
+    }
+
+    /// Starts a machine's edge from its disk, unless it has a process.
+    pub fn start(&mut self, index: usize) {
+        let (number, machine) = (self.number(), &mut self.machines[index]);
+        if machine.process.is_none() {
+            let disk = machine.disk.clone();
+            let copy = CopyBytes { history: disk.history.into(), notes: disk.notes };
+            let node = Node::new(machine.edge, &self.key, copy);
+            machine.process = Some(Process { node, number, write: None, awaits_archive: false });
+            let phase = TICK.mul_f64(self.rng.random());
+            self.schedule(index, phase, Event::Own(number, Own::Tick));
+        }
+    }
+
+    /// Cuts a machine's power, which tears any write that is under way.
+    pub fn stop(&mut self, index: usize) {
+        self.end_write(index, true);
+        (self.machines[index].process, self.machines[index].paused_at) = (None, None);
+        self.backlog.retain(|(machine, _)| *machine != index);
+    }
+
+    /// Starts every edge that has no process.
+    pub fn start_all(&mut self) {
+        (0..self.machines.len()).for_each(|index| self.start(index));
+    }
+
+    /// Cuts every machine's power.
+    pub fn stop_all(&mut self) {
+        (0..self.machines.len()).for_each(|index| self.stop(index));
+    }
+
+    /// Freezes a machine. What is sent to it waits.
+    pub fn pause(&mut self, index: usize) {
+        if self.machines[index].running().is_some() {
+            self.machines[index].paused_at = Some(self.now);
+        }
+    }
+
+    /// Wakes a machine whose boot clock has counted the pause.
+    pub fn resume(&mut self, index: usize) {
+        self.machines[index].paused_at = None;
+        for (_, event) in Vec::from_iter(self.backlog.extract_if(.., |(it, _)| *it == index)) {
+            self.schedule(index, Duration::ZERO, event);
+        }
+    }
+
+    /// Wakes one whose boot clock has stood still. Its hardware clock may show that a moment later.
+    pub fn resume_with_stopped_clock(&mut self, index: usize, is_shown: bool) {
+        let machine = &mut self.machines[index];
+        let Some(gap) = machine.paused_at.map(|since| self.now - since) else { return };
+        (machine.lag, machine.woke_at) = (machine.lag + gap, Some(self.now));
+        self.resume(index);
+        if is_shown {
+            let delay = NOTICE_JUMP.mul_f64(self.rng.random());
+            self.deliver(index, delay, Input::ClockJumped(gap));
+        }
+    }
+
+    /// An image of a machine's disk and memory.
+    pub fn image(&self, index: usize) -> Machine {
+        let machine = self.machines[index].clone();
+        Machine { paused_at: machine.paused_at.or(Some(self.now)), ..machine }
+    }
+
+    /// Rolls a machine back to an image, with its memory and its boot clock.
+    pub fn restore(&mut self, index: usize, image: &Machine, is_shown: bool) {
+        self.stop(index);
+        let (number, machine) = (self.number(), &mut self.machines[index]);
+        (machine.disk, machine.lag) = (image.disk.clone(), image.lag);
+        let Some(process) = &image.process else { return };
+        machine.process = Some(Process { number, ..process.clone() });
+        machine.paused_at = image.paused_at;
+        let broken_off = Input::Archive(Err(ArchiveError::Store("the connection broke".into())));
+        let unfinished = [
+            Some(Own::Tick),
+            process.write.as_ref().map(|_| Own::Written),
+            process.awaits_archive.then_some(Own::Input(broken_off)),
+        ];
+        self.backlog.extend(unfinished.into_iter().flatten().map(|own| (index, Event::Own(number, own))));
+        self.resume_with_stopped_clock(index, is_shown);
+    }
+
+    /// Runs a copy of every machine, on a network of their own from which they reach the same archive.
+    pub fn clone_fleet(&mut self) {
+        for index in 0..self.machines.len() {
+            let image = self.image(index);
+            self.machines.push(Machine { fleet: image.fleet + 1, process: None, ..image.clone() });
+            self.restore(self.machines.len() - 1, &image, false);
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The faults that a seed can draw, and what each does to a cluster.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tidecast_fleet::Edit;
+use tidecast_fleet::node::{Call, Input};
+use tidecast_wire::time::Time;
+
+use crate::cluster::{Cluster, edge};
+use crate::machine::{Disk, Machine};
+
+/// No machine is saved and restored in less.
+const YOUNGEST_IMAGE: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Partition,
+    OneWayCut,
+    /// Every machine is cut off from every other.
+    Shatter,
+    /// Messages are lost and held up.
+    BadNetwork,
+    LargeMessagesLost,
+    Pause,
+    /// The boot clocks stand still, and the hardware clocks show it.
+    Suspend,
+    /// All of one machine's clocks stand still.
+    StoppedClocks,
+    ClockStep,
+    Crash,
+    PowerCut,
+    SlowDisks,
+    FailingDisks,
+    ArchiveDown,
+    /// Late puts and lost replies.
+    FlakyArchive,
+    AddEdge,
+    RemoveEdge,
+    /// It only takes the images that later faults go back to.
+    Backup,
+    EmptyDisks,
+    OldDisks,
+    DamagedDisks,
+    /// Machines go back to images of their memory, and their hardware clocks show it.
+    Rollback,
+    /// They all do, and no clock shows it.
+    HiddenRollback,
+    CloneFleet,
+    OldArchive,
+    LostArchive,
+    /// An operator seeds another archive, and only some edges' configs get to name it.
+    MoveArchive,
+}
+
+impl Fault {
+    pub fn harms_disks(self) -> bool {
+        use Fault::*;
+        matches!(self, EmptyDisks | OldDisks | DamagedDisks | Rollback | HiddenRollback | CloneFleet)
+    }
+}
+
+/// A fault that has begun.
+pub struct Episode {
+    pub fault: Fault,
+    pub until: Time,
+    victims: Vec<usize>,
+}
+
+pub struct Backup {
+    at: Time,
+    machines: Vec<Machine>,
+    archive: BTreeMap<String, Bytes>,
+}
+
+impl Episode {
+    pub fn begin(fault: Fault, cluster: &mut Cluster, backups: &mut Vec<Backup>) -> Self {
+        let (victims, others) = draw_victims(fault, cluster);
+        let longest = *[300, 3000, 8000, 30_000].choose(&mut cluster.rng).expect("there are four");
+        let mut lasts = Duration::from_millis(cluster.rng.random_range(0..longest));
+        tracing::info!(at = ?cluster.now.0, ?fault, ?victims, ?lasts);
+        let backup = backups.choose(&mut cluster.rng);
+        match fault {
+            Fault::Partition => cluster.network.cut(&victims, &others),
+            Fault::OneWayCut => cluster.network.cut_one_way(&victims, &others),
+            Fault::Shatter => cluster.network.cut(&victims, &victims),
+            Fault::BadNetwork => {
+                cluster.network.loss = cluster.rng.random_range(0.0..0.4);
+                cluster.network.stragglers = cluster.rng.random_range(0.0..0.3);
+            }
+            Fault::FlakyArchive => cluster.mishaps = cluster.rng.random_range(0.1..0.7),
+            Fault::AddEdge | Fault::RemoveEdge => change_edges(fault, victims[0], cluster),
+            Fault::Backup => {
+                let machines = (0..cluster.machines.len()).map(|it| cluster.image(it)).collect();
+                let archive = cluster.store.contents().objects.clone();
+                backups.push(Backup { at: cluster.now, machines, archive });
+            }
+            Fault::CloneFleet if cluster.machines.iter().all(|machine| machine.fleet == 0) => {
+                cluster.clone_fleet();
+            }
+            Fault::OldArchive | Fault::LostArchive => {
+                let old = backup.filter(|_| fault == Fault::OldArchive);
+                cluster.store.contents().objects = old.map(|it| it.archive.clone()).unwrap_or_default();
+            }
+            Fault::MoveArchive => {
+                let running = cluster.running().filter(|it| others.first() != Some(it));
+                if cluster.seed_archive(&Vec::from_iter(running)) {
+                    victims.iter().for_each(|it| cluster.machines[*it].store = cluster.store.clone());
+                }
+            }
+            _ => victims.iter().for_each(|victim| afflict(fault, *victim, cluster, backup)),
+        }
+        if matches!(fault, Fault::Suspend | Fault::StoppedClocks) {
+            // The hardware clock shows only whole seconds.
+            lasts += Duration::from_secs(2);
+        }
+        Self { fault, until: cluster.now + lasts, victims }
+    }
+
+    pub fn end(self, cluster: &mut Cluster) {
+        tracing::info!(at = ?cluster.now.0, "{:?} ends", self.fault);
+        for victim in self.victims {
+            let machine = &mut cluster.machines[victim];
+            match self.fault {
+                Fault::Partition | Fault::OneWayCut | Fault::Shatter => {
+                    cluster.network.cuts.retain(|(from, to)| ![from, to].contains(&&victim));
+                }
+                Fault::BadNetwork => (cluster.network.loss, cluster.network.stragglers) = (0.0, 0.0),
+                Fault::LargeMessagesLost => machine.loses_large_messages = false,
+                Fault::Pause => cluster.resume(victim),
+                Fault::Suspend => cluster.resume_with_stopped_clock(victim, true),
+                Fault::StoppedClocks => cluster.resume_with_stopped_clock(victim, false),
+                Fault::SlowDisks => machine.disk_delay = Duration::from_millis(3),
+                Fault::FailingDisks => machine.disk_fails = false,
+                Fault::ArchiveDown => machine.reaches_archive = true,
+                Fault::FlakyArchive => cluster.mishaps = 0.0,
+                Fault::Crash | Fault::PowerCut | Fault::EmptyDisks | Fault::OldDisks | Fault::DamagedDisks => {
+                    cluster.start(victim);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Some machines, and the rest. Faults pick on the leader, since that is where they do most.
+fn draw_victims(fault: Fault, cluster: &mut Cluster) -> (Vec<usize>, Vec<usize>) {
+    let mut all = Vec::from_iter(0..cluster.machines.len());
+    all.shuffle(&mut cluster.rng);
+    let leader = cluster.leader().filter(|_| cluster.rng.random());
+    all.sort_by_key(|index| Some(*index) != leader);
+    let count = match (fault, cluster.rng.random_range(0..5)) {
+        (Fault::PowerCut | Fault::Shatter | Fault::HiddenRollback, _) => all.len(),
+        (Fault::StoppedClocks | Fault::LargeMessagesLost, _) | (_, 0 | 1) => 1,
+        (_, 2) => all.len(),
+        _ => cluster.rng.random_range(1..=all.len()),
+    };
+    let others = all.split_off(count);
+    (all, others)
+}
+
+fn afflict(fault: Fault, victim: usize, cluster: &mut Cluster, backup: Option<&Backup>) {
+    let image = backup.and_then(|backup| backup.machines.get(victim));
+    let machine = &mut cluster.machines[victim];
+    match fault {
+        Fault::LargeMessagesLost => machine.loses_large_messages = true,
+        Fault::Pause | Fault::Suspend | Fault::StoppedClocks => cluster.pause(victim),
+        Fault::ClockStep => {
+            let step = Duration::from_secs(cluster.rng.random_range(2..20));
+            cluster.deliver(victim, Duration::ZERO, Input::ClockJumped(step));
+        }
+        Fault::SlowDisks => machine.disk_delay = Duration::from_millis(cluster.rng.random_range(50..3000)),
+        Fault::FailingDisks => machine.disk_fails = true,
+        Fault::ArchiveDown => machine.reaches_archive = false,
+        Fault::Crash | Fault::PowerCut => cluster.stop(victim),
+        Fault::EmptyDisks | Fault::OldDisks => {
+            cluster.stop(victim);
+            let old = image.filter(|_| fault == Fault::OldDisks);
+            cluster.machines[victim].disk = old.map_or_else(Disk::default, |old| old.disk.clone());
+        }
+        Fault::DamagedDisks => {
+            cluster.stop(victim);
+            let history = &mut cluster.machines[victim].disk.history;
+            let at = cluster.rng.random_range(0..=history.len());
+            history.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1);
+        }
+        Fault::Rollback | Fault::HiddenRollback => {
+            let is_old = backup.is_some_and(|backup| cluster.now - backup.at >= YOUNGEST_IMAGE);
+            if let Some(image) = image.filter(|_| is_old) {
+                cluster.restore(victim, image, fault == Fault::Rollback);
+                cluster.start(victim);
+            }
+        }
+        _ => {}
+    }
+}
+
+fn change_edges(fault: Fault, victim: usize, cluster: &mut Cluster) {
+    let Some(asked) = cluster.running().find(|it| *it != victim && cluster.serves(*it)) else { return };
+    let edit = if fault == Fault::AddEdge {
+        let new = cluster.add_machine();
+        cluster.start(new);
+        Edit::AddEdge(edge(new))
+    } else {
+        Edit::RemoveEdge(cluster.machines[victim].edge)
+    };
+    let stamp = cluster.stamp(asked);
+    cluster.begin(asked, Call::Edit(stamp, edit.into()));
+}

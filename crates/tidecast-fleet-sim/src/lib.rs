@@ -1,0 +1,20 @@
+//! Runs the fleet's real state machine on a virtual clock, with a simulated network, disks and archive.
+//!
+//! [`Cluster`] is the machinery, on which tests play single faults. [`run`] draws many from a seed, and checks the
+//! fleet's promises throughout. The same seed and build always give the same run.
+
+mod checks;
+mod cluster;
+mod faults;
+mod machine;
+mod network;
+mod operator;
+mod store;
+mod trial;
+
+pub use checks::Breach;
+pub use cluster::{Cluster, edge};
+pub use machine::{Disk, Machine};
+pub use network::Network;
+pub use store::{MemoryStore, Mishap};
+pub use trial::{Tally, run};

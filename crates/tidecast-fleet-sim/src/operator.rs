@@ -1,0 +1,103 @@
+//! Operators who keep revoking consoles and letting them back in, through any edge.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use tidecast_fleet::node::Call;
+use tidecast_fleet::{Edit, Error, Outcome, Rejection, Stamp, Standing};
+use tidecast_wire::ids::ConsoleId;
+use tidecast_wire::time::Time;
+
+use crate::checks::Checks;
+use crate::cluster::Cluster;
+
+/// So few that commands contend for them.
+const CONSOLES: u32 = 10;
+/// How long a command waits for one edge, and for how long it goes on asking.
+const PATIENCE: Duration = Duration::from_secs(8);
+const LIFETIME: Duration = Duration::from_secs(25);
+
+#[derive(Default)]
+pub struct Operators {
+    commands: Vec<Command>,
+    /// When a command to let each console back in last read the history.
+    lifted_at: BTreeMap<ConsoleId, Time>,
+    /// When a disk was last harmed.
+    pub harmed_at: Option<Time>,
+    /// How many commands ended in each way.
+    pub outcomes: BTreeMap<Standing, u64>,
+}
+
+struct Command {
+    console: ConsoleId,
+    is_ban: bool,
+    began: Time,
+    stamp: Option<Stamp>,
+    /// Its call's number, machine and time.
+    call: Option<(u64, usize, Time)>,
+}
+
+impl Operators {
+    pub fn begin_command(&mut self, cluster: &mut Cluster) {
+        let console = format!("console-{}", cluster.rng.random_range(0..CONSOLES));
+        let (console, is_ban) = (console.parse().expect("it is a name"), cluster.rng.random_bool(0.6));
+        self.commands.push(Command { console, is_ban, began: cluster.now, stamp: None, call: None });
+    }
+
+    pub fn step(&mut self, cluster: &mut Cluster, checks: &mut Checks) {
+        let mut commands = std::mem::take(&mut self.commands);
+        commands.retain_mut(|command| {
+            if let Some((call, index, at)) = command.call {
+                match cluster.answers.remove(&call) {
+                    Some(Ok(Some(outcome))) => {
+                        self.report(command, index, outcome, (cluster, checks));
+                        return false;
+                    }
+                    // A revocation is never void, so it reads the history again.
+                    Some(Err(Error::Rejected(Rejection::Overtaken(_)))) if command.is_ban => {
+                        command.stamp = None;
+                    }
+                    Some(Err(Error::Rejected(_))) => return false,
+                    None if cluster.now - at < PATIENCE => return true,
+                    _ => {}
+                }
+            }
+            self.ask(command, cluster, checks);
+            cluster.now - command.began < LIFETIME
+        });
+        self.commands = commands;
+    }
+
+    fn ask(&mut self, command: &mut Command, cluster: &mut Cluster, checks: &mut Checks) {
+        let running = Vec::from_iter(cluster.running());
+        command.call = running.into_iter().choose(&mut cluster.rng).map(|index| {
+            if command.stamp.is_none() && !command.is_ban {
+                self.lifted_at.insert(command.console.clone(), cluster.now);
+ checks.release_ban(&command.console);
+            }
+            let stamp = *command.stamp.get_or_insert_with(|| cluster.stamp(index));
+            let edit = if command.is_ban { Edit::Revoke } else { Edit::Unrevoke };
+            let call = Call::Edit(stamp, edit(vec![command.console.clone()]).into());
+            (cluster.begin(index, call), index, cluster.now)
+        });
+    }
+
+    fn report(&mut self, command: &Command, index: usize, outcome: Outcome, (cluster, checks): (&Cluster, &mut Checks)) {
+        tracing::info!(at = ?cluster.now.0, index, %command.console, command.is_ban, ?outcome);
+        *self.outcomes.entry(outcome.standing).or_default() += 1;
+        let (slot, is_confirmed) = (outcome.position.slot, outcome.standing == Standing::Confirmed);
+        if is_confirmed {
+            checks.promise_entry(slot, cluster.now);
+        }
+        // Only a command that read the history after this one began may undo it.
+        if command.is_ban
+            && self.lifted_at.get(&command.console).is_none_or(|at| *at < command.began)
+            && (is_confirmed || self.harmed_at < Some(command.began))
+            && let Some(entry) = cluster.machines[index].running().and_then(|it| it.chain().place(slot))
+        {
+            checks.promise_ban(command.console.clone(), entry, outcome.position, cluster.now);
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! One seed's run: faults under load, then healing, after which the fleet must serve.
+
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tidecast_fleet::node::{Rule, TICK};
+use tidecast_fleet::{Edge, Edit, Genesis, Members, Standing};
+use tidecast_wire::time::Time;
+
+use crate::checks::{Breach, Checks};
+use crate::cluster::{Cluster, edge};
+use crate::faults::Fault::{self, *};
+use crate::faults::{Backup, Episode};
+use crate::operator::Operators;
+
+const SIZES: [usize; 12] = [1, 2, 3, 3, 3, 3, 3, 4, 5, 5, 5, 11];
+const TROUBLED_FOR: Duration = Duration::from_secs(70);
+/// How soon a healed fleet must serve. An edge that has failed to found several groups waits up to 16 s more.
+const HEALS_WITHIN: Duration = Duration::from_secs(10 + 16);
+/// A clone reads the archive's next slot each second, and then makes a quorum read.
+const CLONE_GRACE: Duration = Duration::from_secs(3);
+/// Edges whose clocks all stop together, and that then hear only each other, bear each other out.
+const BETWEEN_STOPPED_CLOCKS: Duration = Duration::from_secs(60);
+
+/// Each kind of run keeps within one of the limits that the manual states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    /// No process ever stops, so the first group must last, even if the archive never comes back.
+    Gentle,
+    /// No disk loses what it has synced, so even bans that are only in force must hold.
+    Crashes,
+    /// Any disk may lose anything, and the archive nothing.
+    HarmedDisks,
+    /// The other way round. The fleet may need `seed-archive`.
+    HarmedArchive,
+    /// Whole fleets are copied with their memory, and can reach the archive.
+    Clones,
+}
+
+impl Kind {
+    fn faults(self) -> Vec<Fault> {
+        let gentle = [Partition, Partition, OneWayCut, Shatter, Pause, Pause, SlowDisks, ArchiveDown, FlakyArchive];
+        let rough = [
+            BadNetwork, LargeMessagesLost, Suspend, StoppedClocks, ClockStep, Crash, Crash, Crash, PowerCut,
+            FailingDisks, ArchiveDown, AddEdge, RemoveEdge,
+        ];
+        let own: &[Fault] = match self {
+            Self::Gentle => return gentle.into(),
+            Self::Clones => return vec![Backup, Backup, HiddenRollback, CloneFleet, SlowDisks],
+            Self::Crashes => &[PowerCut, AddEdge, RemoveEdge],
+            Self::HarmedDisks => &[Backup, Backup, EmptyDisks, OldDisks, DamagedDisks, Rollback, Rollback],
+            Self::HarmedArchive => &[Backup, Backup, Backup, OldArchive, OldArchive, OldArchive, LostArchive, MoveArchive, MoveArchive],
+        };
+        [&gentle[..], &rough, own].concat()
+    }
+}
+
+/// What happened in runs that broke no promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Faults that were played.
+    pub faults: u64,
+    /// Commands that were told that their change is confirmed.
+    pub confirmed: u64,
+    /// Commands that were told that the archive lacks it.
+    pub unconfirmed: u64,
+    /// Epochs that came into use.
+    pub epochs: u64,
+    /// Runs whose archive was harmed, and had to be seeded again at the end.
+    pub seeded: u64,
+    /// Runs in which the healed fleet took over 10 s to serve on every edge.
+    pub slow: u64,
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.faults += other.faults;
+        self.confirmed += other.confirmed;
+        self.unconfirmed += other.unconfirmed;
+        self.epochs += other.epochs;
+        self.seeded += other.seeded;
+        self.slow += other.slow;
+    }
+}
+
+struct Trial {
+    kind: Kind,
+    cluster: Cluster,
+    operators: Operators,
+    checks: Checks,
+    tally: Tally,
+}
+
+/// Plays a seed on nodes that keep every rule but `broken`.
+pub fn run(seed: u64, broken: Option<Rule>) -> Result<Tally, Breach> {
+    let mut trial = Trial::new(seed);
+    trial.cluster.broken = broken;
+    trial.cluster.start_all();
+    if trial.kind == Kind::Gentle || trial.kind == Kind::Clones {
+        trial.settle()?;
+    }
+    let first_group = trial.cluster.status(0).group;
+    trial.play_faults()?;
+    trial.heal()?;
+    if trial.kind == Kind::Gentle && trial.cluster.status(0).group != first_group {
+        return Err(Breach::NeedlessStart);
+    }
+    let outcomes = &mut trial.operators.outcomes;
+    let confirmed = outcomes.remove(&Standing::Confirmed).unwrap_or(0);
+    let (unconfirmed, epochs) = (outcomes.values().sum(), trial.checks.epochs_used());
+    Ok(Tally { confirmed, unconfirmed, epochs, ..trial.tally })
+}
+
+impl Trial {
+    fn new(seed: u64) -> Self {
+        use Kind::*;
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let kinds = [Gentle, Crashes, Crashes, HarmedDisks, HarmedDisks, HarmedArchive, HarmedArchive, Clones];
+        let kind = *kinds.choose(&mut rng).expect("there are some");
+        let size = *SIZES.choose(&mut rng).expect("there are some");
+        tracing::info!(?kind, size);
+        let in_site = |id| Edge { site: format!("site-{}", id % 3).parse().ok(), ..edge(id) };
+        let genesis = Genesis { members: Members::first((0..size).map(in_site)), ..Genesis::default() };
+        let mut cluster = Cluster::new(rng.random(), genesis, Time(Duration::from_secs(1000)));
+        let distance = Duration::from_millis(if rng.random() { 15 } else { 0 });
+        cluster.machines.iter_mut().for_each(|machine| machine.distance = distance);
+        let mut checks = Checks::default();
+        checks.grace = if kind == Clones { CLONE_GRACE } else { Duration::ZERO };
+        Self { kind, cluster, operators: Operators::default(), checks, tally: Tally::default() }
+    }
+
+    fn play_faults(&mut self) -> Result<(), Breach> {
+        let (faults, end) = (self.kind.faults(), self.cluster.now + TROUBLED_FOR);
+        let fault_rate = self.cluster.rng.random_range(0.005..0.06);
+        // An idle fleet is a case of its own, as its clones never contend for a slot.
+        let command_rate = if self.cluster.rng.random_bool(0.1) { 0.0 } else { 0.06 };
+        let (mut episodes, mut backups) = (Vec::<Episode>::new(), Vec::<Backup>::new());
+        let mut clocks_may_stop = self.cluster.now;
+        while self.cluster.now < end {
+            self.step()?;
+            let (now, cluster) = (self.cluster.now, &mut self.cluster);
+            episodes.extract_if(.., |episode| episode.until <= now).for_each(|it| it.end(cluster));
+            if cluster.rng.random_bool(command_rate) {
+                self.operators.begin_command(cluster);
+            }
+            if !cluster.rng.random_bool(fault_rate) {
+                continue;
+            }
+            let fault = *faults.choose(&mut cluster.rng).expect("each kind has some");
+            if fault == StoppedClocks {
+                // Nothing can tell a fleet's only voter that its clocks have stopped.
+                let has_company = |it| cluster.status(it).voters.len() > 2 && cluster.is_settled();
+                if now < clocks_may_stop || !cluster.leader().is_some_and(has_company) {
+                    continue;
+                }
+                clocks_may_stop = now + BETWEEN_STOPPED_CLOCKS;
+            }
+            episodes.push(Episode::begin(fault, cluster, &mut backups));
+            self.tally.faults += 1;
+            if fault.harms_disks() {
+                // Two fleets go on taking bans that the other lacks, for as long as both run.
+                let until = if fault == CloneFleet { end } else { now };
+                self.operators.harmed_at = self.operators.harmed_at.max(Some(until));
+                self.checks.excuse_unconfirmed_bans();
+            }
+        }
+        episodes.into_iter().for_each(|episode| episode.end(&mut self.cluster));
+        Ok(())
+    }
+
+    fn heal(&mut self) -> Result<(), Breach> {
+        let cluster = &mut self.cluster;
+        for index in 0..cluster.machines.len() {
+            cluster.machines[index].store = cluster.store.clone();
+            if cluster.machines[index].fleet > 0 {
+                cluster.stop(index);
+            }
+        }
+        if self.kind == Kind::Gentle {
+            cluster.set_archive_up(false);
+            self.settle()?;
+            self.cluster.set_archive_up(true);
+        }
+        match self.confirm_a_change() {
+            Err(Breach::Stuck(_)) if self.kind == Kind::HarmedArchive => {
+                let cluster = &mut self.cluster;
+                cluster.seed_archive(&Vec::from_iter(cluster.running()));
+                cluster.machines.iter_mut().for_each(|it| it.store = cluster.store.clone());
+                self.tally.seeded = 1;
+                self.confirm_a_change()
+            }
+            other => other,
+        }
+    }
+
+    /// A late put or a clone's last entry can still end a group that has settled, so this may take several tries.
+    fn confirm_a_change(&mut self) -> Result<(), Breach> {
+        let deadline = self.cluster.now + HEALS_WITHIN;
+        loop {
+            self.settle()?;
+            let leader = self.cluster.leader().expect("a settled fleet has one");
+            match self.cluster.edit(leader, Edit::Revoke(Vec::new())) {
+                Ok(outcome) if outcome.standing == Standing::Confirmed => return self.step(),
+                other if self.cluster.now > deadline => return Err(Breach::Stuck(format!("{other:?}"))),
+                _ => {}
+            }
+        }
+    }
+
+    fn settle(&mut self) -> Result<(), Breach> {
+        let began = self.cluster.now;
+        self.step()?;
+        while !self.cluster.is_settled() {
+            self.step()?;
+            if self.cluster.now - began > HEALS_WITHIN {
+                let waits = self.cluster.running().map(|it| self.cluster.status(it).waiting_for);
+                return Err(Breach::Stuck(format!("{:?}", Vec::from_iter(waits))));
+            }
+        }
+        self.tally.slow |= u64::from(self.cluster.now - began > Duration::from_secs(10));
+        Ok(())
+    }
+
+    fn step(&mut self) -> Result<(), Breach> {
+        self.cluster.run_for(TICK);
+        self.operators.step(&mut self.cluster, &mut self.checks);
+        self.checks.look(&self.cluster)
+    }
+}
