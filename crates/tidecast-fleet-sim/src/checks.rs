@@ -9,7 +9,7 @@ use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::time::Time;
 
 use crate::cluster::Cluster;
-use crate::machine::Machine;
+use crate::machine::{Machine, NOTICE_JUMP};
 
 /// No key is used for longer after its epoch was committed. A pause of under 0.5 s may go unnoticed.
 const KEY_LIFE: Duration = Duration::from_millis(25_500);
@@ -38,7 +38,9 @@ pub enum Breach {
     #[error("machine {0} uses epoch {1} too long after it was committed")]
     OldKey(usize, u64),
     /// After `revoke` returned, an epoch began whose key the console may have.
-    #[error("machine {0} begins epoch {1}, which is open to a console that was said to be locked out")]
+    #[error(
+        "machine {0} begins epoch {1}, which is open to a console that was said to be locked out"
+    )]
     LateLockout(usize, u64),
     /// A group ended although most of its members never stopped.
     #[error("a group that could have gone on was replaced")]
@@ -63,6 +65,7 @@ pub struct Checks {
     /// The revocations whose commands wait for the lockout, and the first epoch that the others are locked out of.
     locking_out: Vec<Position>,
     locked_out_from: u64,
+    misled: BTreeMap<usize, Time>,
 }
 
 struct Ban {
@@ -90,7 +93,8 @@ impl Checks {
 
     /// A ban that is not confirmed may not survive harm to disks.
     pub fn excuse_unconfirmed_bans(&mut self) {
-        self.bans.retain(|_, ban| self.history.get(ban.entry.slot as usize - 1) == Some(&ban.entry));
+        self.bans
+            .retain(|_, ban| self.history.get(ban.entry.slot as usize - 1) == Some(&ban.entry));
     }
 
     pub fn look(&mut self, cluster: &Cluster) -> Result<(), Breach> {
@@ -101,17 +105,27 @@ impl Checks {
             for epoch in &node.catalogue().epochs {
                 self.committed.entry(*epoch.secret.expose()).or_insert(now);
             }
-            if machine.woke_at.is_none_or(|at| now - at > WAKING + self.grace) {
+            if self.misled_at(cluster, index).is_none_or(|at| now - at > WAKING + self.grace) {
                 self.check_keys(index, machine, now)?;
                 if machine.is_current(now) {
                     self.check_admissions(index, node, now)?;
                 }
-                let is_over = |it: &mut Position| node.timing().has_locked_out(*it, machine.clock(now));
+                let is_over =
+                    |it: &mut Position| node.timing().has_locked_out(*it, machine.clock(now));
                 let over = self.locking_out.extract_if(.., is_over).map(|it| it.next_epoch);
                 self.locked_out_from = over.fold(self.locked_out_from, u64::max);
             }
         }
         Ok(())
+    }
+
+    /// When a machine last woke with stopped clocks, or followed a leader that had just done so.
+    fn misled_at(&mut self, cluster: &Cluster, index: usize) -> Option<Time> {
+        let has_just_woken = |it: &&Machine| it.woke_at.is_some_and(|at| cluster.now - at <= NOTICE_JUMP);
+        let leads_it = |it: &&Machine| cluster.status(index).leader == Some(it.edge);
+        let leader = cluster.machines.iter().filter(has_just_woken).find(leads_it);
+        self.misled.extend(leader.and_then(|leader| Some((index, leader.woke_at?))));
+        self.misled.get(&index).copied().max(cluster.machines[index].woke_at)
     }
 
     fn check_history(&mut self, index: usize, node: &Node) -> Result<(), Breach> {
@@ -133,7 +147,9 @@ impl Checks {
             Err(Breach::LostChange(index, *slot))
         } else if let Some(console) = banned.map(|(console, _)| console).find(is_admitted) {
             Err(Breach::LostBan(index, console.clone()))
-        } else if let Some(console) = node.confirmed().catalogue.revoked.into_iter().find(is_admitted) {
+        } else if let Some(console) =
+            node.confirmed().catalogue.revoked.into_iter().find(is_admitted)
+        {
             Err(Breach::EarlyGrant(index, console.clone()))
         } else {
             Ok(())

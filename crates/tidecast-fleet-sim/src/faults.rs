@@ -59,7 +59,10 @@ pub enum Fault {
 impl Fault {
     pub fn harms_disks(self) -> bool {
         use Fault::*;
-        matches!(self, EmptyDisks | OldDisks | DamagedDisks | Rollback | HiddenRollback | CloneFleet)
+        matches!(
+            self,
+            EmptyDisks | OldDisks | DamagedDisks | Rollback | HiddenRollback | CloneFleet
+        )
     }
 }
 
@@ -103,12 +106,15 @@ impl Episode {
             }
             Fault::OldArchive | Fault::LostArchive => {
                 let old = backup.filter(|_| fault == Fault::OldArchive);
-                cluster.store.contents().objects = old.map(|it| it.archive.clone()).unwrap_or_default();
+                cluster.store.contents().objects =
+                    old.map(|it| it.archive.clone()).unwrap_or_default();
             }
             Fault::MoveArchive => {
                 let running = cluster.running().filter(|it| others.first() != Some(it));
                 if cluster.seed_archive(&Vec::from_iter(running)) {
-                    victims.iter().for_each(|it| cluster.machines[*it].store = cluster.store.clone());
+                    victims
+                        .iter()
+                        .for_each(|it| cluster.machines[*it].store = cluster.store.clone());
                 }
             }
             _ => victims.iter().for_each(|victim| afflict(fault, *victim, cluster, backup)),
@@ -128,7 +134,9 @@ impl Episode {
                 Fault::Partition | Fault::OneWayCut | Fault::Shatter => {
                     cluster.network.cuts.retain(|(from, to)| ![from, to].contains(&&victim));
                 }
-                Fault::BadNetwork => (cluster.network.loss, cluster.network.stragglers) = (0.0, 0.0),
+                Fault::BadNetwork => {
+                    (cluster.network.loss, cluster.network.stragglers) = (0.0, 0.0)
+                }
                 Fault::LargeMessagesLost => machine.loses_large_messages = false,
                 Fault::Pause => cluster.resume(victim),
                 Fault::Suspend => cluster.resume_with_stopped_clock(victim, true),
@@ -137,7 +145,11 @@ impl Episode {
                 Fault::FailingDisks => machine.disk_fails = false,
                 Fault::ArchiveDown => machine.reaches_archive = true,
                 Fault::FlakyArchive => cluster.mishaps = 0.0,
-                Fault::Crash | Fault::PowerCut | Fault::EmptyDisks | Fault::OldDisks | Fault::DamagedDisks => {
+                Fault::Crash
+                | Fault::PowerCut
+                | Fault::EmptyDisks
+                | Fault::OldDisks
+                | Fault::DamagedDisks => {
                     cluster.start(victim);
                 }
                 _ => {}
@@ -172,7 +184,9 @@ fn afflict(fault: Fault, victim: usize, cluster: &mut Cluster, backup: Option<&B
             let step = Duration::from_secs(cluster.rng.random_range(2..20));
             cluster.deliver(victim, Duration::ZERO, Input::ClockJumped(step));
         }
-        Fault::SlowDisks => machine.disk_delay = Duration::from_millis(cluster.rng.random_range(50..3000)),
+        Fault::SlowDisks => {
+            machine.disk_delay = Duration::from_millis(cluster.rng.random_range(50..3000))
+        }
         Fault::FailingDisks => machine.disk_fails = true,
         Fault::ArchiveDown => machine.reaches_archive = false,
         Fault::Crash | Fault::PowerCut => cluster.stop(victim),
@@ -199,7 +213,9 @@ fn afflict(fault: Fault, victim: usize, cluster: &mut Cluster, backup: Option<&B
 }
 
 fn change_edges(fault: Fault, victim: usize, cluster: &mut Cluster) {
-    let Some(asked) = cluster.running().find(|it| *it != victim && cluster.serves(*it)) else { return };
+    let Some(asked) = cluster.running().find(|it| *it != victim && cluster.serves(*it)) else {
+        return;
+    };
     let edit = if fault == Fault::AddEdge {
         let new = cluster.add_machine();
         cluster.start(new);

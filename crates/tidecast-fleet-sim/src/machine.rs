@@ -14,6 +14,9 @@ use tidecast_wire::time::Time;
 
 use crate::store::MemoryStore;
 
+/// A real edge looks at its other clocks this often.
+pub const NOTICE_JUMP: Duration = Duration::from_millis(100);
+
 /// A machine that runs one edge. A clone of it is an image of its disk and memory.
 #[derive(Clone)]
 pub struct Machine {

@@ -42,8 +42,15 @@ struct Command {
 impl Operators {
     pub fn begin_command(&mut self, cluster: &mut Cluster) {
         let console = format!("console-{}", cluster.rng.random_range(0..CONSOLES));
-        let (console, is_ban) = (console.parse().expect("it is a name"), cluster.rng.random_bool(0.6));
-        self.commands.push(Command { console, is_ban, began: cluster.now, stamp: None, call: None });
+        let (console, is_ban) =
+            (console.parse().expect("it is a name"), cluster.rng.random_bool(0.6));
+        self.commands.push(Command {
+            console,
+            is_ban,
+            began: cluster.now,
+            stamp: None,
+            call: None,
+        });
     }
 
     pub fn step(&mut self, cluster: &mut Cluster, checks: &mut Checks) {
@@ -75,7 +82,7 @@ impl Operators {
         command.call = running.into_iter().choose(&mut cluster.rng).map(|index| {
             if command.stamp.is_none() && !command.is_ban {
                 self.lifted_at.insert(command.console.clone(), cluster.now);
- checks.release_ban(&command.console);
+                checks.release_ban(&command.console);
             }
             let stamp = *command.stamp.get_or_insert_with(|| cluster.stamp(index));
             let edit = if command.is_ban { Edit::Revoke } else { Edit::Unrevoke };
@@ -84,7 +91,13 @@ impl Operators {
         });
     }
 
-    fn report(&mut self, command: &Command, index: usize, outcome: Outcome, (cluster, checks): (&Cluster, &mut Checks)) {
+    fn report(
+        &mut self,
+        command: &Command,
+        index: usize,
+        outcome: Outcome,
+        (cluster, checks): (&Cluster, &mut Checks),
+    ) {
         tracing::info!(at = ?cluster.now.0, index, %command.console, command.is_ban, ?outcome);
         *self.outcomes.entry(outcome.standing).or_default() += 1;
         let (slot, is_confirmed) = (outcome.position.slot, outcome.standing == Standing::Confirmed);
@@ -95,7 +108,8 @@ impl Operators {
         if command.is_ban
             && self.lifted_at.get(&command.console).is_none_or(|at| *at < command.began)
             && (is_confirmed || self.harmed_at < Some(command.began))
-            && let Some(entry) = cluster.machines[index].running().and_then(|it| it.chain().place(slot))
+            && let Some(entry) =
+                cluster.machines[index].running().and_then(|it| it.chain().place(slot))
         {
             checks.promise_ban(command.console.clone(), entry, outcome.position, cluster.now);
         }

@@ -40,7 +40,8 @@ impl MemoryStore {
 impl Store for MemoryStore {
     fn create<'a>(&'a self, key: &'a str, bytes: Bytes) -> Answer<'a, Created> {
         let mut contents = self.contents();
-        let created = if contents.objects.contains_key(key) { Created::Exists } else { Created::New };
+        let created =
+            if contents.objects.contains_key(key) { Created::Exists } else { Created::New };
         if contents.mishap == Some(Mishap::LatePut) {
             contents.late.push((key.into(), bytes));
         } else {

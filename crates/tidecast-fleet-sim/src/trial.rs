@@ -42,17 +42,50 @@ enum Kind {
 
 impl Kind {
     fn faults(self) -> Vec<Fault> {
-        let gentle = [Partition, Partition, OneWayCut, Shatter, Pause, Pause, SlowDisks, ArchiveDown, FlakyArchive];
+        let gentle = [
+            Partition,
+            Partition,
+            OneWayCut,
+            Shatter,
+            Pause,
+            Pause,
+            SlowDisks,
+            ArchiveDown,
+            FlakyArchive,
+        ];
         let rough = [
-            BadNetwork, LargeMessagesLost, Suspend, StoppedClocks, ClockStep, Crash, Crash, Crash, PowerCut,
-            FailingDisks, ArchiveDown, AddEdge, RemoveEdge,
+            BadNetwork,
+            LargeMessagesLost,
+            Suspend,
+            StoppedClocks,
+            ClockStep,
+            Crash,
+            Crash,
+            Crash,
+            PowerCut,
+            FailingDisks,
+            ArchiveDown,
+            AddEdge,
+            RemoveEdge,
         ];
         let own: &[Fault] = match self {
             Self::Gentle => return gentle.into(),
             Self::Clones => return vec![Backup, Backup, HiddenRollback, CloneFleet, SlowDisks],
             Self::Crashes => &[PowerCut, AddEdge, RemoveEdge],
-            Self::HarmedDisks => &[Backup, Backup, EmptyDisks, OldDisks, DamagedDisks, Rollback, Rollback],
-            Self::HarmedArchive => &[Backup, Backup, Backup, OldArchive, OldArchive, OldArchive, LostArchive, MoveArchive, MoveArchive],
+            Self::HarmedDisks => {
+                &[Backup, Backup, EmptyDisks, OldDisks, DamagedDisks, Rollback, Rollback]
+            }
+            Self::HarmedArchive => &[
+                Backup,
+                Backup,
+                Backup,
+                OldArchive,
+                OldArchive,
+                OldArchive,
+                LostArchive,
+                MoveArchive,
+                MoveArchive,
+            ],
         };
         [&gentle[..], &rough, own].concat()
     }
@@ -99,7 +132,7 @@ pub fn run(seed: u64, broken: Option<Rule>) -> Result<Tally, Breach> {
     let mut trial = Trial::new(seed);
     trial.cluster.broken = broken;
     trial.cluster.start_all();
-    if trial.kind == Kind::Gentle || trial.kind == Kind::Clones {
+    if !matches!(trial.kind, Kind::Crashes | Kind::HarmedDisks) {
         trial.settle()?;
     }
     let first_group = trial.cluster.status(0).group;
@@ -118,12 +151,22 @@ impl Trial {
     fn new(seed: u64) -> Self {
         use Kind::*;
         let mut rng = SmallRng::seed_from_u64(seed);
-        let kinds = [Gentle, Crashes, Crashes, HarmedDisks, HarmedDisks, HarmedArchive, HarmedArchive, Clones];
+        let kinds = [
+            Gentle,
+            Crashes,
+            Crashes,
+            HarmedDisks,
+            HarmedDisks,
+            HarmedArchive,
+            HarmedArchive,
+            Clones,
+        ];
         let kind = *kinds.choose(&mut rng).expect("there are some");
         let size = *SIZES.choose(&mut rng).expect("there are some");
         tracing::info!(?kind, size);
         let in_site = |id| Edge { site: format!("site-{}", id % 3).parse().ok(), ..edge(id) };
-        let genesis = Genesis { members: Members::first((0..size).map(in_site)), ..Genesis::default() };
+        let genesis =
+            Genesis { members: Members::first((0..size).map(in_site)), ..Genesis::default() };
         let mut cluster = Cluster::new(rng.random(), genesis, Time(Duration::from_secs(1000)));
         let distance = Duration::from_millis(if rng.random() { 15 } else { 0 });
         cluster.machines.iter_mut().for_each(|machine| machine.distance = distance);
@@ -204,7 +247,9 @@ impl Trial {
             let leader = self.cluster.leader().expect("a settled fleet has one");
             match self.cluster.edit(leader, Edit::Revoke(Vec::new())) {
                 Ok(outcome) if outcome.standing == Standing::Confirmed => return self.step(),
-                other if self.cluster.now > deadline => return Err(Breach::Stuck(format!("{other:?}"))),
+                other if self.cluster.now > deadline => {
+                    return Err(Breach::Stuck(format!("{other:?}")));
+                }
                 _ => {}
             }
         }

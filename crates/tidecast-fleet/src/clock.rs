@@ -56,6 +56,8 @@ pub struct Clock {
     era: Era,
     anchor: Option<Anchor>,
     trusted_until: Time,
+    /// When the first and the last readings came since it was last void.
+    read_between: Option<(Time, Time)>,
     /// When each edge's last datagram came.
     heard: BTreeMap<EdgeId, Time>,
     /// The edges whose last datagram came from this edge's future.
@@ -108,6 +110,11 @@ impl Clock {
 
     pub fn trust_until(&mut self, time: Time) {
         self.trusted_until = self.trusted_until.max(time);
+    }
+
+    /// Whether its time may be passed on. One reading may have come from a leader that had yet to notice a pause.
+    pub fn is_seasoned(&self) -> bool {
+        self.read_between.is_none_or(|(first, last)| last - first > MISSED_PAUSE)
     }
 
     /// Answers a question that arrived at `asked`.
@@ -165,6 +172,7 @@ impl Clock {
     pub fn adjust(&mut self, timed: &TimedReading) {
         let (reading, answered, error) = (timed.reading, timed.answered, timed.round_trip() / 2);
         let new = Anchor { era: reading.era, local: answered, fleet: reading.time + error, error };
+        self.read_between.get_or_insert((answered, answered)).1 = answered;
         let is_behind = |old: Anchor| new.fleet + error + old.error_at(answered) < old.at(answered);
         let since = self.behind_since.unwrap_or(answered);
         self.behind_since = self.anchor().is_some_and(is_behind).then_some(since);

@@ -44,8 +44,10 @@ impl Cluster {
     pub fn is_settled(&self) -> bool {
         let Some(leader) = self.leader() else { return false };
         let members = &self.node(leader).chain().state().members;
-        let mut present = self.running().filter(|it| members.edges.contains_key(&self.machines[*it].edge));
-        members.voters.old.is_none() && present.all(|it| self.serves(it) && self.status(it).is_settled)
+        let mut present =
+            self.running().filter(|it| members.edges.contains_key(&self.machines[*it].edge));
+        members.voters.old.is_none()
+            && present.all(|it| self.serves(it) && self.status(it).is_settled)
     }
 
     /// Makes the archive answer every machine, or none.

@@ -86,12 +86,26 @@ impl Cluster {
     pub fn new(seed: u64, genesis: Genesis, now: Time) -> Self {
         let (mut rng, store) = (SmallRng::seed_from_u64(seed), Arc::<MemoryStore>::default());
         let key = ArchiveKey::new(rng.random());
-        let machines = genesis.members.edges.keys().map(|id| Machine::new(*id, store.clone())).collect();
+        let machines =
+            genesis.members.edges.keys().map(|id| Machine::new(*id, store.clone())).collect();
         let chain = Chain::begin(&key, genesis, rng.random());
         finish(Archive::new(store.clone(), &key).seed(&chain, ArchiveId::default()))
             .expect("the store is empty");
         let (network, mishaps, broken, answers, count, events, backlog) = Default::default();
-        Self { now, machines, network, store, mishaps, broken, answers, rng, key, count, events, backlog }
+        Self {
+            now,
+            machines,
+            network,
+            store,
+            mishaps,
+            broken,
+            answers,
+            rng,
+            key,
+            count,
+            events,
+            backlog,
+        }
     }
 
     /// Lets time pass.
@@ -135,7 +149,9 @@ impl Cluster {
     fn happen(&mut self, index: usize, event: Event) {
         let machine = &mut self.machines[index];
         match event {
-            Event::LatePut(store, key, bytes) => _ = store.contents().objects.entry(key).or_insert(bytes),
+            Event::LatePut(store, key, bytes) => {
+                _ = store.contents().objects.entry(key).or_insert(bytes)
+            }
             Event::Request(process, request) => self.perform(index, process, request),
             _ if machine.paused_at.is_some() => self.backlog.push((index, event)),
             Event::Own(of, _) if machine.process.as_ref().is_none_or(|it| it.number != of) => {}
@@ -148,7 +164,10 @@ impl Cluster {
             Event::Own(_, Own::Written) => {
                 let fails = machine.disk_fails;
                 self.end_write(index, fails);
-                self.turn(index, Input::Written(if fails { Err("the disk is full".into()) } else { Ok(()) }));
+                self.turn(
+                    index,
+                    Input::Written(if fails { Err("the disk is full".into()) } else { Ok(()) }),
+                );
             }
         }
     }
@@ -174,7 +193,8 @@ impl Cluster {
             self.schedule(index, delay, Event::Request(process, request));
         }
         for (to, message) in messages {
-            if !(self.machines[index].loses_large_messages && format!("{message:?}").len() > LARGE_MESSAGE)
+            if !(self.machines[index].loses_large_messages
+                && format!("{message:?}").len() > LARGE_MESSAGE)
                 && let Some((to, delay)) = self.route(index, to)
             {
                 self.deliver(to, delay, Input::Message(from, message));
@@ -185,9 +205,11 @@ impl Cluster {
     /// Each edge shows each other its clock about three times a second.
     fn ping(&mut self, index: usize) {
         let (machine, ticks) = (&self.machines[index], self.now.0.as_millis() / TICK.as_millis());
-        let time = machine.running().and_then(|node| node.timing().at_least(machine.clock(self.now)));
+        let time =
+            machine.running().and_then(|node| node.timing().at_least(machine.clock(self.now)));
         let from = machine.edge;
-        for other in (ticks as usize % 6..self.machines.len()).step_by(6).filter(|it| *it != index) {
+        for other in (ticks as usize % 6..self.machines.len()).step_by(6).filter(|it| *it != index)
+        {
             if let Some((to, delay)) = self.route(index, self.machines[other].edge)
                 && to == other
                 && delay < STALE_DATAGRAM

@@ -8,10 +8,7 @@ use tidecast_fleet::node::{CopyBytes, Input, Node, TICK};
 use tidecast_wire::ids::EdgeId;
 
 use super::{Cluster, Event, Own};
-use crate::machine::{Machine, Process};
-
-/// A real edge looks at its other clocks this often.
-const NOTICE_JUMP: Duration = Duration::from_millis(100);
+use crate::machine::{Machine, NOTICE_JUMP, Process};
 
 impl Cluster {
     /// Adds a machine for a new edge, and returns its index. It does not run yet.
@@ -98,7 +95,8 @@ impl Cluster {
             process.write.as_ref().map(|_| Own::Written),
             process.awaits_archive.then_some(Own::Input(broken_off)),
         ];
-        self.backlog.extend(unfinished.into_iter().flatten().map(|own| (index, Event::Own(number, own))));
+        self.backlog
+            .extend(unfinished.into_iter().flatten().map(|own| (index, Event::Own(number, own))));
         self.resume_with_stopped_clock(index, is_shown);
     }
 

@@ -67,7 +67,7 @@ impl Node {
             2 => reaches,
             6 => reaches - archiver.looks / 8 % reaches,
             0 | 4 => return None,
-            _ => reaches + 1,
+            _ => self.chain.head().slot + 1,
         };
         Some((Purpose::Look { may_be_empty: slot > reaches }, Job::Get(slot)))
     }

@@ -238,7 +238,12 @@ impl Node {
         let here = Position { slot, next_epoch: last.sequence + 1, last_epoch_start: last.start };
         let position = shown.map_or(here, |earlier| earlier.position);
         shown.take_if(|shown| shown.standing != standing);
-        let shown = shown.get_or_insert(Shown { at: now, index: applied.version.index, standing, position });
+        let shown = shown.get_or_insert(Shown {
+            at: now,
+            index: applied.version.index,
+            standing,
+            position,
+        });
         if slot > member.progress.in_force.max(applied.confirmed) {
             return None;
         } else if let Some(refusal) = refusal {

@@ -67,8 +67,10 @@ impl Node {
             // It learns the term from this, or it would never ask for one that it can win.
             return self.acknowledge(from, host);
         }
-        if canvass.accepted < member.accepted.agreed.version
-            || binds && *member.voted_for.get_or_insert(canvass.candidate) != canvass.candidate
+        if canvass.accepted < member.accepted.agreed.version {
+            let behind = GroupMessage::Behind(member.accepted.clone(), member.applied.clone());
+            return host.send(from, Message::Group(member.group, behind));
+        } else if binds && *member.voted_for.get_or_insert(canvass.candidate) != canvass.candidate
         {
             return;
         }

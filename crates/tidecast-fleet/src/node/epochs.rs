@@ -4,17 +4,19 @@
 //! than `EPOCH_LEAD + EPOCH_LENGTH`. A channel's rows and authentication keys follow from the epoch's number, so a
 //! group uses only numbers that a confirmed entry has reserved for it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::Node;
 use super::group::Agreed;
 use super::host::{Host, Rule};
-use super::reads::STOPPED_AFTER;
+use super::reads::{NOTICE_JUMP, STOPPED_AFTER};
 use crate::clock::{Era, TimedReading};
 use crate::history::entry::Body;
 
@@ -32,8 +34,8 @@ const LONGEST_LEASE: Duration = Duration::from_secs(25);
 const BANS_FIRST: Duration = Duration::from_millis(400);
 /// Any epoch waits up to this long while an edge that is up has some.
 const BANS_AT_MOST: Duration = Duration::from_secs(2);
-/// How long a leader that has lost the time collects the others' readings.
-const LISTEN_FOR: Duration = Duration::from_millis(300);
+/// How long a leader that has lost the time waits for an edge that has told it once.
+const SEARCH_AT_MOST: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub struct Timekeeping {
@@ -46,16 +48,15 @@ pub struct Timekeeping {
 struct Search {
     began: Time,
     first_round: u64,
-    /// The reading that is furthest ahead, since a clock that is wrong has stood still.
-    best: Option<TimedReading>,
+    /// Each edge's latest reading, and since when it has given them.
+    readings: BTreeMap<EdgeId, (Time, TimedReading)>,
 }
 
 impl Timekeeping {
-    pub fn hear(&mut self, round: u64, timed: TimedReading) {
-        if let Some(search) = self.search.as_mut().filter(|search| round >= search.first_round) {
-            let reached = |it: &TimedReading| it.reading.time + (timed.answered - it.answered);
-            search.best = search.best.into_iter().chain([timed]).max_by_key(reached);
-        }
+    pub fn hear(&mut self, edge: EdgeId, round: u64, timed: Option<TimedReading>) {
+        let Some(search) = self.search.as_mut().filter(|it| round >= it.first_round) else { return };
+        let since = search.readings.remove(&edge).map(|(since, _)| since);
+        search.readings.extend(timed.map(|it| (edge, (since.unwrap_or(it.answered), it))));
     }
 }
 
@@ -99,9 +100,11 @@ impl Node {
             // Nothing bounds how long the clocks stood still, so time resumes after every committed epoch.
             next.era = Era(host.random().random());
             self.clock.propose(next.era, end, now);
-            if last.map_or(has_stragglers, |it| next.stragglers_until > it.start - EPOCH_LEAD) {
-                next.stragglers_until = end + (LONGEST_LEASE - STOPPED_AFTER);
-            }
+            next.stragglers_until = match last {
+                Some(_) => end + LONGEST_LEASE,
+                None if has_stragglers => end + (LONGEST_LEASE - STOPPED_AFTER),
+                None => end,
+            };
         }
         let (start, secret) = (end.max(time.unwrap_or(end)), Secret::new(host.random().random()));
         next.epochs.push(Epoch { sequence, start, end: start + EPOCH_LENGTH, secret });
@@ -122,16 +125,19 @@ impl Node {
         if self.clock.at(now).is_some() || member.applied.epochs.is_empty() {
             leader.timekeeping.search = None;
             return Some(self.clock.at(now));
-        } else if now < self.trusts_others_from {
-            leader.timekeeping.search = None;
+        }
+        let new = Search { began: now, first_round: leader.round + 1, readings: BTreeMap::new() };
+        let Search { began, first_round, readings } = leader.timekeeping.search.get_or_insert(new);
+        // An edge that was paused along with this one tells the wrong time until it has noticed.
+        let is_sure = |(since, timed): &&(Time, TimedReading)| timed.asked - *since >= NOTICE_JUMP;
+        let wait = if readings.values().all(|it| is_sure(&it)) { NOTICE_JUMP } else { SEARCH_AT_MOST };
+        if now - *began < wait || leader.answered < *first_round {
             return None;
         }
-        let new = Search { began: now, first_round: leader.round + 1, best: None };
-        let search = leader.timekeeping.search.get_or_insert(new);
-        if now - search.began < LISTEN_FOR || leader.answered < search.first_round {
-            return None;
-        }
-        search.best.iter().for_each(|best| self.clock.adjust(best));
+        // A clock that is wrong has stood still, so the one that is furthest ahead counts.
+        let sure = readings.values().filter(is_sure).map(|(_, timed)| timed);
+        let best = sure.max_by_key(|timed| timed.reading.time + (now - timed.answered));
+        best.into_iter().for_each(|best| self.clock.adjust(best));
         Some(self.clock.at(now))
     }
 }

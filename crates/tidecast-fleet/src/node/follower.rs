@@ -27,16 +27,23 @@ impl Node {
         if round == append.round {
             member.progress = append.progress;
         }
-        let offers = member.offered.take().into_iter().chain(append.proposal);
-        member.offered = offers.max_by_key(|proposal| proposal.agreed.version);
-        let announced = member.announced.take().into_iter().chain(append.committed);
-        member.announced = announced.max_by_key(|agreed| agreed.version);
+        member.note(from, append.proposal, append.committed);
+    }
+
+    /// Takes what a voter has passed on, as if the leader's heartbeat had only been late. Otherwise no leader could be
+    /// elected while the only edges that reach a quorum are behind it.
+    pub(super) fn hear_behind(&mut self, from: EdgeId, proposal: Proposal, committed: Arc<Agreed>) {
+        let term = proposal.agreed.version.term;
+        self.raise_term(term);
+        if let Some(member) = self.member.as_mut().filter(|_| self.leader.is_none()) {
+            member.note(from, Some(proposal).filter(|_| term == member.term), Some(committed));
+        }
     }
 
     /// Takes what the chain has reached, asks for the entries that it lacks, and tells the leader.
     pub(super) fn follow(&mut self, host: &mut dyn Host) {
-        let Some(member) = &mut self.member else { return };
-        let Some(Following { leader, told, .. }) = member.following else { return };
+        let Some(member) = self.member.as_mut().filter(|_| self.leader.is_none()) else { return };
+        let Some(source) = member.source else { return };
         if let Some(agreed) = member.announced.take() {
             let waits = !self.apply(&agreed, host);
             self.member.iter_mut().for_each(|it| it.announced = waits.then(|| agreed.clone()));
@@ -53,9 +60,11 @@ impl Node {
             member.accepted = offer;
         }
         if member.offered.is_some() || member.announced.is_some() {
-            self.fetch(leader, host);
+            self.fetch(source, host);
         }
-        if self.member.as_ref().is_some_and(|member| Some(self.holds(member)) != told) {
+        if let Some(member) = &self.member
+ && let Some(Following { leader, told, .. }) = member.following
+ && Some(self.holds(member)) != told {
             self.acknowledge(leader, host);
         }
     }
@@ -107,7 +116,8 @@ impl Node {
         if let Some(following) = member.following.as_mut().filter(|it| it.leader == to) {
             following.told = Some(holds);
             ack.round = following.round;
-            ack.time = self.clock.reading(following.heard, host.now());
+            let reading = self.clock.reading(following.heard, host.now());
+            ack.time = reading.filter(|_| self.clock.is_seasoned());
         }
         host.send(to, Message::Group(member.group, GroupMessage::Ack(ack)));
     }

@@ -42,7 +42,7 @@ pub struct Agreed {
     pub confirmed: u64,
     pub era: Era,
     pub epochs: Vec<Epoch>,
-    /// By when the keys of every earlier group have run out.
+    /// By when the keys of every earlier group and era have run out.
     pub stragglers_until: FleetTime,
 }
 
@@ -90,11 +90,21 @@ pub struct Member {
     /// A proposal and a committed value that wait for the chain to reach them.
     pub offered: Option<Proposal>,
     pub announced: Option<Arc<Agreed>>,
+    /// The edge that has the entries for them.
+    pub source: Option<EdgeId>,
     pub following: Option<Following>,
     pub progress: Progress,
     pub campaign: Option<Campaign>,
     pub campaign_at: Time,
     pub reads: Reads,
+}
+
+impl Member {
+    pub fn note(&mut self, source: EdgeId, proposal: Option<Proposal>, committed: Option<Arc<Agreed>>) {
+        self.source = Some(source);
+        self.offered = self.offered.take().into_iter().chain(proposal).max_by_key(|it| it.agreed.version);
+        self.announced = self.announced.take().into_iter().chain(committed).max_by_key(|it| it.version);
+    }
 }
 
 /// The last heartbeat of this term's leader.
@@ -120,6 +130,7 @@ impl Node {
             applied: Arc::default(),
             offered: None,
             announced: None,
+            source: None,
             following: None,
             progress: Progress::default(),
             campaign: None,
@@ -196,6 +207,7 @@ impl Node {
             GroupMessage::Ack(ack) => self.hear_ack(from, ack, host),
             GroupMessage::Canvass(canvass) => self.hear_canvass(from, canvass, host),
             GroupMessage::Vote(canvass, voter) => self.hear_vote(from, canvass, voter, host),
+            GroupMessage::Behind(accepted, applied) => self.hear_behind(from, accepted, applied),
             GroupMessage::TakeOver(term) => self.take_over(term, host),
             GroupMessage::Propose(request) => self.enqueue(*request),
             GroupMessage::Read(asker, asked) => self.hear_read(from, asker, asked, host.now()),

@@ -54,6 +54,8 @@ pub struct Leader {
 #[derive(Clone, Default)]
 pub struct Follower {
     pub ack: Option<Ack>,
+    /// When its present incarnation was first heard, and last.
+    pub first_heard: Time,
     pub heard: Option<Time>,
     offered: Option<(Version, Time)>,
     read_at: Option<Time>,
@@ -135,8 +137,11 @@ impl Node {
         let Some(age) = leader.round.checked_sub(ack.round) else {
             return self.dissolve("its leader's memory was rolled back", host);
         };
-        if let Some((reading, &asked)) = ack.time.zip(leader.sent.get(age as usize)) {
-            leader.timekeeping.hear(ack.round, TimedReading { asked, reading, answered });
+        let timed = ack.time.zip(leader.sent.get(age as usize));
+        let timed = timed.map(|(reading, &asked)| TimedReading { asked, reading, answered });
+        leader.timekeeping.hear(from, ack.round, timed);
+        if last.is_none_or(|last| last.incarnation != ack.incarnation) {
+            follower.first_heard = answered;
         }
         (follower.ack, follower.heard) = (Some(ack), Some(answered));
         if !self.chain.contains(head) && head != member.accepted.agreed.head {

@@ -39,6 +39,8 @@ pub enum GroupMessage {
     Ack(Ack),
     Canvass(Canvass),
     Vote(Canvass, Incarnation),
+    /// Refuses a vote, with what the voter has accepted and applied.
+    Behind(Proposal, Arc<Agreed>),
     /// From the leader of this term: campaign now.
     TakeOver(u64),
     Propose(Box<Request>),

@@ -30,7 +30,7 @@ const MAX_UNAPPLIED: usize = 8;
 /// A shorter jump is a clock being corrected, or a migration. No machine is saved and restored so fast.
 const ROLLBACK: Duration = Duration::from_secs(10);
 /// Edges that were paused along with this one have noticed within this long, and dropped their time too.
-const NOTICE_JUMP: Duration = Duration::from_millis(250);
+pub const NOTICE_JUMP: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Default)]
 pub struct Reads {

@@ -15,6 +15,7 @@ use super::Node;
 use super::group::Seats;
 use super::host::{Host, Rule};
 use super::message::Ack;
+use super::reads::NOTICE_JUMP;
 use crate::history::entry::Body;
 use crate::history::roster::{Members, Voters};
 
@@ -83,7 +84,10 @@ impl Node {
     /// The last answer of an edge that is up and has every confirmed entry.
     fn up_to_date(&self, edge: EdgeId, now: Time) -> Option<&Ack> {
         let confirmed = self.member.as_ref()?.applied.confirmed;
-        let ack = self.leader.as_ref()?.recent(edge, UP_WITHIN, now)?;
+        let leader = self.leader.as_ref()?;
+        // A leader that was rolled back must not seat new members, and so revive its group, before it has noticed.
+        let is_steady = now - leader.followers.get(&edge)?.first_heard >= NOTICE_JUMP;
+        let ack = leader.recent(edge, UP_WITHIN, now).filter(|_| is_steady)?;
         (ack.holds.applied > 0 && ack.holds.head.slot >= confirmed).then_some(ack)
     }
 }
