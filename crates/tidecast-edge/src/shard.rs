@@ -15,7 +15,6 @@ use tidecast_net::{Datagram, Socket, Waker, now};
 use tidecast_sender::{Host, Moment, Server, Service, shard_of};
 use tidecast_trust::verify_token;
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::{Claims, TokenKeys};
 
@@ -209,10 +208,6 @@ impl Host for Tokens {
         let verdict =
             verify_token(token, catalogue.token_keys.as_deref().unwrap_or(&self.configured));
         verdict.inspect_err(|error| tracing::debug!(%error, "refusing a token")).ok()
-    }
-
-    fn check_receipt(&self, receipt: Receipt) {
-        self.fleet.check_receipt(receipt);
     }
 
     fn wall_clock(&self) -> u64 {

@@ -32,7 +32,6 @@ use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{LEAST_ALLOWED_BPS, Message, Notice, Offer, Request, ToConsole};
 use tidecast_wire::proof::ProvenBlock;
-use tidecast_wire::receipt::Receipt;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -65,7 +64,6 @@ pub struct Settings {
 pub struct DownloadState {
     settings: Settings,
     pub(crate) token: Token,
-    receipt: Option<Receipt>,
     cap_bps: Option<u64>,
     paused: bool,
     wanted: Wanted,
@@ -111,7 +109,6 @@ impl DownloadState {
         Self {
             reporter: Reporter::new(now, settings.seed),
             token: Token::new(&settings.token),
-            receipt: None,
             settings,
             cap_bps: None,
             paused: false,
@@ -297,7 +294,7 @@ impl DownloadState {
         self.disconnected();
         self.connection = Some((now, false));
         let (token, name) = (self.token.for_hello(now), self.settings.name.clone());
-        let hello = Request::Hello { token, name, receipt: self.receipt };
+        let hello = Request::Hello { token, name };
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 
@@ -340,7 +337,6 @@ impl DownloadState {
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
-            (Message::Own(Notice::Receipt(receipt)), _) => self.receipt = Some(receipt),
             (Message::Own(Notice::TokenAccepted { mark, left }), _) => {
                 self.token.accept(now, mark, left)
             }

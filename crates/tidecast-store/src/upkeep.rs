@@ -77,7 +77,7 @@ impl Upkeep {
             }
         }
 
-        let (may_free, mut spent) = (is_current && !catalogue.held, Vec::new());
+        let mut spent = Vec::new();
         for (layout, entry) in self.store.entries().iter_mut() {
             let listing = match () {
                 () if listed.contains(layout) => Listing::Listed,
@@ -85,8 +85,8 @@ impl Upkeep {
                 () if withdrawn.contains(layout) => Listing::Withdrawn,
                 () => Listing::Absent,
             };
-            entry.retention.review(listing, catalogue.held);
-            let verdict = may_free.then_some(listing);
+            entry.retention.review(listing);
+            let verdict = is_current.then_some(listing);
             if is_spent(entry, verdict) {
                 spent.push((entry.object.clone(), verdict));
             } else if listing == Listing::Listed || entry.holds > 0 {

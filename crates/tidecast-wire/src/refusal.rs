@@ -102,10 +102,6 @@ pub enum Refusal {
     #[error("this console's token is not for this title")]
     #[n(22)]
     NotEntitled,
-    /// The fleet may have lost changes, so it can't know who is revoked.
-    #[error("the fleet may have been restored from a backup, and waits for its operator")]
-    #[n(30)]
-    Restored,
     /// The token is good by some edges' clocks and not by others, and nothing shows which are right.
     #[error("the edges' clocks disagree about whether this console's token is good")]
     #[n(31)]

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::message::{ToConsole, ToEdge};
-use tidecast_wire::receipt::Receipt;
 use tidecast_wire::time::{Time, TimeOfDay};
 use tidecast_wire::token::Claims;
 
@@ -17,8 +16,6 @@ use crate::sessions::{Connections, SessionId};
 pub trait Host {
     /// The claims of a token that one of the catalogue's keys signed. The server judges their times.
     fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims>;
-    /// Is shown a console's receipt, and holds the fleet if its log has lost that change.
-    fn check_receipt(&self, _receipt: Receipt) {}
     /// Seconds since 1970, for tokens and release times. It is asked often, so it must be cheap.
     fn wall_clock(&self) -> u64;
 
@@ -125,10 +122,6 @@ impl Connections for Hosted<'_> {
 
     fn verify(&self, token: &str, catalogue: &Catalogue) -> Option<Claims> {
         self.host.verify(token, catalogue)
-    }
-
-    fn check_receipt(&self, receipt: Receipt) {
-        self.host.check_receipt(receipt);
     }
 
     fn time_of_day(&self) -> TimeOfDay {

@@ -29,8 +29,6 @@ pub(super) struct Identity {
     voucher: Voucher,
     expires: u64,
     is_warned: bool,
-    /// The mark of the last receipt that it was given.
-    mark: u64,
     renewals: Pacer,
 }
 
@@ -50,7 +48,7 @@ impl Identity {
         catalogue: &Catalogue,
         connections: &dyn Connections,
     ) -> Result<Self, Refusal> {
-        let (is_warned, mark, renewals) = Default::default();
+        let (is_warned, renewals) = Default::default();
         if let Some(key) = RelayKey::of_credential(token) {
             let console = relay_for(key, &name, catalogue)?.identity();
             let voucher = Voucher::Map(key.into());
@@ -60,7 +58,6 @@ impl Identity {
                 voucher,
                 expires: u64::MAX,
                 is_warned,
-                mark,
                 renewals,
             });
         }
@@ -74,7 +71,6 @@ impl Identity {
             voucher: Voucher::TokenKey(key, catalogue.token_keys.clone()),
             expires,
             is_warned,
-            mark,
             renewals,
         })
     }
@@ -135,15 +131,11 @@ impl Identity {
         self.expires.saturating_sub(if self.is_warned { 0 } else { WARNING_SECONDS })
     }
 
-    /// Warns of its token's expiry when that is due, and gives it each new receipt.
-    pub fn tell_news(&mut self, catalogue: &Catalogue, time: TimeOfDay, tell: Tell<'_>) {
+    /// Warns of its token's expiry when that is due.
+    pub fn warn_of_expiry(&mut self, time: TimeOfDay, tell: Tell<'_>) {
         let left = self.expires.saturating_sub(time.latest);
         if left <= WARNING_SECONDS && !std::mem::replace(&mut self.is_warned, true) {
             tell(ToConsole::Own(Notice::TokenExpiring(Duration::from_secs(left))));
-        }
-        if let Some(receipt) = catalogue.receipt.filter(|receipt| receipt.mark != self.mark) {
-            self.mark = receipt.mark;
-            tell(ToConsole::Own(Notice::Receipt(receipt)));
         }
     }
 }

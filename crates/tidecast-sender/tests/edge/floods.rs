@@ -53,7 +53,6 @@ fn a_flood_is_refused_before_a_hello_and_during_the_wait_for_a_release() {
             connection.send(&ToEdge::Own(Request::Hello {
                 token: "den".into(),
                 name: title_name(0),
-                receipt: None,
             }));
         }
         // A hello is all that may come first, so without one these are of an unknown kind.

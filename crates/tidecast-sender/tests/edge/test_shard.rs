@@ -196,7 +196,7 @@ impl TestShard {
         self.session_tables[session_id % 2].connect(self.edge.now, session_id);
         self.say(
             session_id,
-            Request::Hello { token: token.into(), name: title_name(title), receipt: None },
+            Request::Hello { token: token.into(), name: title_name(title) },
         )[0]
     }
 
