@@ -88,8 +88,9 @@ impl Problem {
             Self::Range { .. } => StatusCode::RANGE_NOT_SATISFIABLE,
             Self::Refused(Refusal::UnknownTitle) => StatusCode::NOT_FOUND,
             Self::Refused(Refusal::Withdrawn) => StatusCode::GONE,
-            Self::Refused(Refusal::Lost | Refusal::NoQuorum)
-            | Self::Fleet(_) => StatusCode::BAD_GATEWAY,
+            Self::Refused(Refusal::Lost | Refusal::NoQuorum) | Self::Fleet(_) => {
+                StatusCode::BAD_GATEWAY
+            }
             Self::Refused(Refusal::Revoked) => StatusCode::FORBIDDEN,
             Self::Refused(reason) if reason.needs_another_token() => StatusCode::FORBIDDEN,
             Self::Refused(_)

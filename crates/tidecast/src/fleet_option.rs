@@ -81,7 +81,11 @@ impl FleetOption {
             let lock = File::create(self.fleet.join(LOCK))?;
             lock.try_lock()?;
             let edges = members.edges.values().map(|edge| edge.peer);
-            Ok(self.open()?.follow_edges(edges, &members.removed)?)
+            let mut folder = self.open()?;
+            folder.hide_from_consoles(
+                members.edges.values().filter(|it| !it.serves).map(|it| it.peer.id),
+            );
+            Ok(folder.follow_edges(edges, &members.removed)?)
         };
         follow().unwrap_or(false)
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use tidecast_edge::admin::Genesis;
+use tidecast_edge::admin::{Genesis, Members, vital_site_warning};
 use tidecast_net::Network;
 use tidecast_trust::units::Rate;
 use tidecast_trust::{ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
@@ -16,6 +16,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::mtu::Mtu;
 
 use crate::archive::{self, ArchiveOption};
+use crate::host::Host;
 use crate::{note, say};
 
 const METRICS_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9433);
@@ -28,9 +29,12 @@ pub struct Init {
     #[arg(long, visible_alias = "fleet")]
     dir: PathBuf,
     /// The edges' IP addresses or host names, separated by spaces or commas. To serve both IPv4 and
-    /// IPv6, give each edge one of each, as in 192.0.2.1+2001:db8::1
+    /// IPv6, give each edge one of each, as in 192.0.2.1+2001:db8::1. Add @SITE to spread the votes over sites
     #[arg(required = true, value_name = "HOST", value_delimiter = ',')]
     hosts: Vec<String>,
+    /// An edge that only votes and serves nobody, as at a third site
+    #[arg(long, value_name = "HOST")]
+    voter: Vec<String>,
     /// List these in console.toml in place of the edges' addresses, such as edges.example.net:4433
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     profile_edges: Vec<EdgeAddress>,
@@ -87,9 +91,20 @@ pub struct Ports {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let hosts = self.hosts.iter().map(|host| host.trim()).filter(|host| !host.is_empty());
+        let named = self
+            .hosts
+            .iter()
+            .map(|it| (it.trim(), true))
+            .chain(self.voter.iter().map(|it| (it.trim(), false)));
+        let hosts = named
+            .filter(|(text, _)| !text.is_empty())
+            .map(|(text, serves)| Host::parse(text, serves));
+        let hosts = hosts.collect::<Result<Vec<_>>>()?;
         let spec = FleetSpec {
-            edges: hosts.map(|host| self.ports.on(host, None)).collect::<Result<_>>()?,
+            edges: hosts
+                .iter()
+                .map(|host| self.ports.on(host.address, None))
+                .collect::<Result<_>>()?,
             network: Network::Kernel { interface: self.interface, ttl: self.ttl },
             provider: Provider {
                 slowest_line_bps: self.slowest_line.0,
@@ -106,7 +121,12 @@ impl Init {
             "give every edge an IPv6 address too, or none"
         );
         ensure!(self.port_rate != Some(Rate(0)), "--port-rate must be above 0");
-        let mut fleet = create(&self.dir, &spec, channels, &self.archive)?;
+        let described = (0..).map(EdgeId).zip(&spec.edges).zip(&hosts);
+        let members = Members::first(described.map(|((id, spec), host)| host.edge(spec.peer(id))));
+        let mut fleet = create(&self.dir, &spec, channels, members.clone(), &self.archive)?;
+        fleet.hide_from_consoles(
+            members.edges.values().filter(|it| !it.serves).map(|it| it.peer.id),
+        );
         for edge in fleet.edges() {
             set_port_rate(&fleet, edge.id, self.port_rate)?;
         }
@@ -114,6 +134,9 @@ impl Init {
         say!("Made a fleet in {}. Keep its *.key files secret.", fleet.path().display())?;
         for edge in fleet.edges() {
             say!("  Copy edge-{} to {}", edge.id, edge.console_address.ip())?;
+        }
+        for site in members.vital_sites() {
+            note!("Warning: {}.", vital_site_warning(site));
         }
         if fleet.edges().len() == 2 {
             note!("Warning: a fleet of 2 edges stops when either does. It takes 3 to outlast one.");
@@ -163,11 +186,12 @@ pub fn create(
     dir: &Path,
     spec: &FleetSpec,
     channels: ChannelSettings,
+    members: Members,
     archive: &ArchiveOption,
 ) -> Result<FleetDir> {
     let archive = archive.for_fleet_in(dir)?;
     let fleet = FleetDir::create_with(dir, spec, channels, archive.clone())?;
-    match archive::found(&fleet, &archive, Genesis::default()) {
+    match archive::found(&fleet, &archive, Genesis { members, ..Genesis::default() }) {
         Ok(()) => Ok(fleet),
         Err(error) => {
             fleet.undo_create()?;

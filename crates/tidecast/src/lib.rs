@@ -15,6 +15,7 @@ mod edge;
 mod fleet_option;
 mod gateway;
 mod get;
+mod host;
 mod init;
 mod interrupt;
 mod lab;

@@ -7,13 +7,17 @@ use tidecast_net::Network;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Role};
 use tidecast_wire::ids::EdgeId;
 
+use crate::host::Host;
 use crate::init::Ports;
 use crate::{FleetOption, certificates, say};
 
 #[derive(Args)]
 pub struct NewHost {
-    /// The new machine's IP address or host name
+    /// The new machine's IP address or host name, with any @SITE
     host: String,
+    /// Have it only vote, and serve nobody
+    #[arg(long)]
+    voter: bool,
     #[command(flatten)]
     ports: Ports,
 }
@@ -67,7 +71,7 @@ impl AddEdge {
         self.fleet.follow_edges(&self.fleet.client()?);
         let (mut fleet, _lock) = self.fleet.open_to_change()?;
         let spec = self.new.spec(&fleet)?;
-        add(&mut fleet, &spec)?;
+        add(&mut fleet, &spec, &self.new.host()?)?;
         self.fleet.copy_history_or_warn(&Client::new(&fleet)?);
         Ok(())
     }
@@ -107,9 +111,13 @@ impl ReplaceEdge {
                  is the replacement, finish with `tidecast remove-edge {old}`"
             );
         }
+        let mut host = self.new.host()?;
+        if let Some(old) = members.get(&EdgeId(self.old.edge)) {
+            (host.site, host.serves) = (host.site.or(old.site.clone()), host.serves && old.serves);
+        }
         // The others' configs tie the old ID to the old address.
         self.old.take_out(&mut fleet, Step::Remove, |fleet, client, old| {
-            add(fleet, &spec)?;
+            add(fleet, &spec, &host)?;
             remove(fleet, client, old)
         })
     }
@@ -151,8 +159,12 @@ impl OneEdge {
 }
 
 impl NewHost {
+    fn host(&self) -> Result<Host<'_>> {
+        Host::parse(&self.host, !self.voter)
+    }
+
     fn spec(&self, fleet: &FleetDir) -> Result<EdgeSpec> {
-        let spec = self.ports.on(&self.host, sibling(fleet).as_ref())?;
+        let spec = self.ports.on(self.host()?.address, sibling(fleet).as_ref())?;
         ensure!(
             spec.ipv6_address.is_some()
                 || fleet.edges().iter().any(|edge| edge.ipv6_address.is_none()),
@@ -184,16 +196,17 @@ fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()>
 }
 
 /// Run again after a failure, it finishes adding the same edge.
-fn add(fleet: &mut FleetDir, spec: &EdgeSpec) -> Result<()> {
+fn add(fleet: &mut FleetDir, spec: &EdgeSpec, host: &Host<'_>) -> Result<()> {
     let written =
         fleet.edges().iter().find(|edge| **edge == spec.peer(edge.id)).map(|edge| edge.id);
     let id = written.unwrap_or(fleet.next_edge_id());
     if written.is_none() {
         // A fleet that is down should leave the folder as it is.
         Client::new(fleet)?.members().context("the edge was not added")?;
+        fleet.hide_from_consoles((!host.serves).then_some(id));
         write_folder(fleet, id, spec)?;
     }
-    match Client::new(fleet)?.add_edge(spec.peer(id).into()) {
+    match Client::new(fleet)?.add_edge(host.edge(spec.peer(id))) {
         Ok(()) => explain_install(id, spec),
         Err(refusal @ admin::Error::Refused(_)) if written.is_none() => {
             fleet.remove_edge(id)?;

@@ -83,7 +83,7 @@ impl Consoles {
 impl Revocations {
     pub fn run(self) -> Result<()> {
         let revocations = self.fleet.client()?.revocations()?;
-        let mut consoles = revocations.iter().map(|revocation| &revocation.console);
+        let mut consoles = revocations.iter();
         if self.json {
             return print_json(&Vec::from_iter(consoles));
         }

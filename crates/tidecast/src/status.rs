@@ -79,10 +79,9 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
     let admin::Status { connections, members, channels, waiting, .. } = status;
     match status.key_epoch.filter(|_| status.can_serve) {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
-        None if let Some(why) = status.hold => {
-            say!("The fleet can't serve until `tidecast restore --resume`: {why}")?
-        }
-        None => say!("The fleet can't serve: that takes a majority of its edges")?,
+        None => say!(
+            "The fleet can't serve: that takes a majority of its edges, and to start, its archive"
+        )?,
     }
     let channels = counted(*channels, "channel");
     say!("Consoles: {connections} connected, {members} of them members of {channels}")?;
@@ -114,7 +113,7 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
         ["EDGE", "ADDRESS", "CONSOLES", "MEMBERS", "CHANNELS", "OBJECTS", "VERSION", "STATE"];
     print_table(headings, rows)?;
     // An edge that has not caught up knows of no titles, which is not to say that there are none.
-    let knows_titles = |report: &EdgeReport| report.fleet.caught_up && !report.fleet.contradicted;
+    let knows_titles = |report: &EdgeReport| report.fleet.caught_up;
     if status.edges.iter().filter_map(|edge| edge.report.as_ref()).any(knows_titles) {
         say!("")?;
         let (withdrawn, titles): (Vec<_>, _) =

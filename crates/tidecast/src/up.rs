@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tidecast_edge::admin::Client;
+use tidecast_edge::admin::{Client, Members};
 use tidecast_fabric::{Fabric, FreePorts, Node, Options, Topology, edge_address};
 use tidecast_net::Network;
 use tidecast_trust::{ChannelSettings, EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer};
@@ -70,7 +70,13 @@ impl Up {
             Some(fleet) => move_to(fleet, network)?,
             None => {
                 let spec = FleetSpec { edges: on_free_ports(edges)?, network, provider: PROVIDER };
-                init::create(&self.dir, &spec, ChannelSettings::default(), &self.archive)?
+                init::create(
+                    &self.dir,
+                    &spec,
+                    ChannelSettings::default(),
+                    Members::default(),
+                    &self.archive,
+                )?
             }
         };
         say!("archive: {}", fleet.archive()?)?;

@@ -75,6 +75,7 @@ impl Client {
     }
 
     /// The same in any archive, for a fleet that starts with more than its edges.
+    /// Those that `genesis` does not describe serve consoles, and have no site.
     pub fn found_with(&self, archive: &ArchiveAddress, genesis: Genesis) -> Result<(), Error> {
         self.runtime.block_on(history::begin(&self.fleet, archive, genesis))
     }

@@ -1,6 +1,7 @@
 //! The operator's side of the fleet's history: beginning it, checking it, and the folder's copy.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidecast_archive::{Store, probe};
 use tidecast_fleet::{
@@ -8,10 +9,14 @@ use tidecast_fleet::{
 };
 use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir};
 use tokio::runtime::Builder;
+use tokio::time::{Instant, sleep};
 
 use super::Error;
-use super::link::ask_fleet;
+use super::link::{RETRY, ask_fleet};
 use super::protocol::{Entries, Head, Request};
+
+/// How much later than another an edge may learn that an entry is confirmed.
+const CONFIRMATION_LAG: Duration = Duration::from_millis(500);
 
 /// Checks, as this edge, every entry of its archive and that it can write there. Returns how many it has.
 pub fn check_archive_of(config: &EdgeConfig) -> Result<u64, Error> {
@@ -59,8 +64,12 @@ pub(super) async fn begin(
     }
     let (key, revoked) = (fleet.make_archive_key()?, fleet.revocations()?.to_pem());
     genesis.revoked_certificates.extend(Some(revoked).filter(|lists| !lists.is_empty()));
-    let members = Members::first(fleet.edges().iter().copied().map(Edge::from));
-    genesis.members = Members { removed: genesis.members.removed, ..members };
+    let Members { edges: described, removed, .. } = genesis.members;
+    let edges = fleet
+        .edges()
+        .iter()
+        .map(|peer| described.get(&peer.id).cloned().unwrap_or(Edge::from(*peer)));
+    genesis.members = Members { removed, ..Members::first(edges) };
     let chain = Chain::begin(&key, genesis, rand::random());
     let archive = Archive::new(store.clone(), &key);
     if !is_empty {
@@ -84,11 +93,15 @@ pub(super) async fn update_copy(fleet: &FleetDir) -> Result<(), Error> {
     if place.slot <= known.slot {
         return if place == known { Ok(()) } else { Err(Error::LostHistory(known.slot)) };
     }
+    let patience = Instant::now() + CONFIRMATION_LAG;
     while chain.head().slot < place.slot {
         let request = Request::Confirmed { after: chain.head().slot };
         let Entries { sealed } = ask_fleet(fleet, &request).await?;
         if sealed.is_empty() {
-            break;
+            if Instant::now() > patience {
+                break;
+            }
+            sleep(RETRY / 10).await;
         }
         let pushed = sealed.into_iter().try_for_each(|entry| chain.push(entry));
         pushed.map_err(|_| Error::LostHistory(known.slot))?;

@@ -157,7 +157,9 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
     status.titles.iter().filter(|title| !title.withdrawn).find_map(|title| {
         let needed = match () {
             // As many as a publish insists on.
-            () if title.held_by.contains(&edge) => needed,
+            () if title.held_by.contains(&edge) => {
+                needed.min(others().filter(|it| status.keeps_titles(**it)).count()).max(1)
+            }
             // It says that it has no copy.
             () if status.is_dependable(edge) => 0,
             // It is down, and may have the last.

@@ -25,7 +25,7 @@ pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use seeding::Seed;
 pub use server::serve;
-pub use status::{EdgeStatus, Status};
+pub use status::{EdgeStatus, Status, vital_site_warning};
 pub use tidecast_fleet::{Edge, Edit, Genesis, MAX_REVOKED, Members, Outcome, Standing};
 pub use tidecast_sender::links::{LinkStatus, RelayStatus};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};

@@ -53,6 +53,8 @@ pub struct EdgeReport {
 pub enum Health {
     /// It does, and it has every title.
     Serving,
+    /// It is meant only to vote, and does.
+    Voting,
     /// It has every title, but it has a fault, and leaves to other edges what it can't do.
     Degraded,
     /// It serves the titles that it has, and is still fetching others.
@@ -105,7 +107,7 @@ impl EdgeReport {
     pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats, draining: bool) -> Self {
         // In this order, since the catalogue is empty until the edge has caught up.
         let (status, catalogue) = (fleet.status(), fleet.catalogue().borrow().clone());
-        let live = catalogue.titles.values().filter(|title| !title.withdrawn);
+        let live = catalogue.titles.values().filter(|title| !title.withdrawn && !status.only_votes);
         let titles_lacking = live
             .map(|title| store.object(&title.layout.stored()))
             .filter(|copy| !copy.as_ref().is_some_and(|copy| copy.is_precoded()))
@@ -119,6 +121,7 @@ impl EdgeReport {
             () if !status.caught_up => Health::CatchingUp,
             () if status.epoch.is_none() => Health::NoQuorum,
             () if !status.is_settled => Health::CatchingUp,
+            () if status.only_votes && status.current => Health::Voting,
             () if stats.admissions.longest_stall(tidecast_net::now()) >= STALL => Health::Stalled,
             () if is_cut_off => Health::NoQuorum,
             () if titles_lacking > 0 => Health::Filling,
@@ -164,14 +167,14 @@ impl EdgeReport {
 }
 
 impl Health {
-    /// Whether the edge takes consoles.
+    /// Whether the edge takes any consoles that it is meant to.
     pub fn takes_consoles(self) -> bool {
         self.is_ready() || self == Self::Filling
     }
 
     /// Whether the edge votes and has every title, so that work on the next edge can begin.
     pub fn is_ready(self) -> bool {
-        matches!(self, Self::Serving | Self::Degraded)
+        matches!(self, Self::Serving | Self::Voting | Self::Degraded)
     }
 }
 
@@ -228,6 +231,7 @@ impl fmt::Display for Health {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::Serving => "serving",
+            Self::Voting => "voting",
             Self::Degraded => "degraded",
             Self::Filling => "filling",
             Self::CatchingUp => "catching up",

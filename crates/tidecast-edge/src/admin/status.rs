@@ -98,6 +98,11 @@ impl Status {
         one == other || (hears(one, other) && hears(other, one))
     }
 
+    /// Whether an edge is meant to have titles. One that is down is taken to be.
+    pub(super) fn keeps_titles(&self, edge: EdgeId) -> bool {
+        self.report(edge).is_none_or(|report| !report.fleet.only_votes)
+    }
+
     pub(super) fn describe(&self, edge: EdgeId) -> String {
         match self.report(edge) {
             Some(report) => format!("edge {edge} is in the state {:?}", report.condition()),
@@ -120,7 +125,8 @@ impl Status {
             Health::Filling => Some(format!("edge {} to fetch its titles", edge.id)),
             _ => None,
         });
-        let needed = majority(self.voters.len());
+        let needed =
+            majority(self.voters.iter().filter(|voter| self.keeps_titles(**voter)).count());
         let titles = self.titles.iter().filter(|title| !title.withdrawn).filter_map(|title| {
             let copies = title.sound_on().filter(|edge| self.voters.contains(edge)).count();
             let name = title.name.as_str();
@@ -187,8 +193,22 @@ impl Status {
                 format!("edges {one} and {other} both serve, but can't reach each other")
             });
         let archive = self.archive_fault.iter().map(|fault| format!("{fault}. Until that is mended, changes may wait for it, and so would a fleet that lost most of its voters"));
-        archive.chain(unlisted).chain(strays).chain(apart).chain(without).collect()
+        let views = self.edges.iter().filter_map(|edge| Some(&edge.report.as_ref()?.fleet));
+        let sites =
+            views.max_by_key(|view| authority(view)).into_iter().flat_map(|it| &it.vital_sites);
+        archive
+            .chain(sites.map(vital_site_warning))
+            .chain(unlisted)
+            .chain(strays)
+            .chain(apart)
+            .chain(without)
+            .collect()
     }
+}
+
+/// What the operator is told of a site that has half of the votes or more.
+pub fn vital_site_warning(site: &Name) -> String {
+    format!("the loss of the site {site} would stop the fleet, so add voters at other sites")
 }
 
 pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Status {
@@ -285,7 +305,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     };
     let views = || reports().map(|r| &r.fleet).filter(|it| is_as_good(it));
     // A leader that has been cut off goes on saying that it leads, but in an older term.
-    let newest = views().max_by_key(|view| (view.term, view.leader == Some(view.edge)));
+    let newest = views().max_by_key(|view| (view.group, view.term, view.leader == Some(view.edge)));
     let voters = best.map(|view| view.voters.clone()).unwrap_or_default();
     let serving = reports().filter(|r| r.health.takes_consoles() && is_as_good(&r.fleet));
     let serving = serving.filter(|report| voters.contains(&report.fleet.edge));
@@ -336,7 +356,7 @@ pub(super) mod tests {
                 "edge": id, "term": 1, "voters": voters, "votes": true, "joining": [],
                 "reachable": others, "caught_up": true, "current": true,
                 "applied": 10, "confirmed": 10, "is_settled": true, "vital_sites": [],
-                "archive": { "generation": 0, "random": 0 },
+                "only_votes": false, "archive": { "generation": 0, "random": 0 },
             });
             let report = json!({
                 "health": "serving", "faults": {}, "titles_lacking": 0, "version": "",
@@ -358,6 +378,6 @@ pub(super) mod tests {
                 fleet.voters = vec![EdgeId(2)];
             }
         });
-        assert_eq!((status.can_serve, status.hold, status.voters.len()), (true, None, 3));
+        assert_eq!((status.can_serve, status.voters.len()), (true, 3));
     }
 }

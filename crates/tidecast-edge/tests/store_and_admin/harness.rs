@@ -115,7 +115,7 @@ impl TestFleet {
         let spec = edge_spec(self.configs[0].peer_listen.ip(), new);
         self.folder.put_edge(new, &spec).unwrap();
         self.client = Client::new(&self.folder).unwrap();
-        self.client.add_edge(spec.peer(new)).unwrap();
+        self.client.add_edge(spec.peer(new).into()).unwrap();
         let config = EdgeConfig::load(self.folder.edge_config_path(new)).unwrap();
         self.edges.push(Some(Edge::start(&config)));
         self.configs.push(config);

@@ -205,20 +205,18 @@ fn each_service_answers_only_its_own_role() {
 }
 
 #[test]
-fn with_no_majority_a_command_has_seen_the_longest_log_in_reach() {
-    let mut fleet = TestFleet::start(5);
+fn a_revocation_that_begins_at_an_edge_which_missed_an_undo_is_not_void() {
+    let (mut fleet, cheat) = (TestFleet::start(3), ["cheat".parse().unwrap()]);
+    fleet.client.begin_revoking(&cheat).unwrap();
     fleet.stop(0);
-    fleet.client.mark(&[7]).unwrap();
-    let confirmed = fleet.client.seen().unwrap();
-    let has_it = |report: EdgeReport| report.fleet.applied >= confirmed.index;
-    eventually("edge 4 has it", || fleet.report(4).is_some_and(has_it));
-    (1..4).for_each(|edge| fleet.stop(edge));
+    fleet.client.unrevoke(&cheat).unwrap();
+    (1..3).for_each(|edge| fleet.stop(edge));
     fleet.restart(0);
-    for _ in 0..8 {
-        assert!(fleet.client.seen_at_once(|_| false).unwrap().0 >= confirmed);
-    }
-    assert!(
-        fleet.client.seen_at_once(|_| true).unwrap().0 >= confirmed,
-        "it does not wait for ever"
-    );
+    let operator = tidecast_edge::admin::Client::new(&fleet.folder).unwrap();
+    std::thread::scope(|scope| {
+        scope.spawn(|| operator.begin_revoking(&cheat).unwrap());
+        eventually("the stale edge answers", || fleet.report(0).is_some());
+        (1..3).for_each(|edge| fleet.restart(edge));
+    });
+    assert_eq!(fleet.client.revocations().unwrap(), cheat);
 }

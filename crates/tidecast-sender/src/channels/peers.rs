@@ -84,7 +84,9 @@ impl Peers {
         let is_majority = |window| {
             let heard = |edge| self.last_mutual.get(edge).copied().flatten();
             let all = voters.iter().chain(edges.keys().filter(|_| voters.is_empty()));
-            let near = all.clone().filter(|it| **it == self.me || heard(*it).is_some_and(|at| now - at < window));
+            let near = all
+                .clone()
+                .filter(|it| **it == self.me || heard(*it).is_some_and(|at| now - at < window));
             2 * near.count() > all.count()
         };
         let (is_in_touch, is_recent) = (is_majority(SILENCE), is_majority(RECENT));
@@ -92,7 +94,8 @@ impl Peers {
         self.last_in_touch = self.in_touch.then_some(now).or(self.last_in_touch);
         let ready = self.in_touch && moment.lease().is_some();
         self.ready_since = ready.then(|| self.ready_since.unwrap_or(now));
-        let all_ready = self.heard.len() + 1 == edges.len() && self.heard.values().all(|peer| peer.hears_me && peer.ready);
+        let all_ready = self.heard.len() + 1 == edges.len()
+            && self.heard.values().all(|peer| peer.hears_me && peer.ready);
         // Without a wait, the first edge back from an outage would take every channel.
         let waited = self.ready_since.is_some_and(|since| all_ready || now - since >= RECENT);
         self.certain = waited && is_recent;

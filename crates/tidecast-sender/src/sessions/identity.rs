@@ -52,14 +52,7 @@ impl Identity {
         if let Some(key) = RelayKey::of_credential(token) {
             let console = relay_for(key, &name, catalogue)?.identity();
             let voucher = Voucher::Map(key.into());
-            return Ok(Self {
-                console,
-                name,
-                voucher,
-                expires: u64::MAX,
-                is_warned,
-                renewals,
-            });
+            return Ok(Self { console, name, voucher, expires: u64::MAX, is_warned, renewals });
         }
         let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
         connections.time_of_day().judge(|now| claims.check_time(now))?;

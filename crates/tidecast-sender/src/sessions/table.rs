@@ -194,10 +194,7 @@ impl SessionTable {
         let context = Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
         let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
-            (
-                Some(Entry::Unadmitted { .. }),
-                Message::Own(Request::Hello { token, name }),
-            ) => {
+            (Some(Entry::Unadmitted { .. }), Message::Own(Request::Hello { token, name })) => {
                 self.fleet_view = self.shared.fleet_view();
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
                 in_service(moment, &self.fleet_view, connections)

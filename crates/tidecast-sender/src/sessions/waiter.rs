@@ -50,7 +50,8 @@ impl Outlook {
         for title in catalogue.titles.values() {
             (title.withdrawn, title.release_at.filter(|at| time.earliest < *at)).hash(&mut digest);
         }
-        (catalogue.revoked.len(), catalogue.token_keys.as_ref().map(|keys| keys.len())).hash(&mut digest);
+        (catalogue.revoked.len(), catalogue.token_keys.as_ref().map(|keys| keys.len()))
+            .hash(&mut digest);
         (keeps_members(moment, fleet_view).is_ok(), has_room(shared)).hash(&mut digest);
         // Whatever else may end a wait, such as a lost place, is found once in each epoch.
         catalogue.epochs.last().map(|epoch| epoch.sequence).hash(&mut digest);

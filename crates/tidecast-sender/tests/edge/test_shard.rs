@@ -194,10 +194,7 @@ impl TestShard {
     pub fn hello_for(&mut self, title: usize, session_id: SessionId, token: &str) -> Told {
         self.consoles = self.consoles.max(session_id + 1);
         self.session_tables[session_id % 2].connect(self.edge.now, session_id);
-        self.say(
-            session_id,
-            Request::Hello { token: token.into(), name: title_name(title) },
-        )[0]
+        self.say(session_id, Request::Hello { token: token.into(), name: title_name(title) })[0]
     }
 
     /// Admits a console, puts it on the channel.

@@ -97,6 +97,9 @@ struct Manifest {
     /// What the console profile lists in place of the edges' addresses.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     profile_edges: Vec<EdgeAddress>,
+    /// The edges that only vote, which the console profile leaves out.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    only_voting: BTreeSet<EdgeId>,
     #[serde(with = "hex")]
     token_public_key: [u8; 32],
     authority: Authority,
@@ -150,6 +153,7 @@ impl FleetDir {
             next_edge_id: EdgeId(count),
             archive: Some(archive),
             profile_edges: Vec::new(),
+            only_voting: BTreeSet::new(),
             token_public_key: public_half(&token_key),
             authority,
             network: spec.network.clone(),
@@ -232,8 +236,10 @@ impl FleetDir {
         }
         let mut edges = self.manifest.profile_edges.clone();
         if edges.is_empty() {
-            edges.extend(self.edges().iter().map(|edge| edge.console_address.into()));
-            edges.extend(self.edges().iter().filter_map(|edge| Some(edge.ipv6_address?.into())));
+            let serving =
+                || self.edges().iter().filter(|it| !self.manifest.only_voting.contains(&it.id));
+            edges.extend(serving().map(|edge| edge.console_address.into()));
+            edges.extend(serving().filter_map(|edge| Some(edge.ipv6_address?.into())));
         }
         ConsoleProfile::new(edges, self.manifest.authority.clone(), network)
     }
@@ -348,6 +354,11 @@ impl FleetDir {
     pub fn set_profile_edges(&mut self, edges: Vec<EdgeAddress>) -> Result<(), Error> {
         self.manifest.profile_edges = edges;
         self.save()
+    }
+
+    /// Leaves edges that only vote out of the console profile, from the next time that it is written.
+    pub fn hide_from_consoles(&mut self, edges: impl IntoIterator<Item = EdgeId>) {
+        self.manifest.only_voting.extend(edges);
     }
 
     fn edges_but(&self, id: EdgeId) -> impl Iterator<Item = Peer> {

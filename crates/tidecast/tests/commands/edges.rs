@@ -244,3 +244,29 @@ fn an_edge_that_has_not_joined_is_not_needed_for_a_cold_start() {
         work.run("get --fleet fleet patch -o copy --unicast-only");
     });
 }
+
+#[test]
+fn a_voter_at_a_third_site_lets_either_of_two_be_lost_and_serves_nobody() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        let mut init = work.start(
+            "init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2@east 127.0.0.3@west",
+        );
+        init.succeed();
+        let mut edges = vec![start_edge(&work, 0), start_edge(&work, 1)];
+        for told in [init.printed(), work.run("status --fleet fleet --wait 60s")] {
+            assert!(told.contains("the loss of the site west would stop"), "{told}");
+        }
+        let object = work.publish("patch", 1000);
+        work.run("add-edge --fleet fleet 127.0.0.4@north --voter");
+        edges.push(start_edge(&work, 2));
+        wait_for("its vote", || work.status()["edges"][2]["report"]["fleet"]["votes"] == true);
+        assert!(!work.run("status --fleet fleet --wait 60s").contains("Warning"));
+        wait_for("its state", || work.health(2) == "voting");
+        assert!(!work.run("check fleet/console.toml").contains("127.0.0.4"));
+        work.run("drain --fleet fleet 1");
+        edges[1].succeed();
+        assert!(work.run("get --fleet fleet patch -o copy --unicast-only").contains(&object));
+        assert_eq!(work.status()["titles"][0]["held_by"], json!([0]));
+    });
+}

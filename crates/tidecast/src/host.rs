@@ -1,0 +1,31 @@
+//! A new edge's machine, as the operator names it.
+
+use anyhow::{Error, Result};
+use tidecast_edge::admin::Edge;
+use tidecast_trust::Peer;
+use tidecast_wire::ids::Name;
+
+use crate::plain_name;
+
+pub struct Host<'a> {
+    pub address: &'a str,
+    pub site: Option<Name>,
+    pub serves: bool,
+}
+
+impl<'a> Host<'a> {
+    /// Reads `HOST` or `HOST@SITE`.
+    pub fn parse(text: &'a str, serves: bool) -> Result<Self> {
+        let (address, site) = match text.split_once('@') {
+            Some((address, site)) => {
+                (address, Some(plain_name(site).map_err(Error::msg)?.try_into()?))
+            }
+            None => (text, None),
+        };
+        Ok(Self { address, site, serves })
+    }
+
+    pub fn edge(&self, peer: Peer) -> Edge {
+        Edge { peer, site: self.site.clone(), serves: self.serves }
+    }
+}
