@@ -60,7 +60,7 @@ impl Status {
     /// The status, and whether the folder's copy of the history has changes that the fleet lacks.
     fn ask(&self, client: &admin::Client) -> (admin::Status, bool) {
         let mut status = if self.links { client.status_with_links() } else { client.status() };
-        let copied = if status.can_serve { self.fleet.copy_history(&client) } else { Ok(()) };
+        let copied = if status.can_serve { self.fleet.copy_history(client) } else { Ok(()) };
         let has_lost_changes = matches!(copied, Err(admin::Error::LostHistory(_)));
         status.ready &= !has_lost_changes;
         status.warnings.extend(copied.err().map(|error| error.to_string()));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use quinn::{RecvStream, SendStream};
-use tidecast_edge::admin::{Client, EdgeReport, Error, Health};
+use tidecast_edge::admin::{Client, Error, Health};
 use tidecast_fleet::{Service, admin_connect, rpc};
 use tidecast_sender::faults::Fault;
 use tidecast_trust::FleetDir;
@@ -212,7 +212,7 @@ fn a_revocation_that_begins_at_an_edge_which_missed_an_undo_is_not_void() {
     fleet.client.unrevoke(&cheat).unwrap();
     (1..3).for_each(|edge| fleet.stop(edge));
     fleet.restart(0);
-    let operator = tidecast_edge::admin::Client::new(&fleet.folder).unwrap();
+    let operator = Client::new(&fleet.folder).unwrap();
     std::thread::scope(|scope| {
         scope.spawn(|| operator.begin_revoking(&cheat).unwrap());
         eventually("the stale edge answers", || fleet.report(0).is_some());
