@@ -60,7 +60,7 @@ impl Status {
     /// The status, and whether the folder's copy of the history has changes that the fleet lacks.
     fn ask(&self, client: &admin::Client) -> (admin::Status, bool) {
         let mut status = if self.links { client.status_with_links() } else { client.status() };
-        let copied = if status.can_serve { self.fleet.copy_history(&client) } else { Ok(()) };
+        let copied = if status.can_serve { self.fleet.copy_history(client) } else { Ok(()) };
         let has_lost_changes = matches!(copied, Err(admin::Error::LostHistory(_)));
         status.ready &= !has_lost_changes;
         status.warnings.extend(copied.err().map(|error| error.to_string()));
@@ -79,10 +79,9 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
     let admin::Status { connections, members, channels, waiting, .. } = status;
     match status.key_epoch.filter(|_| status.can_serve) {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
-        None if let Some(why) = status.hold => {
-            say!("The fleet can't serve until `tidecast restore --resume`: {why}")?
-        }
-        None => say!("The fleet can't serve: that takes a majority of its edges")?,
+        None => say!(
+            "The fleet can't serve: that takes a majority of its edges, and to start, its archive"
+        )?,
     }
     let channels = counted(*channels, "channel");
     say!("Consoles: {connections} connected, {members} of them members of {channels}")?;
@@ -114,7 +113,7 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
         ["EDGE", "ADDRESS", "CONSOLES", "MEMBERS", "CHANNELS", "OBJECTS", "VERSION", "STATE"];
     print_table(headings, rows)?;
     // An edge that has not caught up knows of no titles, which is not to say that there are none.
-    let knows_titles = |report: &EdgeReport| report.fleet.caught_up && !report.fleet.contradicted;
+    let knows_titles = |report: &EdgeReport| report.fleet.caught_up;
     if status.edges.iter().filter_map(|edge| edge.report.as_ref()).any(knows_titles) {
         say!("")?;
         let (withdrawn, titles): (Vec<_>, _) =
