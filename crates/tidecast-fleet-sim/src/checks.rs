@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidecast_fleet::node::Node;
-use tidecast_fleet::{Place, Position};
+use tidecast_fleet::{Chain, Place, Position};
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::time::Time;
 
@@ -78,6 +78,10 @@ impl Checks {
         self.used.len() as u64
     }
 
+    pub fn is_true_history(&self, chain: &Chain) -> bool {
+        self.history.last().is_none_or(|last| chain.contains(*last))
+    }
+
     pub fn promise_entry(&mut self, slot: u64, now: Time) {
         self.confirmed.entry(slot).or_insert(now);
     }
@@ -121,7 +125,8 @@ impl Checks {
 
     /// When a machine last woke with stopped clocks, or followed a leader that had just done so.
     fn misled_at(&mut self, cluster: &Cluster, index: usize) -> Option<Time> {
-        let has_just_woken = |it: &&Machine| it.woke_at.is_some_and(|at| cluster.now - at <= NOTICE_JUMP);
+        let has_just_woken =
+            |it: &&Machine| it.woke_at.is_some_and(|at| cluster.now - at <= NOTICE_JUMP);
         let leads_it = |it: &&Machine| cluster.status(index).leader == Some(it.edge);
         let leader = cluster.machines.iter().filter(has_just_woken).find(leads_it);
         self.misled.extend(leader.and_then(|leader| Some((index, leader.woke_at?))));

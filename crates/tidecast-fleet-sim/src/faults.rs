@@ -16,7 +16,9 @@ use crate::machine::{Disk, Machine};
 /// No machine is saved and restored in less.
 const YOUNGEST_IMAGE: Duration = Duration::from_secs(10);
 
+/// Something that goes wrong for a while, mostly on some machines that are drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "most names say it all")]
 pub enum Fault {
     Partition,
     OneWayCut,
@@ -40,8 +42,6 @@ pub enum Fault {
     FlakyArchive,
     AddEdge,
     RemoveEdge,
-    /// It only takes the images that later faults go back to.
-    Backup,
     EmptyDisks,
     OldDisks,
     DamagedDisks,
@@ -57,7 +57,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub fn harms_disks(self) -> bool {
+    pub(crate) fn harms_disks(self) -> bool {
         use Fault::*;
         matches!(
             self,
@@ -79,8 +79,15 @@ pub struct Backup {
     archive: BTreeMap<String, Bytes>,
 }
 
+impl Backup {
+    pub fn of(cluster: &Cluster) -> Self {
+        let machines = (0..cluster.machines.len()).map(|index| cluster.image(index)).collect();
+        Self { at: cluster.now, machines, archive: cluster.store.contents().objects.clone() }
+    }
+}
+
 impl Episode {
-    pub fn begin(fault: Fault, cluster: &mut Cluster, backups: &mut Vec<Backup>) -> Self {
+    pub fn begin(fault: Fault, cluster: &mut Cluster, backups: &[Backup]) -> Self {
         let (victims, others) = draw_victims(fault, cluster);
         let longest = *[300, 3000, 8000, 30_000].choose(&mut cluster.rng).expect("there are four");
         let mut lasts = Duration::from_millis(cluster.rng.random_range(0..longest));
@@ -96,11 +103,6 @@ impl Episode {
             }
             Fault::FlakyArchive => cluster.mishaps = cluster.rng.random_range(0.1..0.7),
             Fault::AddEdge | Fault::RemoveEdge => change_edges(fault, victims[0], cluster),
-            Fault::Backup => {
-                let machines = (0..cluster.machines.len()).map(|it| cluster.image(it)).collect();
-                let archive = cluster.store.contents().objects.clone();
-                backups.push(Backup { at: cluster.now, machines, archive });
-            }
             Fault::CloneFleet if cluster.machines.iter().all(|machine| machine.fleet == 0) => {
                 cluster.clone_fleet();
             }
@@ -111,7 +113,7 @@ impl Episode {
             }
             Fault::MoveArchive => {
                 let running = cluster.running().filter(|it| others.first() != Some(it));
-                if cluster.seed_archive(&Vec::from_iter(running)) {
+                if cluster.seed_archive(&Vec::from_iter(running), None) {
                     victims
                         .iter()
                         .for_each(|it| cluster.machines[*it].store = cluster.store.clone());

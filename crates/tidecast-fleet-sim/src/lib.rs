@@ -7,6 +7,7 @@ mod checks;
 mod cluster;
 mod faults;
 mod machine;
+mod mix;
 mod network;
 mod operator;
 mod store;
@@ -14,7 +15,9 @@ mod trial;
 
 pub use checks::Breach;
 pub use cluster::{Cluster, edge};
+pub use faults::Fault;
 pub use machine::{Disk, Machine};
+pub use mix::{Kind, Mix};
 pub use network::Network;
 pub use store::{MemoryStore, Mishap};
 pub use trial::{Tally, run};

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::time::Instant;
 
 use clap::Parser;
-use tidecast_fleet_sim::{Tally, run};
+use tidecast_fleet_sim::{Mix, Tally, run};
 use tracing::Level;
 
 /// Plays seeded faults on the fleet's real state machine, and checks its promises.
@@ -32,7 +32,7 @@ fn main() -> ExitCode {
     let results = Mutex::new((Tally::default(), 0));
     let work = || {
         for seed in std::iter::from_fn(|| remaining.lock().unwrap().next()) {
-            match run(seed, None) {
+            match run(seed, &Mix::of(seed), None) {
                 Ok(tally) => results.lock().unwrap().0 += tally,
                 Err(breach) => {
                     println!("seed {seed}: {breach}");

@@ -12,11 +12,12 @@ use tidecast_wire::time::Time;
 
 use crate::checks::{Breach, Checks};
 use crate::cluster::{Cluster, edge};
-use crate::faults::Fault::{self, *};
-use crate::faults::{Backup, Episode};
+use crate::faults::{Backup, Episode, Fault};
+use crate::mix::{Kind, Mix};
 use crate::operator::Operators;
 
-const SIZES: [usize; 12] = [1, 2, 3, 3, 3, 3, 3, 4, 5, 5, 5, 11];
+/// The chance of a backup in each tick.
+const BACKUP_RATE: f64 = 0.005;
 const TROUBLED_FOR: Duration = Duration::from_secs(70);
 /// How soon a healed fleet must serve. An edge that has failed to found several groups waits up to 16 s more.
 const HEALS_WITHIN: Duration = Duration::from_secs(10 + 16);
@@ -24,72 +25,6 @@ const HEALS_WITHIN: Duration = Duration::from_secs(10 + 16);
 const CLONE_GRACE: Duration = Duration::from_secs(3);
 /// Edges whose clocks all stop together, and that then hear only each other, bear each other out.
 const BETWEEN_STOPPED_CLOCKS: Duration = Duration::from_secs(60);
-
-/// Each kind of run keeps within one of the limits that the manual states.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
-    /// No process ever stops, so the first group must last, even if the archive never comes back.
-    Gentle,
-    /// No disk loses what it has synced, so even bans that are only in force must hold.
-    Crashes,
-    /// Any disk may lose anything, and the archive nothing.
-    HarmedDisks,
-    /// The other way round. The fleet may need `seed-archive`.
-    HarmedArchive,
-    /// Whole fleets are copied with their memory, and can reach the archive.
-    Clones,
-}
-
-impl Kind {
-    fn faults(self) -> Vec<Fault> {
-        let gentle = [
-            Partition,
-            Partition,
-            OneWayCut,
-            Shatter,
-            Pause,
-            Pause,
-            SlowDisks,
-            ArchiveDown,
-            FlakyArchive,
-        ];
-        let rough = [
-            BadNetwork,
-            LargeMessagesLost,
-            Suspend,
-            StoppedClocks,
-            ClockStep,
-            Crash,
-            Crash,
-            Crash,
-            PowerCut,
-            FailingDisks,
-            ArchiveDown,
-            AddEdge,
-            RemoveEdge,
-        ];
-        let own: &[Fault] = match self {
-            Self::Gentle => return gentle.into(),
-            Self::Clones => return vec![Backup, Backup, HiddenRollback, CloneFleet, SlowDisks],
-            Self::Crashes => &[PowerCut, AddEdge, RemoveEdge],
-            Self::HarmedDisks => {
-                &[Backup, Backup, EmptyDisks, OldDisks, DamagedDisks, Rollback, Rollback]
-            }
-            Self::HarmedArchive => &[
-                Backup,
-                Backup,
-                Backup,
-                OldArchive,
-                OldArchive,
-                OldArchive,
-                LostArchive,
-                MoveArchive,
-                MoveArchive,
-            ],
-        };
-        [&gentle[..], &rough, own].concat()
-    }
-}
 
 /// What happened in runs that broke no promise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -128,15 +63,15 @@ struct Trial {
 }
 
 /// Plays a seed on nodes that keep every rule but `broken`.
-pub fn run(seed: u64, broken: Option<Rule>) -> Result<Tally, Breach> {
-    let mut trial = Trial::new(seed);
+pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> {
+    let mut trial = Trial::new(seed, mix);
     trial.cluster.broken = broken;
     trial.cluster.start_all();
     if !matches!(trial.kind, Kind::Crashes | Kind::HarmedDisks) {
         trial.settle()?;
     }
     let first_group = trial.cluster.status(0).group;
-    trial.play_faults()?;
+    trial.play_faults(&mix.faults)?;
     trial.heal()?;
     if trial.kind == Kind::Gentle && trial.cluster.status(0).group != first_group {
         return Err(Breach::NeedlessStart);
@@ -148,36 +83,24 @@ pub fn run(seed: u64, broken: Option<Rule>) -> Result<Tally, Breach> {
 }
 
 impl Trial {
-    fn new(seed: u64) -> Self {
-        use Kind::*;
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let kinds = [
-            Gentle,
-            Crashes,
-            Crashes,
-            HarmedDisks,
-            HarmedDisks,
-            HarmedArchive,
-            HarmedArchive,
-            Clones,
-        ];
-        let kind = *kinds.choose(&mut rng).expect("there are some");
-        let size = *SIZES.choose(&mut rng).expect("there are some");
-        tracing::info!(?kind, size);
+    fn new(seed: u64, mix: &Mix) -> Self {
+        tracing::info!(?mix);
+        let (mut rng, kind) = (SmallRng::seed_from_u64(seed), mix.kind);
         let in_site = |id| Edge { site: format!("site-{}", id % 3).parse().ok(), ..edge(id) };
         let genesis =
-            Genesis { members: Members::first((0..size).map(in_site)), ..Genesis::default() };
+            Genesis { members: Members::first((0..mix.edges).map(in_site)), ..Genesis::default() };
         let mut cluster = Cluster::new(rng.random(), genesis, Time(Duration::from_secs(1000)));
         let distance = Duration::from_millis(if rng.random() { 15 } else { 0 });
         cluster.machines.iter_mut().for_each(|machine| machine.distance = distance);
         let mut checks = Checks::default();
-        checks.grace = if kind == Clones { CLONE_GRACE } else { Duration::ZERO };
+        checks.grace = if kind == Kind::Clones { CLONE_GRACE } else { Duration::ZERO };
         Self { kind, cluster, operators: Operators::default(), checks, tally: Tally::default() }
     }
 
-    fn play_faults(&mut self) -> Result<(), Breach> {
-        let (faults, end) = (self.kind.faults(), self.cluster.now + TROUBLED_FOR);
-        let fault_rate = self.cluster.rng.random_range(0.005..0.06);
+    fn play_faults(&mut self, faults: &[Fault]) -> Result<(), Breach> {
+        let end = self.cluster.now + TROUBLED_FOR;
+        // Some breaches need faults to pile up, and others need half a minute of calm after one.
+        let fault_rate = 0.06 / 2f64.powf(self.cluster.rng.random_range(0.0..5.0));
         // An idle fleet is a case of its own, as its clones never contend for a slot.
         let command_rate = if self.cluster.rng.random_bool(0.1) { 0.0 } else { 0.06 };
         let (mut episodes, mut backups) = (Vec::<Episode>::new(), Vec::<Backup>::new());
@@ -189,11 +112,14 @@ impl Trial {
             if cluster.rng.random_bool(command_rate) {
                 self.operators.begin_command(cluster);
             }
+            if cluster.rng.random_bool(BACKUP_RATE) {
+                backups.push(Backup::of(cluster));
+            }
             if !cluster.rng.random_bool(fault_rate) {
                 continue;
             }
             let fault = *faults.choose(&mut cluster.rng).expect("each kind has some");
-            if fault == StoppedClocks {
+            if fault == Fault::StoppedClocks {
                 // Nothing can tell a fleet's only voter that its clocks have stopped.
                 let has_company = |it| cluster.status(it).voters.len() > 2 && cluster.is_settled();
                 if now < clocks_may_stop || !cluster.leader().is_some_and(has_company) {
@@ -201,11 +127,11 @@ impl Trial {
                 }
                 clocks_may_stop = now + BETWEEN_STOPPED_CLOCKS;
             }
-            episodes.push(Episode::begin(fault, cluster, &mut backups));
+            episodes.push(Episode::begin(fault, cluster, &backups));
             self.tally.faults += 1;
             if fault.harms_disks() {
                 // Two fleets go on taking bans that the other lacks, for as long as both run.
-                let until = if fault == CloneFleet { end } else { now };
+                let until = if fault == Fault::CloneFleet { end } else { now };
                 self.operators.harmed_at = self.operators.harmed_at.max(Some(until));
                 self.checks.excuse_unconfirmed_bans();
             }
@@ -230,7 +156,11 @@ impl Trial {
         match self.confirm_a_change() {
             Err(Breach::Stuck(_)) if self.kind == Kind::HarmedArchive => {
                 let cluster = &mut self.cluster;
-                cluster.seed_archive(&Vec::from_iter(cluster.running()));
+                // If copies conflict, the operator must know which fleet has been taking the commands.
+                let is_true = |it: &usize| self.checks.is_true_history(cluster.node(*it).chain());
+                let (all, pick) =
+                    (Vec::from_iter(cluster.running()), cluster.running().find(is_true));
+                _ = cluster.seed_archive(&all, None) || cluster.seed_archive(&all, pick);
                 cluster.machines.iter_mut().for_each(|it| it.store = cluster.store.clone());
                 self.tally.seeded = 1;
                 self.confirm_a_change()

@@ -1,52 +1,67 @@
-//! Seeds pass when the nodes keep every rule, and the checks notice when they break any one.
+//! Seeds pass when the nodes keep every rule, and the checks notice when they break one.
+//! The rules that seeds seldom reach are broken in `faults/`.
 
 use tidecast_fleet::node::Rule;
-use tidecast_fleet_sim::{Breach, Tally, run};
+use tidecast_fleet_sim::Breach::*;
+use tidecast_fleet_sim::Fault::*;
+use tidecast_fleet_sim::{Kind, Mix, Tally, run};
 
 /// Each planted breach must show within so many seeds.
-const SEEDS: u64 = 4000;
+const SEEDS: u64 = 1500;
 
 #[test]
 fn the_first_seeds_break_no_promise() {
     let mut all = Tally::default();
-    (0..200).for_each(|seed| all += run(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
+    (0..200).for_each(|seed| {
+        all += run(seed, &Mix::of(seed), None).unwrap_or_else(|it| panic!("seed {seed}: {it}"))
+    });
     assert!(all.confirmed > 1000 && all.unconfirmed > 100 && all.seeded > 0, "{all:?}");
 }
 
 #[test]
 fn a_seed_always_gives_the_same_run() {
-    (0..20).for_each(|seed| assert_eq!(run(seed, None), run(seed, None)));
+    (0..20).for_each(|seed| {
+        assert_eq!(run(seed, &Mix::of(seed), None), run(seed, &Mix::of(seed), None))
+    });
 }
 
+/// Each line has a rule to break, the kind of run, its edges and faults, and the breach that must then be found.
 macro_rules! planted {
-    ($($name:ident: $rule:ident => $breach:pat,)*) => {$(
+    ($($name:ident: $rule:ident, $kind:ident, $edges:literal, $faults:expr => $breach:pat,)*) => {$(
         #[test]
         fn $name() {
-            let is_caught = |seed: &u64| matches!(run(*seed, Some(Rule::$rule)), Err($breach));
+            let mix = Mix { kind: Kind::$kind, edges: $edges, faults: $faults.into() };
+            let is_caught = |seed: &u64| matches!(run(*seed, &mix, Some(Rule::$rule)), Err($breach));
             let seed = (0..SEEDS).find(is_caught).expect("no seed shows the breach");
             println!("{} is caught by seed {seed}", stringify!($rule));
-            assert!(run(seed, None).is_ok(), "seed {seed} fails with the rule kept too");
+            assert_eq!(run(seed, &mix, None).err(), None, "seed {seed}, with the rule kept");
         }
     )*};
 }
 
 planted! {
-    confirming_before_archiving_loses_a_change: ArchiveBeforeConfirming => Breach::SecondHistory(..),
-    a_ban_that_is_only_in_memory_is_lost: SyncBeforeInForce => Breach::LostBan(..),
-    a_grant_that_does_not_wait_is_seen: GrantsWait => Breach::EarlyGrant(..),
-    an_unguarded_old_command_lifts_a_ban: GuardEdits => Breach::LostBan(..),
-    a_group_with_no_seats_for_the_absent_outlives_its_end: ListEverySeat => Breach::LostChange(..) | Breach::LostBan(..),
-    changing_voters_in_one_step_leaves_two_groups: JointVoters => Breach::LostChange(..) | Breach::LostBan(..),
-    a_start_from_the_archive_alone_loses_a_ban: ConsultCopies => Breach::LostBan(..) | Breach::SecondHistory(..),
-    an_edge_that_keeps_a_losing_tail_never_rejoins: DropLosingTail => Breach::Stuck(_),
-    giving_up_a_start_loses_confirmed_entries: StopAtConflict => Breach::SecondHistory(..),
-    leaving_at_every_cut_ends_a_good_group: StayIfRevivable => Breach::NeedlessStart | Breach::Stuck(_),
-    a_clone_that_never_looks_serves_on: WatchNextSlot => Breach::LostChange(..),
-    a_deposed_leader_dissolves_a_good_group: ReadBeforeDissolving => Breach::NeedlessStart,
-    groups_that_reserve_nothing_repeat_epochs: ReserveEpochs => Breach::RepeatedEpoch(..),
-    idle_clones_with_no_marks_repeat_epochs: MarkEpochs => Breach::RepeatedEpoch(..),
-    members_that_outlast_a_rollback_serve_an_old_history: RetireAfterJump => Breach::LostChange(..) | Breach::LostBan(..),
-    an_old_archive_confirms_a_second_history: RefuseOldArchive => Breach::SecondHistory(..),
-    a_group_that_does_not_wait_reports_a_lockout_early: WaitForStragglers => Breach::LateLockout(..),
-    a_sender_that_trusts_its_stopped_clock_uses_an_old_key: CheckTime => Breach::OldKey(..),
+    confirming_before_archiving_loses_a_change:
+        ArchiveBeforeConfirming, HarmedDisks, 3, [ArchiveDown, EmptyDisks] => SecondHistory(..),
+    a_ban_that_is_only_in_memory_is_lost:
+        SyncBeforeInForce, Crashes, 1, [ArchiveDown, ArchiveDown, FailingDisks, FailingDisks, PowerCut] => LostBan(..),
+    a_grant_that_does_not_wait_is_seen:
+        GrantsWait, Crashes, 3, [ArchiveDown] => EarlyGrant(..),
+    an_unguarded_old_command_lifts_a_ban:
+        GuardEdits, Crashes, 3, [Pause] => LostBan(..),
+    a_start_from_the_archive_alone_loses_a_change:
+        ConsultCopies, HarmedArchive, 3, [Crash, PowerCut, OldArchive] => LostBan(..) | SecondHistory(..),
+    an_edge_that_keeps_a_losing_tail_never_rejoins:
+        DropLosingTail, Crashes, 3, [Crash, FailingDisks, PowerCut] => Stuck(_),
+    leaving_at_every_cut_ends_a_good_group:
+        StayIfRevivable, Gentle, 3, [Shatter, ArchiveDown] => NeedlessStart | Stuck(_),
+    a_clone_that_never_looks_serves_on:
+        WatchNextSlot, Clones, 3, [CloneFleet] => LostChange(..),
+    a_deposed_leader_dissolves_a_good_group:
+        ReadBeforeDissolving, Gentle, 3, [Partition] => NeedlessStart,
+    groups_that_reserve_nothing_repeat_epochs:
+        ReserveEpochs, Crashes, 3, [PowerCut] => RepeatedEpoch(..),
+    members_that_outlast_a_rollback_serve_an_old_history:
+        RetireAfterJump, HarmedDisks, 3, [Rollback, ArchiveDown] => LostChange(..) | LostBan(..),
+    a_group_that_does_not_wait_reports_a_lockout_early:
+        WaitForStragglers, Crashes, 5, [Partition, ClockStep] => LateLockout(..),
 }

@@ -14,9 +14,12 @@ use futures_util::future::try_join_all;
 use quinn::{RecvStream, SendStream};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
-use tidecast_fleet::{AdminConnection, Fleet, FleetStatus, Service, admin_connect, rpc};
+use tidecast_fleet::{
+    AdminConnection, Archive, ArchiveId, Chain, Fleet, FleetStatus, Genesis, Members, Service,
+    admin_connect, rpc,
+};
 use tidecast_net::{Network, now};
-use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Roster};
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
@@ -63,8 +66,6 @@ async fn main() -> Result<()> {
 
 async fn edge(config: EdgeConfig) -> Result<()> {
     let (fleet, mut inbox) = Fleet::start(&config).await?;
-    let next_edge_id = EdgeId(config.peers.len() as u16);
-    fleet.hear_owner(Roster { edges: config.peers.clone(), former: Vec::new(), next_edge_id });
     let heard = Arc::new(Mutex::new(Heard::default()));
     let mut beat = tokio::time::interval(Duration::from_millis(100));
     loop {
@@ -182,7 +183,8 @@ async fn measure(edges: u16, rounds: usize) -> Result<()> {
     let mut figures = Figures::default();
     for _ in 0..rounds {
         let folder = tempfile::tempdir()?;
-        let dir = FleetDir::create(folder.path(), &spec(edges))?;
+        let dir = FleetDir::create(folder.path().join("fleet"), &spec(edges))?;
+        found(&dir).await?;
         let mut fleet = start_all(&dir, "form a new fleet, s", &mut figures).await?;
         steady(&fleet, &mut figures).await?;
         faults(&dir, &mut fleet, &mut figures).await?;
@@ -200,6 +202,14 @@ async fn measure(edges: u16, rounds: usize) -> Result<()> {
         );
     }
     Ok(())
+}
+
+async fn found(dir: &FleetDir) -> Result<()> {
+    std::fs::create_dir(dir.path().with_extension("archive"))?;
+    let (store, key) = (tidecast_archive::for_admin(dir.archive()?, dir)?, dir.archive_key()?);
+    let members = Members::first(dir.edges().iter().map(|peer| (*peer).into()));
+    let chain = Chain::begin(&key, Genesis { members, ..Genesis::default() }, rand::random());
+    Ok(Archive::new(store, &key).seed(&chain, ArchiveId::default()).await?)
 }
 
 fn spec(edges: u16) -> FleetSpec {

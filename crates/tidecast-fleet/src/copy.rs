@@ -62,8 +62,10 @@ pub struct Notes {
 impl CopyBytes {
     pub(crate) fn parse(mut self, key: &ArchiveKey) -> (Chain, Notes) {
         let mut chain = Chain::new(key);
-        while let Ok(length) = self.history.try_get_u32() {
-            let sealed = self.history.split_to(self.history.len().min(length as usize));
+        while let Ok(length) = self.history.try_get_u32()
+            && length as usize <= self.history.len()
+        {
+            let sealed = self.history.split_to(length as usize);
             if let Err(error) = chain.push(sealed) {
                 tracing::warn!(%error, "the local copy of the history ends early");
                 break;

@@ -14,7 +14,7 @@ use tidecast_wire::ids::{ConsoleId, EdgeId, ObjectId};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::time::{FleetTime, Time};
 use tidecast_wire::token::TokenKeys;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -22,7 +22,7 @@ use crate::error::{Error, Rejection};
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
 use crate::history::roster::Members;
-use crate::node::{Answer, CALL_TIMEOUT, Call, Node, Outcome, Position, Standing, TICK};
+use crate::node::{CALL_TIMEOUT, Call, Node, Outcome, Position, Standing, TICK};
 use crate::runtime::driver::{Event, View};
 use crate::runtime::thread::{self, Running};
 use crate::status::FleetStatus;
@@ -97,7 +97,7 @@ impl Fleet {
 
     /// Resolves once [`Self::catalogue`] shows every change that was in force before the call.
     pub async fn catch_up(&self) -> Result<(), Error> {
-        self.call(Call::CatchUp).await.map(drop)
+        self.node.call(Call::CatchUp).await.map(drop)
     }
 
     /// What a command that begins now has seen: every change that has been committed.
@@ -121,7 +121,7 @@ impl Fleet {
             Edit::Revoke(consoles) => Edit::Revoke(spelled_plainly(consoles)),
             other => other,
         };
-        Ok(self.call(Call::Edit(stamp, edit.into())).await?.expect("an edit has an outcome"))
+        Ok(self.node.call(Call::Edit(stamp, edit.into())).await?.expect("an edit has an outcome"))
     }
 
     /// Sets the map, unless the fleet has one.
@@ -200,12 +200,12 @@ impl Fleet {
     ///
     /// A ban that only those edges hold is given up. If they return, they propose it again and get their votes back.
     pub async fn continue_without(&self, edges: Vec<EdgeId>) -> Result<(), Error> {
-        self.call(Call::ContinueWithout(edges.into_iter().collect())).await.map(drop)
+        self.node.call(Call::ContinueWithout(edges.into_iter().collect())).await.map(drop)
     }
 
     /// Refuses every archive below `next` from now on, also after a restart.
     pub async fn leave_archive(&self, next: ArchiveId) -> Result<(), Error> {
-        self.call(Call::LeaveArchive(next)).await.map(drop)
+        self.node.call(Call::LeaveArchive(next)).await.map(drop)
     }
 
     /// A [page](crate::Chain::page_after) of this edge's chain. It needs no other edge.
@@ -245,6 +245,10 @@ impl Fleet {
 
     /// Asks a majority whether a caller's certificate is revoked, which this edge may have missed.
     pub async fn confirm_caller(&self, caller: &Certificate) -> Result<(), Error> {
+        // An edge that has just started may have an old disk, and so may all that it can ask.
+        if !self.status().caught_up {
+            self.catch_up().await?;
+        }
         let voters = || self.node.view.borrow().committed.members.voters.clone();
         timeout(CALL_TIMEOUT, certificates::catch_up(&self.node.mesh, voters))
             .await
@@ -283,7 +287,9 @@ impl Fleet {
         &self,
         look: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        self.ask(|reply| Event::Inspect(Box::new(move |node| _ = reply.send(look(node))))).await
+        self.node
+            .ask(|reply| Event::Inspect(Box::new(move |node| _ = reply.send(look(node)))))
+            .await
     }
 
     /// Nothing is proposed again while it only waits for the archive.
@@ -292,17 +298,6 @@ impl Fleet {
             self.edit(Stamp::new(Place::default()), edit).await?;
         }
         Ok(())
-    }
-
-    async fn call(&self, call: Call) -> Result<Answer, Error> {
-        self.ask(|reply| Event::Call(call, reply)).await?
-    }
-
-    /// A node that has stopped reaches no quorum.
-    async fn ask<T>(&self, event: impl FnOnce(oneshot::Sender<T>) -> Event) -> Result<T, Error> {
-        let (reply, answer) = oneshot::channel();
-        self.node.events.send(event(reply)).await.ok();
-        answer.await.map_err(|_| Error::NoQuorum)
     }
 }
 

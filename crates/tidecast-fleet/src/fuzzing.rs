@@ -1,32 +1,20 @@
 //! What `fuzz/` checks of this crate's private formats.
 
-use std::fmt::Debug;
-use std::fs;
-use std::path::Path;
-use std::sync::mpsc;
 use std::time::Duration;
 
-use openraft::EntryPayload;
-use openraft::raft::{SnapshotResponse, StreamAppendResult, VoteResponse};
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidecast_trust::{ArchiveKey, Peer};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-use crate::clock::{Clock, Reading, TimedReading};
 use crate::codec::{decode, encode};
-use crate::log::boot_witness::BootWitness;
-use crate::log::command::{Command, EncodedCommand, Outcome};
-use crate::log::contents::{Contents, Write};
-use crate::log::disk::{self, FILE_NAME, Opened};
-use crate::log::freshness::Freshness;
-use crate::log::snapshot;
-use crate::log::state::State;
-use crate::log::types::{DiskId, Entry, LogId, NodeId, Types, Vote};
-use crate::protocol::{Change, RaftCall, Request, Unavailable};
-use crate::recovery::survey::Report;
-use crate::tasks::reads::QuorumRead;
+use crate::history::entry::{Body, Start, Verdict};
+use crate::node::{Answer, ArchiveRequest, CopyBytes, CopyWrite, Host, Input, Message, Node, TICK};
 use crate::transport::datagram::{Datagram, StalenessFilter};
+use crate::{Chain, Edit, Error, Genesis, Members};
 
 /// Datagrams, each so many microseconds after the last, round-trip whatever their clocks say.
 pub fn datagrams(arrivals: Vec<(u32, Vec<u8>)>) {
@@ -40,33 +28,22 @@ pub fn datagrams(arrivals: Vec<(u32, Vec<u8>)>) {
     }
 }
 
-/// Reads bytes as each message between edges, and as the log's records, and acts on what they hold.
+/// Reads bytes as messages between edges, as an edit and as entries, and acts on what they hold.
 pub fn messages(bytes: &[u8]) {
-    match recode(bytes) {
-        Some(Request::Change(_, Change::Command(command))) => {
-            apply(State::default(), vec![entry(1, command)])
+    let mut chain = sample_chain();
+    let (mut node, mut host) = (node_from(CopyWrite::of(&chain, 0).entries), Alone::default());
+    for mut message in recode::<Vec<Message>>(bytes).unwrap_or_default() {
+        if let Message::Group(group, _) = &mut message {
+            *group = chain.state().group;
         }
-        Some(Request::Raft { call: RaftCall::Append(append), .. }) => {
-            apply(State::default(), append.entries)
-        }
-        _ => {}
+        host.now += TICK;
+        node.handle(Input::Message(EdgeId(1), message), &mut host);
     }
-    apply(State::default(), vec![entry(1, EncodedCommand(bytes.to_vec().into()))]);
-    if let Some((state, entries)) = recode(bytes) {
-        apply(state, entries);
+    let made = recode(bytes).and_then(|edit| chain.state().judge(edit, 0).ok());
+    let made = made.map(|edit| Body::Verdicts(vec![(0, Verdict::Made(edit))]));
+    for body in recode::<Vec<Body>>(bytes).into_iter().flatten().chain(made) {
+        chain.push(chain.seal_next(body, [0; 12])).unwrap();
     }
-    if let Some(Ok(reading)) = recode::<Result<Reading, Unavailable>>(bytes) {
-        let (clock, now) = (Clock::default(), tidecast_net::now());
-        clock.enter(reading.era);
-        clock.adjust(&TimedReading { asked: Time::default(), reading, answered: now });
-        assert!(clock.at(now).is_some());
-    }
-    recode::<Result<Report, Unavailable>>(bytes);
-    recode::<Result<QuorumRead, Unavailable>>(bytes);
-    recode::<Result<Outcome, Unavailable>>(bytes);
-    recode::<Result<(DiskId, StreamAppendResult<Types>), Unavailable>>(bytes);
-    recode::<Result<(DiskId, VoteResponse<Types>), Unavailable>>(bytes);
-    recode::<Result<(DiskId, SnapshotResponse<Types>), Unavailable>>(bytes);
 }
 
 /// Whatever is read is written in a form that reads back the same.
@@ -77,73 +54,62 @@ fn recode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     Some(again)
 }
 
-/// Any state that entries lead to makes a snapshot that can be installed.
-fn apply(mut state: State, entries: Vec<Entry>) {
-    entries.into_iter().for_each(|entry| drop(state.apply(entry)));
-    let bytes = snapshot::encode(&state);
-    assert_eq!(snapshot::decode(&bytes).unwrap().catalogue, state.catalogue);
-    assert_eq!(snapshot::describe(bytes).unwrap().meta.last_log_id, state.applied);
+/// The file of a local copy, with each common kind of entry.
+pub fn sample_copy() -> Vec<u8> {
+    CopyWrite::of(&sample_chain(), 0).entries
 }
 
-fn entry(index: u64, command: EncodedCommand) -> Entry {
-    let node = NodeId { edge: EdgeId(0), disk: DiskId(1) };
-    let log_id = LogId::new(Vote::new(1, node).leader_id, index);
-    Entry { log_id, payload: EntryPayload::Normal(command) }
+/// An edge starts from any damaged form of that file, with only entries that it held. Returns how many.
+pub fn start_from_damaged_copy(file: Vec<u8>) -> u64 {
+    let head = node_from(file).chain().head();
+    assert!(sample_chain().contains(head), "a damaged entry was believed");
+    head.slot
 }
 
-/// A log file, and what it holds.
-pub struct LogFile {
-    /// The file.
-    pub bytes: Vec<u8>,
-    holds: String,
+fn key() -> ArchiveKey {
+    ArchiveKey::new([7; 32])
 }
 
-impl LogFile {
-    /// Writes one with every kind of record in the empty folder `dir`.
-    pub fn sample(dir: &Path) -> Self {
-        let revoke =
-            |index| entry(index, Command::Revoke(vec!["thief".parse().unwrap(); 20]).encode());
-        let first = revoke(0).log_id;
-        let opened = open(dir);
-        for write in [
-            Write::Fleet(DiskId(1)),
-            Write::Vote(Vote::new(1, opened.id)),
-            Write::Append((0..80).map(revoke).collect()),
-            Write::Committed(Some(first)),
-            Write::Snapshot(snapshot::encode(&State::default())),
-            Write::Purge(first),
-        ] {
-            let (synced, wait) = mpsc::channel();
-            opened.writes.blocking_send((write, Box::new(move || _ = synced.send(())))).unwrap();
-            wait.recv().unwrap();
-        }
-        close(opened);
-        let holds = close(open(dir));
-        Self { bytes: fs::read(dir.join(FILE_NAME)).unwrap(), holds }
+fn node_from(file: Vec<u8>) -> Node {
+    Node::new(EdgeId(0), &key(), CopyBytes { history: file.into(), ..CopyBytes::default() })
+}
+
+fn sample_chain() -> Chain {
+    let (peer_address, console_address) = (([192, 0, 2, 1], 1).into(), ([192, 0, 2, 1], 2).into());
+    let edge = |id| Peer { id: EdgeId(id), peer_address, console_address, ipv6_address: None };
+    let members = Members::first((0..3).map(|id| edge(id).into()));
+    let start = Body::Start(Start { voters: members.voters.clone(), ..Start::default() });
+    let ban = Verdict::Made(Edit::Revoke(vec!["thief".parse().unwrap()]));
+    let mut chain = Chain::begin(&key(), Genesis { members, ..Genesis::default() }, [0; 12]);
+    for body in [start, Body::Reserve(9), Body::Verdicts(vec![(1, ban)])] {
+        chain.push(chain.seal_next(body, [0; 12])).unwrap();
+    }
+    chain
+}
+
+/// A host from which nothing ever comes back.
+#[derive(Default)]
+struct Alone {
+    now: Time,
+    rng: Option<SmallRng>,
+}
+
+impl Host for Alone {
+    fn now(&self) -> Time {
+        self.now
     }
 
-    /// An edge starts from any damaged copy of it, with all that it held or with an empty log.
-    pub fn open_damaged(&self, dir: &Path, damaged: &[u8]) {
-        fs::write(dir.join(FILE_NAME), damaged).unwrap();
-        let opened = open(dir);
-        let (fresh, holds) = (opened.fresh, close(opened));
-        assert!(fresh || holds == self.holds, "a damaged log was believed");
+    fn random(&mut self) -> &mut dyn RngCore {
+        self.rng.get_or_insert_with(|| SmallRng::seed_from_u64(0))
     }
-}
 
-fn open(dir: &Path) -> Opened {
-    let witness = BootWitness { path: dir.join("witness") };
-    disk::open(dir, EdgeId(0), Freshness::new(Duration::default, None, witness)).unwrap()
-}
+    fn send(&mut self, _: EdgeId, _: Message) {}
 
-/// Returns what the file held when it was opened.
-fn close(Opened { id, contents, writes, closed, .. }: Opened) -> String {
-    drop(writes);
-    closed.blocking_recv().unwrap();
-    let Contents { fleet, vote, committed, purged, entries, snapshot } = contents;
-    let entries = encode(&entries);
-    let all: &dyn Debug = &(id, fleet, vote, committed, purged, entries, snapshot);
-    format!("{all:?}")
+    fn write_copy(&mut self, _: CopyWrite) {}
+
+    fn ask_archive(&mut self, _: ArchiveRequest) {}
+
+    fn answer(&mut self, _: u64, _: Result<Answer, Error>) {}
 }
 
 #[cfg(test)]
@@ -151,21 +117,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_prefix_of_a_request_is_refused_or_applied() {
-        let withdraw = Change::Command(Command::Withdraw("patch".parse().unwrap()).encode());
-        let bytes = encode(&Request::Change(DiskId(1), withdraw));
-        assert!(recode::<Request>(&bytes).is_some());
+    fn every_prefix_of_a_message_is_refused_or_handled() {
+        let chain = sample_chain();
+        let next = chain.seal_next(Body::Reserve(10), [0; 12]);
+        let bytes = encode(&vec![Message::Entries(chain.head(), vec![next])]);
+        assert!(recode::<Vec<Message>>(&bytes).is_some());
         (0..=bytes.len()).for_each(|length| messages(&bytes[..length]));
     }
 
     #[test]
-    fn a_flipped_bit_in_the_files_header_never_stops_an_edge() {
-        let dir = tempfile::tempdir().unwrap();
-        let file = LogFile::sample(dir.path());
-        for at in [0, 9, 12, 20, 64, 65, 192, 193] {
-            let mut damaged = file.bytes.clone();
+    fn no_flipped_bit_in_a_copy_is_believed_or_stops_an_edge() {
+        let file = sample_copy();
+        assert_eq!(start_from_damaged_copy(file.clone()), 4);
+        for at in 0..file.len() {
+            let mut damaged = file.clone();
             damaged[at] ^= 1;
-            file.open_damaged(dir.path(), &damaged);
+            assert!(start_from_damaged_copy(damaged) < 4, "byte {at}");
         }
     }
 }

@@ -8,6 +8,7 @@
 //! own machine's clock, and never against another's.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::ops::RangeInclusive;
 use std::sync::Mutex;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -22,6 +23,9 @@ const OWN_READING_LASTS: Duration = Duration::from_millis(200);
 const AGREEMENT: Duration = Duration::from_secs(1);
 /// An edge is heard several times in this long, unless it is down or cut off.
 const SILENT_AFTER: Duration = Duration::from_secs(3);
+/// The file in `data_dir` that carries the memory to the next process. It names the machine's boot, and lasts no longer.
+pub const MEMORY_FILE: &str = "settled-time";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub struct WallClock {
     config: EdgeConfig,
@@ -29,6 +33,8 @@ pub struct WallClock {
     readings: Mutex<BTreeMap<EdgeId, (WallReading, Time)>>,
     /// When this machine's boot clock read zero, by the last time that was settled.
     booted: Mutex<Option<Duration>>,
+    /// What its file says of that.
+    saved: Mutex<Option<Duration>>,
 }
 
 /// What an edge says of the time of day, since 1970.
@@ -61,7 +67,29 @@ impl WallReading {
 
 impl WallClock {
     pub fn new(config: EdgeConfig) -> Self {
-        Self { config, readings: Mutex::default(), booted: Mutex::default() }
+        let read = || {
+            let text = fs::read_to_string(config.data_dir.join(MEMORY_FILE)).ok()?;
+            let millis = text.strip_suffix(&fs::read_to_string(BOOT_ID).ok()?)?.trim().parse();
+            millis.ok().map(Duration::from_millis)
+        };
+        let saved = read();
+        Self { config, readings: Mutex::default(), booted: saved.into(), saved: saved.into() }
+    }
+
+    pub fn has_unsaved_memory(&self) -> bool {
+        let [booted, saved] =
+            [&self.booted, &self.saved].map(|it| it.lock().unwrap().unwrap_or_default());
+        booted.abs_diff(saved) > AGREEMENT / 10
+    }
+
+    /// An edge that can't write the file only lacks the memory after a restart.
+    pub fn save_memory(&self) {
+        let booted = *self.booted.lock().unwrap();
+        let text = booted.zip(fs::read_to_string(BOOT_ID).ok());
+        let text = text.map(|(booted, boot)| format!("{} {boot}", booted.as_millis()));
+        if fs::write(self.config.data_dir.join(MEMORY_FILE), text.unwrap_or_default()).is_ok() {
+            *self.saved.lock().unwrap() = booted;
+        }
     }
 
     pub fn reading(&self, now: Time) -> WallReading {

@@ -87,8 +87,8 @@ impl Cluster {
     }
 
     /// Seeds a new store from the copies of these running machines, as `seed-archive` does, and returns whether they
-    /// were enough. No machine's config names the store yet.
-    pub fn seed_archive(&mut self, from: &[usize]) -> bool {
+    /// were enough. The operator may pick one of them. No machine's config names the store yet.
+    pub fn seed_archive(&mut self, from: &[usize], pick: Option<usize>) -> bool {
         let Some(last) = self.running().map(|index| self.status(index).archive).max() else {
             return false;
         };
@@ -98,7 +98,10 @@ impl Cluster {
         let copies = Vec::from_iter(from.iter().map(|index| self.node(*index).chain().clone()));
         let has_answered = |edge| from.iter().any(|index| self.machines[*index].edge == edge);
         let is_enough = |chain: &&Chain| chain.state().members.voters.is_quorum(has_answered);
-        let Some(chain) = Chain::newest(&copies).ok().filter(is_enough) else { return false };
+        let picked = from.iter().zip(&copies).find(|(it, _)| Some(**it) == pick).map(|it| it.1);
+        let Some(chain) = picked.or(Chain::newest(&copies).ok()).filter(is_enough) else {
+            return false;
+        };
         self.store = Arc::<MemoryStore>::default();
         finish(Archive::new(self.store.clone(), &self.key).seed(chain, id)).is_ok()
     }

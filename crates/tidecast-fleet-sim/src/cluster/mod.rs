@@ -205,15 +205,11 @@ impl Cluster {
     /// Each edge shows each other its clock about three times a second.
     fn ping(&mut self, index: usize) {
         let (machine, ticks) = (&self.machines[index], self.now.0.as_millis() / TICK.as_millis());
-        let time =
-            machine.running().and_then(|node| node.timing().at_least(machine.clock(self.now)));
-        let from = machine.edge;
-        for other in (ticks as usize % 6..self.machines.len()).step_by(6).filter(|it| *it != index)
-        {
-            if let Some((to, delay)) = self.route(index, self.machines[other].edge)
-                && to == other
-                && delay < STALE_DATAGRAM
-            {
+        let Some(node) = machine.running() else { return };
+        let (from, time) = (machine.edge, node.timing().at_least(machine.clock(self.now)));
+        let peers = node.peers().map(|edge| edge.peer.id);
+        for peer in Vec::from_iter(peers.filter(|peer| u128::from(peer.0) % 6 == ticks % 6)) {
+            if let Some((to, delay)) = self.route(index, peer).filter(|it| it.1 < STALE_DATAGRAM) {
                 self.deliver(to, delay, Input::Clock(from, time));
             }
         }

@@ -1,1 +1,65 @@
+use serde::Serialize;
+use tidecast_trust::ArchiveKey;
 
+use super::chain::{BadEntry, Chain};
+use super::entry::{ArchiveId, Body, Genesis, Start, entry_name};
+use super::seal::Flaw;
+
+fn begin(key: u8) -> Chain {
+    Chain::begin(&ArchiveKey::new([key; 32]), Genesis::default(), [0; 12])
+}
+
+fn with(chain: &Chain, bodies: impl IntoIterator<Item = Body>) -> Chain {
+    let mut chain = chain.clone();
+    bodies.into_iter().for_each(|body| chain.push(chain.seal_next(body, [0; 12])).unwrap());
+    chain
+}
+
+fn start(generation: u32, first_epoch: u64) -> Body {
+    Body::Start(Start {
+        archive: ArchiveId { generation, random: 0 },
+        first_epoch,
+        ..Start::default()
+    })
+}
+
+#[test]
+fn a_chain_takes_no_entry_of_another_fleet_slot_or_history() {
+    let chains =
+        [(1, 1), (2, 1), (1, 2)].map(|(key, n)| with(&begin(key), [n, 5, 6].map(Body::Reserve)));
+    let mut chain = chains[0].prefix(2);
+    for (from, slot, flaw) in [(1, 3, Flaw::Damaged), (0, 4, Flaw::Damaged), (2, 3, Flaw::Diverges)]
+    {
+        assert_eq!(chain.push(chains[from].sealed(slot).clone()), Err(BadEntry { slot: 3, flaw }));
+    }
+    assert_eq!((chain.head().slot, chain.state().reserved), (2, 1));
+}
+
+#[test]
+fn a_chain_stops_at_an_entry_that_only_a_later_build_can_read() {
+    #[derive(Serialize)]
+    struct Later {
+        previous: [u8; 32],
+        body: Body,
+        region: u8,
+    }
+    let mut chain = begin(1);
+    let later = Later { previous: chain.head().hash, body: Body::Reserve(1), region: 1 };
+    let error = chain.push(chain.seal().close(&entry_name(2), &later, [0; 12])).unwrap_err();
+    assert_eq!(error.flaw, Flaw::TooNew("unknown field `region`".into()));
+}
+
+#[test]
+fn the_newest_copy_is_not_always_the_longest() {
+    let first = with(&begin(1), [start(0, 1)]);
+    let long = with(&first, [1, 2, 3].map(Body::Reserve));
+    let [restarted, rival, reseeded] =
+        [start(0, 2), start(0, 3), start(1, 4)].map(|it| with(&first, [it]));
+    let newest = |copies: &[&Chain]| {
+        Chain::newest(&Vec::from_iter(copies.iter().copied().cloned())).map(Chain::head)
+    };
+    assert_eq!(newest(&[&long, &first]), Ok(long.head()));
+    assert_eq!(newest(&[&restarted, &long]), Ok(restarted.head()));
+    assert_eq!(newest(&[&restarted, &rival]), Err(BadEntry { slot: 3, flaw: Flaw::Diverges }));
+    assert_eq!(newest(&[&restarted, &reseeded, &rival]), Ok(reseeded.head()));
+}

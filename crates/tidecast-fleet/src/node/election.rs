@@ -70,12 +70,13 @@ impl Node {
         if canvass.accepted < member.accepted.agreed.version {
             let behind = GroupMessage::Behind(member.accepted.clone(), member.applied.clone());
             return host.send(from, Message::Group(member.group, behind));
-        } else if binds && *member.voted_for.get_or_insert(canvass.candidate) != canvass.candidate
-        {
+        } else if binds && *member.voted_for.get_or_insert(canvass.candidate) != canvass.candidate {
             return;
         }
-        // Of two that begin at once, the higher gives way, so that they don't split the votes.
-        if from < self.id || member.campaign.is_none() {
+        // Of two that begin at once, the higher gives way, so that they don't split the votes. It does so only
+        // once, or edges that can't win would keep it from ever campaigning.
+        let gives_way = from < self.id || member.campaign.is_none();
+        if binds || gives_way && !std::mem::replace(&mut member.has_given_way, true) {
             member.campaign = None;
             let later = host.now() + jitter(host, BALLOT_TIMEOUT_MS);
             member.campaign_at = member.campaign_at.max(later);

@@ -21,7 +21,7 @@ impl Node {
         }
         let round = member.following.map_or(0, |it| it.round).max(append.round);
         member.following = Some(Following { leader: from, round, heard: host.now(), told: None });
-        member.campaign = None;
+        (member.campaign, member.has_given_way) = (None, false);
         member.campaign_at = host.now() + jitter(host, LEADER_TIMEOUT_MS);
         self.led_at = Some(host.now());
         if round == append.round {
@@ -63,8 +63,9 @@ impl Node {
             self.fetch(source, host);
         }
         if let Some(member) = &self.member
- && let Some(Following { leader, told, .. }) = member.following
- && Some(self.holds(member)) != told {
+            && let Some(Following { leader, told, .. }) = member.following
+            && Some(self.holds(member)) != told
+        {
             self.acknowledge(leader, host);
         }
     }

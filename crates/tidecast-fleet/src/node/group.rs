@@ -21,6 +21,7 @@ use super::message::{GroupMessage, Holds, Message, Progress};
 use super::reads::Reads;
 use crate::clock::Era;
 use crate::history::entry::{Incarnation, Place};
+use crate::history::roster::Voters;
 
 /// Orders proposals as Raft orders entries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,6 +65,21 @@ impl Agreed {
     }
 }
 
+/// A seat for each voter. Those of the absent count too, or a group could go on with too few to meet a cold start's.
+pub fn seating(
+    voters: &Voters,
+    holder: impl Fn(EdgeId) -> Option<Incarnation>,
+    host: &dyn Host,
+) -> Vec<Seats> {
+    let is_listed = |(_, seat): &(EdgeId, Option<Incarnation>)| {
+        seat.is_some() || !host.breaks(Rule::ListEverySeat)
+    };
+    voters
+        .sets()
+        .map(|set| set.iter().map(|it| (*it, holder(*it))).filter(is_listed).collect())
+        .collect()
+}
+
 /// The highest of some values that most of them reach.
 pub fn majority_value(values: impl Iterator<Item = u64>) -> u64 {
     let mut values = Vec::from_iter(values);
@@ -96,14 +112,23 @@ pub struct Member {
     pub progress: Progress,
     pub campaign: Option<Campaign>,
     pub campaign_at: Time,
+    /// Whether it has put its campaign off for another's since it last heard a leader.
+    pub has_given_way: bool,
     pub reads: Reads,
 }
 
 impl Member {
-    pub fn note(&mut self, source: EdgeId, proposal: Option<Proposal>, committed: Option<Arc<Agreed>>) {
+    pub fn note(
+        &mut self,
+        source: EdgeId,
+        proposal: Option<Proposal>,
+        committed: Option<Arc<Agreed>>,
+    ) {
         self.source = Some(source);
-        self.offered = self.offered.take().into_iter().chain(proposal).max_by_key(|it| it.agreed.version);
-        self.announced = self.announced.take().into_iter().chain(committed).max_by_key(|it| it.version);
+        self.offered =
+            self.offered.take().into_iter().chain(proposal).max_by_key(|it| it.agreed.version);
+        self.announced =
+            self.announced.take().into_iter().chain(committed).max_by_key(|it| it.version);
     }
 }
 
@@ -135,6 +160,7 @@ impl Node {
             progress: Progress::default(),
             campaign: None,
             campaign_at: host.now() + jitter(host, LEADER_TIMEOUT_MS),
+            has_given_way: false,
             reads: Reads::default(),
         })
     }
@@ -142,12 +168,7 @@ impl Node {
     /// Takes the seat that the chain's last `Start` gives this edge. Its founder leads the first term unelected.
     pub(super) fn take_seat(&mut self, incarnation: Incarnation, host: &mut dyn Host) {
         let (head, start) = (self.chain.state().group, self.chain.state().start.clone());
-        let seat = |edge: &EdgeId| (*edge, start.pledged.get(edge).copied());
-        let mut seats: Vec<Seats> =
-            start.voters.sets().map(|set| set.iter().map(seat).collect()).collect();
-        if host.breaks(Rule::ListEverySeat) {
-            seats.iter_mut().for_each(|seats| seats.retain(|_, seat| seat.is_some()));
-        }
+        let seats = seating(&start.voters, |edge| start.pledged.get(&edge).copied(), host);
         tracing::info!(group = ?head, voters = ?start.pledged.keys(), "starting a new group");
         let member = self.enter(incarnation, host);
         member.accepted.agreed = Arc::new(Agreed { seats, head, ..Agreed::default() });

@@ -40,7 +40,7 @@ impl Node {
             true => member.progress.in_force,
             false => self.leader.as_ref().map_or(0, |leader| leader.archiver.confirmed()),
         };
-        let seats = self.next_seats(now);
+        let seats = self.next_seats(host);
         if seats.as_ref().is_some_and(|all| all.iter().all(|it| !it.contains_key(&self.id))) {
             self.hand_over(host);
             return false;

@@ -5,14 +5,13 @@
 //! a new leader carries on: the entry "old and new" is confirmed, the group seats both sets, the entry "new" is
 //! confirmed, and the group drops the old seats. So a cold start's quorum always meets the group's.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use super::Node;
-use super::group::Seats;
+use super::group::{Seats, seating};
 use super::host::{Host, Rule};
 use super::message::Ack;
 use super::reads::NOTICE_JUMP;
@@ -28,25 +27,21 @@ const DEAD_AFTER: Duration = Duration::from_secs(20);
 
 impl Node {
     /// The next step from the group's seats towards those of the confirmed voters' present incarnations.
-    pub(super) fn next_seats(&self, now: Time) -> Option<Vec<Seats>> {
+    pub(super) fn next_seats(&self, host: &dyn Host) -> Option<Vec<Seats>> {
         let member = self.member.as_ref()?;
         let present = &member.applied.seats;
         let voters = match member.applied.confirmed >= member.group.slot {
             true => &self.served.confirmed().members.voters,
             false => &self.chain.state().start.voters,
         };
-        let seat = |edge: &EdgeId| {
-            let held = || present.iter().rev().find_map(|seats| *seats.get(edge)?);
-            (*edge, self.up_to_date(*edge, now).map(|ack| ack.incarnation).or_else(held))
+        let holder = |edge| {
+            let held = || present.iter().rev().find_map(|seats| *seats.get(&edge)?);
+            self.up_to_date(edge, host.now()).map(|ack| ack.incarnation).or_else(held)
         };
-        let is_same = |(seats, set): (&Seats, &BTreeSet<EdgeId>)| {
-            seats.iter().map(|(edge, seat)| (*edge, *seat)).eq(set.iter().map(seat))
-        };
-        if present.len() == voters.sets().count() && present.iter().zip(voters.sets()).all(is_same)
-        {
+        let wanted = seating(voters, holder, host);
+        if wanted == *present {
             return None;
         }
-        let wanted: Vec<Seats> = voters.sets().map(|set| set.iter().map(seat).collect()).collect();
         let added = Vec::from_iter(wanted.iter().filter(|it| !present.contains(it)).cloned());
         Some(if added.is_empty() { wanted } else { [present.clone(), added].concat() })
     }

@@ -5,3 +5,4 @@ pub mod driver;
 mod machine;
 mod pause_watch;
 pub mod thread;
+mod upkeep;

@@ -12,11 +12,11 @@ use tokio::time::timeout;
 use super::deadlines::with_deadlines;
 use super::driver::{Driver, Event, View};
 use super::machine::Machine;
-use super::pause_watch;
+use super::{pause_watch, upkeep};
 use crate::archive::Archive;
 use crate::copy::LocalCopy;
 use crate::error::Error;
-use crate::node::{Input, Node};
+use crate::node::{Answer, Call, Input, Node};
 use crate::transport::certificates;
 use crate::transport::datagram::Clocks;
 use crate::transport::listener::{Inbox, listen};
@@ -34,6 +34,22 @@ pub struct Running {
     pub catalogue: watch::Receiver<Arc<Catalogue>>,
     pub view: watch::Receiver<View>,
     pub mesh: Arc<Mesh>,
+}
+
+impl Running {
+    pub async fn call(&self, call: Call) -> Result<Answer, Error> {
+        self.ask(|reply| Event::Call(call, reply)).await?
+    }
+
+    /// A node that has stopped reaches no quorum.
+    pub async fn ask<T>(
+        &self,
+        event: impl FnOnce(oneshot::Sender<T>) -> Event,
+    ) -> Result<T, Error> {
+        let (reply, answer) = oneshot::channel();
+        self.events.send(event(reply)).await.ok();
+        answer.await.map_err(|_| Error::NoQuorum)
+    }
 }
 
 /// Runs a node on a new thread until `stop` is true or has no sender left. The thread drops its
@@ -82,7 +98,10 @@ fn start(config: &EdgeConfig, application: Handle) -> Result<(Running, Inbox), E
     tokio::spawn(driver.run(queue, arrivals));
     tokio::spawn(certificates::spread(mesh.clone()));
     tokio::spawn(certificates::store(mesh.clone()));
-    Ok((Running { events, catalogue, view, mesh }, inbox))
+    tokio::spawn(upkeep::remember_time(mesh.clocks.clone()));
+    let running = Running { events, catalogue, view, mesh };
+    tokio::spawn(upkeep::announce_addresses(running.clone(), config.clone()));
+    Ok((running, inbox))
 }
 
 async fn wind_down(Running { events, mut view, mesh, .. }: Running) {

@@ -6,9 +6,8 @@ use std::time::Duration;
 use tidecast_trust::{CERTIFICATE_LIFE, Certificate, Role};
 use tidecast_wire::ids::EdgeId;
 
-use super::cluster::{Cluster, name, until};
-use crate::Seen;
-use crate::{Error, Service, admin_connect};
+use super::cluster::{Cluster, until};
+use crate::{Edit, Error, Service, admin_connect};
 
 /// Revokes a certificate, and tells only these edges.
 fn revoke(cluster: &Cluster, certificate: &Certificate, told: &[u16]) {
@@ -76,18 +75,26 @@ async fn an_edge_that_was_cut_off_does_nothing_for_an_admin_who_was_revoked_mean
     cluster.isolate(&[2]);
     revoke(&cluster, &admin, &[0, 1]);
     let edge = cluster.edge(2);
-    let (confirmed, queued) = tokio::join!(
-        edge.confirm_caller(&admin),
-        edge.revoke(Seen(0), vec![name("victim")], Some(&admin))
-    );
-    assert!(matches!((confirmed, queued), (Err(Error::NoQuorum), Err(Error::NoQuorum))));
+    assert!(matches!(edge.confirm_caller(&admin).await, Err(Error::NoQuorum)));
 
     cluster.heal();
     assert!(matches!(edge.confirm_caller(&admin).await, Err(Error::ShutOut(_))));
-    cluster.settle().await;
-    // This one is behind the admin's in the queue.
-    edge.revoke(Seen(0), vec![name("thief")], None).await.unwrap();
-    assert!(cluster.catalogue(2).revoked.into_iter().eq([&name("thief")]));
+}
+
+#[tokio::test]
+async fn a_revocation_outlasts_the_loss_of_every_disk() {
+    let mut cluster = Cluster::start(3).await;
+    let admin = cluster.dir.admin_certificate().unwrap();
+    revoke(&cluster, &admin, &[]);
+    let lists = cluster.dir.revocations().unwrap().to_pem();
+    cluster.edit(0, Edit::RevokeCertificates(lists)).await.unwrap();
+    cluster.kill(0..3).await;
+    cluster.wipe(&[0, 1, 2]);
+    (0..3).for_each(|it| {
+        fs::remove_file(cluster.dir.path().join(format!("edge-{it}/revoked.crl"))).unwrap()
+    });
+    cluster.run(0..3).await;
+    assert!(matches!(cluster.edge(0).confirm_caller(&admin).await, Err(Error::ShutOut(_))));
 }
 
 #[tokio::test]

@@ -30,16 +30,13 @@ async fn run(mut rng: StdRng) {
     let mut backup = cluster.back_up();
     let mut epochs = BTreeMap::new();
     for _ in 0..3 {
-        // These keep their disks through the round. They are a majority.
-        let safe: Vec<_> =
-            cluster.all().choose_multiple(&mut rng, usize::from(edges / 2 + 1)).copied().collect();
         for _ in 0..4 {
             let count = if rng.random_bool(0.2) { edges } else { rng.random_range(1..=edges / 2) };
             let hit: Vec<_> =
                 cluster.all().choose_multiple(&mut rng, count.into()).copied().collect();
             let span = Duration::from_millis(rng.random_range(0..1800));
             let fault = rng.random_range(0..6);
-            println!("fault {fault} on {hit:?} for {span:?}; safe {safe:?}");
+            println!("fault {fault} on {hit:?} for {span:?}");
             let mut pauses = Vec::new();
             match fault {
                 0 => cluster.isolate(&hit),
@@ -52,10 +49,9 @@ async fn run(mut rng: StdRng) {
                 _ => cluster.kill(hit.clone()).await,
             }
             work(&mut cluster, span, &mut epochs).await;
-            let at_risk: Vec<_> = hit.iter().copied().filter(|edge| !safe.contains(edge)).collect();
             match fault {
-                4 => cluster.restore(&at_risk, &backup),
-                5 => cluster.wipe(&at_risk),
+                4 => cluster.restore(&hit, &backup),
+                5 => cluster.wipe(&hit),
                 _ => {}
             }
             if fault > 2 {

@@ -1,19 +1,12 @@
-//! Wall clocks that are wrong, and boot clocks that miss a pause.
+//! Wall clocks that are wrong.
 
-use std::future::poll_fn;
 use std::ops::RangeInclusive;
-use std::pin::pin;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
-use tokio::time::timeout;
 
 use super::cluster::{Cluster, until};
-use super::contradictions::until_waiting_for;
-use crate::protocol::Unavailable;
-use crate::tasks::epochs::fetch_time;
-use crate::tasks::reads::barrier;
 use crate::wall_clock::{WallClock, WallReading};
 
 pub const TWO_DAYS: i64 = 2 * 24 * 3600;
@@ -42,10 +35,6 @@ async fn reboot_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
 
 async fn start_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
     cluster.run(edges.to_vec()).await;
-    for edge in edges {
-        until_waiting_for(cluster, *edge, "continue-without").await;
-    }
-    cluster.edge(0).continue_without(vec![EdgeId(2)]).await.unwrap();
     cluster.settle().await;
 }
 
@@ -55,6 +44,8 @@ async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_rest
         let mut cluster = with_edge_0_ahead_by(seconds).await;
         until("the wrong clock is outvoted", || all_know_the_time(&cluster)).await;
         assert!(cluster.edge(0).status().clock_fault.unwrap().contains(way));
+        let is_saved = |edge| !cluster.edge(edge).node.mesh.clocks.wall.has_unsaved_memory();
+        until("the time is saved", || (0..2).all(is_saved)).await;
         cluster.stop([2]).await;
         // It has now never heard the third clock.
         cluster.stop([0]).await;
@@ -95,143 +86,13 @@ async fn a_wall_clock_that_is_behind_stays_outvoted_by_an_edge_that_has_gone() {
 }
 
 #[tokio::test]
-async fn an_edge_that_has_stopped_hearing_other_clocks_makes_no_quorum_read() {
+async fn an_edge_that_hears_no_other_wall_clock_is_not_current() {
     let cluster = Cluster::start(2).await;
-    let node = cluster.edge(cluster.settle().await).node.clone();
-    let runtime = node.runtime.clone();
-    // On the log's thread no datagram is taken between the ageing of its reading and a step of the read.
-    let read = async move {
-        let (wall, other) = (&node.mesh.clocks.wall, EdgeId(1 - node.id.edge.0));
-        let mut read = pin!(timeout(Duration::from_secs(2), barrier(&node)));
-        poll_fn(|context| {
-            let (ago, now) = (Duration::from_secs(4), UNIX_EPOCH.elapsed().unwrap());
-            let reading = WallReading { own: now - ago, settled: None };
-            wall.hear(other, reading, tidecast_net::now() - ago);
-            read.as_mut().poll(context)
-        })
-        .await
-    };
-    assert!(runtime.spawn(read).await.unwrap().is_err());
-}
-
-#[tokio::test]
-async fn an_edge_whose_clock_missed_a_pause_drops_its_lease_when_it_hears_another() {
-    let cluster = Cluster::start(3).await;
-    let leader = cluster.settle().await;
-    let paused = cluster.all_but(&[leader])[0];
-    // With no leader in reach, no quorum read can set it right.
-    cluster.cut(&[paused], &[leader]);
-    cluster.cut(&[leader], &[paused]);
-    let edge = cluster.edge(paused);
-    until("the leader is missed", || edge.status().reachable.len() == 1).await;
-    edge.node.clock.lose(Duration::from_secs(12));
-    until("it knows no time", || edge.fleet_time(tidecast_net::now()).is_none()).await;
-    assert_eq!(edge.status().epoch, None);
-    cluster.heal();
-    cluster.settle().await;
-}
-
-#[tokio::test]
-async fn an_edge_that_wakes_cut_off_drops_its_lease_when_its_hardware_clock_has_jumped() {
-    let cluster = Cluster::start(3).await;
-    let paused = cluster.all_but(&[cluster.settle().await])[0];
-    let (edge, others) = (cluster.edge(paused), cluster.all_but(&[paused]));
-    let (pauses, next_pause) = std::sync::mpsc::sync_channel(0);
-    let hardware = move || {
-        next_pause.recv().ok().map(|gained: f64| gained + tidecast_net::now().0.as_secs_f64())
-    };
-    crate::pause_watch::start(&edge.node, vec![Box::new(hardware)]).unwrap();
-    cluster.cut(&[paused], &others);
-    cluster.cut(&others, &[paused]);
-    until("it hears no one", || edge.status().reachable.is_empty()).await;
-    (0..3).for_each(|_| pauses.send(0.0).unwrap());
-    assert!(edge.fleet_time(tidecast_net::now()).is_some());
-    (0..2).for_each(|_| pauses.send(12.0).unwrap());
-    assert_eq!((edge.fleet_time(tidecast_net::now()), edge.status().epoch), (None, None));
-    cluster.heal();
-    cluster.settle().await;
-}
-
-/// A known issue: nothing tells this edge from one that was only cut off, which must keep its channels.
-#[tokio::test]
-async fn an_edge_that_wakes_cut_off_with_every_clock_stopped_still_uses_an_old_key() {
-    let cluster = Cluster::start(3).await;
-    let leader = cluster.settle().await;
-    let paused = cluster.all_but(&[leader])[0];
-    let (edge, stopped) = (cluster.edge(paused), tidecast_net::now());
-    let last = cluster.catalogue(paused).epoch_at(edge.fleet_time(stopped).unwrap()).cloned();
-    let last = last.unwrap();
-    cluster.isolate(&[paused]);
-    until("it hears no one", || edge.status().reachable.is_empty()).await;
-    until("the key is old", || cluster.edge(leader).status().epoch > Some(last.sequence)).await;
-    let woken = tidecast_net::now();
-    edge.node.clock.lose(woken - stopped);
-    let time = edge.fleet_time(woken).expect("it has noticed, so the issue is fixed");
-    assert_eq!(cluster.catalogue(paused).epoch_at(time), Some(&last));
-}
-
-#[tokio::test]
-async fn a_leader_whose_clock_missed_a_pause_takes_the_time_from_the_others() {
-    let cluster = Cluster::start(3).await;
-    let leader = cluster.settle().await;
-    let now = tidecast_net::now();
-    let minute = Duration::from_secs(60);
-    let before = cluster.edge(leader).fleet_time(now + minute).unwrap();
-    cluster.edge(leader).node.clock.lose(Duration::from_secs(12));
-    let is_right = |edge| {
-        let read = cluster.edge(edge).fleet_time(now + minute);
-        read.is_some_and(|read| read.0.abs_diff(before.0) < Duration::from_secs(1))
-    };
-    until("every clock is as it was", || (0..3).all(is_right)).await;
-}
-
-#[tokio::test]
-async fn a_leader_that_gets_no_answer_about_the_time_starts_no_new_era() {
-    let cluster = Cluster::start(3).await;
-    let leader = cluster.settle().await;
-    let edge = cluster.edge(leader);
-    cluster.isolate(&[leader]);
-    until("it hears no one", || edge.status().reachable.is_empty()).await;
-    edge.node.clock.void();
-    assert_eq!(fetch_time(&edge.node).await, Err(Unavailable::NoTime));
-}
-
-#[tokio::test]
-async fn edges_that_restart_take_no_time_from_one_that_was_paused() {
-    async fn pause(is_leader: bool, restarts: usize, wall_ahead: i64) {
-        let mut cluster = Cluster::start(3).await;
-        cluster.stop(0..3).await;
-        cluster.set_clocks(&[0, 1, 2], 0);
-        cluster.run(0..3).await;
-        let leader = cluster.settle().await;
-        let paused = if is_leader { leader } else { cluster.all_but(&[leader])[0] };
-        let (others, later) =
-            (cluster.all_but(&[paused]), tidecast_net::now() + Duration::from_hours(1));
-        let right = cluster.edge(paused).fleet_time(later).unwrap();
-        let let_lead = |cluster: &Cluster| {
-            for edge in cluster.up().into_iter().filter(|edge| (*edge == paused) != is_leader) {
-                cluster.edge(edge).node.raft.runtime_config().elect(false);
-            }
-        };
-        let_lead(&cluster);
-        cluster.isolate(&[paused]);
-        cluster.kill(others[..restarts].to_vec()).await;
-        until("it hears no one", || cluster.edge(paused).status().reachable.is_empty()).await;
-        cluster.edge(paused).node.clock.lose(Duration::from_secs(5));
-        cluster.set_clocks(&[paused], wall_ahead - 5);
-        cluster.run(others[..restarts].to_vec()).await;
-        cluster.heal();
-        cluster.settle().await;
-        let time = cluster.edge(others[0]).fleet_time(later).unwrap();
-        assert!(right - time < Duration::from_secs(1), "{is_leader}, {restarts}");
-    }
-    tokio::join!(
-        pause(false, 2, 0),
-        pause(true, 2, 0),
-        pause(true, 1, 0),
-        pause(false, 2, 60),
-        pause(true, 2, 60)
-    );
+    let (edge, now) = (cluster.edge(0), tidecast_net::now());
+    let _frozen = cluster.pause(0).await;
+    assert!(edge.is_current(now));
+    edge.node.mesh.clocks.wall.retain(|_| false);
+    assert!(!edge.is_current(now));
 }
 
 /// What edge 0, whose clock is right, makes of the others' readings. Times are seconds from now.
@@ -442,7 +303,7 @@ impl Pair {
 }
 
 pub fn booted(cluster: &Cluster, edge: u16) -> WallClock {
-    WallClock::new(cluster.configs[&edge].clone(), Default::default())
+    WallClock::new(cluster.configs[&edge].clone())
 }
 
 #[tokio::test]

@@ -11,29 +11,27 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use tempfile::TempDir;
 use tidecast_net::Network;
-use tidecast_trust::units::Span;
 use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::{Catalogue, Plan, Provider, Title};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::secret::Secret;
 use tokio::time::sleep;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::relay::{Cuts, relay};
-use crate::log::boot_witness::BootWitness;
-use crate::log::disk::FILE_NAME;
-use crate::{Edit, Error, Fleet, Inbox, Position, Seen};
+use crate::wall_clock::MEMORY_FILE;
+use crate::{
+    Archive, ArchiveId, COPY_FILE, Chain, Edit, Error, Fleet, Genesis, Inbox, Members, Position,
+    Stamp, Standing,
+};
 
-/// How long anything that must happen may take. Recovery itself may wait 20 s for absent edges.
+/// How long anything that must happen may take.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Cluster {
     pub dir: FleetDir,
     pub configs: BTreeMap<u16, EdgeConfig>,
     running: BTreeMap<u16, (Fleet, Inbox)>,
-    /// What each edge's machine held when the edge last stopped, if it then vouched for its log.
-    left: BTreeMap<u16, String>,
     cuts: Cuts,
     confirmed: Vec<Name>,
     _folder: TempDir,
@@ -66,7 +64,7 @@ impl Cluster {
         let network = Network::Kernel { interface: None, ttl: 1 };
         let spec =
             FleetSpec { edges: (0..edges).map(|_| edge_spec()).collect(), network, provider };
-        let dir = FleetDir::create(folder.path(), &spec).unwrap();
+        let dir = FleetDir::create(folder.path().join("fleet"), &spec).unwrap();
         let configs = (0..edges)
             .map(|id| (id, EdgeConfig::load(dir.edge_config_path(EdgeId(id))).unwrap()))
             .collect();
@@ -74,32 +72,22 @@ impl Cluster {
             dir,
             configs,
             running: BTreeMap::new(),
-            left: BTreeMap::new(),
             cuts: Cuts::default(),
             confirmed: Vec::new(),
             _folder: folder,
         }
     }
 
-    /// Starts edges. Unless that is a plain restart, or a majority is serving, it then calls them with the fleet's own folder.
     pub async fn run(&mut self, edges: impl IntoIterator<Item = u16>) {
-        let edges = Vec::from_iter(edges);
-        let is_plain =
-            |edge: &u16| self.left.get(edge).is_some_and(|it| *it == self.machine(*edge));
-        let is_restart = edges.iter().all(is_plain);
-        let serving = self.running.values().filter(|(fleet, _)| fleet.status().epoch.is_some());
-        let has_majority = 2 * serving.count() > self.configs.len();
-        self.run_unattended(edges).await;
-        if !is_restart && !has_majority {
-            self.call_as_owner();
+        if fs::create_dir(self.archive()).is_ok() {
+            let (store, key) = (
+                tidecast_archive::for_admin(self.dir.archive().unwrap(), &self.dir).unwrap(),
+                self.dir.archive_key().unwrap(),
+            );
+            let members = Members::first(self.dir.edges().iter().map(|peer| (*peer).into()));
+            let chain = Chain::begin(&key, Genesis { members, ..Genesis::default() }, [0; 12]);
+            Archive::new(store, &key).seed(&chain, ArchiveId::default()).await.unwrap();
         }
-    }
-
-    pub fn call_as_owner(&self) {
-        self.running.values().for_each(|(fleet, _)| fleet.hear_owner(self.dir.roster()));
-    }
-
-    pub async fn run_unattended(&mut self, edges: impl IntoIterator<Item = u16>) {
         let starts = edges
             .into_iter()
             .map(async |edge| (edge, Fleet::start(&self.configs[&edge]).await.unwrap()));
@@ -123,32 +111,18 @@ impl Cluster {
         let stopping: Vec<_> =
             edges.into_iter().map(|edge| self.running.remove(&edge).unwrap().0).collect();
         join_all(stopping.iter().map(Fleet::shutdown)).await;
-        for Fleet { node, .. } in &stopping {
-            let edge = node.id.edge.0;
-            match node.freshness.vouches() {
-                true => self.left.insert(edge, self.machine(edge)),
-                false => self.left.remove(&edge),
-            };
-        }
-    }
-
-    /// All that a test can change while an edge is stopped: its log, boot witness, clock and `max_outage`.
-    fn machine(&self, edge: u16) -> String {
-        let Some(config) = self.configs.get(&edge) else { return String::new() };
-        let files = [self.log_file(edge), BootWitness::of(config).path];
-        let files = files.iter().chain(&config.wall_clock_offset_file);
-        let sums = files.map(|file| fs::read(file).ok().map(|bytes| xxh3_64(&bytes)));
-        format!("{:?}", (Vec::from_iter(sums), config.max_outage))
     }
 
     /// Freezes an edge's log thread until the result is dropped.
     pub async fn pause(&self, edge: u16) -> mpsc::Sender<()> {
         let (resume, resumed) = mpsc::channel::<()>();
         let (frozen, freezing) = tokio::sync::oneshot::channel();
-        self.edge(edge).node.runtime.spawn(async move {
+        let fleet = self.edge(edge).clone();
+        let freeze = move |_: &_| {
             frozen.send(()).unwrap();
-            resumed.recv().ok();
-        });
+            resumed.recv().ok()
+        };
+        tokio::spawn(async move { fleet.inspect(freeze).await });
         freezing.await.unwrap();
         resume
     }
@@ -170,12 +144,12 @@ impl Cluster {
         self.cuts.lock().unwrap().clear();
     }
 
-    pub fn heal_between(&self, one: u16, other: u16) {
-        self.cuts.lock().unwrap().retain(|way| *way != (one, other) && *way != (other, one));
+    pub fn archive(&self) -> PathBuf {
+        self.dir.path().with_extension("archive")
     }
 
     pub fn log_file(&self, edge: u16) -> PathBuf {
-        self.configs[&edge].data_dir.join(FILE_NAME)
+        self.configs[&edge].data_dir.join(COPY_FILE)
     }
 
     /// Copies each running edge's disk as it is now, which is what a power cut would leave at best.
@@ -205,13 +179,9 @@ impl Cluster {
 
     /// Empties the memory of stopped edges' machines.
     pub fn reboot(&self, edges: &[u16]) {
-        let witness = |edge| BootWitness::of(&self.configs[edge]).path;
-        edges.iter().for_each(|edge| fs::remove_file(witness(edge)).unwrap());
-    }
-
-    /// Has edges go by time after a power cut, from their next start.
-    pub fn set_max_outage(&mut self, limit: Duration) {
-        self.configs.values_mut().for_each(|config| config.max_outage = Some(Span(limit)));
+        edges
+            .iter()
+            .for_each(|it| _ = fs::remove_file(self.configs[it].data_dir.join(MEMORY_FILE)));
     }
 
     pub fn wipe(&self, edges: &[u16]) {
@@ -245,20 +215,22 @@ impl Cluster {
     /// Publishes a new title through an edge. If that is confirmed, it must never be lost.
     pub async fn publish(&mut self, through: u16) -> Result<Name, Error> {
         let title = name(&format!("title {:x}", rand::random::<u64>()));
-        self.edge(through).edit(Seen(0), Edit::Publish(title.clone(), title_of(1))).await?;
+        self.edit(through, Edit::Publish(title.clone(), title_of(1))).await?;
         self.confirmed.push(title.clone());
         Ok(title)
     }
 
     /// Makes an edit through an edge, as a command that begins now.
     pub async fn edit(&self, through: u16, edit: Edit) -> Result<(), Error> {
-        self.edge(through).edit(self.edge(through).seen().await?, edit).await
+        let stamp = Stamp::new(self.edge(through).seen().await?);
+        let standing = self.edge(through).edit(stamp, edit).await?.standing;
+        (standing == Standing::Confirmed).then_some(()).ok_or(Error::NoQuorum)
     }
 
     /// The same for a revocation. It does not wait for the lockout.
     pub async fn revoke(&self, through: u16, consoles: &[&str]) -> Result<Position, Error> {
         let (edge, consoles) = (self.edge(through), consoles.iter().copied().map(name).collect());
-        edge.revoke(edge.seen_at_once().await, consoles, None).await
+        Ok(edge.edit(Stamp::new(edge.seen_at_once().await), Edit::Revoke(consoles)).await?.position)
     }
 
     /// Waits until every running edge serves, and returns the leader.
@@ -277,21 +249,10 @@ impl Cluster {
                 .map(|status| (status.leader, status.term, status.applied))
                 .collect();
             let serving = statuses().iter().all(|status| {
-                let Fleet { node, .. } = self.edge(status.edge.0);
-                let votes = node
-                    .applied
-                    .state
-                    .borrow()
-                    .membership
-                    .get_joint_config()
-                    .iter()
-                    .all(|voters| voters.contains(&node.id));
                 let hears = edges.iter().all(|edge| {
                     *edge == status.edge.0 || status.reachable.contains(&EdgeId(*edge))
                 });
-                // Recovery may turn elections on as it ends, which would undo a test's own setting.
-                let has_recovered = node.stored.lock().unwrap().is_none();
-                status.epoch.is_some() && votes && hears && has_recovered
+                status.epoch.is_some() && status.is_settled && status.current && hears
             });
             if let [(Some(leader), ..)] = Vec::from_iter(views)[..]
                 && serving
@@ -310,26 +271,6 @@ impl Cluster {
         let lost: Vec<_> =
             self.confirmed.iter().filter(|name| !catalogue.titles.contains_key(name)).collect();
         assert!(lost.is_empty(), "edge {edge} has lost {lost:?}");
-    }
-
-    /// Checks, for longer than a survey and an election take together, that these edges show no catalogue.
-    pub async fn assert_held_back(&self, edges: &[u16]) {
-        for _ in 0..50 {
-            sleep(Duration::from_millis(100)).await;
-            for edge in edges {
-                assert_eq!(
-                    *self.catalogue(*edge),
-                    Catalogue::default(),
-                    "edge {edge} has come back"
-                );
-            }
-        }
-    }
-}
-
-impl Drop for Cluster {
-    fn drop(&mut self) {
-        self.configs.values().for_each(|config| _ = fs::remove_file(BootWitness::of(config).path));
     }
 }
 

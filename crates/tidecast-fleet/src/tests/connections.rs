@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::raft::{VoteRequest, VoteResponse};
 use tidecast_trust::Role;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::sleep;
 
 use super::cluster::{Cluster, until};
-use crate::log::types::{DiskId, Types, Vote};
-use crate::protocol::{RaftCall, Request, Unavailable, ask};
+use crate::transport::quic::{Dialer, Kind, bind};
 use crate::{Error, MAX_DATAGRAM, Service, admin_connect, rpc};
 
 #[tokio::test]
@@ -96,23 +94,25 @@ async fn a_bad_message_gets_an_error_that_names_the_cause() {
 }
 
 #[tokio::test]
-async fn an_edge_speaks_only_for_itself_and_its_own_fleet() {
-    let cluster = Cluster::start(3).await;
-    let [caller, callee, third] = [0, 1, 2].map(|edge| &cluster.edge(edge).node);
-    let fleet = caller.store.fleet().unwrap();
-    let other_fleet = DiskId(!fleet.0);
-    for (fleet, candidate, unavailable) in [
-        (fleet, third.id, Unavailable::Stranger),
-        (other_fleet, caller.id, Unavailable::OtherFleet),
-    ] {
-        let call = RaftCall::PreVote(VoteRequest::new(Vote::new(9, candidate), None));
-        let request = Request::Raft { fleet, to: callee.id.disk, call };
-        let answer = ask::<(DiskId, VoteResponse<Types>)>(
-            &caller.mesh,
-            EdgeId(1),
-            &request,
-            Duration::from_secs(30),
-        );
-        assert_eq!(answer.await, Err(unavailable));
-    }
+async fn a_peer_of_another_major_version_is_named_as_that() {
+    let cluster = Cluster::prepare(2);
+    let (mut tls, _) = cluster.configs[&1].peer_tls().unwrap();
+    tls.alpn_protocols = vec![b"tidecast-fleet/1".to_vec()];
+    let crypto = quinn::crypto::rustls::QuicServerConfig::try_from(tls).unwrap();
+    let address = cluster.configs[&1].peer_listen;
+    let server = quinn::ServerConfig::with_crypto(std::sync::Arc::new(crypto));
+    let old = bind(address, Some(server)).unwrap();
+    tokio::spawn(async move {
+        while let Some(incoming) = old.accept().await {
+            incoming.await.ok();
+        }
+    });
+    let dialer = Dialer {
+        endpoint: bind(cluster.configs[&0].peer_listen, None).unwrap(),
+        config: Kind::Control.client(cluster.configs[&0].peer_tls().unwrap().1),
+        edge: EdgeId(1),
+        address,
+        is_back: Default::default(),
+    };
+    assert!(matches!(dialer.dial().await, Err(Error::Version(EdgeId(1)))));
 }

@@ -3,13 +3,11 @@
 use std::sync::Arc;
 
 use tidecast_wire::catalogue::{Provider, Title};
-use tidecast_wire::ids::ObjectId;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::{PublicKey, TokenKey};
 
-use super::cluster::{Cluster, name, title_of};
-use crate::raft_config::SNAPSHOT_EVERY;
-use crate::{Edit, Error, Rejection, Revocation};
+use super::cluster::{Cluster, name, title_of, until};
+use crate::{Edit, Error, Rejection, Stamp, Standing};
 
 fn key(number: u8) -> TokenKey {
     PublicKey::EdDSA(vec![number; 32]).into()
@@ -25,19 +23,18 @@ fn map(cluster: &Cluster, backbone_bps: u64) -> Edit {
 fn reversals(cluster: &Cluster) -> Vec<(Edit, Edit)> {
     let (title, console) = (|| name("patch"), || name("player"));
     let publish = |release_at| Edit::Publish(title(), Title { release_at, ..title_of(1) });
-    let unrevoke = |undone| Edit::Unrevoke(vec![Revocation { console: console(), undone }]);
+    let unrevoke = || Edit::Unrevoke(vec![console()]);
     let remove = |number| Edit::RemoveTokenKey(key(number).id());
     vec![
         (publish(Some(1)), publish(Some(9))),
         (Edit::Reschedule(title(), 1), Edit::Reschedule(title(), 9)),
-        (Edit::Reserve(title(), ObjectId([1; 32]), Some(20)), Edit::Reschedule(title(), 9)),
         (publish(None), Edit::Withdraw(title())),
         (Edit::Withdraw(title()), publish(None)),
         (Edit::AddTokenKeys(vec![key(1), key(2)]), remove(2)),
         (remove(2), Edit::AddTokenKeys(vec![key(2)])),
         (map(cluster, 1 << 33), map(cluster, 1 << 32)),
-        (Edit::Revoke(vec![console()]), unrevoke(0)),
-        (unrevoke(1), Edit::Revoke(vec![console()])),
+        (Edit::Revoke(vec![console()]), unrevoke()),
+        (unrevoke(), Edit::Revoke(vec![console()])),
     ]
 }
 
@@ -51,20 +48,16 @@ async fn no_kind_of_edit_undoes_a_newer_one() {
         for (older, newer) in reversals(&cluster) {
             let (edge, seen) = (cluster.edge(0), cluster.edge(0).seen().await.unwrap());
             for _ in 0..2 * usize::from(is_made_in_time) {
-                edge.edit(seen, older.clone()).await.unwrap();
+                edge.edit(Stamp::new(seen), older.clone()).await.unwrap();
             }
             cluster.edit(0, newer).await.unwrap();
             late.push((seen, older));
             assert_changes_nothing(&cluster, &late[late.len() - 1..]).await;
         }
     }
-    for _ in 0..SNAPSHOT_EVERY {
-        cluster.publish(0).await.unwrap();
-    }
     cluster.stop([0]).await;
     cluster.run([0]).await;
     cluster.settle().await;
-    assert!(cluster.edge(0).node.store.contents().snapshot.is_some());
     assert_changes_nothing(&cluster, &late).await;
 }
 
@@ -74,8 +67,9 @@ async fn assert_changes_nothing(cluster: &Cluster, edits: &[(crate::Place, Edit)
         (now.titles.clone(), now.revoked.clone(), now.token_keys.clone(), now.network.clone())
     };
     for (seen, edit) in edits {
-        let (before, outcome) = (view(), cluster.edge(0).edit(*seen, edit.clone()).await);
-        assert!(matches!(outcome, Ok(()) | Err(Error::Rejected(Rejection::Overtaken(_)))));
+        let (before, outcome) =
+            (view(), cluster.edge(0).edit(Stamp::new(*seen), edit.clone()).await);
+        assert!(matches!(outcome, Ok(_) | Err(Error::Rejected(Rejection::Overtaken(_)))));
         assert_eq!(view(), before, "after {edit:?}");
     }
 }
@@ -92,21 +86,91 @@ async fn a_newer_edit_that_changes_nothing_still_defeats_an_older_one() {
     let undo = Edit::Unrevoke(edge.revocations(None, 1).await.unwrap());
     for older in [Edit::Publish(name("patch"), title_of(1)), undo] {
         assert!(matches!(
-            edge.edit(seen, older).await,
+            edge.edit(Stamp::new(seen), older).await,
             Err(Error::Rejected(Rejection::Overtaken(_)))
         ));
     }
-    edge.edit(seen, Edit::Publish(name("another"), title_of(2))).await.unwrap();
+    edge.edit(Stamp::new(seen), Edit::Publish(name("another"), title_of(2))).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_revocation_whose_caller_seems_to_wait_still_does_not_cancel_an_undo() {
     let cluster = Cluster::start(3).await;
     let seen = cluster.edge(0).seen().await.unwrap();
-    cluster.edge(0).revoke(seen, vec![name("typo")], None).await.unwrap();
+    cluster.revoke(0, &["typo"]).await.unwrap();
     let listed = cluster.edge(0).revocations(None, 1).await.unwrap();
     cluster.edit(0, Edit::Unrevoke(listed)).await.unwrap();
-    let late = cluster.edge(2).revoke(seen, vec![name("typo"), name("thief")], None).await;
+    let late = cluster
+        .edge(2)
+        .edit(Stamp::new(seen), Edit::Revoke(vec![name("typo"), name("thief")]))
+        .await;
     assert!(matches!(late, Err(Error::Rejected(Rejection::Overtaken(_)))));
-    assert!(cluster.catalogue(2).revoked.into_iter().eq([&name("thief")]));
+    assert_eq!(cluster.catalogue(2).revoked.len(), 0, "a refused edit has no effect");
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_refused_edit_is_refused_too_and_a_refusal_overtakes_nothing() {
+    let cluster = Cluster::start(1).await;
+    let publish = Edit::Publish(name("patch"), Title { release_at: Some(9), ..title_of(1) });
+    cluster.edit(0, publish.clone()).await.unwrap();
+    cluster.edit(0, Edit::Withdraw(name("patch"))).await.unwrap();
+    let (edge, seen) = (cluster.edge(0), cluster.edge(0).seen().await.unwrap());
+    let stamp = Stamp::new(seen);
+    for _ in 0..2 {
+        let refusal = edge.edit(stamp, Edit::Reschedule(name("patch"), 1)).await;
+        assert!(matches!(refusal, Err(Error::Rejected(Rejection::Withdrawn(_)))));
+        assert_eq!(cluster.catalogue(0).titles[&name("patch")].release_at, Some(9));
+        edge.edit(Stamp::new(seen), publish.clone()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn no_title_is_listed_on_the_groups_of_another() {
+    let cluster = Cluster::start(1).await;
+    let title = |object| Title { first_group: "232.1.0.0".parse().ok(), ..title_of(object) };
+    let publish = |text, object| cluster.edit(0, Edit::Publish(name(text), title(object)));
+    publish("a", 1).await.unwrap();
+    assert!(matches!(publish("b", 2).await, Err(Error::Rejected(Rejection::GroupsTaken(_)))));
+    cluster.edit(0, Edit::Withdraw(name("a"))).await.unwrap();
+    publish("b", 2).await.unwrap();
+    assert!(matches!(publish("a", 1).await, Err(Error::Rejected(Rejection::GroupsTaken(_)))));
+}
+
+#[tokio::test]
+async fn while_the_archive_is_away_only_what_takes_access_away_has_effect() {
+    let cluster = Cluster::start(1).await;
+    let publish =
+        |text, object| Edit::Publish(name(text), Title { release_at: Some(5), ..title_of(object) });
+    for edit in [
+        publish("sooner", 1),
+        publish("later", 2),
+        publish("gone", 3),
+        Edit::AddTokenKeys(vec![key(1), key(2)]),
+    ] {
+        cluster.edit(0, edit).await.unwrap();
+    }
+    let (edge, away) = (cluster.edge(0), cluster.archive().with_extension("away"));
+    std::fs::rename(cluster.archive(), &away).unwrap();
+    for (edit, standing) in [
+        (Edit::Reschedule(name("sooner"), 1), Standing::Waiting),
+        (Edit::Reschedule(name("later"), 9), Standing::InForce),
+        (Edit::Withdraw(name("gone")), Standing::InForce),
+        (publish("new", 4), Standing::Waiting),
+        (Edit::AddTokenKeys(vec![key(3)]), Standing::Waiting),
+        (Edit::RemoveTokenKey(key(1).id()), Standing::InForce),
+    ] {
+        let stamp = Stamp::new(edge.seen().await.unwrap());
+        assert_eq!(edge.edit(stamp, edit).await.unwrap().standing, standing);
+    }
+    let view = || {
+        let catalogue = cluster.catalogue(0);
+        let listed = catalogue.titles.iter().filter(|(_, title)| !title.withdrawn);
+        let times = listed.map(|(name, title)| format!("{name} {}", title.release_at.unwrap()));
+        (Vec::from_iter(times).join(", "), catalogue.token_keys.as_ref().unwrap().len())
+    };
+    assert_eq!(view(), ("later 9, sooner 5".into(), 1));
+    assert_eq!(edge.objects_in_doubt().len(), 4, "no bytes may be freed yet");
+    std::fs::rename(&away, cluster.archive()).unwrap();
+    until("the grants take effect", || edge.objects_in_doubt().len() == 3).await;
+    assert_eq!(view(), ("later 9, new 5, sooner 1".into(), 2));
 }

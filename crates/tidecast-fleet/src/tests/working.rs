@@ -4,16 +4,11 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use openraft::EntryPayload;
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH};
-use tidecast_wire::ids::ObjectId;
+use tidecast_wire::ids::{EdgeId, ObjectId};
 
-use super::cluster::{Cluster, name, title_of, until};
-use crate::log::command::{Command, Stamp};
-use crate::log::types::Entry;
-use crate::protocol::Change;
-use crate::tasks::changes::submit;
-use crate::{Edit, Error, Rejection, Seen};
+use super::cluster::{Cluster, edge_spec, name, title_of, until};
+use crate::{Edit, Error, Rejection, Stamp};
 
 #[tokio::test]
 async fn fresh_edges_form_a_fleet() {
@@ -53,13 +48,6 @@ async fn a_name_never_changes_its_bytes() {
     cluster.edit(1, Edit::Withdraw(name("b"))).await.unwrap();
     assert_eq!(publish(0, "b", 2).await.unwrap().release_at, Some(7));
 
-    cluster.edit(0, Edit::Reserve(name("lost"), ObjectId([4; 32]), Some(9))).await.unwrap();
-    cluster.edit(0, Edit::Reserve(name("lost"), ObjectId([4; 32]), Some(8))).await.unwrap();
-    assert!(matches!(
-        publish(1, "lost", 5).await,
-        Err(Error::Rejected(Rejection::NameTaken { .. }))
-    ));
-    assert_eq!(publish(1, "lost", 4).await.unwrap().release_at, Some(9));
     assert!(matches!(
         cluster.edit(0, Edit::Withdraw(name("c"))).await,
         Err(Error::Rejected(Rejection::UnknownTitle(_)))
@@ -80,9 +68,10 @@ async fn revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use(
     assert_ne!(first.secret, second.secret);
     assert!(second.start - now(1) < EPOCH_LEAD + Duration::from_millis(50));
 
-    let entries = edge.status().applied;
+    let seen = edge.seen().await.unwrap();
     let revoke = async |edge: &crate::Fleet, consoles| {
-        edge.await_lockout(edge.revoke(Seen(entries), consoles, None).await?).await
+        edge.await_lockout(edge.edit(Stamp::new(seen), Edit::Revoke(consoles)).await?.position)
+            .await
     };
     let singly =
         join_all((0..2000).map(|console| revoke(edge, vec![name(&format!("single {console}"))])));
@@ -96,22 +85,17 @@ async fn revoking_returns_once_the_last_epoch_that_a_console_can_know_is_in_use(
         assert_eq!(cluster.catalogue(edge).epoch_at(now(edge)), Some(second));
         assert_eq!(cluster.catalogue(edge).revoked.len(), 22_000);
     }
-    assert!(edge.status().applied - entries < 100, "calls that overlap share entries");
+    assert!(edge.status().applied - seen.slot < 100, "calls that overlap share entries");
 }
 
 #[tokio::test]
-async fn a_long_list_that_every_edge_brings_goes_out_only_once() {
-    let cluster = Cluster::start(7).await;
-    let node = &cluster.edge(cluster.settle().await).node;
-    let list = Vec::from_iter((0..3000).map(|number| name(&format!("{number:0128}"))));
-    let stamp = Stamp { mark: Some(7), ..Stamp::default() };
-    let command = Command::Stamped(vec![(stamp, Edit::Revoke(list))]).encode();
-    let copies =
-        (0..7).map(|edge| submit(&cluster.edge(edge).node, Change::Command(command.clone())));
-    assert!(join_all(copies).await.iter().all(Result::is_ok));
-    let is_copy =
-        |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(it) if it.0 == command.0);
-    assert_eq!(node.store.contents().entries.values().filter(is_copy).count(), 1);
+async fn a_new_console_address_in_an_edges_config_reaches_the_catalogue() {
+    let mut cluster = Cluster::start(3).await;
+    let moved = edge_spec().console_address;
+    cluster.stop([1]).await;
+    cluster.configs.get_mut(&1).unwrap().console_address = moved;
+    cluster.run([1]).await;
+    until("edge 0 knows the new address", || cluster.catalogue(0).edges[&EdgeId(1)] == moved).await;
 }
 
 /// A known issue. The command begins 0.2 s before an epoch is due, and reaches an edge just after it.

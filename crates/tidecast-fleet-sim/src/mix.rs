@@ -1,0 +1,98 @@
+//! Which fleet and which faults a seed plays.
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::faults::Fault::{self, *};
+
+const SIZES: [usize; 12] = [1, 2, 3, 3, 3, 3, 3, 4, 5, 5, 5, 11];
+
+/// What a run draws from.
+#[derive(Clone, Debug)]
+pub struct Mix {
+    /// Which promises must hold.
+    pub kind: Kind,
+    /// How many edges the fleet starts with.
+    pub edges: usize,
+    /// The faults. One that is listed twice is drawn twice as often.
+    pub faults: Vec<Fault>,
+}
+
+impl Mix {
+    /// Most seeds leave most faults out, since a rare breach needs a few of them to meet undisturbed.
+    pub fn of(seed: u64) -> Self {
+        use Kind::*;
+        let mut rng = SmallRng::seed_from_u64(!seed);
+        let kinds = [
+            Gentle,
+            Crashes,
+            Crashes,
+            HarmedDisks,
+            HarmedDisks,
+            HarmedArchive,
+            HarmedArchive,
+            Clones,
+        ];
+        let kind = *kinds.choose(&mut rng).expect("there are some");
+        let (all, most) = (kind.faults(), [4, 8, 16, usize::MAX][rng.random_range(0..4)]);
+        let faults = all.choose_multiple(&mut rng, most).copied().collect();
+        Self { kind, edges: *SIZES.choose(&mut rng).expect("there are some"), faults }
+    }
+}
+
+/// Each kind of run keeps within one of the limits that the manual states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// No process ever stops, so the first group must last, even if the archive never comes back.
+    Gentle,
+    /// No disk loses what it has synced, so even bans that are only in force must hold.
+    Crashes,
+    /// Any disk may lose anything, and the archive nothing.
+    HarmedDisks,
+    /// The other way round. The fleet may need `seed-archive`.
+    HarmedArchive,
+    /// Whole fleets are copied with their memory, and can reach the archive.
+    Clones,
+}
+
+impl Kind {
+    fn faults(self) -> Vec<Fault> {
+        let gentle = [
+            Partition,
+            Partition,
+            OneWayCut,
+            Shatter,
+            Pause,
+            Pause,
+            SlowDisks,
+            ArchiveDown,
+            FlakyArchive,
+        ];
+        let rough = [
+            BadNetwork,
+            LargeMessagesLost,
+            Suspend,
+            StoppedClocks,
+            ClockStep,
+            Crash,
+            Crash,
+            Crash,
+            PowerCut,
+            FailingDisks,
+            ArchiveDown,
+            AddEdge,
+            RemoveEdge,
+        ];
+        let own: &[Fault] = match self {
+            Self::Gentle => return gentle.into(),
+            Self::Clones => return vec![HiddenRollback, CloneFleet, SlowDisks],
+            Self::Crashes => &[PowerCut, AddEdge, RemoveEdge],
+            Self::HarmedDisks => &[EmptyDisks, OldDisks, DamagedDisks, Rollback, Rollback],
+            Self::HarmedArchive => {
+                &[OldArchive, OldArchive, OldArchive, LostArchive, MoveArchive, MoveArchive]
+            }
+        };
+        [&gentle[..], &rough, own].concat()
+    }
+}

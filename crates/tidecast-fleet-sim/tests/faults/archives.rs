@@ -1,0 +1,155 @@
+//! Archives that are down, rolled back, damaged, lost or replaced.
+
+use std::sync::Arc;
+
+use tidecast_fleet_sim::MemoryStore;
+
+use crate::support::*;
+
+fn entries(fleet: &Cluster) -> usize {
+    fleet.store.contents().objects.keys().filter(|key| key.starts_with("log/")).count()
+}
+
+fn wipe_all(fleet: &mut Cluster) {
+    (0..fleet.machines.len()).for_each(|index| fleet.restart_with(index, Disk::default()));
+}
+
+fn use_new_store(fleet: &mut Cluster) {
+    fleet.machines.iter_mut().for_each(|machine| machine.store = fleet.store.clone());
+}
+
+#[test]
+fn keys_and_rolling_restarts_go_on_for_hours_with_the_archive_down() {
+    let mut fleet = fleet(3);
+    fleet.run_for(s(30.0));
+    fleet.set_archive_up(false);
+    // Longer than the first reservation lasts. The second is 64 times as long.
+    for index in [0, 1, 2, 0] {
+        fleet.run_for(s(3000.0));
+        fleet.restart_with(index, Disk::default());
+        fleet.holds_for(10.0, |fleet| (0..3).all(|it| it == index || fleet.serves(it)));
+        assert!(fleet.is_settled());
+    }
+    assert!(fleet.epoch(0) > 1200 && fleet.status(1).archive_fault.is_some());
+}
+
+#[test]
+fn a_grant_waits_for_the_archive_and_does_not_undo_a_later_ban() {
+    let mut fleet = fleet(3);
+    fleet.confirm(Edit::Revoke(["thief", "pardoned"].map(|it| it.parse().unwrap()).into()));
+    fleet.set_archive_up(false);
+    for console in ["thief", "pardoned"] {
+        assert_eq!(fleet.edit(1, unrevoke(console)).unwrap().standing, Standing::Waiting);
+        fleet.keeps_out(console);
+    }
+    assert_eq!(fleet.edit(2, revoke("thief")).unwrap().standing, Standing::InForce);
+    fleet.set_archive_up(true);
+    fleet.keeps_out("thief");
+    assert!((0..3).all(|index| !fleet.is_revoked(index, "pardoned")));
+}
+
+#[test]
+fn an_archive_that_is_rolled_back_is_filled_again() {
+    for power_fails in [false, true] {
+        let mut fleet = fleet(3);
+        fleet.run_for(s(30.0));
+        let old = fleet.store.contents().clone();
+        fleet.confirm(revoke("thief"));
+        *fleet.store.contents() = old;
+        if power_fails {
+            fleet.stop_all();
+            fleet.start_all();
+        }
+        fleet.keeps_out("thief");
+        wipe_all(&mut fleet);
+        fleet.keeps_out("thief");
+    }
+}
+
+#[test]
+fn a_lost_archive_gets_no_write_until_it_is_seeded() {
+    let mut fleet = fleet(3);
+    fleet.store.contents().objects.clear();
+    assert_eq!(fleet.edit(0, revoke("thief")).unwrap().standing, Standing::InForce);
+    fleet.holds_for(30.0, |fleet| fleet.store.contents().objects.is_empty());
+    assert!(!fleet.seed_archive(&[0], None) && fleet.seed_archive(&[1, 2], None));
+    use_new_store(&mut fleet);
+    fleet.holds_for(5.0, Cluster::is_settled);
+    fleet.confirm(revoke("other"));
+    wipe_all(&mut fleet);
+    fleet.keeps_out("thief");
+}
+
+#[test]
+fn a_bad_entry_is_named_and_nothing_is_written() {
+    let name = "log/00000000000000000003";
+    for (is_missing, is_running) in [(false, false), (true, false), (false, true)] {
+        let mut fleet = fleet(3);
+        (0..40).for_each(|_| fleet.confirm(revoke("thief")));
+        fleet.run_for(s(30.0));
+        fleet.store.contents().objects.insert(name.into(), vec![7; 100].into());
+        fleet.store.contents().objects.retain(|key, _| !is_missing || key != name);
+        let before = entries(&fleet);
+        if !is_running {
+            wipe_all(&mut fleet);
+        }
+        fleet.holds_for(200.0, |fleet| fleet.serves(0) == is_running && entries(fleet) == before);
+        assert!(fleet.status(0).archive_fault.unwrap().contains(name));
+    }
+}
+
+#[test]
+fn voters_with_a_copy_of_the_archive_each_never_serve() {
+    let mut fleet = fleet(3);
+    fleet.stop_all();
+    for machine in &mut fleet.machines {
+        machine.store = Arc::<MemoryStore>::default();
+        *machine.store.contents() = fleet.store.contents().clone();
+    }
+    fleet.start_all();
+    fleet.holds_for(300.0, |fleet| (0..3).all(|index| !fleet.serves(index)));
+    assert!(fleet.status(0).applied < 70, "the founders must back off: {:?}", fleet.status(0));
+}
+
+#[test]
+fn an_archive_that_was_replaced_confirms_nothing() {
+    let loses_a_change = |broken| {
+        let mut fleet = fleet(3);
+        fleet.broken = broken;
+        let [leader, one, other] = fleet.roles();
+        assert!(fleet.seed_archive(&[one, other], None));
+        let standing = fleet.edit(leader, revoke("thief")).unwrap().standing;
+        use_new_store(&mut fleet);
+        wipe_all(&mut fleet);
+        fleet.broken = None;
+        fleet.settle();
+        standing == Standing::Confirmed && !fleet.is_revoked(0, "thief")
+    };
+    assert!(!loses_a_change(None) && loses_a_change(Some(Rule::RefuseOldArchive)));
+}
+
+/// A `Start` that lost its slot lands there after all, once the archive has been rolled back.
+#[test]
+fn edges_stop_at_a_conflicting_start_until_the_archive_is_seeded() {
+    let loses_a_change = |broken| {
+        let mut fleet = fleet(3);
+        fleet.broken = broken;
+        fleet.confirm(revoke("pardoned"));
+        let (before, disks) = (fleet.store.contents().clone(), fleet.machines.clone());
+        wipe_all(&mut fleet);
+        fleet.settle();
+        let with_other_start = std::mem::replace(&mut *fleet.store.contents(), before);
+        (0..3).for_each(|index| fleet.restart_with(index, disks[index].disk.clone()));
+        fleet.confirm(unrevoke("pardoned"));
+        *fleet.store.contents() = with_other_start;
+        fleet.run_for(s(20.0));
+        if !fleet.serves(0) {
+            assert!(fleet.status(0).waiting_for.unwrap().contains("entry 4 "));
+            assert!(fleet.seed_archive(&[0, 1], None));
+            use_new_store(&mut fleet);
+            fleet.settle();
+        }
+        fleet.is_revoked(0, "pardoned")
+    };
+    assert!(!loses_a_change(None) && loses_a_change(Some(Rule::StopAtConflict)));
+}

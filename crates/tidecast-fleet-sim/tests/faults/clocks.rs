@@ -1,0 +1,156 @@
+//! Machines whose clocks stand still or jump, and machines that are rolled back with their memory.
+
+use crate::support::*;
+
+fn agree(fleet: &Cluster, one: usize, other: usize) -> bool {
+    let time = |it: usize| fleet.node(it).timing().fleet_time(fleet.machines[it].clock(fleet.now));
+    time(one).zip(time(other)).is_some_and(|(one, other)| one.0.abs_diff(other.0) < s(0.01))
+}
+
+#[test]
+fn an_edge_that_wakes_with_stopped_clocks_soon_drops_its_old_key() {
+    for (is_cut_off, is_shown, limit) in
+        [(true, false, 2.0), (true, true, 0.1), (false, false, 0.5)]
+    {
+        for role in 0..2 {
+            let mut fleet = fleet(3);
+            let paused = fleet.roles::<3>()[role];
+            let old = fleet.epoch(paused);
+            fleet.pause(paused);
+            fleet.run_for(s(0.4));
+            if is_cut_off {
+                fleet.isolate(&[paused]);
+            }
+            fleet.run_for(s(60.0));
+            fleet.resume_with_stopped_clock(paused, is_shown);
+            assert_eq!(fleet.epoch(paused), old);
+            fleet.run_for(s(limit));
+            fleet.holds_for(30.0, |it| {
+                it.machines[paused].lease(it.now).is_none_or(|it| it.sequence > old)
+            });
+            fleet.network.cuts.clear();
+            fleet.settle();
+            assert!((0..3).all(|other| agree(&fleet, paused, other)));
+        }
+    }
+}
+
+#[test]
+fn a_leader_whose_clock_missed_a_pause_takes_the_time_from_the_others() {
+    let mut fleet = fleet(3);
+    fleet.run_for(s(2.0));
+    let [leader, other, _] = fleet.roles();
+    let (epoch, before) =
+        (fleet.epoch(other), fleet.node(other).timing().fleet_time(fleet.now).unwrap());
+    fleet.pause(leader);
+    fleet.run_for(s(0.7));
+    fleet.resume_with_stopped_clock(leader, false);
+    fleet.run_for(s(5.0));
+    let passed = fleet.node(other).timing().fleet_time(fleet.now).unwrap() - before;
+    assert!(passed.abs_diff(s(5.7)) < s(0.01) && agree(&fleet, leader, other));
+    assert_eq!((fleet.leader(), fleet.epoch(leader)), (Some(leader), epoch));
+}
+
+#[test]
+fn a_leader_that_gets_no_answer_about_the_time_starts_no_new_era() {
+    let mut fleet = fleet(3);
+    fleet.run_for(s(2.0));
+    let [leader, others @ ..] = fleet.roles::<3>();
+    let epoch = fleet.epoch(leader);
+    fleet.network.cut_one_way(&others, &[leader]);
+    fleet.deliver(leader, s(0.0), Input::ClockJumped(s(3.0)));
+    fleet.run_for(s(0.9));
+    fleet.network.cuts.clear();
+    fleet.settle();
+    assert_eq!(fleet.epoch(leader), epoch);
+}
+
+#[test]
+fn edges_that_restart_take_no_time_from_one_that_was_paused() {
+    let mut fleet = fleet(3);
+    let last = fleet.node(0).catalogue().epochs.last().unwrap().sequence;
+    fleet.pause(0);
+    fleet.run_for(s(60.0));
+    (1..3).for_each(|index| fleet.restart(index));
+    fleet.resume_with_stopped_clock(0, false);
+    fleet
+        .holds_for(10.0, |it| it.machines[1].lease(it.now).is_none_or(|it| it.sequence > last + 6));
+    assert!(fleet.is_settled());
+}
+
+#[test]
+fn one_clock_that_jumps_needs_no_command_even_with_an_edge_down() {
+    for (jump, role, one_is_down) in (0..8).map(|n| ([3.0, 3600.0][n % 2], n / 2 % 2, n >= 4)) {
+        let mut fleet = fleet(3);
+        fleet.confirm(revoke("thief"));
+        fleet.run_for(s(2.0));
+        let roles = fleet.roles::<3>();
+        fleet.deliver(roles[role], s(0.0), Input::ClockJumped(s(jump)));
+        match one_is_down {
+            true => fleet.stop(roles[2]),
+            false => fleet.holds_for(10.0, |fleet| fleet.serves(roles[2])),
+        }
+        fleet.keeps_out("thief");
+    }
+}
+
+#[test]
+fn machines_that_are_rolled_back_with_their_memory_repeat_no_epoch_and_regain_their_bans() {
+    for (is_shown, has_changed) in [(true, true), (false, true), (false, false)] {
+        let mut fleet = fleet(3);
+        fleet.run_for(s(30.0));
+        let images = Vec::from_iter((0..3).map(|index| fleet.image(index)));
+        if has_changed {
+            fleet.confirm(revoke("thief"));
+        }
+        fleet.run_for(s(100.0));
+        let last = fleet.epoch(0);
+        (0..3).for_each(|index| fleet.restore(index, &images[index], is_shown));
+        // With no change, only the mark of the next epoch shows it.
+        fleet.run_for(s(if has_changed { 1.5 } else { 10.5 }));
+        fleet.settle();
+        assert!(fleet.epoch(0) > last + 2 && fleet.is_revoked(0, "thief") == has_changed);
+    }
+}
+
+#[test]
+fn one_voter_that_is_rolled_back_unnoticed_gives_up_its_seat() {
+    let mut fleet = fleet(3);
+    let [_, voter, _] = fleet.roles();
+    let image = fleet.image(voter);
+    fleet.confirm(revoke("thief"));
+    fleet.restore(voter, &image, false);
+    assert!(fleet.status(voter).votes && fleet.run_until(s(0.5), |it| !it.status(voter).votes));
+    fleet.keeps_out("thief");
+}
+
+#[test]
+fn only_the_check_of_its_time_stops_an_edge_that_wakes_cut_off() {
+    let sends_on = |broken| {
+        let mut fleet = fleet(3);
+        fleet.broken = broken;
+        fleet.isolate(&[1]);
+        fleet.pause(1);
+        fleet.run_for(s(60.0));
+        fleet.resume_with_stopped_clock(1, false);
+        fleet.run_for(s(2.0));
+        fleet.machines[1].lease(fleet.now).is_some()
+    };
+    assert!(!sends_on(None) && sends_on(Some(Rule::CheckTime)));
+}
+
+#[test]
+fn only_the_marks_keep_idle_clones_from_sharing_epoch_numbers() {
+    let repeats = |broken| {
+        let mut fleet = fleet(3);
+        fleet.broken = broken;
+        fleet.run_for(s(30.0));
+        fleet.clone_fleet();
+        fleet.run_until(s(60.0), |fleet| {
+            let [one, clone] = [0, 3].map(|index| fleet.machines[index].lease(fleet.now));
+            one.zip(clone)
+                .is_some_and(|(one, clone)| one.sequence == clone.sequence && one != clone)
+        })
+    };
+    assert!(!repeats(None) && repeats(Some(Rule::MarkEpochs)));
+}

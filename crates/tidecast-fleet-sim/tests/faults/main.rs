@@ -1,0 +1,9 @@
+//! Single faults, played on the fleet's real state machine in virtual time.
+
+mod archives;
+mod clocks;
+mod commands;
+mod disks;
+mod leaders;
+mod members;
+mod support;

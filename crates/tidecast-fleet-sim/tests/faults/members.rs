@@ -1,0 +1,213 @@
+//! Edges that are added, removed or lost, and the votes that follow them.
+
+use crate::support::*;
+
+fn add(fleet: &mut Cluster) {
+    let new = fleet.add_machine();
+    fleet.confirm(Edit::AddEdge(edge(new)));
+    fleet.start(new);
+    fleet.settle();
+}
+
+fn remove(fleet: &mut Cluster, index: usize) {
+    let (asked, edge) = (fleet.machines.len() - 1, EdgeId(index as u16));
+    fleet.edit(asked, Edit::RemoveEdge(edge)).unwrap();
+    assert!(
+        fleet.run_until(s(4.0), |it| !it.node(asked).confirmed().members.edges.contains_key(&edge))
+    );
+}
+
+/// Three sites of eight edges, 60 ms apart. Edge N is in site N % 3.
+fn three_sites(seed: u64) -> Cluster {
+    let in_site = |id| Edge { site: format!("site-{}", id % 3).parse().ok(), ..edge(id) };
+    let mut fleet = fleet_of(seed, (0..24).map(in_site));
+    fleet.machines.iter_mut().for_each(|machine| machine.distance = s(0.015));
+    fleet.run_for(s(10.0 + seed as f64 / 7.0));
+    fleet
+}
+
+#[test]
+fn a_fleet_grows_from_one_edge_and_outlives_its_founder() {
+    let mut fleet = fleet(1);
+    fleet.confirm(revoke("thief"));
+    (0..10).for_each(|_| add(&mut fleet));
+    assert_eq!((fleet.status(10).voters.len(), fleet.node(10).catalogue().edges.len()), (9, 11));
+    remove(&mut fleet, 0);
+    fleet.keeps_out("thief");
+    assert_eq!(fleet.status(10).voters, Vec::from_iter((1..10).map(EdgeId)));
+}
+
+#[test]
+fn a_removed_leader_is_shut_out_and_its_id_is_not_used_again() {
+    let mut fleet = fleet(3);
+    remove(&mut fleet, 0);
+    fleet.run_for(s(2.1));
+    fleet.holds_for(30.0, |it| it.machines[0].lease(it.now).is_none() && it.serves(1));
+    fleet.restart_with(0, Disk::default());
+    fleet.holds_for(30.0, |it| !it.serves(0) && it.serves(1));
+    assert!(fleet.status(0).waiting_for.unwrap().contains("removed"));
+    let again = fleet.edit(1, Edit::AddEdge(edge(0)));
+    assert!(matches!(again, Err(Error::Rejected(Rejection::EdgeRemoved(_)))));
+}
+
+#[test]
+fn an_id_is_added_once() {
+    let mut fleet = fleet(3);
+    (0..2).for_each(|_| fleet.confirm(Edit::AddEdge(edge(3))));
+    let mut other = edge(4);
+    other.peer.id = EdgeId(3);
+    assert!(matches!(
+        fleet.edit(0, Edit::AddEdge(other)),
+        Err(Error::Rejected(Rejection::EdgeTaken(..)))
+    ));
+    assert_eq!((fleet.status(0).voters.len(), fleet.status(0).joining), (3, vec![EdgeId(3)]));
+}
+
+#[test]
+fn a_removal_is_refused_if_it_would_stop_the_fleet_but_not_for_a_moments_silence() {
+    let mut fleet = fleet(3);
+    fleet.pause(2);
+    fleet.run_for(s(2.0));
+    let refusal = fleet.edit(0, Edit::RemoveEdge(EdgeId(1)));
+    assert!(matches!(refusal, Err(Error::Rejected(Rejection::NeededForQuorum(_)))));
+    fleet.resume(2);
+    fleet.settle();
+    fleet.pause(2);
+    fleet.run_for(s(0.8));
+    fleet.confirm(Edit::RemoveEdge(EdgeId(1)));
+    fleet.holds_for(10.0, |fleet| fleet.serves(0));
+    fleet.resume(2);
+    assert!(
+        fleet.run_until(s(5.0), |fleet| fleet.status(0).voters.len() == 2 && fleet.is_settled())
+    );
+}
+
+#[test]
+fn a_backup_from_before_every_other_edge_was_replaced_goes_on_only_with_the_new_ones() {
+    let mut fleet = fleet(3);
+    let old = fleet.machines.clone();
+    for index in 0..2 {
+        add(&mut fleet);
+        remove(&mut fleet, index);
+    }
+    fleet.confirm(revoke("thief"));
+    fleet.stop_all();
+    (0..3).for_each(|index| fleet.restart_with(index, old[index].disk.clone()));
+    fleet.holds_for(30.0, |fleet| (0..3).all(|index| !fleet.serves(index)));
+    fleet.restart_with(3, Disk::default());
+    fleet.keeps_out("thief");
+    fleet.start(4);
+    fleet.settle();
+    fleet.set_archive_up(false);
+    fleet.restart_with(2, old[2].disk.clone());
+    fleet.keeps_out("thief");
+}
+
+#[test]
+fn the_loss_of_a_site_with_the_leader_and_the_archive_stops_no_other_edge() {
+    for seed in 0..10 {
+        let mut fleet = three_sites(seed);
+        assert!(fleet.status(0).vital_sites.is_empty() && fleet.leader() == Some(0));
+        let (lost, rest): (Vec<_>, Vec<_>) = (0..24).partition(|index| index % 3 == 0);
+        fleet.set_archive_up(false);
+        match seed % 2 {
+            0 => lost.iter().for_each(|index| fleet.stop(*index)),
+            _ => fleet.isolate(&lost),
+        }
+        fleet.holds_for(3.0, |it| {
+            rest.iter().all(|index| it.machines[*index].lease(it.now).is_some())
+        });
+        fleet.holds_for(30.0, |fleet| rest.iter().all(|index| fleet.serves(*index)));
+    }
+}
+
+#[test]
+fn dead_voters_are_replaced_and_votes_return_to_their_site() {
+    let mut fleet = three_sites(0);
+    let dead = Vec::from_iter((0..24).filter(|index| index % 3 == 0 || *index == 1 || *index > 13));
+    assert_eq!(dead.len(), 16);
+    dead.iter().for_each(|index| fleet.stop(*index));
+    fleet.run_for(s(3.0));
+    fleet.holds_for(30.0, |fleet| fleet.running().all(|index| fleet.serves(index)));
+    assert!(fleet.running().all(|index| fleet.status(index).votes));
+    fleet.start_all();
+    fleet.run_for(s(10.0));
+    let votes_in = |site| fleet.status(2).voters.iter().filter(|voter| voter.0 % 3 == site).count();
+    assert_eq!([0, 1, 2].map(votes_in), [3, 3, 3]);
+}
+
+#[test]
+fn a_voter_that_serves_nobody_breaks_the_tie_between_two_sites() {
+    let place = |id: usize| Edge {
+        site: ["a", "a", "b", "b", "c"][id].parse().ok(),
+        serves: id < 4,
+        ..edge(id)
+    };
+    assert_eq!(fleet_of(0, (0..4).map(place)).status(0).vital_sites.len(), 2);
+    let mut fleet = fleet_of(0, (0..5).map(place));
+    assert!(fleet.status(0).vital_sites.is_empty() && fleet.node(0).catalogue().edges.len() == 4);
+    fleet.isolate(&[0, 1]);
+    fleet.holds_for(30.0, |fleet| fleet.serves(2) && fleet.serves(3));
+}
+
+#[test]
+fn a_minority_goes_on_only_at_the_operators_word_and_the_rest_can_return() {
+    let without =
+        |edges: &[u16]| Call::ContinueWithout(edges.iter().copied().map(EdgeId).collect());
+    let mut fleet = fleet(5);
+    fleet.confirm(revoke("thief"));
+    assert!(matches!(fleet.call(4, without(&[0, 1, 2])), Err(Error::CantGoOn(_))));
+    (0..3).for_each(|index| fleet.stop(index));
+    fleet.restart_with(3, Disk::default());
+    fleet.run_for(s(2.0));
+    fleet.holds_for(600.0, |fleet| !fleet.serves(4));
+    assert!(matches!(fleet.call(4, without(&[0, 1, 2, 3])), Err(Error::CantGoOn(_))));
+    fleet.call(4, without(&[0, 1, 2])).unwrap();
+    fleet.keeps_out("thief");
+    fleet.confirm(revoke("later"));
+    fleet.isolate(&[0, 1, 2]);
+    fleet.start_all();
+    fleet.holds_for(30.0, |fleet| fleet.serves(4) && !fleet.serves(0));
+    fleet.network.cuts.clear();
+    fleet.keeps_out("later");
+    assert_eq!(fleet.status(0).voters.len(), 5);
+}
+
+/// Cuts some edges off from the rest and from the archive, and returns whether both sides then serve.
+fn splits_in_two(fleet: &mut Cluster, some: &[usize]) -> bool {
+    fleet.isolate(some);
+    some.iter().for_each(|index| fleet.machines[*index].reaches_archive = false);
+    fleet.start_all();
+    fleet.run_for(s(10.0));
+    fleet.serves(some[0]) && fleet.serves(fleet.machines.len() - 1)
+}
+
+#[test]
+fn most_of_a_group_that_began_small_are_no_quorum() {
+    let splits = |broken| {
+        let mut fleet = fleet(5);
+        fleet.broken = broken;
+        fleet.stop_all();
+        (0..3).for_each(|index| fleet.start(index));
+        fleet.settle();
+        splits_in_two(&mut fleet, &[0, 1])
+    };
+    assert!(!splits(None) && splits(Some(Rule::ListEverySeat)));
+}
+
+#[test]
+fn a_cut_at_any_moment_of_a_change_of_voters_leaves_one_group() {
+    let splits_after = |millis: u32, broken| {
+        let mut fleet = fleet(1);
+        fleet.broken = broken;
+        for _ in 0..2 {
+            let new = fleet.add_machine();
+            fleet.confirm(Edit::AddEdge(edge(new)));
+        }
+        fleet.start_all();
+        fleet.run_for(s(0.001) * millis);
+        splits_in_two(&mut fleet, &[0])
+    };
+    let splits = |broken| (0..1500).step_by(10).any(|millis| splits_after(millis, broken));
+    assert!(!splits(None) && splits(Some(Rule::JointVoters)));
+}
