@@ -121,7 +121,8 @@ impl Checks {
 
     /// When a machine last woke with stopped clocks, or followed a leader that had just done so.
     fn misled_at(&mut self, cluster: &Cluster, index: usize) -> Option<Time> {
-        let has_just_woken = |it: &&Machine| it.woke_at.is_some_and(|at| cluster.now - at <= NOTICE_JUMP);
+        let has_just_woken =
+            |it: &&Machine| it.woke_at.is_some_and(|at| cluster.now - at <= NOTICE_JUMP);
         let leads_it = |it: &&Machine| cluster.status(index).leader == Some(it.edge);
         let leader = cluster.machines.iter().filter(has_just_woken).find(leads_it);
         self.misled.extend(leader.and_then(|leader| Some((index, leader.woke_at?))));

@@ -9,7 +9,8 @@ const SEEDS: u64 = 4000;
 #[test]
 fn the_first_seeds_break_no_promise() {
     let mut all = Tally::default();
-    (0..200).for_each(|seed| all += run(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
+    (0..200)
+        .for_each(|seed| all += run(seed, None).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
     assert!(all.confirmed > 1000 && all.unconfirmed > 100 && all.seeded > 0, "{all:?}");
 }
 

@@ -22,6 +22,7 @@ use crate::error::{Error, Rejection};
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
 use crate::history::roster::Members;
+use crate::history::state::State;
 use crate::node::{Answer, CALL_TIMEOUT, Call, Node, Outcome, Position, Standing, TICK};
 use crate::runtime::driver::{Event, View};
 use crate::runtime::thread::{self, Running};
@@ -126,12 +127,20 @@ impl Fleet {
 
     /// Sets the map, unless the fleet has one.
     pub async fn seed_network(&self, map: Arc<NetworkMap>) -> Result<(), Error> {
-        self.seed(Edit::SeedNetwork(map), |catalogue| catalogue.network.is_some()).await
+        self.seed(Edit::SeedNetwork(map), |state| state.catalogue.network.is_some()).await
     }
 
     /// Sets the token keys, unless the fleet has had any.
     pub async fn seed_token_keys(&self, keys: TokenKeys) -> Result<(), Error> {
-        self.seed(Edit::SeedTokenKeys(keys), |catalogue| catalogue.token_keys.is_some()).await
+        self.seed(Edit::SeedTokenKeys(keys), |state| state.catalogue.token_keys.is_some()).await
+    }
+
+    /// Puts in the history any revoked certificates that this edge has learnt of in another way.
+    pub async fn seed_revoked_certificates(&self) -> Result<(), Error> {
+        let lists = self.credentials().revocations();
+        let has_them =
+            |state: &State| lists.is_empty() || state.revoked_certificates.contains(&lists);
+        self.seed(Edit::RevokeCertificates(lists.clone()), has_them).await
     }
 
     /// Whether everything that an edit names has been edited before, which tells a repeat from a mistake.
@@ -287,8 +296,8 @@ impl Fleet {
     }
 
     /// Nothing is proposed again while it only waits for the archive.
-    async fn seed(&self, edit: Edit, has_it: impl Fn(&Catalogue) -> bool) -> Result<(), Error> {
-        if !has_it(&self.node.view.borrow().committed.catalogue) {
+    async fn seed(&self, edit: Edit, has_it: impl Fn(&State) -> bool) -> Result<(), Error> {
+        if !has_it(&self.node.view.borrow().committed) {
             self.edit(Stamp::new(Place::default()), edit).await?;
         }
         Ok(())

@@ -328,6 +328,10 @@ pub fn revoke(
     for edge in uninformed {
         note!("Edge {edge} has not confirmed this. It learns from the first edge that it reaches");
     }
+    if 2 * shut_out.len() >= fleet.edges().len() {
+        note!("The archive gets this once the fleet has a majority again");
+        return Ok(());
+    }
     client
         .archive_revocations()
         .context("the edges have the revocation, but their history does not: run this again")

@@ -62,8 +62,9 @@ impl Status {
         let mut status = if self.links { client.status_with_links() } else { client.status() };
         let copied = if status.can_serve { self.fleet.copy_history(client) } else { Ok(()) };
         let has_lost_changes = matches!(copied, Err(admin::Error::LostHistory(_)));
-        status.ready &= !has_lost_changes;
-        status.warnings.extend(copied.err().map(|error| error.to_string()));
+        status.ready &= copied.is_ok();
+        let lead = if has_lost_changes { "" } else { "can't look for lost changes: " };
+        status.warnings.extend(copied.err().map(|error| format!("{lead}{error}")));
         (status, has_lost_changes)
     }
 }

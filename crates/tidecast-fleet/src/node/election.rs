@@ -70,8 +70,7 @@ impl Node {
         if canvass.accepted < member.accepted.agreed.version {
             let behind = GroupMessage::Behind(member.accepted.clone(), member.applied.clone());
             return host.send(from, Message::Group(member.group, behind));
-        } else if binds && *member.voted_for.get_or_insert(canvass.candidate) != canvass.candidate
-        {
+        } else if binds && *member.voted_for.get_or_insert(canvass.candidate) != canvass.candidate {
             return;
         }
         // Of two that begin at once, the higher gives way, so that they don't split the votes.

@@ -54,7 +54,9 @@ struct Search {
 
 impl Timekeeping {
     pub fn hear(&mut self, edge: EdgeId, round: u64, timed: Option<TimedReading>) {
-        let Some(search) = self.search.as_mut().filter(|it| round >= it.first_round) else { return };
+        let Some(search) = self.search.as_mut().filter(|it| round >= it.first_round) else {
+            return;
+        };
         let since = search.readings.remove(&edge).map(|(since, _)| since);
         search.readings.extend(timed.map(|it| (edge, (since.unwrap_or(it.answered), it))));
     }
@@ -130,7 +132,8 @@ impl Node {
         let Search { began, first_round, readings } = leader.timekeeping.search.get_or_insert(new);
         // An edge that was paused along with this one tells the wrong time until it has noticed.
         let is_sure = |(since, timed): &&(Time, TimedReading)| timed.asked - *since >= NOTICE_JUMP;
-        let wait = if readings.values().all(|it| is_sure(&it)) { NOTICE_JUMP } else { SEARCH_AT_MOST };
+        let wait =
+            if readings.values().all(|it| is_sure(&it)) { NOTICE_JUMP } else { SEARCH_AT_MOST };
         if now - *began < wait || leader.answered < *first_round {
             return None;
         }

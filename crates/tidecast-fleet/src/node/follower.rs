@@ -63,8 +63,9 @@ impl Node {
             self.fetch(source, host);
         }
         if let Some(member) = &self.member
- && let Some(Following { leader, told, .. }) = member.following
- && Some(self.holds(member)) != told {
+            && let Some(Following { leader, told, .. }) = member.following
+            && Some(self.holds(member)) != told
+        {
             self.acknowledge(leader, host);
         }
     }

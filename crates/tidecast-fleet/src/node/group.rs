@@ -100,10 +100,17 @@ pub struct Member {
 }
 
 impl Member {
-    pub fn note(&mut self, source: EdgeId, proposal: Option<Proposal>, committed: Option<Arc<Agreed>>) {
+    pub fn note(
+        &mut self,
+        source: EdgeId,
+        proposal: Option<Proposal>,
+        committed: Option<Arc<Agreed>>,
+    ) {
         self.source = Some(source);
-        self.offered = self.offered.take().into_iter().chain(proposal).max_by_key(|it| it.agreed.version);
-        self.announced = self.announced.take().into_iter().chain(committed).max_by_key(|it| it.version);
+        self.offered =
+            self.offered.take().into_iter().chain(proposal).max_by_key(|it| it.agreed.version);
+        self.announced =
+            self.announced.take().into_iter().chain(committed).max_by_key(|it| it.version);
     }
 }
 

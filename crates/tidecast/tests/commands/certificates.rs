@@ -256,16 +256,14 @@ fn expiry_is_warned_of_and_enforced_and_a_renewal_still_mends_it() {
 }
 
 #[test]
-fn an_edge_that_has_left_keeps_a_certificate_for_its_backup_and_can_get_another() {
+fn an_edge_that_has_left_keeps_its_certificate_until_that_is_revoked_and_gets_no_other() {
     let (work, _up) = Workdir::with_fleet();
     work.run("remove-edge --fleet fleet 2");
     work.run("certificate revoke --fleet fleet --superseded");
     assert_eq!(states(&work)[3..], ["edge-2 left"]);
     work.run("certificate revoke --fleet fleet edge-2");
-    work.run("certificate renew --fleet fleet edge-2");
-    assert_eq!(states(&work)[3..], ["edge-2 revoked", "edge-2 left"]);
-    assert!(!openssl_finds_revoked(&work, "fleet/edge-2/edge.pem"));
-    work.tool("cmp", &["fleet/revoked.crl", "fleet/edge-2/revoked.crl"]);
+    work.refuse("certificate renew --fleet fleet edge-2", "the fleet has no edge-2");
+    assert_eq!(states(&work)[3..], ["edge-2 revoked"]);
 }
 
 #[test]

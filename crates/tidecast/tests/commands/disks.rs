@@ -85,8 +85,10 @@ fn an_edge_whose_disk_is_full_says_so_until_it_has_room() {
 
         let mut junk = File::create(data.join("junk")).unwrap();
         io::copy(&mut io::repeat(0).take(60 << 20), &mut junk).unwrap_err();
-        let consoles: String = (0..10_000).map(|console| format!(" console-{console}")).collect();
-        work.run(&format!("revoke --fleet fleet{consoles}"));
+        // The list is longer than the room that an edge keeps for its history.
+        let consoles: String = (0..50_000).map(|id| format!("console-{id:x<100}\n")).collect();
+        fs::write(work.path("list"), consoles).unwrap();
+        work.run("revoke --fleet fleet --file list");
         wait_for("both faults", || {
             let faults = &work.status()["edges"][0]["report"]["faults"];
             faults["disk_full"].is_string() && faults["log_failing"].is_string()
@@ -101,10 +103,10 @@ fn an_edge_whose_disk_is_full_says_so_until_it_has_room() {
 }
 
 #[test]
-fn a_fleet_is_not_ready_if_the_record_of_its_changes_cant_be_read() {
+fn a_fleet_is_not_ready_if_its_folders_copy_of_the_history_cant_be_read() {
     let (work, _up) = Workdir::with_fleet();
     work.run("status --fleet fleet --wait 60s");
-    fs::remove_dir_all(work.path("fleet/changes")).ok();
-    fs::write(work.path("fleet/changes"), "").unwrap();
+    fs::remove_file(work.path("fleet/history")).unwrap();
+    fs::create_dir(work.path("fleet/history")).unwrap();
     work.refuse("status --fleet fleet --wait 5s", "can't look for lost changes");
 }

@@ -8,7 +8,7 @@ use serde_json::json;
 use tidecast_console::{Event, FileSink};
 use tidecast_testing::system;
 
-use crate::harness::{Running, Workdir, has_ended, wait_for};
+use crate::harness::{Running, Workdir, wait_for};
 use crate::library::download_of;
 use crate::relays::LINKS;
 
@@ -29,7 +29,8 @@ fn while_stopped(work: &Workdir, mut up: Running, edges: &[u16], script: &str) -
 pub fn kill_edges(up: &Running) {
     for edge in &up.children()[1..] {
         kill_process(*edge, Signal::KILL).unwrap();
-        wait_for("an edge to end", || has_ended(*edge));
+        // Its ports are free only once its last thread has gone.
+        wait_for("an edge to be reaped", || !fs::exists(format!("/proc/{edge}")).unwrap());
     }
 }
 
@@ -106,7 +107,9 @@ fn a_restored_fleet_has_every_ban_from_its_first_answer_and_uses_no_key_again() 
         work.refuse("get --fleet fleet early -o no", "not released");
         work.refuse("get --profile fleet/console.toml --token-file old.token patch -o no", "token");
 
-        assert!(work.run("status --fleet fleet").contains("missing or lost: publish it again"));
+        let is_missing =
+            work.run("status --fleet fleet").contains("missing or lost: publish it again");
+        assert_eq!(is_missing, script.starts_with("rm"));
         work.refuse("publish --fleet fleet early --name later", "never changes its bytes");
         work.run("publish --fleet fleet later --name later");
         work.run("status --fleet fleet --wait 60s");
@@ -207,14 +210,14 @@ fn a_revoked_admin_and_a_removed_edge_stay_out_though_no_disk_or_folder_knows_of
     work.run("certificate revoke --fleet fleet admin-ana");
     drop(edges);
     put_back(&work, "backup", "fleet");
-    let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
     (0..2).for_each(|edge| work.wait_until_serving(edge));
     work.refuse("withdraw --fleet ana patch", "is revoked");
-    assert_ne!(work.health(2), "serving");
     assert_eq!(work.status()["voters"], json!([0, 1]));
-    work.run("remove-edge --fleet fleet 2");
+    assert_eq!(work.status()["edges"].as_array().unwrap().len(), 2, "the folder follows");
     work.run("status --fleet fleet --wait 60s");
     work.refuse("drain --fleet fleet 1", "can't spare");
+    assert!(!edges[2].printed().contains("serving consoles"));
 }
 
 #[test]

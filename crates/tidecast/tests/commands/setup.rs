@@ -23,7 +23,7 @@ fn up_leaves_no_process_behind_however_it_ends() {
 fn check_passes_what_init_wrote_and_names_a_mistake() {
     let work = Workdir::new();
     work.run("init --dir fleet --backbone 40Gbit 192.0.2.1,192.0.2.2 192.0.2.3");
-    assert_eq!(work.run("check fleet").lines().count(), 5);
+    assert_eq!(work.run("check fleet").lines().count(), 6);
     work.refuse("init --dir fleet --backbone 40Gbit 192.0.2.1", "a fleet here already");
     work.refuse("init --dir twice --backbone 40Gbit 192.0.2.1 192.0.2.1", "used twice");
     work.refuse("up --dir fleet", "real hosts");

@@ -386,7 +386,7 @@ fn the_key_is_rotated_under_downloading_consoles_while_an_edge_is_down() {
     thread::sleep(Duration::from_secs(2));
     assert_eq!(refusals(&work, "BadToken"), 0);
     work.run(&remove);
-    work.refuse(&remove, "no token key");
+    work.refuse("token-key remove --fleet fleet 0123456789abcdef", "no token key");
     wait_for("the late console's refusal", || refusals(&work, "BadToken") > 0);
     assert!(gets.iter_mut().all(Running::is_running));
     give_token(&work, "late", "1h");
@@ -429,7 +429,10 @@ fn an_edge_whose_clock_is_behind_takes_no_expired_token() {
     let get = format!("get --profile {} patch -o copy --token-file", work.profile_for(0));
     work.run(&format!("{get} lasting"));
     fs::remove_file(work.path("copy")).unwrap();
-    work.start(&format!("{get} brief")).wait_to_print("has expired");
+    let mut late = work.start(&format!("{get} brief"));
+    late.wait_to_print("clocks disagree");
+    let _third = start(2);
+    late.wait_to_print("has expired");
 }
 
 #[test]

@@ -287,14 +287,17 @@ impl Server {
     }
 
     /// The first leader puts its own config's rates and token key in the log, so that every edge
-    /// uses the same.
+    /// uses the same. Any leader adds the certificates that were revoked while there was none.
     async fn seed_log(self: Arc<Self>) {
-        let catalogue = self.fleet.catalogue();
-        while catalogue.borrow().network.is_none() || catalogue.borrow().token_keys.is_none() {
+        loop {
             let status = self.fleet.status();
             if status.caught_up
                 && status.leader == Some(status.edge)
-                && let Err(error) = tokio::try_join!(self.seed_network(), self.seed_token_keys())
+                && let Err(error) = tokio::try_join!(
+                    self.seed_network(),
+                    self.seed_token_keys(),
+                    self.fleet.seed_revoked_certificates()
+                )
             {
                 tracing::debug!(%error, "the first map and token key are not in the log yet");
             }
