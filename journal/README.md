@@ -109,6 +109,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | Entry | Question |
 |---|---|
 | [Tokens](tokens.md) | What can a login service issue, and what does expiry end? |
+| [Whose token](whose-token.md) | Which token does a download show, and what does a refused one cost? |
 | [Identities](identities.md) | When are two spellings the same console? |
 | [Revocation list](revocation-list.md) | How does the catalogue hold a million revoked consoles? |
 | [Certificates](certificates.md) | How are certificates renewed and revoked? |

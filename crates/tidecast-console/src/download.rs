@@ -144,8 +144,8 @@ impl Download {
         Self { line: line.clone(), ..self }
     }
 
-    /// Shows `tokens` in place of its options' token. Downloads that share them share each renewal,
-    /// and what edges have said of it.
+    /// Shows `tokens` in place of its options' token. Downloads of one title may share them, and so
+    /// each renewal and what edges have said of it. Another title needs tokens of its own.
     pub fn sharing_tokens(self, tokens: &Tokens) -> Self {
         self.control.set_tokens(tokens.clone());
         self

@@ -276,7 +276,7 @@ impl<'a> Driver<'a> {
             && total_bytes > 0
             && !is_fetching
             && !has_all
-            && !self.client.has_untried_token(now());
+            && !self.client.has_untried_token();
         self.idle_since = is_idle.then(|| self.idle_since.unwrap_or_else(now));
 
         let needs_any = (claim.is_ready || lacks_wanted) && !has_all;

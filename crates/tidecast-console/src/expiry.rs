@@ -1,4 +1,4 @@
-//! Reads a token's expiry, for a console that no edge has told. Nothing is verified, so it only times a warning and orders trials.
+//! Reads a token's expiry, for a console that no edge has told. Nothing is verified, so it only times a warning.
 
 use std::time::{Duration, UNIX_EPOCH};
 

@@ -36,7 +36,6 @@ pub(crate) struct Answers {
     by_name: HashMap<Name, Answer>,
     /// When an edge last made a sound.
     heard: Time,
-    token_changed: Time,
     /// When the outage began, and when it was last seen.
     outage: Option<(Time, Time)>,
 }
@@ -89,7 +88,6 @@ impl Answers {
     ) {
         let fresh_until = match &outcome {
             Ok(_) => asked + FRESH,
-            Err(problem) if problem.depends_on_the_token() && asked < self.token_changed => now,
             Err(Problem::Refused(reason)) if reason.needs_another_token() => now + FRESH,
             Err(_) => now + REFUSAL_FRESH,
         };
@@ -121,9 +119,11 @@ impl Answers {
         }
     }
 
-    pub fn token_changed(&mut self, now: Time) {
-        self.token_changed = now;
-        self.by_name.retain(|_, it| !it.outcome.as_ref().is_err_and(Problem::depends_on_the_token));
+    pub fn token_changed(&mut self, name: &Name) {
+        let outcome = self.by_name.get(name).map(|answer| answer.outcome.as_ref());
+        if outcome.is_some_and(|it| it.is_err_and(Problem::depends_on_the_token)) {
+            self.by_name.remove(name);
+        }
     }
 
     /// An edge made a sound then, even if only to say that it can't serve.

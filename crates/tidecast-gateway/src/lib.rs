@@ -22,6 +22,7 @@ mod server;
 mod slices;
 mod status;
 mod store;
+mod title_tokens;
 mod token_source;
 mod unread;
 

@@ -21,6 +21,7 @@ pub(crate) use crate::answers::PATIENCE;
 use crate::answers::{Answers, QUEUEING, Service, Standing};
 use crate::first_edge::FirstEdge;
 use crate::problem::Problem;
+use crate::title_tokens::TitleTokens;
 use crate::{Fleet, lock};
 
 /// How long a response that has begun waits for a token in place of a refused one, as a download does.
@@ -37,7 +38,7 @@ const AT_ONCE: usize = 3;
 const MAX_QUESTIONS: usize = 4096;
 
 pub(crate) struct Names {
-    fleet: Fleet,
+    pub fleet: Fleet,
     first_edge: Mutex<FirstEdge>,
     answers: Mutex<Answers>,
     questions: Mutex<HashMap<Name, Question>>,
@@ -144,15 +145,21 @@ impl Names {
         lock(&self.answers).doubt(now(), name, problem);
     }
 
-    pub fn renew_token(&self, token: &str) {
-        self.fleet.tokens.renew(token);
-        lock(&self.answers).token_changed(now());
+    /// Changes some titles' tokens. `change` returns their names, whose refusals then no longer hold.
+    pub fn change_tokens<Changed: IntoIterator<Item = Name>>(
+        &self,
+        change: impl FnOnce(&mut TitleTokens) -> Changed,
+    ) {
+        let changed = change(&mut lock(&self.fleet.tokens));
+        changed.into_iter().for_each(|name| lock(&self.answers).token_changed(&name));
     }
 
     /// Asks the fleet too, if that is due.
     fn standing(self: &Arc<Self>, name: &Name, is_urgent: bool) -> Standing {
         // A question leaves only after its answer is in, so one that has just ended is not put again.
         let (mut questions, now) = (lock(&self.questions), now());
+        // That marks its tokens as in use.
+        lock(&self.fleet.tokens).of(now, name);
         let standing = lock(&self.answers).standing(now, name);
         if matches!(standing, Standing::Fresh(_)) {
             return standing;
@@ -212,7 +219,13 @@ impl Names {
         match outcome {
             // A failure of the gateway's own, such as a lack of sockets, takes back no edge's word.
             Some(Err(problem)) if !problem.is_verdict() && !is_unknown => sleep(TICK).await,
-            Some(outcome) => lock(&self.answers).answer((asked, now()), &name, outcome),
+            Some(outcome) => {
+                let mut answers = lock(&self.answers);
+                let is_renewed = asked < lock(&self.fleet.tokens).of(now(), &name).changed;
+                if !(is_renewed && outcome.as_ref().is_err_and(Problem::depends_on_the_token)) {
+                    answers.answer((asked, now()), &name, outcome);
+                }
+            }
             None => {}
         }
         let mut questions = lock(&self.questions);

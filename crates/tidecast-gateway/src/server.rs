@@ -25,7 +25,7 @@ use crate::object::{Lease, State};
 use crate::problem::Problem;
 use crate::selection::{self, Selection};
 use crate::status::Metrics;
-use crate::token_source::TokenSource;
+use crate::token_source::{TokenSource, read_files};
 use crate::unread::Ends;
 use crate::{Fleet, Store, response};
 
@@ -86,7 +86,7 @@ impl Gateway {
     pub async fn follow_token(&self, mut changed: impl FnMut() -> Option<String>) {
         let look = || {
             if let Some(token) = changed() {
-                self.names.renew_token(&token);
+                self.names.change_tokens(|all| all.renew_default(tidecast_net::now(), token));
                 tracing::info!("the token has been renewed");
             }
         };
@@ -108,8 +108,11 @@ impl Gateway {
     async fn review(self: Arc<Self>) {
         loop {
             sleep(REVIEW_INTERVAL).await;
-            let store = self.store.clone();
-            let _ends_with_the_runtime = spawn_blocking(move || store.review()).await;
+            let (store, names) = (self.store.clone(), self.names.clone());
+            let _ends_with_the_runtime = tokio::join!(
+                spawn_blocking(move || store.review()),
+                spawn_blocking(move || read_files(&names))
+            );
         }
     }
 
@@ -177,7 +180,7 @@ impl Gateway {
         }
         let name = selection::name(head.uri.path())?;
         let asked = Instant::now();
-        self.token_source.catch_up().await;
+        self.token_source.take_for_request(&self.names, &name, &head.headers).await;
         let layout = self.names.resolve(&name).await?;
         let etag = response::etag(&layout);
         let selection = selection::select(&head.method, &head.headers, &etag, layout.length())?;

@@ -1,15 +1,22 @@
-//! Looks for a new token before each request, since a launcher writes a title's token and then asks at once.
+//! Takes tokens from requests and files. Files are read before each request, since a launcher writes a
+//! token and then asks at once.
 
 use std::convert::Infallible;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use headers::authorization::Bearer;
+use headers::{Authorization, HeaderMap, HeaderMapExt};
+use tidecast_console::Name;
+use tidecast_net::now;
 use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::lock;
+use crate::names::Names;
 
-/// How often it looks unasked. A token that is overwritten sooner is never seen.
+/// How often it looks for the default token unasked. A token that is overwritten sooner is never seen.
 const INTERVAL: Duration = Duration::from_millis(25);
 /// The longest that a request waits for a look.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -33,12 +40,34 @@ impl TokenSource {
         }
     }
 
+    /// Gives a title the token that its request is to use.
+    pub async fn take_for_request(&self, names: &Arc<Names>, name: &Name, headers: &HeaderMap) {
+        self.catch_up().await;
+        let header = headers.typed_get::<Authorization<Bearer>>().map(|it| it.token().to_owned());
+        let mut filed = None;
+        if names.fleet.token_files.is_some() {
+            let (names, name) = (names.clone(), name.clone());
+            let read = spawn_blocking(move || names.fleet.token_files.as_ref()?(&name));
+            filed = timeout(PATIENCE, read).await.ok().and_then(Result::ok).flatten();
+        }
+        names.change_tokens(|all| all.request(now(), name, header, filed).then(|| name.clone()));
+    }
+
     /// Waits for a look that begins after this call.
-    pub async fn catch_up(&self) {
+    async fn catch_up(&self) {
         let (waiting, looked) = oneshot::channel();
         lock(&self.waiting).push(waiting);
         self.asked.notify_one();
         let _or_the_last_token_serves = timeout(PATIENCE, looked).await;
+    }
+}
+
+/// Renews the titles that are being read from their own files. It may wait for the disk.
+pub(crate) fn read_files(names: &Names) {
+    let Some(read) = &names.fleet.token_files else { return };
+    let in_use = lock(&names.fleet.tokens).in_use(now());
+    for (filed, name) in in_use.into_iter().filter_map(|name| Some((read(&name)?, name))) {
+        names.change_tokens(|all| all.refile(now(), &name, filed).then_some(name));
     }
 }
 

@@ -288,8 +288,8 @@ impl Client {
     }
 
     /// Whether it must stay connected to learn when a renewal expires.
-    pub fn has_untried_token(&self, now: Time) -> bool {
-        self.download.token.has_untried(now)
+    pub fn has_untried_token(&self) -> bool {
+        self.download.token.has_untried()
     }
 
     /// Replaces the ranges of bytes to fetch before the rest, the most urgent first.

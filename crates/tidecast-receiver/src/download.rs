@@ -344,6 +344,9 @@ impl DownloadState {
             (Message::Own(Notice::TokenAccepted { mark, left }), _) => {
                 self.token.accept(now, mark, left)
             }
+            (Message::Own(Notice::RenewalRefused { mark, reason }), _) => {
+                self.token.renewal_refused(mark, reason, outbox)
+            }
             (Message::Own(Notice::TokenExpiring(left)), _) => self.token.expiring(now, left),
             (Message::Own(Notice::Wait(release)), None) => self.wait_for(now, release),
             (Message::Own(Notice::Refused { reason, retry_after, edges }), _) => {

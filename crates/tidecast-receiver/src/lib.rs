@@ -22,7 +22,6 @@ mod release;
 mod reporter;
 mod stall;
 mod token;
-mod token_scope;
 mod transfer;
 mod tuning;
 

@@ -292,6 +292,16 @@ pub enum Notice {
         #[n(1)]
         left: Duration,
     },
+    /// Answers a renewal whose token is not good. The connection goes on with the token that it had.
+    #[n(23)]
+    RenewalRefused {
+        /// The same mark of the refused token.
+        #[n(0)]
+        mark: u64,
+        /// Why.
+        #[cbor(n(1), decode_with = "tagged::known_or_default")]
+        reason: Refusal,
+    },
     /// Concerns relays.
     #[n(30)]
     Relay(#[n(0)] RelayNotice),

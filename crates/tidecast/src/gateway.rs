@@ -20,7 +20,7 @@ use tokio::runtime::Builder;
 use crate::interrupt::Interrupt;
 use crate::logging::LogOptions;
 use crate::say;
-use crate::token_file::TokenFile;
+use crate::token_file::{TokenFile, read_for_title};
 
 const TICK: Duration = Duration::from_millis(200);
 /// Threads that may wait for the disk.
@@ -33,10 +33,13 @@ pub struct Gateway {
     /// The fleet's console.toml
     #[arg(long, value_name = "FILE")]
     profile: PathBuf,
-    /// A file that holds a token. It is read again whenever it changes
+    /// A file that holds the token for titles that have none of their own. It is read again whenever it changes
     #[arg(long, value_name = "FILE")]
-    token_file: PathBuf,
-    /// Where to serve HTTP. Whoever can reach it gets every title that the token allows
+    token_file: Option<PathBuf>,
+    /// A folder in which the file NAME holds that title's token. A request's `Authorization: Bearer` goes first
+    #[arg(long, value_name = "DIR")]
+    token_dir: Option<PathBuf>,
+    /// Where to serve HTTP. Whoever can reach it gets every title that its tokens allow
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:4480")]
     listen: SocketAddr,
     /// A host name by which clients may reach it, beside IP addresses and localhost. Repeat it for several
@@ -76,7 +79,13 @@ impl Gateway {
         if let Network::Kernel { interface, .. } = &mut profile.network {
             *interface = self.interface.clone().or(interface.take());
         }
-        let mut token_file = TokenFile::open(&self.token_file)?;
+        let mut token_file = self.token_file.as_deref().map(TokenFile::open).transpose()?;
+        let default = token_file.as_ref().map_or("", TokenFile::token);
+        let mut fleet = Fleet::new(profile, default.to_owned(), &FabricSockets);
+        if let Some(folder) = self.token_dir.clone() {
+            ensure!(folder.is_dir(), "--token-dir {} is no folder", folder.display());
+            fleet = fleet.with_token_files(move |title| read_for_title(&folder, title));
+        }
         let listener = TcpListener::bind(self.listen)
             .await
             .with_context(|| format!("can't listen on {}", self.listen))?;
@@ -89,7 +98,6 @@ impl Gateway {
             setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
         Line::of_process().set_cap(self.max_rate.map(|rate| rate.0));
 
-        let fleet = Fleet::new(profile, token_file.token().to_owned(), &FabricSockets);
         let gateway = tidecast_gateway::Gateway::new(fleet, store, self.allow_host);
         let interrupt = Interrupt::catch()?;
         let address = listener.local_addr()?;
@@ -105,7 +113,7 @@ impl Gateway {
         };
         tokio::select! {
             () = interrupted => {}
-            () = gateway.follow_token(|| token_file.changed_now()) => {}
+            () = gateway.follow_token(|| token_file.as_mut()?.changed_now()) => {}
         }
         serving.abort();
         gateway.stop(LAST_WRITES).await;

@@ -176,9 +176,10 @@ impl Get {
                 }
                 Ok(News::Event(Event::Refused { reason: Some(why), retry_after }))
                     if retry_after == Some(Duration::ZERO)
-                        && (why.needs_another_token() || why == Refusal::TokenNotYetValid) =>
+                        && (why.needs_another_token()
+                            || matches!(why, Refusal::TokenNotYetValid | Refusal::Revoked)) =>
                 {
-                    meter.say(&format!("Trying again with the newest token not yet refused: {why}"))
+                    meter.say(&format!("Going on with the newest token not yet refused: {why}"))
                 }
                 Ok(News::Event(Event::Refused { reason, .. })) => {
                     refusal = Some(reason.unwrap_or(Refusal::Overloaded))

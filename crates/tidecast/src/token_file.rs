@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use tidecast_console::Name;
 use tidecast_trust::read_text;
 
 const READ_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,6 +37,14 @@ impl TokenFile {
         let token = self.path.is_file().then(|| read(&self.path))?.ok()?;
         (std::mem::replace(&mut self.token, token) != self.token).then(|| self.token.clone())
     }
+}
+
+/// The token in the file that is named after a title. A name that could lead out of `folder`, or to
+/// another title's file, has none.
+pub fn read_for_title(folder: &Path, title: &Name) -> Option<String> {
+    let is_plain = title.as_str().split('/').all(|part| !matches!(part, "" | "." | ".."));
+    let path = folder.join(title.as_str());
+    (is_plain && path.is_file()).then(|| read(&path))?.ok()
 }
 
 fn read(path: &Path) -> Result<String> {

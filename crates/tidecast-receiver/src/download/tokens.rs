@@ -16,7 +16,7 @@ impl DownloadState {
     }
 
     pub(crate) fn share_tokens(&mut self, tokens: Tokens, guess_life: GuessLife) {
-        self.token.share(self.started, &self.settings.name, tokens, guess_life);
+        (self.token.tokens, self.token.guess_life) = (tokens, Some(guess_life));
     }
 
     pub(super) fn follow_token(&mut self, now: Time) {

@@ -67,6 +67,10 @@ impl Identity {
         let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
         connections.time_of_day().judge(|now| claims.check_time(now))?;
         claims.check_title(&name)?;
+        // A console forgets its earlier tokens once it is told that this one is good.
+        if catalogue.revoked.contains(&claims.console) {
+            return Err(Refusal::Revoked);
+        }
         let Claims { console, key, expires, .. } = claims;
         Ok(Self {
             console,
@@ -83,24 +87,31 @@ impl Identity {
         matches!(self.voucher, Voucher::Map(_))
     }
 
-    /// Replaces its token. A console that shows another identity, or too many tokens, is refused,
-    /// and connects again with its latest.
+    /// Replaces its token with a good one, and tells the console its verdict. A console that shows another
+    /// identity's good token, or too many tokens, is refused, and connects again with its latest.
     pub fn renew(
         &mut self,
         token: &str,
         Moment { now, catalogue, .. }: Moment<'_>,
-        connections: &dyn Connections,
+        session_id: SessionId,
+        connections: &mut dyn Connections,
     ) -> Result<(), Refusal> {
         if !self.renewals.try_spend(now, RENEWAL_COST.0, RENEWAL_COST.1) {
             return Err(Refusal::Overloaded);
         }
-        // An edge that is not current may have missed the key that signed it.
-        let renewed = Self::accept((token, self.name.clone()), catalogue, connections)
-            .map_err(|reason| if connections.is_current() { reason } else { Refusal::NoQuorum })?;
-        if renewed.console != self.console {
-            return Err(Refusal::BadToken);
+        match Self::accept((token, self.name.clone()), catalogue, connections) {
+            Ok(renewed) if renewed.console != self.console => return Err(Refusal::BadToken),
+            Ok(renewed) => {
+                *self = Self { renewals: self.renewals, ..renewed };
+                self.confirm(token, session_id, connections);
+            }
+            // An edge that is not current may have missed the key that signed it.
+            Err(_) if !connections.is_current() => return Err(Refusal::NoQuorum),
+            Err(reason) => {
+                let refused = Notice::RenewalRefused { mark: token_mark(token), reason };
+                connections.tell(session_id, &ToConsole::Own(refused));
+            }
         }
-        *self = Self { renewals: self.renewals, ..renewed };
         Ok(())
     }
 

@@ -227,13 +227,11 @@ impl SessionTable {
             (Some(Entry::Unadmitted { .. }), _) => Err(Refusal::Misbehaved),
             (Some(Entry::Waiting(waiter, rest)), Message::Own(Request::RenewToken(token))) => {
                 *rest = Rest::default();
-                let renewed = waiter.identity.renew(&token, moment, connections);
-                renewed.map(|()| waiter.identity.confirm(&token, session_id, connections))
+                waiter.identity.renew(&token, moment, session_id, connections)
             }
             (Some(Entry::Waiting(waiter, rest)), _) => return waiter.hear_check(rest),
             (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
-                let renewed = session.identity.renew(&token, moment, connections);
-                renewed.map(|()| session.identity.confirm(&token, session_id, connections))
+                session.identity.renew(&token, moment, session_id, connections)
             }
             (Some(Entry::Admitted(session)), Message::Own(Request::Stalled(_)))
                 if session.due().is_some() && may_be_stale(&self.fleet_view, connections) =>

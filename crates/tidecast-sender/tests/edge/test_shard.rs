@@ -36,6 +36,7 @@ pub enum Told {
     Hashes,
     Unavailable,
     TokenExpiring,
+    RenewalRefused(Refusal),
 }
 
 #[derive(Default)]
@@ -73,6 +74,7 @@ impl Connections for Transcript {
             Message::Own(Notice::Wait(release)) => Told::Wait(release.map(|it| it.left.as_secs())),
             Message::Own(Notice::Refused { reason, .. }) => Told::Refused(*reason),
             Message::Own(Notice::JoinRefused { .. }) => Told::JoinRefused,
+            Message::Own(Notice::RenewalRefused { reason, .. }) => Told::RenewalRefused(*reason),
             Message::Own(Notice::TokenExpiring(_)) => Told::TokenExpiring,
             Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
             Message::Own(Notice::Unavailable(_)) => Told::Unavailable,

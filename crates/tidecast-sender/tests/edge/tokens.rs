@@ -32,6 +32,14 @@ fn assert_gets_nothing_more(shard: &mut TestShard) {
     assert_eq!(shard.run_until(45_000), []);
 }
 
+#[track_caller]
+fn assert_keeps_only_its_first_token(shard: &mut TestShard) {
+    assert_eq!(shard.run_until(15_000), [(0, Told::Key(3))]);
+    shard.transcript.wall_clock = 100;
+    assert_eq!(shard.run_until(16_000), [(0, Told::Refused(Refusal::TokenExpired))]);
+    assert_gets_nothing_more(shard);
+}
+
 #[test]
 fn a_member_is_warned_once_and_gets_no_key_from_the_second_of_expiry() {
     let mut shard = member();
@@ -77,8 +85,9 @@ fn a_hello_and_a_renewal_are_held_to_the_same_rules() {
         ),
     ] {
         let mut shard = member();
-        assert_eq!(renew(&mut shard, claims), [Told::Refused(reason)]);
-        assert_gets_nothing_more(&mut shard);
+        assert_eq!(renew(&mut shard, claims), [Told::RenewalRefused(reason)]);
+        assert_keeps_only_its_first_token(&mut shard);
+        shard.transcript.wall_clock = 0;
         assert_eq!(shard.hello(0, "new"), Told::Refused(reason));
         assert_gets_nothing_more(&mut shard);
     }
@@ -90,6 +99,15 @@ fn another_consoles_token_renews_nothing() {
     let borrowed = Claims::unlimited("1".parse().unwrap());
     assert_eq!(renew(&mut shard, borrowed), [Told::Refused(Refusal::BadToken)]);
     assert_gets_nothing_more(&mut shard);
+}
+
+#[test]
+fn a_revoked_consoles_token_ends_no_other_consoles_session() {
+    let mut shard = member();
+    shard.edge.catalogue.revoked.insert_cow("1".parse().unwrap());
+    let revoked = Claims::unlimited("1".parse().unwrap());
+    assert_eq!(renew(&mut shard, revoked), [Told::RenewalRefused(Refusal::Revoked)]);
+    assert_keeps_only_its_first_token(&mut shard);
 }
 
 #[test]

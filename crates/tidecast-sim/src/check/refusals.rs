@@ -16,6 +16,7 @@ impl Refusals {
     pub fn told(&mut self, console: usize, message: &ToConsole<'_>) {
         let (reason, wait) = match *message {
             Message::Own(Notice::Refused { reason, retry_after, .. }) => (reason, retry_after),
+            Message::Own(Notice::RenewalRefused { reason, .. }) => (reason, Duration::ZERO),
             Message::Own(Notice::Wait(Some(release))) => (Refusal::NotReleased, release.left),
             Message::Own(Notice::Wait(None)) => (Refusal::UnknownTitle, WAITING_REPORTS),
             _ => return,

@@ -350,10 +350,11 @@ fn get_takes_up_a_new_token_from_its_file_without_a_refusal() {
 }
 
 #[test]
-fn a_damaged_or_early_renewal_leaves_a_download_its_good_token() {
+fn a_damaged_early_or_revoked_renewal_leaves_a_download_its_good_token() {
     let (work, _up) = Workdir::with_fleet();
     let object = work.publish("patch", 25_000_000);
-    give_token(&work, "den", "1h");
+    work.run("revoke --fleet fleet thief");
+    ["den", "thief"].iter().for_each(|console| give_token(&work, console, "1h"));
     let mut get = start_slowly(&work, "den", "fleet/console.toml");
     let good = fs::read_to_string(work.path("den.token")).unwrap();
     fs::write(work.path("den.token"), &good[..good.len() - 9]).unwrap();
@@ -361,7 +362,11 @@ fn a_damaged_or_early_renewal_leaves_a_download_its_good_token() {
     issue(&work, "fleet/token.key", "EdDSA", json!({"sub": "den", "nbf": now() + 600}), json!({}));
     fs::rename(work.path("token"), work.path("den.token")).unwrap();
     get.wait_to_print("not valid yet");
+    fs::rename(work.path("thief.token"), work.path("den.token")).unwrap();
+    get.wait_to_print("revoked");
     get.succeed();
+    let ended = ["BadToken", "TokenNotYetValid", "Revoked"].map(|reason| refusals(&work, reason));
+    assert_eq!(ended, [0; 3], "it keeps its connection");
     assert_eq!(work.hash("den"), object);
 }
 

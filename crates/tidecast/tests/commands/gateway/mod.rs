@@ -2,6 +2,7 @@
 
 mod bans;
 mod store;
+mod tokens;
 
 use std::fs;
 use std::io::{Read, Write};

@@ -1,0 +1,112 @@
+//! The tokens that an application has given for one title, and what edges have said of each.
+
+use std::mem::discriminant;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tidecast_wire::message::MAX_TOKEN_LEN;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+use tidecast_wire::token::token_mark;
+
+/// How many tokens of each [kind](Held::kind) are kept. Each may cost an edge a handshake.
+pub(super) const KEPT: usize = 8;
+
+/// One title's tokens: the last that an edge accepted, and those given since. Clones are the same tokens.
+#[derive(Clone, Default)]
+pub struct Tokens(Arc<Mutex<Vec<Held>>>);
+
+#[derive(Clone)]
+pub(super) struct Held {
+    pub text: Arc<str>,
+    /// How edges name it.
+    pub mark: u64,
+    pub verdict: Verdict,
+}
+
+/// The last word of any edge on a token.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Verdict {
+    Untried,
+    Accepted { expires: Time },
+    Refused(Refusal),
+}
+
+impl Tokens {
+    /// Holds one token.
+    pub fn new(text: &str) -> Self {
+        let tokens = Self::default();
+        tokens.renew(text);
+        tokens
+    }
+
+    /// The same tokens for another title, with no verdict on any.
+    pub fn for_another_title(&self) -> Self {
+        let untried = |held: &Held| Held { verdict: Verdict::Untried, ..held.clone() };
+        Self(Arc::new(Mutex::new(self.held().iter().map(untried).collect())))
+    }
+
+    /// Adds a token, to be tried before the others. The newest one again changes nothing.
+    pub fn renew(&self, text: &str) {
+        // One that was read from a file may still have the file's line end and byte order mark.
+        let text = text.trim_start_matches('\u{feff}').trim();
+        // One that is too long for a message goes empty, so that the edge refuses the token and not the console.
+        let text = if text.len() <= MAX_TOKEN_LEN { text } else { "" };
+        let (mark, mut all) = (token_mark(text), self.held());
+        if all.last().is_some_and(|newest| newest.mark == mark) {
+            return;
+        }
+        let same = all.extract_if(.., |held| held.mark == mark).find(|it| it.refusal().is_none());
+        let new = same.unwrap_or(Held { text: text.into(), mark, verdict: Verdict::Untried });
+        all.push(new);
+        while let Some(oldest) = all
+            .iter()
+            .position(|held| all.iter().filter(|other| other.kind() == held.kind()).count() > KEPT)
+        {
+            all.remove(oldest);
+        }
+    }
+
+    /// Takes in an edge's word on a token. One that it accepts replaces all that came before.
+    pub(super) fn judge(&self, mark: u64, verdict: Verdict) {
+        let mut all = self.held();
+        let Some(at) = all.iter().position(|held| held.mark == mark) else { return };
+        all[at].verdict = verdict;
+        if matches!(verdict, Verdict::Accepted { .. }) {
+            all.drain(..at);
+        }
+    }
+
+    pub(super) fn newest(&self, is_wanted: impl Fn(&Held) -> bool) -> Option<Held> {
+        self.held().iter().rfind(|held| is_wanted(held)).cloned()
+    }
+
+    fn held(&self) -> MutexGuard<'_, Vec<Held>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Held {
+    pub fn refusal(&self) -> Option<Refusal> {
+        if let Verdict::Refused(reason) = self.verdict { Some(reason) } else { None }
+    }
+
+    pub fn expires(&self) -> Option<Time> {
+        if let Verdict::Accepted { expires } = self.verdict { Some(expires) } else { None }
+    }
+
+    /// Whether it was refused, but its time may come, its key be trusted or its identity be let back in.
+    pub fn may_become_good(&self) -> bool {
+        let may_pass = |reason| !matches!(reason, Refusal::TokenExpired | Refusal::NotEntitled);
+        self.is_jwt() && self.refusal().is_some_and(may_pass)
+    }
+
+    /// Only its own kind pushes a token out. So no run of a login service's error texts costs an untried
+    /// token, and no run of untried tokens costs the accepted one, or one that is only early.
+    fn kind(&self) -> impl PartialEq + use<> {
+        (discriminant(&self.verdict), self.is_jwt(), self.may_become_good())
+    }
+
+    fn is_jwt(&self) -> bool {
+        self.text.split('.').count() == 3
+    }
+}

@@ -1,0 +1,66 @@
+//! Which token a gateway shows for which title.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::{Gateway, issue_token};
+use crate::harness::{Workdir, wait_for};
+use crate::tokens::issue;
+
+#[test]
+fn a_titles_token_is_its_requests_or_else_its_files_or_else_the_default() {
+    let (work, _up) = Workdir::with_fleet();
+    ["asked", "filed", "plain"].iter().for_each(|name| drop(work.publish(name, 1000)));
+    work.run("publish --fleet fleet plain --name ../outside");
+    let token = |title| work.run(&format!("token --fleet fleet den --title {title}"));
+    let bearer = |token: &str| format!("Authorization: Bearer {}", token.trim());
+    fs::create_dir(work.path("tokens")).unwrap();
+    issue_token(&work, "den --title plain");
+    let gateway = Gateway::start(&work, "--token-dir tokens");
+    assert_eq!(["asked", "filed"].map(|name| gateway.status(name)), [403, 403]);
+
+    fs::write(work.path("tokens/filed"), token("filed")).unwrap();
+    gateway.fetch("filed");
+    assert_eq!(gateway.request("asked", &["-H", &bearer(&token("asked"))]).status, 200);
+    assert_eq!(gateway.request("plain", &["-H", &bearer("for-a-cdn")]).status, 200);
+    fs::write(work.path("outside"), token("../outside")).unwrap();
+    assert_eq!(gateway.status("../outside"), 403);
+}
+
+#[test]
+fn a_running_response_is_renewed_by_its_titles_file_or_by_another_request() {
+    let (work, _up) = Workdir::with_fleet();
+    let hashes =
+        ["filed", "asked"].map(|name| work.publish(name, 8_000_000 + name.as_bytes()[0] as usize));
+    let token = |life| work.run(&format!("token --fleet fleet den --valid-for {life}"));
+    let bearer = |life| format!("Authorization: Bearer {}", token(life).trim());
+    fs::create_dir(work.path("tokens")).unwrap();
+    issue_token(&work, "den --title other");
+    let gateway = Gateway::start(&work, "--token-dir tokens --max-rate 4Mbit");
+    fs::write(work.path("tokens/filed"), token("12s")).unwrap();
+    let filed = gateway.begin("filed", &[]);
+    fs::write(work.path("tokens/filed"), token("1h")).unwrap();
+    let asked = gateway.begin("asked", &["-H", &bearer("12s")]);
+    assert_eq!(gateway.request("asked", &["--head", "-H", &bearer("1h")]).status, 200);
+    [filed, asked].iter_mut().for_each(|curl| curl.succeed());
+    assert_eq!(["filed.copy", "asked.copy"].map(|copy| work.hash(copy)), hashes);
+}
+
+#[test]
+fn a_token_that_came_before_its_key_outlasts_any_number_for_other_titles() {
+    let (work, _up) = Workdir::with_fleet();
+    ["game", "other"].iter().for_each(|name| drop(work.publish(name, 1000)));
+    work.tool("openssl", &["genpkey", "-algorithm", "ed25519", "-out", "red.key"]);
+    work.tool("openssl", &["pkey", "-in", "red.key", "-pubout", "-out", "red.pub"]);
+    // It names no key, issuer or title.
+    issue(&work, "red.key", "EdDSA", json!({"aud": "tidecast"}), json!({}));
+    let gateway = Gateway::start(&work, "");
+    assert_eq!(gateway.status("game"), 403);
+    for number in 0..20 {
+        issue_token(&work, &format!("den --title other --valid-for {}m", 60 + number));
+        assert_eq!(gateway.status("other"), 200);
+    }
+    work.run("token-key add --fleet fleet red.pub --platform red --title-prefix game");
+    wait_for("the title", || gateway.status("game") == 200);
+}
