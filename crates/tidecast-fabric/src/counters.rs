@@ -77,6 +77,12 @@ pub struct LinkCounters {
     pub queue_drops: u64,
     /// Packets lost, cut or blocked, both ways.
     pub lost: u64,
+    /// Packets offered downstream. Like all of the above, it leaves the neighbours out.
+    pub packets: u64,
+    /// The bytes that reached the neighbours, from the first of those packets to the last.
+    pub neighbour_bytes: u64,
+    /// How long that was.
+    pub neighbour_time: Duration,
 }
 
 impl LinkCounters {
@@ -104,6 +110,9 @@ impl LinkCounters {
         self.upstream_packets.merge(&other.upstream_packets);
         self.queue_drops += other.queue_drops;
         self.lost += other.lost;
+        self.packets += other.packets;
+        self.neighbour_bytes += other.neighbour_bytes;
+        self.neighbour_time = self.neighbour_time.max(other.neighbour_time);
     }
 }
 
@@ -118,7 +127,7 @@ pub struct LineCounters {
     pub unicast_bytes: u64,
     /// Bytes upstream.
     pub upstream_bytes: u64,
-    /// Packets that found a queue full or passed the multicast rate, both ways.
+    /// Packets that found a queue full, passed the multicast rate or did not cross the air, both ways.
     pub queue_drops: u64,
     /// Packets lost, cut or blocked, both ways.
     pub lost: u64,
@@ -132,6 +141,40 @@ pub struct LineCounters {
     pub queue_delay: Duration,
     /// The share of the line that the rival download got meanwhile.
     pub rival_share: f64,
+    /// How the home's game fared meanwhile.
+    pub game: Option<GameCounters>,
+    /// How its video did.
+    pub video: Option<VideoCounters>,
+    /// The multicast bytes that came while the console was stopped.
+    pub unheard_bytes: u64,
+}
+
+/// What a game suffered. Lag is a packet's time beyond the line's own delay, in whole milliseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct GameCounters {
+    /// The lag of the median packet.
+    pub median_lag: Duration,
+    /// The lag at the 99th percentile.
+    pub p99_lag: Duration,
+    /// The longest.
+    pub worst_lag: Duration,
+    /// The share of seconds in which a packet lagged by over 100 ms.
+    pub late_share: f64,
+    /// The share of packets lost.
+    pub loss: f64,
+}
+
+/// What an adaptive video suffered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct VideoCounters {
+    /// Its mean rate, as a share of its best.
+    pub quality: f64,
+    /// How long it had nothing to show.
+    pub stalled: Duration,
+    /// The longest that it waited for a segment of 4 s.
+    pub slowest_segment: Duration,
+    /// The share of packets lost.
+    pub loss: f64,
 }
 
 /// The life of one channel. A member is a console whose join to any of its groups has taken effect, and that has not left.

@@ -12,6 +12,7 @@ pub mod frame;
 mod free_ports;
 mod model;
 mod node;
+mod sharing;
 mod socket;
 mod tap;
 mod topology;
@@ -20,16 +21,24 @@ use std::io;
 
 pub use address::{edge_address, edge_of};
 pub use change::{Change, ChangeId, Target};
-pub use counters::{Counters, GroupCounters, Health, LineCounters, LinkCounters, Series};
+pub use counters::{
+    Counters, GameCounters, GroupCounters, Health, LineCounters, LinkCounters, Series,
+    VideoCounters,
+};
 pub use fabric::{Fabric, Placement};
 pub use free_ports::FreePorts;
 pub use model::drive::{Access, Drive, DriveCounters, DriveKind, DriveSpec};
 pub use model::household::Household;
+pub use model::line::Addressee;
+pub use model::link_tree::Route;
+pub use model::neighbourhood::TcpDownload;
+pub use model::shared_links::SharedLinks;
 pub use node::message::recode_peer_message;
 pub use node::{Node, Options};
+pub use sharing::{Activity, Neighbours, Queuing, Rival, Wifi};
 pub use socket::FabricSockets;
 pub use tap::{ChannelPacket, Tap};
-pub use topology::{Line, LineKind, Link, Rival, Topology};
+pub use topology::{Line, LineKind, Link, Topology};
 
 /// Why a fabric could not start.
 #[derive(Debug, thiserror::Error)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::address::{MAX_EDGES, MAX_LINES};
+use crate::sharing::{Neighbours, Queuing, Rival, Wifi};
 use crate::{Error, require};
 
 const MAX_LINKS: usize = 1 << 14;
@@ -51,12 +52,24 @@ pub struct Link {
     pub loss: f64,
     /// The drop-tail queue, which holds 16 packets at least.
     pub buffer: Duration,
+    /// Whether multicast waits in a second queue of that size, which is served only while the first is empty.
+    pub lower_effort: bool,
+    /// The other homes whose traffic crosses it.
+    pub neighbours: Vec<Neighbours>,
 }
 
 impl Link {
     /// A link with no delay or loss, and the default queue.
     pub fn new(parent: Option<usize>, rate_bps: u64) -> Self {
-        Self { parent, rate_bps, delay: Duration::ZERO, loss: 0.0, buffer: DEFAULT_BUFFER }
+        Self {
+            parent,
+            rate_bps,
+            delay: Duration::ZERO,
+            loss: 0.0,
+            buffer: DEFAULT_BUFFER,
+            lower_effort: false,
+            neighbours: Vec::new(),
+        }
     }
 }
 
@@ -99,18 +112,16 @@ pub struct LineKind {
     pub igmp_loss: f64,
     /// A download that shares the downlink, from 5 s before the console starts.
     pub rival: Option<Rival>,
-}
-
-/// The congestion control of an endless TCP download, as Linux has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Rival {
-    /// Cubic.
-    Cubic,
-    /// BBR version 1.
-    Bbr,
-    /// Reno.
-    Reno,
+    /// The best rate of an adaptive video that does the same.
+    pub video_bps: Option<u64>,
+    /// The rate of a game or a call that does the same.
+    pub game_bps: Option<u64>,
+    /// How the downlink uses its `buffer`. Only one plain queue can have a `bucket`.
+    pub queuing: Queuing,
+    /// The access point, unless the home is wired.
+    pub wifi: Option<Wifi>,
+    /// Every second group arrives this much later, as if by another path.
+    pub skew: Duration,
 }
 
 impl Default for LineKind {
@@ -134,6 +145,11 @@ impl Default for LineKind {
             max_entries: None,
             igmp_loss: 0.0,
             rival: None,
+            video_bps: None,
+            game_bps: None,
+            queuing: Queuing::Fifo,
+            wifi: None,
+            skew: Duration::ZERO,
         }
     }
 }
@@ -211,6 +227,8 @@ impl Topology {
             require(link.delay.max(link.buffer) <= MAX_SPAN, || {
                 format!("link {index} has a time over 60 s")
             })?;
+            let neighbours = link.neighbours.iter().try_for_each(Neighbours::check);
+            neighbours.map_err(|why| Error::Invalid(format!("link {index}: {why}")))?;
         }
         for (index, kind) in self.line_kinds.iter().enumerate() {
             let shares = [kind.loss, kind.reorder, kind.igmp_loss].into_iter().all(is_share);
@@ -218,7 +236,13 @@ impl Topology {
                 format!("the loss or reordering of line kind {index} is not from 0 to 1")
             })?;
             require(kind.burst >= 1.0, || format!("the burst of line kind {index} is under 1"))?;
+            let wifi = kind.wifi.iter().try_for_each(Wifi::check);
+            wifi.map_err(|why| Error::Invalid(format!("line kind {index}: {why}")))?;
+            require(![kind.video_bps, kind.game_bps].contains(&Some(0)), || {
+                format!("the video or game of line kind {index} has no rate")
+            })?;
             let times = [
+                kind.skew,
                 kind.delay,
                 kind.join_delay,
                 kind.leave_delay,

@@ -145,7 +145,7 @@ impl Console {
             if self.process.take().is_some() {
                 self.disk.iter_mut().for_each(ConsoleDisk::close);
                 self.streams.close();
-                around.network.lines[index].leave(now, |_| true);
+                around.network.homes.of(index).leave(now, index, |_| true);
             }
             return around.network.at_consoles[index].clear();
         }
@@ -248,7 +248,7 @@ impl Console {
 
     fn obey(&mut self, output: Output, client: &mut Client, around: &mut Surroundings<'_>) {
         let (now, index) = (around.now, self.index);
-        let (checks, line) = (&mut around.checks, &mut around.network.lines[index]);
+        let (checks, line) = (&mut around.checks, around.network.homes.of(index));
         if !matches!(output, Output::Event(Event::Progress(_)) | Output::Row(_)) {
             checks.trace(now, format_args!("console {index} {output:?}"));
         }
@@ -258,9 +258,9 @@ impl Console {
         };
         match output {
             Output::Join(group, sources) => {
-                line.join(now, v4(group.ip()), sources.into_iter().map(v4).collect());
+                line.join(now, index, v4(group.ip()), sources.into_iter().map(v4).collect());
             }
-            Output::Leave(group) => line.leave(now, |joined| joined == group.ip()),
+            Output::Leave(group) => line.leave(now, index, |joined| joined == group.ip()),
             Output::Opened(layout) => {
                 let disk =
                     self.disk.get_or_insert_with(|| ConsoleDisk::new(layout, around.scenario));

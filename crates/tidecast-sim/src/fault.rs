@@ -28,6 +28,8 @@ pub enum Trouble {
     Line(usize, Change),
     /// Something happens to the link that all share.
     Backbone(Change),
+    /// Something happens to one link of a tree.
+    Link(usize, Change),
     /// A console's gateway forgets its groups.
     ExpireGroups(usize),
     /// The other download in a console's home stops.
@@ -58,6 +60,8 @@ pub enum Trouble {
     Revoke(usize),
     /// Edges crash, and restart.
     KillEdges(Vec<usize>, Disk),
+    /// The edge whose channels reach the most homes crashes, and restarts.
+    KillSender,
     /// Edges' processes stop running.
     FreezeEdges(Vec<usize>),
     /// An edge drains, and then restarts.

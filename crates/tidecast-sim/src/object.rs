@@ -40,9 +40,9 @@ enum Content {
 }
 
 impl Object {
-    /// The object of each title. They differ in length by a byte, so that their hashes differ.
+    /// The object of each title.
     pub fn all(scenario: &Scenario) -> Vec<Arc<Self>> {
-        (0..scenario.titles() as u64).map(|nth| Self::of(scenario, scenario.length + nth)).collect()
+        (0..scenario.titles()).map(|title| Self::of(scenario, scenario.length_of(title))).collect()
     }
 
     /// Making one takes longer than most runs, so seeds that have the same object share it.

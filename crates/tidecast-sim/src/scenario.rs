@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_fabric::{Change, LineKind};
 use tidecast_sender::Limits;
 use tidecast_wire::catalogue::Provider;
-use tidecast_wire::network_map::{Link, NetworkMap};
+use tidecast_wire::network_map::{Link, LinkIndex, NetworkMap};
 
 use crate::network::console_address;
 use crate::{Disk, Fault, Firewall, Meddling, Sabotage, Trouble, Vice};
@@ -40,8 +40,12 @@ pub struct Scenario {
     pub symmetric: bool,
     /// Links that the map puts below the backbone, one for each console. They never fill.
     pub access_links: usize,
+    /// A tree of links, whose first takes the backbone's place. Without it there is only the backbone.
+    pub links: Vec<tidecast_fabric::Link>,
     /// The bytes in a title.
     pub length: u64,
+    /// The bytes in the second and later titles, where those differ.
+    pub other_lengths: Vec<u64>,
     /// The title has the parts that it would have if its bytes and all rates were this many times more.
     pub scale: f64,
     /// The bytes that a console decodes in a second.
@@ -103,6 +107,10 @@ pub struct Customer {
     pub rate_bps: u64,
     /// The rest of its line, and its gateway.
     pub line: LineKind,
+    /// The link of the tree that its line hangs from.
+    pub link: usize,
+    /// An earlier console whose home and line it shares.
+    pub housemate: Option<usize>,
     /// Whether it tries channels at all.
     pub multicast: bool,
     /// The title that it asks for. They are numbered from 0.
@@ -127,6 +135,8 @@ impl Scenario {
             backbone_buffer: LineKind::default().buffer,
             symmetric: false,
             access_links: 0,
+            links: Vec::new(),
+            other_lengths: Vec::new(),
             length: pick(rng, lengths),
             channels: pick(rng, &[None, None, Some(1), Some(6), Some(24)]),
             scale: 1.0,
@@ -159,13 +169,8 @@ impl Scenario {
 
     /// Like consoles on perfect lines, which arrive 100 ms apart and take half a minute.
     pub fn steady(edges: usize, consoles: u64) -> Self {
-        let customer = |index| Customer {
-            arrives: Duration::from_millis(1000 + 100 * index),
-            rate_bps: 2_000_000,
-            line: LineKind::default(),
-            multicast: true,
-            title: 0,
-            handover: None,
+        let customer = |index| {
+            Customer::new(Duration::from_millis(1000 + 100 * index), 2_000_000, LineKind::default())
         };
         let (provider, customers) = (PROVIDERS[0], (0..consoles).map(customer).collect());
         Self { edges, provider, length: LONG[2], channels: None, customers, ..Self::calm(0) }
@@ -253,6 +258,17 @@ impl Scenario {
         self.customers.iter().map(|customer| customer.title + 1).max().unwrap_or(1)
     }
 
+    /// Each title is a byte longer than it says, for each one before it, so that titles of zeros differ.
+    pub(crate) fn length_of(&self, title: usize) -> u64 {
+        let other = title.checked_sub(1).and_then(|nth| self.other_lengths.get(nth));
+        other.unwrap_or(&self.length) + title as u64
+    }
+
+    /// A link, and each above it.
+    pub(crate) fn path_up(&self, link: usize) -> impl Iterator<Item = usize> {
+        std::iter::successors(Some(link), |link| self.links.get(*link)?.parent)
+    }
+
     pub(crate) fn planned_for(&self) -> Provider {
         self.planned_for.unwrap_or(self.provider)
     }
@@ -275,6 +291,16 @@ impl Scenario {
         let simplest = NetworkMap::simplest(&self.provider).expect("the rates are valid");
         let mut description = simplest.description().clone();
         description.links[0].rate_bps = (description.links[0].rate_bps as f64 * factor) as u64;
+        description.links.extend(self.links.iter().enumerate().skip(1).map(|(index, link)| {
+            let below = (0..self.customers.len()).filter(|it| self.customers[*it].link == index);
+            Link {
+                name: format!("link-{index}").parse().expect("it is a name"),
+                parent: link.parent.map(|parent| parent as LinkIndex),
+                rate_bps: link.rate_bps,
+                prefixes: below.map(|console| console_address(console, 0).ip().into()).collect(),
+                multicast: true,
+            }
+        }));
         description.links.extend((0..self.access_links).map(|console| Link {
             name: console.to_string().parse().expect("a number is a name"),
             parent: Some(0),
@@ -304,6 +330,12 @@ impl Scenario {
 }
 
 impl Customer {
+    /// One that is alone in its home, and asks for the first title.
+    pub(crate) fn new(arrives: Duration, rate_bps: u64, line: LineKind) -> Self {
+        let (link, housemate, title, handover) = Default::default();
+        Self { arrives, rate_bps, line, link, housemate, multicast: true, title, handover }
+    }
+
     fn draw(rng: &mut SmallRng, provider: &Provider, spread: Duration) -> Self {
         let rate_bps = rng.random_range(provider.slowest_line_bps..=provider.fastest_line_bps);
         let mut line = LineKind {
@@ -321,7 +353,7 @@ impl Customer {
             _ => {}
         }
         let arrives = Duration::from_secs(1) + spread.mul_f64(rng.random());
-        Self { arrives, rate_bps, line, multicast: rng.random_bool(0.95), title: 0, handover: None }
+        Self { multicast: rng.random_bool(0.95), ..Self::new(arrives, rate_bps, line) }
     }
 }
 

@@ -1,12 +1,11 @@
 //! Runs one scenario: steps the clock, applies the faults, and waits for everything to end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_fabric::Change;
-use tidecast_fabric::{Household, LineCounters};
+use tidecast_fabric::{Change, LineCounters, LinkCounters};
 use tidecast_sender::stats::StatsSnapshot;
 use tidecast_wire::time::Time;
 
@@ -22,7 +21,7 @@ use crate::{Breach, Intake, Mode, Scenario, Second, Trouble};
 
 /// What every machine's clock reads when a run begins.
 pub(crate) const START: Time = Time(Duration::from_secs(1000));
-const TICK: Duration = Duration::from_millis(5);
+pub(crate) const TICK: Duration = Duration::from_millis(5);
 /// Once faults have healed, a download may take this many times its slowest line's need, and this
 /// much longer.
 const TO_COMPLETE: (f64, Duration) = (3.0, Duration::from_secs(30));
@@ -47,8 +46,10 @@ pub struct Outcome {
     pub stats: Vec<StatsSnapshot>,
     /// What each console's line had carried when the last download ended.
     pub lines: Vec<LineCounters>,
-    /// The same for the backbone.
+    /// The same for the backbone, if that is the only link.
     pub backbone: LineCounters,
+    /// The same for each link of a tree.
+    pub links: Vec<LinkCounters>,
     /// The longest that any console went with no block and no refusal.
     pub longest_silence: Duration,
     /// The consoles that ever left a channel for want of its next key.
@@ -91,6 +92,8 @@ struct World<'a> {
     agenda: Vec<(Duration, usize)>,
     /// The faults in force.
     active: BTreeSet<usize>,
+    /// The edge that each fault of a sender has hit.
+    senders: BTreeMap<usize, usize>,
     breaches: Vec<Breach>,
 }
 
@@ -121,7 +124,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         world.tick()?;
     }
 
-    let lines = world.around.network.lines.iter().map(Household::counters).collect();
+    let lines = world.around.network.homes.counters();
     world.hostile.clear();
     let deadline = world.around.now + TO_FORGET;
     while scenario.is_checked()
@@ -136,6 +139,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         Some(Fate::Complete(took)) => Some(took),
         _ => None,
     };
+    let (backbone, links) = world.around.network.links.counters();
     Ok(Outcome {
         took: world.consoles.iter().map(took).collect(),
         received: world.consoles.iter().map(|console| console.received).collect(),
@@ -147,7 +151,8 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         lasted: world.around.now - START,
         stats: world.edges.iter().flat_map(|edge| &edge.stats).map(|s| s.snapshot()).collect(),
         lines,
-        backbone: world.around.network.backbone.counters(),
+        backbone,
+        links,
         longest_silence: world.around.checks.silence.longest,
         missed_a_key: (0..world.consoles.len())
             .filter(|&c| world.consoles[c].missed_a_key)
@@ -193,6 +198,7 @@ impl<'a> World<'a> {
             hostile: vices.map(|(index, vice)| Hostile::new(scenario, index, *vice)).collect(),
             agenda,
             active: BTreeSet::new(),
+            senders: BTreeMap::new(),
             breaches: Vec::new(),
         }
     }
@@ -262,13 +268,17 @@ impl<'a> World<'a> {
             );
             match &fault.trouble {
                 Trouble::Line(console, change) => {
-                    network.lines[*console].change(id, on.then_some(*change))
+                    network.homes.of(*console).change(id, on.then_some(*change))
                 }
-                Trouble::Backbone(change) => {
-                    let ways = network.backbone_up.iter_mut().chain([&mut network.backbone]);
-                    ways.for_each(|way| way.change(id, on.then_some(*change)));
+                Trouble::Backbone(change) => network.links.change(0, id, on.then_some(*change)),
+                Trouble::Link(link, change) => {
+                    network.links.change(*link, id, on.then_some(*change))
                 }
-                Trouble::StopRival(console) => network.lines[*console].set_rival(*now, !on),
+                Trouble::FreezeConsole(console) => {
+                    network.homes.of(*console).change(id, on.then_some(Change::Unwatched))
+                }
+                Trouble::KillSender if on => _ = self.senders.insert(index, network.main_sender()),
+                Trouble::StopRival(console) => network.homes.of(*console).set_rival(*now, !on),
                 Trouble::WrongMap(factor) => {
                     self.log.remapping = Some(if on { *factor } else { 1.0 })
                 }
@@ -276,7 +286,7 @@ impl<'a> World<'a> {
                     self.consoles[*console].application.damage_token()
                 }
                 Trouble::ChangeAddress(console) if on => self.consoles[*console].change_address(),
-                Trouble::ExpireGroups(console) if on => network.lines[*console].expire(),
+                Trouble::ExpireGroups(console) if on => network.homes.of(*console).expire(),
                 Trouble::Revoke(console) if on => {
                     checks.lockout.requested(*console, *now);
                     self.log.revoking.push(*console);
@@ -295,20 +305,31 @@ impl<'a> World<'a> {
     /// Works out anew what the faults in force add up to, since they may overlap.
     fn sum_faults(&mut self) {
         let Self {
-            around: Surroundings { scenario, network, .. }, edges, consoles, active, ..
+            around: Surroundings { scenario, network, .. },
+            edges,
+            consoles,
+            active,
+            senders,
+            ..
         } = self;
         edges.iter_mut().for_each(|edge| edge.ailments = Default::default());
         consoles.iter_mut().for_each(|console| console.restraints = Default::default());
         (network.severed, network.stranded, network.heartbeat_loss, network.throttle) =
             Default::default();
         network.echo = None;
-        for fault in active.iter().map(|index| &scenario.faults[*index]) {
-            match &fault.trouble {
+        for index in active.iter() {
+            match &scenario.faults[*index].trouble {
                 Trouble::Line(console, Change::Cut | Change::BlockUnicast) => {
                     consoles[*console].restraints.cut_off = true
                 }
                 Trouble::Backbone(Change::Cut | Change::BlockUnicast) => {
                     consoles.iter_mut().for_each(|console| console.restraints.cut_off = true);
+                }
+                Trouble::Link(link, Change::Cut | Change::BlockUnicast) => {
+                    for (console, customer) in consoles.iter_mut().zip(&scenario.customers) {
+                        console.restraints.cut_off |=
+                            scenario.path_up(customer.link).any(|it| it == *link);
+                    }
                 }
                 Trouble::PauseDownload(console) => consoles[*console].restraints.paused = true,
                 Trouble::CapDownload(console, bps) => {
@@ -330,6 +351,7 @@ impl<'a> World<'a> {
                 Trouble::KillEdges(some, _) => {
                     some.iter().for_each(|e| edges[*e].ailments.dead = true)
                 }
+                Trouble::KillSender => edges[senders[index]].ailments.dead = true,
                 Trouble::FreezeEdges(some) => {
                     some.iter().for_each(|e| edges[*e].ailments.frozen = true)
                 }
@@ -359,6 +381,7 @@ impl<'a> World<'a> {
                 Trouble::LoseHeartbeats(share) => network.heartbeat_loss = *share,
                 Trouble::Line(..)
                 | Trouble::Backbone(_)
+                | Trouble::Link(..)
                 | Trouble::ExpireGroups(_)
                 | Trouble::StopRival(_)
                 | Trouble::WrongMap(_)

@@ -123,7 +123,7 @@ fn carried(home: &mut Household, at: u64, nth: u8) -> [Option<bool>; 3] {
 #[test]
 fn a_group_and_each_source_take_an_entry_in_the_order_given() {
     let mut home = home(LineKind { max_entries: Some(6), ..LineKind::default() });
-    (1..=3).for_each(|nth| home.join(Time(ms(0)), group(nth), [3, 1, 2].map(source).to_vec()));
+    (1..=3).for_each(|nth| home.join(Time(ms(0)), 0, group(nth), [3, 1, 2].map(source).to_vec()));
     assert_eq!(carried(&mut home, 20, 1), [Some(true); 3]);
     assert_eq!(carried(&mut home, 20, 2), [None, None, Some(true)]);
     assert_eq!(carried(&mut home, 20, 3), [None; 3]);
@@ -132,9 +132,9 @@ fn a_group_and_each_source_take_an_entry_in_the_order_given() {
 #[test]
 fn a_change_of_sources_disturbs_only_those_that_change() {
     let mut home = home(LineKind { leave_delay: ms(2000), ..LineKind::default() });
-    home.join(Time(ms(0)), group(1), vec![source(1), source(2)]);
+    home.join(Time(ms(0)), 0, group(1), vec![source(1), source(2)]);
     home.advance(Time(ms(20)));
-    home.join(Time(ms(1000)), group(1), vec![source(2), source(3)]);
+    home.join(Time(ms(1000)), 0, group(1), vec![source(2), source(3)]);
     assert_eq!(carried(&mut home, 1019, 1), [Some(false), Some(true), None]);
     assert_eq!(carried(&mut home, 2999, 1), [Some(false), Some(true), Some(true)]);
     assert_eq!(carried(&mut home, 3000, 1), [None, Some(true), Some(true)]);
@@ -147,11 +147,11 @@ fn lost_joins_and_leaves_are_repeated_and_then_repaired() {
     let mut changed = [[0; 3]; 2];
     for seed in 0..2000 {
         let mut home = Household::new(seed, RATE, &kind);
-        home.join(Time(ms(0)), group(1), vec![source(1)]);
+        home.join(Time(ms(0)), 0, group(1), vec![source(1)]);
         for (count, at) in changed[0].iter_mut().zip([20, 1020, 125_020]) {
             *count += u32::from(carried(&mut home, at, 1)[0].is_some());
         }
-        home.leave(Time(ms(200_000)), |_| true);
+        home.leave(Time(ms(200_000)), 0, |_| true);
         for (count, at) in changed[1].iter_mut().zip([20, 1020, 125_020]) {
             *count += u32::from(carried(&mut home, 200_000 + at, 1)[0].is_none());
         }

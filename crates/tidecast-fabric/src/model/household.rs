@@ -7,21 +7,25 @@ use crate::frame::Join;
 use tidecast_wire::time::Time;
 
 use super::gateway::{Carried, Gateway};
-use super::line::{Downlink, RIVAL_LEAD, Uplink, normal_conditions};
+use super::line::{Addressee, Downlink, Uplink, normal_conditions};
+use super::traffic::LEAD;
 use super::{Moment, Nanos, nanos};
 use crate::address::Flow;
 use crate::change::Changes;
 use crate::{Change, ChangeId, Line, LineCounters, LineKind, Topology};
 
-/// The fabric's model of a console's line. Offer it packets in the order of their times.
+/// The fabric's model of a home's line. Offer it packets in the order of their times.
 ///
-/// The console counts as started from its first packet or join, and a rival from 5 s before that.
+/// The console counts as started from its first packet or join, and the rest of the home from 5 s before that.
 pub struct Household {
     kind: LineKind,
     downlink: Downlink,
     uplink: Uplink,
     changes: Changes,
     gateway: Gateway,
+    /// What each console is joined to: its number, the group and the sources.
+    wishes: Vec<(usize, Ipv4Addr, Vec<Ipv4Addr>)>,
+    /// What the gateway asks for on behalf of them all.
     joins: Vec<Join>,
     serial: u32,
     started: bool,
@@ -42,6 +46,7 @@ impl Household {
             changes: Changes::default(),
             gateway: Gateway::new(seed, 0),
             started: false,
+            wishes: Vec::new(),
             joins: Vec::new(),
             serial: 0,
             due: Vec::new(),
@@ -58,20 +63,33 @@ impl Household {
         self.uplink.set(&conditions);
     }
 
-    /// Joins a group, or changes the sources of one that is joined.
-    pub fn join(&mut self, now: Time, group: Ipv4Addr, sources: Vec<Ipv4Addr>) {
+    /// A console joins a group, or changes the sources of one that it has joined.
+    pub fn join(&mut self, now: Time, console: usize, group: Ipv4Addr, sources: Vec<Ipv4Addr>) {
         self.serial += 1;
-        match self.joins.iter_mut().find(|join| join.group == group) {
-            Some(join) => join.sources = sources,
-            None => self.joins.push(Join { serial: self.serial, group, sources }),
+        self.wishes.retain(|wish| (wish.0, wish.1) != (console, group));
+        self.wishes.push((console, group, sources));
+        if self.joins.iter().all(|join| join.group != group) {
+            self.joins.push(Join { serial: self.serial, group, sources: Vec::new() });
         }
         self.report(now);
     }
 
-    /// Leaves the groups that `leaves` picks.
-    pub fn leave(&mut self, now: Time, leaves: impl Fn(Ipv4Addr) -> bool) {
-        self.joins.retain(|join| !leaves(join.group));
+    /// A console leaves the groups that `leaves` picks. The gateway keeps those that another has joined.
+    pub fn leave(&mut self, now: Time, console: usize, leaves: impl Fn(Ipv4Addr) -> bool) {
+        self.wishes.retain(|(of, group, _)| *of != console || !leaves(*group));
         self.report(now);
+    }
+
+    /// Whether a console is joined to this flow.
+    pub fn is_joined(&self, console: usize, source: Ipv4Addr, group: Ipv4Addr) -> bool {
+        self.wishes
+            .iter()
+            .any(|wish| (wish.0, wish.1) == (console, group) && wish.2.contains(&source))
+    }
+
+    /// The source and group of each flow that comes down the line, in order.
+    pub fn flows(&self) -> impl Iterator<Item = (Ipv4Addr, Ipv4Addr)> {
+        self.flows.iter().map(|carried| (carried.flow.source, carried.flow.group))
     }
 
     /// Starts the rival download afresh, or ends it.
@@ -100,10 +118,20 @@ impl Household {
         self.flows.iter().find(|carried| carried.flow == flow).map(|carried| carried.wanted)
     }
 
-    /// When a UDP payload sent toward the console reaches it, if it does.
+    /// As [`Self::down_to`], where there is one group and one connection.
     pub fn down(&mut self, sent: Time, payload: usize, multicast: bool) -> Option<Time> {
+        let group = Addressee::Group(Ipv4Addr::UNSPECIFIED);
+        self.down_to(
+            sent,
+            payload,
+            if multicast { group } else { Addressee::Device { device: 0, flow: 0 } },
+        )
+    }
+
+    /// When a UDP payload sent toward the home arrives, if it does. It may overtake earlier ones.
+    pub fn down_to(&mut self, sent: Time, payload: usize, to: Addressee) -> Option<Time> {
         let sent = self.start(sent);
-        self.downlink.carry(Moment::on_time(sent), payload, multicast).map(time)
+        self.downlink.carry(Moment::on_time(sent), payload, to).map(time)
     }
 
     /// When a UDP payload from the console reaches the link above, if it does.
@@ -129,16 +157,27 @@ impl Household {
 
     fn report(&mut self, now: Time) {
         let now = self.start(now);
+        self.joins.retain_mut(|join| {
+            let mut wishes = self.wishes.iter().filter(|wish| wish.1 == join.group).peekable();
+            let is_wanted = wishes.peek().is_some();
+            join.sources.clear();
+            for source in wishes.flat_map(|wish| &wish.2) {
+                if !join.sources.contains(source) {
+                    join.sources.push(*source);
+                }
+            }
+            is_wanted
+        });
         self.gateway.report(&self.kind, self.joins.clone(), now, |at| self.due.push(at));
         self.flows = self.gateway.flows();
     }
 }
 
 /// The model's clock is ahead of the caller's, so that a rival can start before the caller's time 0.
-fn model_time(at: Time) -> Nanos {
-    nanos(at.0) + RIVAL_LEAD
+pub(super) fn model_time(at: Time) -> Nanos {
+    nanos(at.0) + LEAD
 }
 
-fn time(at: Nanos) -> Time {
-    Time(Duration::from_nanos(at - RIVAL_LEAD))
+pub(super) fn time(at: Nanos) -> Time {
+    Time(Duration::from_nanos(at - LEAD))
 }

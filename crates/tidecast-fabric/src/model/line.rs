@@ -1,22 +1,37 @@
 //! The two directions of a console's line.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 
 use super::loss::Stream;
 use super::pipe::Pipe;
 use super::queue::Queue;
-use super::rival::Download;
+use super::traffic::{Bulk, Game, LEAD, Server, Source, Traffic, Video};
+use super::way_home::{Packet, WayHome};
 use super::{Moment, Nanos, SECOND, ip_bytes, nanos};
 use crate::change::Conditions;
 use crate::topology::DEFAULT_BUFFER;
 use crate::{LineCounters, LineKind, Rival, Topology};
 
 const UPLINK_SHARE: f64 = 0.1;
-/// How long a rival has been running when the console starts.
-pub(super) const RIVAL_LEAD: Nanos = 5 * SECOND;
+/// The flows and devices of the rest of the home are numbered from here.
+const OTHERS: u64 = 1 << 40;
+
+/// Where a packet is going, which decides the queues that it waits in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Addressee {
+    /// A multicast group.
+    Group(Ipv4Addr),
+    /// One device of the home.
+    Device {
+        /// Any number that tells it from the others.
+        device: u32,
+        /// The same for the connection, among all of the home's.
+        flow: u32,
+    },
+}
 
 pub(crate) fn normal_conditions(kind: &LineKind) -> Conditions {
     Conditions {
@@ -40,30 +55,16 @@ pub(crate) struct Downlink {
     second_ends: Nanos,
     bytes_this_second: u64,
     buffer: Nanos,
-    batches: Batches,
-    rival: Option<Box<RivalFlow>>,
+    way: WayHome,
+    /// The rest of the home. Any rival download comes first.
+    others: Option<Box<Traffic>>,
+    /// The time at the line's rate of all that the rival has been delivered.
+    rival_time: Nanos,
+    is_watched: bool,
     /// The totals when the console attached, if it is attached.
     attached: Option<Totals>,
     /// What they grew by while earlier consoles were attached.
     measured: Totals,
-}
-
-/// The instants at which packets are handed to the home. Each line has its own phase.
-#[derive(Clone, Copy, Debug)]
-struct Batches {
-    interval: Nanos,
-    phase: Nanos,
-}
-
-#[derive(Debug)]
-struct RivalFlow {
-    control: Rival,
-    delay: Nanos,
-    packet_bytes: u64,
-    random: SmallRng,
-    download: Option<Download>,
-    /// The time at the line's rate of all that it has been delivered.
-    line_time: Nanos,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -71,24 +72,6 @@ struct Totals {
     time: Nanos,
     waiting: f64,
     rival_time: Nanos,
-}
-
-impl RivalFlow {
-    fn start(&mut self, at: Nanos) {
-        let random = SmallRng::from_rng(&mut self.random);
-        self.download = Some(Download::new(self.control, self.delay, at, random));
-    }
-}
-
-impl Batches {
-    #[inline]
-    fn next(self, at: Nanos) -> Nanos {
-        if self.interval == 0 {
-            at
-        } else {
-            (at + self.phase).next_multiple_of(self.interval) - self.phase
-        }
-    }
 }
 
 impl Downlink {
@@ -101,21 +84,24 @@ impl Downlink {
         });
         let mut random = Stream::Rival(index).generator(topology.seed);
         let queue = Queue::of_line(kind.bucket.map(nanos), nanos(kind.buffer));
-        let interval = nanos(kind.batch);
+        let batch_phase = random.random_range(0..=nanos(kind.batch));
+        let (delay, packet_bytes) = (nanos(kind.delay), kind.mtu.min(1500).into());
+        let server = |control, random| Server { control, delay, packet_bytes, random };
+        let generator = |stream: fn(u32) -> Stream| stream(index).generator(topology.seed);
+        let others = [
+            kind.rival.map(|control| Bulk::endless(server(control, random))),
+            kind.video_bps
+                .map(|bps| Video::source(server(Rival::Cubic, generator(Stream::Video)), bps)),
+            kind.game_bps.map(|bps| Game::source(bps, delay, generator(Stream::Game))),
+        ];
+        let others = Vec::from_iter(others.into_iter().flatten());
         let mut downlink = Self {
             pipe: pipe(topology, index, queue, Stream::LineDown(index)),
             buffer: nanos(kind.buffer),
-            batches: Batches { interval, phase: random.random_range(0..=interval) },
-            rival: kind.rival.map(|control| {
-                Box::new(RivalFlow {
-                    control,
-                    delay: nanos(kind.delay),
-                    packet_bytes: kind.mtu.min(1500).into(),
-                    random,
-                    download: None,
-                    line_time: 0,
-                })
-            }),
+            way: WayHome::new(kind, batch_phase, generator(Stream::Air)),
+            others: (!others.is_empty()).then(|| Traffic::new(others).into()),
+            rival_time: 0,
+            is_watched: true,
             attached: None,
             measured: Totals::default(),
             rate_bps: line.rate_bps as f64,
@@ -130,59 +116,69 @@ impl Downlink {
 
     pub fn set(&mut self, conditions: &Conditions) {
         self.pipe.set(conditions, self.rate_bps, self.buffer);
+        self.way.resize(self.rate_bps * conditions.rate_factor, self.buffer);
+        self.is_watched = conditions.watched;
     }
 
-    /// A console starts. A rival that has not been run lately starts afresh, as long before as it should.
+    /// A console starts. Other traffic that has not been run lately starts afresh, as long before as it should.
     pub fn attach(&mut self, now: Nanos) {
         self.detach(now);
-        let began = now.saturating_sub(RIVAL_LEAD).max(self.pipe.queue.clock());
-        if let Some(rival) = &mut self.rival
-            && rival.download.as_ref().is_none_or(|download| download.clock() + RIVAL_LEAD < now)
-        {
-            rival.start(began);
+        let began = now.saturating_sub(LEAD).max(self.way.clock(&self.pipe));
+        let last_run = self.others.as_ref().and_then(|others| others.clock());
+        if last_run.is_none_or(|at| at + LEAD < now) {
+            self.others.iter_mut().for_each(|others| others.start(began));
         }
-        self.run_rival(now);
+        self.run_others(now);
+        if last_run.is_none() {
+            self.others.iter_mut().for_each(|others| others.begin_measuring(now));
+        }
         self.attached = Some(self.totals(now));
     }
 
     /// Starts the rival afresh, or ends it.
     pub fn set_rival(&mut self, now: Nanos, running: bool) {
-        self.run_rival(now);
-        match &mut self.rival {
-            Some(rival) if running => rival.start(now),
-            Some(rival) => rival.download = None,
-            None => {}
-        }
+        self.run_others(now);
+        let Some(others) = &mut self.others else { return };
+        others.alter(|source| {
+            if let Source::Bulk(rival) = source {
+                rival.switch(now, running);
+            }
+        });
     }
 
     /// The console has gone.
     pub fn detach(&mut self, now: Nanos) {
         if self.attached.is_some() {
-            self.run_rival(now);
+            self.run_others(now);
             self.measured = self.measured_until(now);
             self.attached = None;
         }
     }
 
-    /// Brings the rival up to `now`. Call it before the conditions change.
+    /// Brings the rest of the home up to `now`. Call it before the conditions change.
     #[inline]
-    pub fn run_rival(&mut self, now: Nanos) {
-        let Some(rival) = &mut self.rival else { return };
-        let Some(download) = &mut rival.download else { return };
-        // The counters are the console's.
-        let (queue_drops, lost) = (self.pipe.queue_drops, self.pipe.lost);
-        download.run(now, |sent| {
-            let arrives =
-                self.pipe.send(Moment::on_time(sent), rival.packet_bytes, false)?.arrives?;
-            rival.line_time += self.pipe.queue.time_for(rival.packet_bytes);
-            Some(self.batches.next(arrives.at))
+    pub fn run_others(&mut self, now: Nanos) {
+        let Some(others) = &mut self.others else { return };
+        let has_rival = matches!(others.sources(), [Source::Bulk(_), ..]);
+        self.pipe.uncounted(|pipe| {
+            others.run(now, |source, sent, bytes| {
+                let number = OTHERS + source as u64;
+                let packet = Packet { bytes, multicast: false, flow: number, device: number };
+                let arrives = self.way.send(pipe, Moment::on_time(sent), packet)?;
+                if has_rival && source == 0 {
+                    self.rival_time += pipe.queue.time_for(bytes);
+                }
+                Some(arrives)
+            })
         });
-        (self.pipe.queue_drops, self.pipe.lost) = (queue_drops, lost);
     }
 
     fn totals(&self, now: Nanos) -> Totals {
-        let rival_time = self.rival.as_ref().map_or(0, |rival| rival.line_time);
-        Totals { time: now, waiting: self.pipe.queue.waiting_until(now), rival_time }
+        Totals {
+            time: now,
+            waiting: self.pipe.queue.waiting_until(now),
+            rival_time: self.rival_time,
+        }
     }
 
     fn measured_until(&self, now: Nanos) -> Totals {
@@ -197,8 +193,12 @@ impl Downlink {
 
     /// Returns when the packet reaches the console, if it does.
     #[inline]
-    pub fn carry(&mut self, moment: Moment, payload: usize, multicast: bool) -> Option<Nanos> {
-        self.run_rival(moment.at);
+    pub fn carry(&mut self, moment: Moment, payload: usize, to: Addressee) -> Option<Nanos> {
+        self.run_others(moment.at);
+        let (multicast, flow, device) = match to {
+            Addressee::Group(group) => (true, 1 << 32 | u64::from(group.to_bits()), 0),
+            Addressee::Device { device, flow } => (false, flow.into(), device.into()),
+        };
         let bytes = ip_bytes(payload);
         if multicast
             && self
@@ -209,7 +209,11 @@ impl Downlink {
             self.counters.queue_drops += 1;
             return None;
         }
-        let arrives = self.batches.next(self.pipe.send(moment, bytes, multicast)?.arrives?.at);
+        let arrives =
+            self.way.send(&mut self.pipe, moment, Packet { bytes, multicast, flow, device })?;
+        if multicast && !self.is_watched {
+            self.counters.unheard_bytes += bytes;
+        }
         *if multicast {
             &mut self.counters.multicast_bytes
         } else {
@@ -226,14 +230,22 @@ impl Downlink {
 
     pub fn counters(&self) -> LineCounters {
         let queue_drops = self.counters.queue_drops + self.pipe.queue_drops;
-        let measured = self.measured_until(self.pipe.queue.clock());
+        let now = self.way.clock(&self.pipe);
+        let (measured, mut counters) = (self.measured_until(now), self.counters);
+        for source in self.others.iter().flat_map(|others| others.sources()) {
+            match source {
+                Source::Bulk(_) => {}
+                Source::Video(video) => counters.video = Some(video.counters(now)),
+                Source::Game(game) => counters.game = Some(game.counters()),
+            }
+        }
         let time = measured.time.max(1) as f64;
         LineCounters {
             queue_drops,
             lost: self.pipe.lost,
             queue_delay: Duration::from_nanos((measured.waiting / time) as u64),
             rival_share: (measured.rival_time as f64 / time).min(1.0),
-            ..self.counters
+            ..counters
         }
     }
 }

@@ -28,6 +28,10 @@ pub(super) enum Stream {
     Spells(u32),
     Gateway(u32),
     Rival(u32),
+    Air(u32),
+    Video(u32),
+    Game(u32),
+    Neighbours { link: usize, shard: usize },
 }
 
 impl Stream {
@@ -40,6 +44,10 @@ impl Stream {
             Self::Spells(line) => (0, 1 << 48 | u64::from(line)),
             Self::Gateway(line) => (1, 1 << 48 | u64::from(line)),
             Self::Rival(line) => (2, 1 << 48 | u64::from(line)),
+            Self::Air(line) => (3, 1 << 48 | u64::from(line)),
+            Self::Video(line) => (0, 2 << 48 | u64::from(line)),
+            Self::Game(line) => (1, 2 << 48 | u64::from(line)),
+            Self::Neighbours { link, shard } => (2, 2 << 48 | (shard << 16 | link) as u64),
         };
         SmallRng::seed_from_u64(SmallRng::seed_from_u64(seed).next_u64() ^ (index << 2 | kind))
     }

@@ -1,23 +1,33 @@
 //! The network model. It has no sockets and reads no clock: packets come with times, and leave with later ones.
 
+mod air;
+mod codel;
 pub(crate) mod drive;
 pub(crate) mod egress;
+mod fair_queue;
 pub(crate) mod gateway;
 pub(crate) mod group_stats;
 #[cfg(test)]
 mod home_tests;
 pub(crate) mod household;
 pub(crate) mod line;
+mod link;
 pub(crate) mod link_tree;
 mod loss;
+mod lower_effort;
+pub(crate) mod neighbourhood;
 mod pipe;
 mod queue;
-mod rival;
+pub(crate) mod shared_links;
+#[cfg(test)]
+mod sharing_tests;
 mod spells;
 #[cfg(test)]
 mod tests;
 pub(crate) mod throttle;
 pub(crate) mod timers;
+mod traffic;
+mod way_home;
 
 use std::time::Duration;
 

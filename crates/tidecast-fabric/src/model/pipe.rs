@@ -96,11 +96,30 @@ impl Pipe {
 
     #[inline]
     pub fn send(&mut self, moment: Moment, bytes: u64, multicast: bool) -> Option<Sent> {
+        self.send_through(bytes, multicast, |queue| queue.offer(moment, bytes))
+    }
+
+    /// Carries other people's packets, whose drops and losses the counters leave out.
+    pub fn uncounted<T>(&mut self, carry: impl FnOnce(&mut Self) -> T) -> T {
+        let counted = (self.queue_drops, self.lost);
+        let result = carry(self);
+        (self.queue_drops, self.lost) = counted;
+        result
+    }
+
+    /// Sends a packet that queues in a way of its own. `queuing` says when it leaves, unless it is dropped.
+    #[inline]
+    pub fn send_through(
+        &mut self,
+        bytes: u64,
+        multicast: bool,
+        queuing: impl FnOnce(&mut Queue) -> Option<Moment>,
+    ) -> Option<Sent> {
         if !self.passes(multicast) || bytes > self.mtu {
             self.lost += 1;
             return None;
         }
-        let Some(left) = self.queue.offer(moment, bytes) else {
+        let Some(left) = queuing(&mut self.queue) else {
             self.queue_drops += 1;
             return None;
         };

@@ -28,6 +28,8 @@ pub(super) struct Queue {
     clock: Nanos,
     /// When all that was taken has been paid for at the rate. A bucket has tokens while this is in the past.
     busy_until: Nanos,
+    /// The time at the rate of all that was ever taken.
+    booked: Nanos,
     bucket: Option<Bucket>,
     /// Twice the integral over time of the wait, up to when the queue is next empty.
     waiting: f64,
@@ -80,6 +82,20 @@ impl Queue {
         self.clock
     }
 
+    pub fn buffer(&self) -> Nanos {
+        self.buffer
+    }
+
+    /// How long a packet would wait.
+    pub fn wait(&self, now: Nanos) -> Nanos {
+        self.busy_until.saturating_sub(now)
+    }
+
+    /// How long the wire has been busy in all.
+    pub fn busy_time_until(&self, now: Nanos) -> Nanos {
+        self.booked.saturating_sub(self.wait(now))
+    }
+
     /// How long this many bytes take at the rate.
     pub fn time_for(&self, bytes: u64) -> Nanos {
         time_for(bytes, self.nanos_per_byte)
@@ -91,7 +107,7 @@ impl Queue {
     }
 
     fn wait_squared(&self, now: Nanos) -> f64 {
-        (self.busy_until.saturating_sub(now) as i64 as f64).powi(2)
+        (self.wait(now) as i64 as f64).powi(2)
     }
 
     /// Makes this one of `shards` queues that together hold 16 packets at least. If each held 16,
@@ -129,7 +145,7 @@ impl Queue {
             return None;
         }
         let before = self.wait_squared(self.clock);
-        self.busy_until = paid;
+        (self.busy_until, self.booked) = (paid, self.booked + (paid - from));
         self.waiting += self.wait_squared(self.clock) - before;
         let leaves = self.bucket.map_or(paid, |bucket| {
             paid.max(self.clock).max(self.departures[self.newest])

@@ -7,7 +7,7 @@ use crate::frame::Join;
 
 use super::gateway::Gateway;
 use super::group_stats::GroupStats;
-use super::line::{Downlink, Uplink};
+use super::line::{Addressee, Downlink, Uplink};
 use super::link_tree::{Demand, LinkTree, SHARE_INTERVAL};
 use super::{Calendar, MILLISECOND, Moment, Nanos, SECOND};
 use crate::address::Flow;
@@ -18,6 +18,8 @@ use crate::{Change, ChangeId, Line, LineKind, Link, Series, Topology};
 const PAYLOAD: usize = 972;
 const RATE: u64 = 8_000_000;
 const MS: Nanos = MILLISECOND;
+const GROUP: Addressee = Addressee::Group(Ipv4Addr::new(232, 0, 0, 0));
+const DEVICE: Addressee = Addressee::Device { device: 0, flow: 0 };
 
 fn topology(kind: LineKind) -> Topology {
     let lines = vec![Line { link: 0, kind: 0, rate_bps: RATE }; 2];
@@ -38,7 +40,7 @@ fn downlink(kind: LineKind) -> Downlink {
 /// Offers `count` multicast packets, `gap` apart, and returns when each arrives.
 fn offer(line: &mut Downlink, count: u64, gap: Nanos) -> Vec<Option<Nanos>> {
     (0..count)
-        .map(|index| line.carry(Moment::on_time(SECOND + index * gap), PAYLOAD, true))
+        .map(|index| line.carry(Moment::on_time(SECOND + index * gap), PAYLOAD, GROUP))
         .collect()
 }
 
@@ -67,7 +69,7 @@ fn a_slow_line_still_queues_sixteen_packets() {
 fn unicast_and_multicast_share_the_rate() {
     let mut line = downlink(LineKind::default());
     for index in 0..30_000 {
-        line.carry(Moment::on_time(index * MS / 3), PAYLOAD, index % 2 == 0);
+        line.carry(Moment::on_time(index * MS / 3), PAYLOAD, [GROUP, DEVICE][index as usize % 2]);
     }
     let counters = line.counters();
     assert_eq!((counters.multicast_bytes + counters.unicast_bytes) / 100_000, 100);
@@ -114,7 +116,7 @@ fn the_multicast_rate_limits_only_multicast() {
     let mut line =
         downlink(LineKind { multicast_rate_bps: Some(RATE / 10), ..LineKind::default() });
     for index in 0..10_000 {
-        line.carry(Moment::on_time(index * MS), PAYLOAD, index % 2 == 0);
+        line.carry(Moment::on_time(index * MS), PAYLOAD, [GROUP, DEVICE][index as usize % 2]);
     }
     assert!((1_000_000..1_020_000).contains(&line.counters().multicast_bytes));
     assert_eq!(line.counters().unicast_bytes, 5_000_000);
@@ -134,11 +136,11 @@ fn packets_that_a_host_held_up_are_delayed_and_not_dropped() {
     let route = link_tree.route([0].into_iter());
     for (at, _) in stamps {
         link_tree.down(&route, (0, Moment::on_time(at)), PAYLOAD, true, |_, moment| {
-            _ = line.carry(moment, PAYLOAD, true)
+            _ = line.carry(moment, PAYLOAD, GROUP)
         });
     }
     assert_eq!(line.counters().multicast_bytes, 9_000_000);
-    let burst = (0..100).filter_map(|_| line.carry(Moment::on_time(11 * SECOND), PAYLOAD, true));
+    let burst = (0..100).filter_map(|_| line.carry(Moment::on_time(11 * SECOND), PAYLOAD, GROUP));
     assert_eq!(burst.count(), 51, "the queue is back to its own size");
 }
 

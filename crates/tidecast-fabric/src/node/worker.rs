@@ -23,7 +23,7 @@ use super::port::{Outlet, Port};
 use crate::address::Flow;
 use crate::change::Conditions;
 use crate::model::gateway::Carried;
-use crate::model::line::Downlink;
+use crate::model::line::{Addressee, Downlink};
 use crate::model::timers::Every;
 use crate::model::{MILLISECOND, Nanos, SECOND};
 use crate::{Fabric, Health, LineCounters};
@@ -189,7 +189,7 @@ impl Worker {
             Command::Address(address) => line.address = address,
             Command::Conditions(conditions) => {
                 if line.delivery.outlet.is_some() {
-                    line.downlink.run_rival(at);
+                    line.downlink.run_others(at);
                 }
                 line.downlink.set(&conditions);
             }
@@ -226,7 +226,13 @@ impl Worker {
             if packet.to.ip().is_multicast() {
                 let members = self.members.get(&(arrival.link, Flow::of(packet.from, packet.to)));
                 for member in members.into_iter().flatten() {
-                    self.lines.carry(*member, &run.batch, &arrival, packet.len, true);
+                    self.lines.carry(
+                        *member,
+                        &run.batch,
+                        &arrival,
+                        packet.len,
+                        Addressee::Group(*packet.to.ip()),
+                    );
                 }
             } else if let Some(&slot) = self
                 .fabric
@@ -236,7 +242,8 @@ impl Worker {
             {
                 // What is sent to an address that the console no longer has is dropped at its gateway.
                 let wanted = self.lines.all[slot as usize].address == packet.to;
-                self.lines.carry(Member { slot, wanted }, &run.batch, &arrival, packet.len, false);
+                let to = Addressee::Device { device: 0, flow: packet.from.ip().to_bits() };
+                self.lines.carry(Member { slot, wanted }, &run.batch, &arrival, packet.len, to);
             }
             run.arrivals.start += 1;
             if run.arrivals.is_empty() {
@@ -278,18 +285,16 @@ impl Worker {
 
 impl Lines {
     #[inline]
-    fn carry(
-        &mut self,
-        member: Member,
-        batch: &Held,
-        arrival: &Arrival,
-        len: u16,
-        multicast: bool,
-    ) {
+    fn carry(&mut self, member: Member, batch: &Held, arrival: &Arrival, len: u16, to: Addressee) {
         let line = &mut self.all[member.slot as usize];
-        let arrives = line.downlink.carry(arrival.moment, len.into(), multicast);
+        let arrives = line.downlink.carry(arrival.moment, len.into(), to);
         if let Some(arrives) = arrives.filter(|_| member.wanted && line.delivery.outlet.is_some()) {
-            let due = line.delivery.post(arrives, batch, arrival.packet, multicast);
+            let due = line.delivery.post(
+                arrives,
+                batch,
+                arrival.packet,
+                matches!(to, Addressee::Group(_)),
+            );
             self.schedule(member.slot, due);
         }
     }

@@ -14,11 +14,10 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         let link = &scenario.links[copy.link];
         let parent = scenario.parent_of(copy).map(|parent| index_of(scenario, parent));
         Link {
-            parent,
-            rate_bps: link.rate_bps,
             delay: link.delay,
             loss: link.loss,
             buffer: link.buffer,
+            ..Link::new(parent, link.rate_bps)
         }
     };
     let lines = population.consoles.iter().map(|console| Line {

@@ -271,6 +271,7 @@ fn line_kind(table: &CrowdTable) -> Result<LineKind, String> {
         max_entries: table.max_entries,
         igmp_loss: share("igmp_loss", table.igmp_loss.unwrap_or(usual.igmp_loss))?,
         rival: table.rival,
+        ..usual
     })
 }
 

@@ -67,12 +67,9 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
         let mbit = between(case.lines_mbit, 1.0 - place);
         let arrives = 6.0 + spread * draw.rng.random::<f64>();
         scenario.customers.push(Customer {
-            arrives: Duration::from_secs_f64(arrives),
-            rate_bps: bps(mbit),
-            line: draw.line(bps(mbit)),
-            multicast: true,
             title: console % case.titles,
             handover: Some(Duration::from_millis(20)),
+            ..Customer::new(Duration::from_secs_f64(arrives), bps(mbit), draw.line(bps(mbit)))
         });
         draw.home(console, arrives, need(mbit));
     }

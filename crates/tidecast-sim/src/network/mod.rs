@@ -1,4 +1,8 @@
-//! Carries packets over one shared link and each console's line, and heartbeats between edges.
+//! Carries packets over the shared links and each home's line, and heartbeats between edges.
+
+mod homes;
+mod links;
+mod mailbox;
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -8,17 +12,19 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use tidecast_fabric::{Household, LineKind, edge_address};
+use tidecast_fabric::{Addressee, Household, LineKind, SharedLinks, edge_address, edge_of};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 
+use self::homes::{Flow, Home, Homes};
+use self::links::{Destination, Links};
+use self::mailbox::Mailbox;
 use crate::Scenario;
 use crate::scenario::pick;
 use crate::streams::Listener;
 use crate::traffic::{Cause, Traffic};
+use crate::world::TICK;
 
-/// Packets that a socket holds for a process that is not reading.
-const SOCKET_PACKETS: usize = 8192;
 /// Sockets hand multicast over in batches, to save wake-ups.
 const HANDOVER_MS: [u64; 3] = [1, 20, 160];
 const FIRST_CONSOLE: u32 = Ipv4Addr::new(10, 0, 0, 0).to_bits();
@@ -27,10 +33,8 @@ const PORT_BURST: Duration = Duration::from_millis(50);
 const PEER_DELAY: Duration = Duration::from_millis(2);
 
 pub(crate) struct Network {
-    pub backbone: Household,
-    /// The way up a symmetric backbone.
-    pub backbone_up: Option<Household>,
-    pub lines: Vec<Household>,
+    pub links: Links,
+    pub homes: Homes,
     pub at_consoles: Vec<Mailbox<Arrival>>,
     /// Datagrams, and where they are from.
     pub at_edges: Vec<Mailbox<(SocketAddr, Vec<u8>)>>,
@@ -51,7 +55,9 @@ pub(crate) struct Network {
     copies: Mailbox<(usize, SocketAddr, Vec<u8>)>,
     /// What edges have sent in this step of the clock, until [`Self::carry`].
     sent: Vec<Sent>,
-    /// When the backbone last dropped a packet.
+    /// How many channel packets of each edge have reached a home in the last second, and in this one.
+    reach: Vec<[u64; 2]>,
+    /// When a link last dropped a packet.
     last_drop: Option<Time>,
     ports: Vec<Pacer>,
     pub traffic: Traffic,
@@ -74,38 +80,41 @@ pub(crate) enum Arrival {
     Unicast(SocketAddr, SocketAddr, Vec<u8>),
 }
 
-/// What is on its way to one socket, or waiting in it.
-pub(crate) struct Mailbox<T> {
-    /// In order of arrival.
-    items: VecDeque<(Time, T)>,
-}
-
 impl Network {
     pub fn new(scenario: &Scenario) -> Self {
         let mut rng = scenario.generator("network");
         let shared = LineKind { delay: Duration::from_millis(1), ..LineKind::default() };
         let link = LineKind { buffer: scenario.backbone_buffer, ..shared.clone() };
-        let backbone = Household::new(rng.random(), scenario.provider.backbone_bps, &link);
-        let honest = scenario.customers.iter().map(|customer| (customer.rate_bps, &customer.line));
-        let hostile =
-            scenario.hostile.iter().map(|_| (scenario.provider.fastest_line_bps, &shared));
-        let lines: Vec<_> = honest
-            .chain(hostile)
-            .map(|(rate_bps, kind)| Household::new(rng.random(), rate_bps, kind))
-            .collect();
+        let (seed, mut homes) = (rng.random(), Homes::default());
+        for customer in &scenario.customers {
+            match customer.housemate {
+                Some(housemate) => homes.add_beside(housemate),
+                None => homes.add(
+                    Household::new(rng.random(), customer.rate_bps, &customer.line),
+                    customer.link,
+                ),
+            }
+        }
+        for _ in &scenario.hostile {
+            homes.add(Household::new(rng.random(), scenario.provider.fastest_line_bps, &shared), 0);
+        }
+        let way = |seed, kind| Box::new(Household::new(seed, scenario.provider.backbone_bps, kind));
+        let links = if scenario.links.is_empty() {
+            Links::One(way(seed, &link), scenario.symmetric.then(|| way(rng.random(), &shared)))
+        } else {
+            Links::Tree(SharedLinks::new(scenario.seed, &scenario.links), Default::default())
+        };
+        let consoles = scenario.customers.len() + scenario.hostile.len();
         Self {
-            backbone,
-            backbone_up: scenario
-                .symmetric
-                .then(|| Household::new(rng.random(), scenario.provider.backbone_bps, &shared)),
-            at_consoles: Mailbox::many(lines.len()),
-            handovers: (0..lines.len())
+            links,
+            homes,
+            at_consoles: Mailbox::many(consoles),
+            handovers: (0..consoles)
                 .map(|line| {
                     let drawn = Duration::from_millis(pick(&mut rng, &HANDOVER_MS));
                     scenario.customers.get(line).and_then(|c| c.handover).unwrap_or(drawn)
                 })
                 .collect(),
-            lines,
             at_edges: Mailbox::many(scenario.edges),
             heartbeats: Mailbox::many(scenario.edges),
             severed: Vec::new(),
@@ -114,8 +123,9 @@ impl Network {
             listeners: vec![Listener::None; scenario.edges],
             throttle: None,
             echo: None,
-            copies: Mailbox { items: VecDeque::new() },
+            copies: Mailbox::new(),
             sent: Vec::new(),
+            reach: vec![[0; 2]; scenario.edges],
             last_drop: None,
             ports: (0..scenario.edges).map(|_| Pacer::default()).collect(),
             traffic: Traffic::default(),
@@ -125,10 +135,18 @@ impl Network {
 
     /// Lets joins and leaves take effect, and sends the late copies that are due.
     pub fn advance(&mut self, now: Time) {
-        self.lines.iter_mut().for_each(|line| line.advance(now));
+        self.homes.advance(now, |flow| self.links.forget_route(flow));
+        if now.0.subsec_nanos() == 0 {
+            self.reach.iter_mut().for_each(|reach| *reach = [reach[1], 0]);
+        }
         while let Some((_, (edge, group, packet))) = self.copies.take(now) {
             self.forward(edge, group, &packet);
         }
+    }
+
+    /// The edge whose channels bring homes the most packets.
+    pub fn main_sender(&self) -> usize {
+        (0..self.reach.len()).max_by_key(|edge| self.reach[*edge]).unwrap_or(0)
     }
 
     pub fn multicast(&mut self, now: Time, edge: usize, group: SocketAddr, packet: &[u8]) {
@@ -140,7 +158,7 @@ impl Network {
 
     fn forward(&mut self, edge: usize, group: SocketAddr, packet: &[u8]) {
         let (source, group) = (v4(edge_address(edge).ip()), v4(group.ip()));
-        let pruned = self.lines.iter().all(|line| line.carries(source, group).is_none());
+        let pruned = !self.homes.carriers.contains_key(&(source, group));
         if !pruned && !self.stranded.contains(&edge) {
             self.sent.push(Sent::ToGroup(source, group, packet.into()));
         }
@@ -152,19 +170,23 @@ impl Network {
         }
     }
 
-    /// Carries what edges have sent. A full backbone has room for only the first packets of a step,
+    /// Carries what edges have sent. A full link has room for only the first packets of a step,
     /// so it gets multicast and unicast mixed at random, or the kind that went last would lose all.
     pub fn carry(&mut self, now: Time) {
         let mut sent = std::mem::take(&mut self.sent);
         if self.last_drop.is_some_and(|at| now - at < Duration::from_secs(1)) {
             sent = self.mixed(sent);
         }
-        for packet in sent {
+        // Neighbours send evenly, so a step's packets in one burst would lose more than their share.
+        let is_tree = matches!(self.links, Links::Tree(..));
+        let gap = if is_tree { TICK / sent.len().max(1) as u32 } else { Duration::ZERO };
+        for (nth, packet) in (0..).zip(sent) {
+            let at = now + gap * nth;
             match packet {
                 Sent::ToGroup(source, group, bytes) => {
-                    self.carry_multicast(now, (source, group), bytes)
+                    self.carry_multicast(at, (source, group), bytes)
                 }
-                Sent::ToConsole(edge, to, bytes) => self.carry_unicast(now, edge, to, bytes),
+                Sent::ToConsole(edge, to, bytes) => self.carry_unicast(at, edge, to, bytes),
             }
         }
     }
@@ -180,29 +202,41 @@ impl Network {
         kinds.into_iter().filter_map(next).collect()
     }
 
-    fn carry_multicast(
-        &mut self,
-        now: Time,
-        (source, group): (Ipv4Addr, Ipv4Addr),
-        packet: Rc<[u8]>,
-    ) {
-        let Some(below) = self.cross_backbone(now, Cause::Channel, &packet) else { return };
-        for (console, line) in self.lines.iter_mut().enumerate() {
-            if let Some(wanted) = line.carries(source, group)
-                && let Some(arrives) = line.down(below, packet.len(), true)
-                && wanted
-            {
-                let period = self.handovers[console];
-                let handed = Time(period * arrives.0.div_duration_f64(period).ceil() as u32);
-                self.at_consoles[console].put(handed, Arrival::Channel(arrives, packet.clone()));
+    fn carry_multicast(&mut self, now: Time, flow @ (source, group): Flow, packet: Rc<[u8]>) {
+        let carriers = &self.homes.carriers[&flow];
+        let (to, mut reached) = ((Destination::Flow(flow), carriers.keys().copied()), 0);
+        self.links.down(to, (now, packet.len()), |link, below| {
+            reached += 1;
+            for place in &carriers[&link] {
+                let Home { household, consoles, .. } = &mut self.homes.all[*place];
+                let Some(arrives) = household.down_to(below, packet.len(), Addressee::Group(group))
+                else {
+                    continue;
+                };
+                self.reach[edge_of(source)][1] += 1;
+                for &console in
+                    consoles.iter().filter(|it| household.is_joined(**it, source, group))
+                {
+                    let period = self.handovers[console];
+                    let handed = Time(period * arrives.0.div_duration_f64(period).ceil() as u32);
+                    self.at_consoles[console]
+                        .put(handed, Arrival::Channel(arrives, packet.clone()));
+                }
             }
-        }
+        });
+        self.count(now, Cause::Channel, &packet, reached == carriers.len());
     }
 
     fn carry_unicast(&mut self, now: Time, edge: usize, to: SocketAddr, packet: Vec<u8>) {
-        let console = console_at(to);
-        if let Some(below) = self.cross_backbone(now, Cause::of_unicast(&packet), &packet)
-            && let Some(arrives) = self.lines[console].down(below, packet.len(), false)
+        let (console, mut below) = (console_at(to), None);
+        let link = self.homes.link_of(console);
+        let route = (Destination::Link(link), [link].into_iter());
+        self.links.down(route, (now, packet.len()), |_, at| below = Some(at));
+        self.count(now, Cause::of_unicast(&packet), &packet, below.is_some());
+        let flow = (console * self.at_edges.len() + edge) as u32;
+        let device = Addressee::Device { device: console as u32, flow };
+        if let Some(arrives) =
+            below.and_then(|at| self.homes.of(console).down_to(at, packet.len(), device))
         {
             let arrival = Arrival::Unicast(edge_address(edge), to, packet);
             self.at_consoles[console].put(arrives, arrival);
@@ -216,11 +250,8 @@ impl Network {
         self.traffic.up(now, packet);
         // The shared link takes packets in order, so it goes first.
         if !self.stranded.contains(&edge)
-            && let Some(crossed) = match &mut self.backbone_up {
-                Some(link) => link.down(now, packet.len(), false),
-                None => self.backbone.up(now, packet.len()),
-            }
-            && let Some(arrives) = self.lines[console].up(crossed, packet.len())
+            && let Some(crossed) = self.links.up(self.homes.link_of(console), now, packet.len())
+            && let Some(arrives) = self.homes.of(console).up(crossed, packet.len())
             && self.throttle.is_none_or(|rate| {
                 self.ports[edge].try_spend(now, Duration::from_secs(1) / rate, PORT_BURST)
             })
@@ -229,11 +260,9 @@ impl Network {
         }
     }
 
-    fn cross_backbone(&mut self, now: Time, cause: Cause, packet: &[u8]) -> Option<Time> {
-        let below = self.backbone.down(now, packet.len(), cause == Cause::Channel);
-        self.traffic.down(now, cause, packet, below.is_some());
-        self.last_drop = below.map_or(Some(now), |_| self.last_drop);
-        below
+    fn count(&mut self, now: Time, cause: Cause, packet: &[u8], has_crossed: bool) {
+        self.traffic.down(now, cause, packet, has_crossed);
+        self.last_drop = if has_crossed { self.last_drop } else { Some(now) };
     }
 
     pub fn broadcast(&mut self, now: Time, from: usize, heartbeat: &[u8]) {
@@ -247,28 +276,6 @@ impl Network {
     /// Whether two edges reach each other both ways.
     pub fn links(&self, one: usize, other: usize) -> bool {
         !self.severed.contains(&(one, other)) && !self.severed.contains(&(other, one))
-    }
-}
-
-impl<T> Mailbox<T> {
-    fn many(count: usize) -> Vec<Self> {
-        (0..count).map(|_| Self { items: VecDeque::new() }).collect()
-    }
-
-    fn put(&mut self, arrives: Time, item: T) {
-        if self.items.len() < SOCKET_PACKETS {
-            let later = self.items.iter().rev().take_while(|(at, _)| *at > arrives).count();
-            self.items.insert(self.items.len() - later, (arrives, item));
-        }
-    }
-
-    /// The next item that has arrived by `now`, and when it did.
-    pub fn take(&mut self, now: Time) -> Option<(Time, T)> {
-        self.items.pop_front_if(|(arrives, _)| *arrives <= now)
-    }
-
-    pub fn clear(&mut self) {
-        self.items.clear();
     }
 }
 

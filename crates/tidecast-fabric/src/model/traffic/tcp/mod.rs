@@ -1,4 +1,4 @@
-//! An endless TCP download that shares a line with the console, packet by packet.
+//! A TCP download, packet by packet.
 //!
 //! The sender is Linux's: selective acknowledgements, a loss found when a later packet is acknowledged (RFC 8985),
 //! delivery rate samples, and bursts of about a millisecond. A packet's fate is known as soon as it is offered to the
@@ -11,13 +11,13 @@ mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 
-use rand::Rng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use self::bbr::Bbr;
 use self::loss_based::LossBased;
-use super::{MILLISECOND, Nanos, SECOND};
 use crate::Rival;
+use crate::model::{MILLISECOND, Nanos, SECOND};
 
 /// Packets that may be unacknowledged, which is what Linux's largest default send buffer of 4 MiB holds.
 const SEND_BUFFER: u64 = 2896;
@@ -29,9 +29,31 @@ const MAX_TIMEOUT: Nanos = 120 * SECOND;
 const DELAYED_ACK: Nanos = 40 * MILLISECOND;
 /// Hosts answer a little unevenly. Without that, a drop-tail queue locks onto the phase of one flow.
 const HOST_NOISE: Nanos = MILLISECOND / 2;
+/// The IP and TCP headers, with timestamps.
+const HEADERS: u64 = 52;
+
+/// Where a home's downloads come from.
+#[derive(Debug)]
+pub(in crate::model) struct Server {
+    pub control: Rival,
+    /// One way.
+    pub delay: Nanos,
+    pub packet_bytes: u64,
+    pub random: SmallRng,
+}
+
+impl Server {
+    /// Begins a download of so many bytes, or an endless one.
+    pub(super) fn serve(&mut self, now: Nanos, bytes: Option<u64>) -> Download {
+        let packets = bytes.map_or(u64::MAX, |bytes| bytes.div_ceil(self.packet_bytes - HEADERS));
+        Download::new(self.control, self.delay, now, packets, SmallRng::from_rng(&mut self.random))
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct Download {
+    /// How many it has to deliver.
+    packets: u64,
     controller: Box<dyn Controller>,
     random: SmallRng,
     /// From the receiver back to the sender.
@@ -130,10 +152,10 @@ fn seconds(span: Nanos) -> f64 {
 }
 
 impl Download {
-    /// `delay` is the line's, one way.
-    pub fn new(rival: Rival, delay: Nanos, now: Nanos, random: SmallRng) -> Self {
+    fn new(rival: Rival, delay: Nanos, now: Nanos, packets: u64, random: SmallRng) -> Self {
         let rtt = 2 * delay + HOST_NOISE;
         Self {
+            packets,
             controller: match rival {
                 Rival::Bbr => Box::new(Bbr::new(now, rtt)),
                 Rival::Cubic => Box::new(LossBased::cubic()),
@@ -168,18 +190,28 @@ impl Download {
         }
     }
 
-    /// The time of the last thing that it did.
-    pub fn clock(&self) -> Nanos {
-        self.now
+    pub fn is_done(&self) -> bool {
+        self.next_sequence == self.packets && self.in_flight.is_empty() && self.holes.is_empty()
+    }
+
+    pub fn next_event(&self) -> Nanos {
+        let (_, [send, ack, timeout]) = self.events();
+        send.min(ack).min(timeout)
+    }
+
+    /// The size of the next burst, and when it sends that, hears an acknowledgement and times out.
+    fn events(&self) -> (u64, [Nanos; 3]) {
+        let burst = self.next_burst_size();
+        let send = if burst > 0 { self.next_burst.max(self.now) } else { Nanos::MAX };
+        let ack = self.acks.front().map_or(Nanos::MAX, |&(at, _)| at);
+        let timeout = if self.is_done() { Nanos::MAX } else { self.timer_started + self.timeout() };
+        (burst, [send, ack, timeout])
     }
 
     /// Runs up to `until`. `line` takes a packet sent at some time, and says when it arrives, if it does.
     pub fn run(&mut self, until: Nanos, mut line: impl FnMut(Nanos) -> Option<Nanos>) {
         loop {
-            let burst = self.next_burst_size();
-            let send = if burst > 0 { self.next_burst.max(self.now) } else { Nanos::MAX };
-            let ack = self.acks.front().map_or(Nanos::MAX, |&(at, _)| at);
-            let timeout = self.timer_started + self.timeout();
+            let (burst, [send, ack, timeout]) = self.events();
             let next = send.min(ack).min(timeout);
             if next > until {
                 return;
@@ -205,7 +237,8 @@ impl Download {
         let window = self.controller.window();
         let buffered =
             self.holes.first().map_or(self.path.in_flight, |hole| self.next_sequence - hole);
-        let ready = self.to_resend.len() as u64 + SEND_BUFFER.saturating_sub(buffered);
+        let ready = self.to_resend.len() as u64
+            + SEND_BUFFER.saturating_sub(buffered).min(self.packets - self.next_sequence);
         let room = window.saturating_sub(self.path.in_flight).min(ready);
         if room == 0 {
             return 0;
