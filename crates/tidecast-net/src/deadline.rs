@@ -33,12 +33,16 @@ impl Deadline {
             no_socket: eventfd(0, EventfdFlags::CLOEXEC)?,
         });
         let mut timer = ptr::null_mut();
-        // SAFETY: zeroes are valid for both structs, and the handler makes only a call that is safe in one.
+        // SAFETY: zeroes are valid for these structs, and the handler makes only a call that is safe in one.
         unsafe {
             let mut action: libc::sigaction = mem::zeroed();
             action.sa_sigaction = expire as *const () as usize;
             action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART;
             Errno::result(libc::sigaction(libc::SIGRTMIN(), &action, ptr::null_mut()))?;
+            // A process inherits its blocked signals from whatever started it.
+            let mut signals: libc::sigset_t = mem::zeroed();
+            libc::sigaddset(&mut signals, libc::SIGRTMIN());
+            libc::pthread_sigmask(libc::SIG_UNBLOCK, &signals, ptr::null_mut());
             let mut event: libc::sigevent = mem::zeroed();
             (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, libc::SIGRTMIN());
             event.sigev_notify_thread_id = libc::gettid();
@@ -97,6 +101,17 @@ mod tests {
     use std::time::Duration;
 
     use crate::{KernelSockets, Network, Sockets, now};
+
+    #[test]
+    fn a_deadline_holds_in_a_thread_that_began_with_its_signals_blocked() {
+        // SAFETY: the set is filled before it is read, and only this thread's mask changes.
+        unsafe {
+            let mut signals: libc::sigset_t = std::mem::zeroed();
+            libc::sigfillset(&mut signals);
+            assert_eq!(libc::pthread_sigmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut()), 0);
+        }
+        a_thread_that_wakes_after_its_deadline_sends_nothing_until_it_has_another();
+    }
 
     #[test]
     fn a_thread_that_wakes_after_its_deadline_sends_nothing_until_it_has_another() {
