@@ -12,6 +12,22 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const LONGEST_PAUSE: Duration = Duration::from_mins(15);
 /// From `<fcntl.h>`. The `libc` crate lacks it.
 const F_SETSIG: libc::c_int = 10;
+/// The file systems whose every writer this kernel sees, by the numbers that `statfs` gives. Others, such
+/// as FUSE, 9p or NFS, may grant a lease while a program writes the file by another path or machine.
+const LOCAL: [u32; 12] = [
+    0xef53,      // ext2, ext3 and ext4
+    0x5846_5342, // XFS
+    0x9123_683e, // Btrfs
+    0x2fc1_2fc1, // ZFS
+    0xf2f5_2010, // F2FS
+    0xca45_1a4e, // bcachefs
+    0x0102_1994, // tmpfs
+    0x8584_58f6, // ramfs
+    0x794c_7630, // overlayfs
+    0x4d44,      // FAT
+    0x2011_bab0, // exFAT
+    0x7366_746e, // NTFS
+];
 
 /// Why `file` may not be finished.
 pub fn doubt(file: &File) -> io::Result<Option<String>> {
@@ -25,7 +41,7 @@ pub fn doubt(file: &File) -> io::Result<Option<String>> {
     let age = file.metadata()?.modified()?.elapsed().unwrap_or_default();
     Ok((has_writer(file).is_none() && age < LONGEST_PAUSE).then(|| {
         format!(
-            "it changed in the last {} minutes, and only its owner, on its own machine, can see \
+            "it changed in the last {} minutes, and only its owner, on a local disk, can see \
              whether a program is still writing it",
             LONGEST_PAUSE.as_secs() / 60
         )
@@ -33,24 +49,18 @@ pub fn doubt(file: &File) -> io::Result<Option<String>> {
 }
 
 /// A read lease is refused while there is a writer. Linux gives leases only to the file's owner and
-/// root, so others get no answer.
+/// root, so others get no answer. Nor does anyone on a file system that is not [`LOCAL`].
 #[allow(unsafe_code, reason = "no library that we use wraps leases")]
 fn has_writer(file: &File) -> Option<bool> {
+    rustix::fs::fstatfs(file).ok().filter(|disk| LOCAL.contains(&(disk.f_type as u32)))?;
     // SAFETY: the descriptor is open, and each of these commands takes one integer.
     let control = |command, argument: libc::c_int| unsafe {
         libc::fcntl(file.as_raw_fd(), command, argument)
     };
     // A writer that comes during the lease raises a signal, and this one is ignored by default.
     if control(F_SETSIG, libc::SIGURG) != 0 || control(libc::F_SETLEASE, libc::F_RDLCK) != 0 {
-        // A network file system refuses leases for reasons of its own.
-        let is_taken = io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock;
-        return (is_taken && is_local(file)).then_some(true);
+        return (io::Error::last_os_error().kind() == io::ErrorKind::WouldBlock).then_some(true);
     }
     control(libc::F_SETLEASE, libc::F_UNLCK);
     Some(false)
-}
-
-fn is_local(file: &File) -> bool {
-    const NFS_SMB_AND_CIFS: [u32; 3] = [0x6969, 0xfe53_4d42, 0xff53_4d42];
-    rustix::fs::fstatfs(file).is_ok_and(|disk| !NFS_SMB_AND_CIFS.contains(&(disk.f_type as u32)))
 }

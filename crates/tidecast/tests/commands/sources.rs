@@ -400,3 +400,24 @@ fn another_users_file_is_published_only_once_it_has_long_been_left_alone() {
     work.tool("touch", &["-d", "16 minutes ago", "patch"]);
     assert!(publish().0);
 }
+
+#[test]
+fn a_file_that_is_being_written_is_not_published_through_fuse() {
+    tidecast_testing::with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        work.tool("mkdir", &["incoming", "shared"]);
+        let mut upload = fs::File::create(work.path("incoming/patch")).unwrap();
+        upload.set_len(28).unwrap();
+        upload.write_all(b"the first half").unwrap();
+        let mut bindfs = Command::new("bindfs");
+        bindfs.args(["-f", "incoming", "shared"]).current_dir(work.path(""));
+        let mut bindfs = work.spawn(&mut bindfs);
+        crate::harness::wait_for("the mount", || work.path("shared/patch").exists());
+        work.refuse("publish --fleet fleet shared/patch --name patch", "still writing it");
+
+        drop(upload);
+        work.tool("touch", &["-d", "16 minutes ago", "shared/patch"]);
+        work.run("publish --fleet fleet shared/patch --name patch");
+        bindfs.stop(rustix::process::Signal::TERM);
+    });
+}
