@@ -22,13 +22,13 @@ pub(super) struct Flow {
 }
 
 /// When consoles finish, in seconds from the first arrival, and their stretch.
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub(super) struct Completion {
     pub finish_s: Spread,
     pub stretch: Spread,
 }
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub(super) struct Spread {
     pub p50: f64,
     pub p99: f64,

@@ -42,6 +42,7 @@ pub(super) struct Release {
     pub adds_relays: bool,
 }
 
+#[derive(Clone)]
 pub(super) struct Forecast {
     pub consoles_at_once: f64,
     pub from_edges_bps: f64,

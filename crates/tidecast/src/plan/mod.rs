@@ -4,6 +4,7 @@ mod flow;
 mod forecast;
 mod network;
 
+use std::iter::successors;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,9 +14,11 @@ use serde::Serialize;
 use tidecast_report::scenario::Shape;
 use tidecast_trust::units::{Rate, Size, Span};
 use tidecast_trust::{parse_map, read_text};
+use tidecast_wire::network_map::MAX_RELAYS;
 
 use self::flow::Completion;
 use self::forecast::{Release, forecast};
+use self::network::Load;
 use crate::output::counted;
 use crate::{print_json, print_table, say};
 
@@ -82,7 +85,11 @@ struct Answer {
     completion: Completion,
     /// The relays that would give every home without multicast its line's rate, and the times then.
     relays_to_add: u64,
+    /// It is above `--relay-rate` if a map can't hold enough of those.
+    relay_rate_bps: u64,
     completion_with_them: Completion,
+    /// Why the release does not fit, if it doesn't.
+    warnings: Vec<String>,
     links: Vec<Link>,
 }
 
@@ -111,7 +118,7 @@ struct Link {
 impl Plan {
     pub fn run(self) -> Result<()> {
         let answer = self.answer()?;
-        if self.json { print_json(&answer) } else { answer.print(self.relay_rate) }
+        if self.json { print_json(&answer) } else { answer.print() }
     }
 
     fn answer(&self) -> Result<Answer> {
@@ -136,9 +143,35 @@ impl Plan {
         };
         let as_mapped = forecast(&map, &release)?;
         release.adds_relays = true;
-        let with_relays = forecast(&map, &release)?;
+        let mut with_relays = forecast(&map, &release)?;
+        let mut warnings = Vec::new();
+        let relay_rate =
+            self.relay_rate_within(MAX_RELAYS - map.relays().len(), &with_relays.links);
+        if relay_rate != Some(self.relay_rate) {
+            let wanted = with_relays.links.iter().map(|load| relays_for(load, self.relay_rate));
+            let remedy = match relay_rate {
+                Some(_) => "so this plan has larger ones",
+                None => "and too many links need one for larger ones to help",
+            };
+            warnings.push(format!(
+                "it takes {} of {}, but a map has at most {MAX_RELAYS} relays, {remedy}",
+                counted(wanted.sum(), "more relay"),
+                self.relay_rate
+            ));
+        }
+        let relay_rate = relay_rate.unwrap_or_else(|| {
+            with_relays = as_mapped.clone();
+            self.relay_rate
+        });
+        let mut short = lines.links.iter().zip(&with_relays.links).filter(|it| it.1.slows_repair);
+        if let Some((link, _)) = short.next() {
+            warnings.push(format!(
+                "repair does not fit on {}, such as {:?}, and these times allow for that",
+                counted(1 + short.count() as u64, "link"),
+                link.name.as_str()
+            ));
+        }
 
-        let relay_bps = PORT_FILL * self.relay_rate.0 as f64;
         let loads = lines.links.iter().zip(as_mapped.links.iter().zip(&with_relays.links));
         let mut links = Vec::from_iter(loads.map(|(link, (load, relieved))| Link {
             name: link.name.to_string(),
@@ -147,13 +180,19 @@ impl Plan {
             unicast_bps: load.unicast_bps as u64,
             load_bps: load.total_bps as u64,
             relayed_bps: load.relayed_bps as u64,
-            relays_to_add: (relieved.added_bps / relay_bps).ceil() as u64,
+            relays_to_add: relays_for(relieved, relay_rate),
         }));
         links.sort_by(|a, b| b.fill().total_cmp(&a.fill()));
 
         let (consoles, sent_bps) = (as_mapped.consoles_at_once, as_mapped.from_edges_bps);
         let needed = (consoles / CONSOLES_PER_EDGE).max(sent_bps / port_bps).ceil().max(1.0);
         let needed = self.edges.map_or(needed, f64::from);
+        if consoles > needed * CONSOLES_PER_EDGE {
+            warnings.push(format!(
+                "the crowd does not fit on {}, so some consoles will wait longer than this",
+                counted(needed as u64, "edge")
+            ));
+        }
         let cores = CORES_FOR_CONSOLES * consoles / CONSOLES_PER_EDGE + sent_bps / BPS_PER_CORE;
         let with_spares = needed as u64 + (needed as u64).div_ceil(EDGES_PER_SPARE);
         Ok(Answer {
@@ -167,14 +206,24 @@ impl Plan {
             relays: map.relays().len(),
             completion: as_mapped.completion,
             relays_to_add: links.iter().map(|link| link.relays_to_add).sum(),
+            relay_rate_bps: relay_rate.0,
             completion_with_them: with_relays.completion,
+            warnings,
             links,
+        })
+    }
+
+    /// `--relay-rate`, doubled until no more than `most` relays are needed.
+    fn relay_rate_within(&self, most: usize, loads: &[Load]) -> Option<Rate> {
+        let mut rates = successors(Some(self.relay_rate), |rate| rate.0.checked_mul(2).map(Rate));
+        rates.find(|rate| {
+            loads.iter().map(|load| relays_for(load, *rate)).sum::<u64>() <= most as u64
         })
     }
 }
 
 impl Answer {
-    fn print(&self, relay_rate: Rate) -> Result<()> {
+    fn print(&self) -> Result<()> {
         let Edges { needed, with_spares, cores, port_bps } = self.edges;
         let mbit = |bps: u64| format!("{:.1}", bps as f64 / 1e6);
         say!("Consoles: {} at once, at the peak", self.consoles_at_once)?;
@@ -183,9 +232,11 @@ impl Answer {
         say!("Relays: {} in the map", self.relays)?;
         print_completion(&self.completion)?;
         if self.relays_to_add > 0 {
-            say!("With {} of {relay_rate}", counted(self.relays_to_add, "more relay"))?;
+            let rate = Rate(self.relay_rate_bps);
+            say!("With {} of {rate}", counted(self.relays_to_add, "more relay"))?;
             print_completion(&self.completion_with_them)?;
         }
+        self.warnings.iter().try_for_each(|warning| say!("Warning: {warning}"))?;
         say!("\nLinks at their peaks, fullest first. Rates are in Mbit/s.")?;
         let rows = self.links.iter().map(|link| {
             [
@@ -209,6 +260,10 @@ impl Link {
     fn fill(&self) -> f64 {
         self.load_bps as f64 / self.rate_bps as f64
     }
+}
+
+fn relays_for(load: &Load, rate: Rate) -> u64 {
+    (load.added_bps / (PORT_FILL * rate.0 as f64)).ceil() as u64
 }
 
 fn print_completion(Completion { finish_s, stretch }: &Completion) -> Result<()> {

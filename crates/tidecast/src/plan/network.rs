@@ -61,6 +61,8 @@ pub(super) struct Load {
     /// What the relays at its lower end send: the map's, and those that it lacks.
     pub relayed_bps: f64,
     pub added_bps: f64,
+    /// Whether members wait for it to carry their repair.
+    pub slows_repair: bool,
 }
 
 impl Network {
@@ -130,9 +132,13 @@ impl Network {
             // To size the relays that are lacking, all that they leave unmet must count.
             let places = if release.adds_relays { 0.0 } else { relays_places };
             let relayed_bps = relay(&self.flows[below.clone()], claims, (relays_bps, places));
-            let room_bps;
-            (multicast_bps[place], room_bps) = self.divide(place, claims, release);
-            let flows = &self.flows[below];
+            let unicast_bps;
+            (multicast_bps[place], unicast_bps) = self.divide(place, claims, release);
+            let flows = &mut self.flows[below];
+            // Repair goes first, but never stops bulk.
+            let bulk_bps = total_wanted(flows, claims).min(unicast_bps / 4.0);
+            let slows_repair = fit_repair(flows, release, unicast_bps - bulk_bps);
+            let room_bps = (unicast_bps - repair_bps(flows, release)).max(bulk_bps);
             // A relay is the first choice of every console below it, so it must have room for all.
             let (link, wanted_bps) = (&self.links[place], total_wanted(flows, claims));
             let is_short = wanted_bps > room_bps || link.relays_bps + link.peak.added_bps > 0.0;
@@ -144,7 +150,12 @@ impl Network {
             let fair_bps = fair_rate(wanted(flows, claims), room_bps);
             claims.iter_mut().for_each(|claim| claim.wanted_bps = claim.wanted_bps.min(fair_bps));
             relayed_below_bps[place] = total_relayed(flows, claims);
-            self.links[place].peak.raise_to(Load { relayed_bps, added_bps, ..Load::default() });
+            self.links[place].peak.raise_to(Load {
+                relayed_bps,
+                added_bps,
+                slows_repair,
+                ..Load::default()
+            });
         }
         let consoles = |flows: &[Flow]| flows.iter().map(Flow::consoles).sum::<f64>();
         let (crowd, all_bps) = (consoles(&self.flows), total_wanted(&self.flows, &unicast));
@@ -178,7 +189,7 @@ impl Network {
         (from_edges_bps, self.links.iter().map(|link| link.peak).collect())
     }
 
-    /// Returns a link's multicast, and its room for the homes that have only unicast.
+    /// Returns a link's multicast, and its room for unicast.
     fn divide(&mut self, place: usize, claims: &[Claim], release: &Release) -> (f64, f64) {
         let mut title = self.own_usage(&self.links[place]);
         self.links[place].children.iter().for_each(|at| title.add(&self.links[*at].title));
@@ -194,15 +205,15 @@ impl Network {
             ..LinkUsage::default()
         };
         let titles = [(self.cost.clone(), title)];
-        let division = divide((link.rate_bps, link.has_multicast), &usage, &titles);
+        let ports_bps = if is_root { release.ports_bps } else { f64::INFINITY };
+        let mut division = divide((link.rate_bps, link.has_multicast), &usage, &titles);
+        if division.multicast_bps as f64 >= PORT_FILL * ports_bps {
+            division = divide((ports_bps as u64, link.has_multicast), &usage, &titles);
+        }
         link.opening = division.openings[0];
         link.title = TitleUsage { wanted: title.wanted.min(link.opening[0]), ..title };
         let multicast_bps = division.multicast_bps as f64;
-        let ports_bps = if is_root { release.ports_bps - multicast_bps } else { f64::INFINITY };
-        let room_bps = ports_bps.min(division.unicast_bps as f64);
-        // Repair goes first, but never stops bulk.
-        let least_bps = (division.unicast_bps as f64).min(release.ports_bps) / 4.0;
-        (multicast_bps, (room_bps - repair_bps(flows, release)).max(least_bps))
+        (multicast_bps, (ports_bps - multicast_bps).min(division.unicast_bps as f64).max(1.0))
     }
 
     /// What the consoles that are on no lower link ask of a link's channels.
@@ -246,6 +257,7 @@ impl Load {
             total_bps: self.total_bps.max(other.total_bps),
             relayed_bps: self.relayed_bps.max(other.relayed_bps),
             added_bps: self.added_bps.max(other.added_bps),
+            slows_repair: self.slows_repair || other.slows_repair,
         };
     }
 }
@@ -288,6 +300,18 @@ fn variance(flows: &[Flow], claims: &[Claim]) -> f64 {
 
 fn total_relayed(flows: &[Flow], claims: &[Claim]) -> f64 {
     flows.iter().zip(claims).map(|(flow, claim)| flow.consoles() * claim.relayed_bps).sum()
+}
+
+/// Slows the members of channels until their repair fits in `room_bps`. None finishes without its repair.
+/// Returns whether it had to.
+fn fit_repair(flows: &mut [Flow], release: &Release, room_bps: f64) -> bool {
+    let is_short = repair_bps(flows, release) > room_bps;
+    if is_short {
+        let members = flows.iter().map(|flow| (flow.consoles(), flow.rate_bps));
+        let fair_bps = fair_rate(members, room_bps / release.repair);
+        flows.iter_mut().for_each(|flow| flow.rate_bps = flow.rate_bps.min(fair_bps));
+    }
+    is_short
 }
 
 /// It goes by the flows' rates before their bulk unicast is added.

@@ -108,3 +108,32 @@ fn bad_input_is_named() {
     refuse("--size 1GB --slowest-line 1Gbit", "above the fastest");
     with_west("rate = 'fast'").refuse("plan map.toml --size 1GB --consoles 5", "fast");
 }
+
+#[test]
+fn no_time_is_promised_that_a_full_link_or_port_forbids() {
+    let work = with_west("rate = '1Gbit'");
+    // The west's half of the crowd takes 0.1% of 10 GB each by unicast, which is 40,000 Gbit.
+    for (options, least_s) in [
+        ("", 40_000.0),
+        ("--without-multicast 1", 39_600.0),
+        ("--edges 10 --port-rate 10Mbit", 800_000.0),
+    ] {
+        let answer = plan(&work, &format!("--consoles 1000000 --over 10m {options}"));
+        for times in ["completion", "completion_with_them"] {
+            assert!(answer[times]["finish_s"]["max"].as_f64().unwrap() > least_s, "{answer}");
+        }
+        for link in answer["links"].as_array().unwrap() {
+            assert!(link["load_bps"].as_u64() <= link["rate_bps"].as_u64(), "{link}");
+        }
+        assert!(answer["warnings"].to_string().contains("repair does not fit"), "{answer}");
+    }
+}
+
+#[test]
+fn no_more_relays_are_advised_than_a_map_holds() {
+    let crowd = "--consoles 100000 --over 0s --without-multicast 100 --relay-rate 1Gbit";
+    let answer = plan(&with_west("rate = '10Gbit'"), crowd);
+    assert_eq!(answer["relay_rate_bps"], 8_000_000_000_u64);
+    assert_near(&answer["relays_to_add"], 100_000.0 * 97e6 / (0.9 * 8e9));
+    assert!(answer["warnings"].to_string().contains("at most 2048 relays"), "{answer}");
+}
