@@ -3,11 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::{EPOCH_LENGTH, MAX_LAYERS};
+use tidecast_wire::catalogue::{EPOCH_LENGTH, KEY_LEAD, MAX_LAYERS};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-/// How long a silent edge's members still count. They are finding another edge meanwhile.
+/// How long a silent edge's members still count. A member whose channel flows is in no hurry to find
+/// another edge, so this lasts as long as the keys that it may hold.
+const KEYS_LAST: Duration = KEY_LEAD.saturating_add(EPOCH_LENGTH);
+/// How long a fallen sender's layers are kept up for members that this edge has never heard of.
 const ORPHAN_GRACE: Duration = Duration::from_secs(8);
 /// How long a layer runs on after its last member has left.
 const LINGER: Duration = Duration::from_millis(100);
@@ -49,7 +52,7 @@ impl Audience {
 
     /// Forgets the edges that have long been silent, and renews what the others want.
     pub fn review(&mut self, now: Time) {
-        self.edges.retain(|_, (_, heard)| now - *heard < ORPHAN_GRACE);
+        self.edges.retain(|_, (_, heard)| now - *heard < KEYS_LAST);
         let most = self.edges.values().map(|(layers, _)| *layers).max();
         self.want(most.unwrap_or(0), now + LINGER);
     }
