@@ -103,6 +103,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Whole sources](whole-sources.md) | How does `publish` know that a URL or a pipe gave the right bytes? |
 | [Proofs on disk](proofs-on-disk.md) | How are an object's proofs stored? |
 | [Sick disks](sick-disks.md) | How does an edge judge its disk? |
+| [What an operator reads](true-status.md) | How does an edge tell a failed download from one that moved, and when is a fleet ready? |
 
 ## Trust
 

@@ -229,6 +229,7 @@ fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
         impaired: false,
         missed_percent: 0,
         unheard: false,
+        uptime: None,
     });
     heartbeat::encode(&items)
 }

@@ -26,7 +26,11 @@ const GAUGES: [Figure<f64>; 8] = [
 ];
 const COUNTERS: [Figure<u64>; 2] = [
     ("completed_total", "Downloads below it that finished on this edge.", |link| link.completed),
-    ("failed_total", "Those that left this edge unfinished.", |link| link.failed),
+    (
+        "failed_total",
+        "Those that left it unfinished, and came to no edge for 10 minutes.",
+        |link| link.failed,
+    ),
 ];
 
 /// Registers the first of `links`, which are sorted worst first.

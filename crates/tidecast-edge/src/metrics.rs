@@ -85,11 +85,18 @@ impl Edge {
             ("/health", Health::Serving) => (StatusCode::OK, report.condition() + "\n"),
             ("/health", _) => (StatusCode::SERVICE_UNAVAILABLE, report.condition() + "\n"),
             ("/metrics", _) => {
+                // Prometheus takes a counter that falls for one that has started again from 0.
+                let outcomes = self.stats.settled_outcomes();
+                let mut titles = TitleStatus::gather(&self.fleet, &self.store, &self.stats);
+                for title in &mut titles {
+                    title.completed = outcomes.titles.get(&title.name).copied().unwrap_or(0);
+                }
+                let catalogue = self.fleet.catalogue().borrow().clone();
                 match render(
                     &report,
-                    &TitleStatus::gather(&self.fleet, &self.store, &self.stats),
-                    &self.stats.links.statuses(),
-                    &self.stats.relays.statuses(&self.fleet.catalogue().borrow().clone()),
+                    &titles,
+                    &self.stats.links.statuses(&outcomes),
+                    &self.stats.relays.statuses(&catalogue, *self.fleet.wall_clock().start()),
                 ) {
                     Ok(text) => (StatusCode::OK, text),
                     Err(error) => (StatusCode::INTERNAL_SERVER_ERROR, format!("{error}\n")),

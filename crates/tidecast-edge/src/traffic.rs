@@ -1,4 +1,4 @@
-//! Keeps an edge's totals of bytes through restarts, so that an upgrade does not wipe `status`'s.
+//! Keeps an edge's totals of bytes and downloads through restarts, so that an upgrade does not wipe `status`'s.
 
 use std::fs;
 use std::path::Path;
@@ -7,40 +7,54 @@ use std::time::Duration;
 
 use crate::Stats;
 
-const FILE_NAME: &str = "traffic";
+/// Two numbers of bytes, and the outcomes of downloads in JSON.
+const FILE_NAMES: [&str; 2] = ["traffic", "downloads"];
 /// The most that a crash loses of them.
-const SAVE_EVERY: Duration = Duration::from_secs(10);
+const SAVE_EVERY: Duration = Duration::from_secs(1);
 
-/// Reads what earlier runs sent and delivered. A file that is missing or damaged counts as nothing.
+/// Reads what earlier runs counted. A file that is missing or damaged counts as nothing.
 pub(crate) fn load(data_dir: &Path, stats: &Stats) {
-    let text = fs::read_to_string(data_dir.join(FILE_NAME)).unwrap_or_default();
+    let [bytes, outcomes] =
+        FILE_NAMES.map(|name| fs::read_to_string(data_dir.join(name)).unwrap_or_default());
     let parse = |(sent, delivered): (&str, &str)| sent.parse().ok().zip(delivered.parse().ok());
-    let (sent, delivered) = text.trim().split_once(' ').and_then(parse).unwrap_or_default();
+    let (sent, delivered) = bytes.trim().split_once(' ').and_then(parse).unwrap_or_default();
     stats.earlier_sent_bytes.add(sent);
     stats.earlier_delivered_bytes.add(delivered);
+    stats.set_earlier_outcomes(serde_json::from_str(&outcomes).unwrap_or_default());
 }
 
 pub(crate) async fn keep_saved(data_dir: Arc<Path>, stats: Arc<Stats>) {
-    let mut saved = totals(&stats);
+    let mut saved = texts(&stats);
     loop {
         tokio::time::sleep(SAVE_EVERY).await;
-        if std::mem::replace(&mut saved, totals(&stats)) != saved {
-            save(&data_dir, &stats).await;
+        for ((name, text), saved) in FILE_NAMES.iter().zip(texts(&stats)).zip(&mut saved) {
+            if text != *saved {
+                replace(&data_dir.join(name), &text).await;
+                *saved = text;
+            }
         }
     }
 }
 
-/// They are only for show, so nothing is synced, and a disk that fails or hangs is left to other checks.
 pub(crate) async fn save(data_dir: &Path, stats: &Stats) {
-    let ((sent, delivered), path) = (totals(stats), data_dir.join(FILE_NAME));
+    for (name, text) in FILE_NAMES.iter().zip(texts(stats)) {
+        replace(&data_dir.join(name), &text).await;
+    }
+}
+
+/// They are only for show, so nothing is synced, and a disk that fails or hangs is left to other checks.
+async fn replace(path: &Path, text: &str) {
     let replace = async {
-        tokio::fs::write(path.with_extension("new"), format!("{sent} {delivered}\n")).await?;
-        tokio::fs::rename(path.with_extension("new"), &path).await
+        tokio::fs::write(path.with_extension("new"), text).await?;
+        tokio::fs::rename(path.with_extension("new"), path).await
     };
     let _ = tokio::time::timeout(Duration::from_secs(1), replace).await;
 }
 
-fn totals(stats: &Stats) -> (u64, u64) {
-    let stats = stats.snapshot();
-    (stats.total_sent_bytes(), stats.total_delivered_bytes())
+fn texts(stats: &Stats) -> [String; 2] {
+    let figures = stats.snapshot();
+    [
+        format!("{} {}\n", figures.total_sent_bytes(), figures.total_delivered_bytes()),
+        serde_json::to_string(&stats.outcomes()).expect("its keys are names"),
+    ]
 }

@@ -1,7 +1,7 @@
 //! What an edge counts about itself.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 use tidecast_wire::refusal::Refusal;
@@ -10,16 +10,7 @@ pub use crate::base::admissions::Admissions;
 pub use crate::base::count::Count;
 use crate::base::faults::Faults;
 use crate::base::lock::lock;
-use crate::links::{LiveLinks, Relays};
-
-/// One title's downloads on one edge. Relays' fills are not among them.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Downloads {
-    /// Consoles that are being served it.
-    pub consoles: u64,
-    /// Those that have finished since the edge started.
-    pub completed: u64,
-}
+use crate::links::{LiveLinks, OutcomeCounter, Outcomes, Relays};
 
 /// Whether a figure only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,8 +31,9 @@ macro_rules! stats {
             pub faults: Faults,
             /// What its shards would tell a new console.
             pub admissions: Admissions,
-            /// By title number.
-            downloads: Mutex<BTreeMap<u32, Downloads>>,
+            /// The consoles that are being served each title, by its number.
+            downloads: Mutex<BTreeMap<u32, u64>>,
+            outcomes: Mutex<OutcomeCounter>,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,
             /// How its consoles' links fare.
             pub links: LiveLinks,
@@ -131,20 +123,36 @@ stats! {
 }
 
 impl Stats {
-    /// The downloads of the title that has this number.
-    pub fn downloads(&self, title: u32) -> Downloads {
+    /// How many consoles are being served the title that has this number. Relays are not among them.
+    pub fn downloads(&self, title: u32) -> u64 {
         lock(&self.downloads).get(&title).copied().unwrap_or_default()
     }
 
-    pub(crate) fn begin_download(&self, title: u32) {
-        lock(&self.downloads).entry(title).or_default().consoles += 1;
+    /// How downloads have ended, through restarts. A failure is taken back if its console returns.
+    pub fn outcomes(&self) -> Outcomes {
+        self.outcome_counter().total()
     }
 
-    pub(crate) fn end_download(&self, title: u32, is_complete: bool) {
-        lock(&self.downloads).entry(title).and_modify(|downloads| {
-            downloads.consoles -= 1;
-            downloads.completed += u64::from(is_complete);
-        });
+    /// The outcomes since the edge started that can no longer change.
+    pub fn settled_outcomes(&self) -> Outcomes {
+        self.outcome_counter().settled.clone()
+    }
+
+    /// Says how downloads ended before the edge last started.
+    pub fn set_earlier_outcomes(&self, outcomes: Outcomes) {
+        self.outcome_counter().earlier = outcomes;
+    }
+
+    pub(crate) fn outcome_counter(&self) -> MutexGuard<'_, OutcomeCounter> {
+        lock(&self.outcomes)
+    }
+
+    pub(crate) fn begin_download(&self, title: u32) {
+        *lock(&self.downloads).entry(title).or_default() += 1;
+    }
+
+    pub(crate) fn end_download(&self, title: u32) {
+        lock(&self.downloads).entry(title).and_modify(|consoles| *consoles -= 1);
     }
 }
 

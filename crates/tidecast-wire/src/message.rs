@@ -35,6 +35,8 @@ pub const MAX_FETCHES: usize = 512;
 pub const LEAST_ALLOWED_BPS: u64 = 1000;
 /// About a packet a second. Only an application's cap makes unicast slower.
 pub const TRICKLE_BPS: u64 = 16_000;
+/// The least rate, each way, of a connection that promise 3 counts as live.
+pub const LIVE_BPS: u64 = 64_000;
 /// The most channels whose keys a console may hold at once.
 pub const MAX_GRANTS: usize = MAX_CHANNELS;
 /// How many of a channel's sources a console joins for: the sender and one standby.

@@ -1,15 +1,16 @@
 //! `tidecast check`.
 
+use std::fs;
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rustix::net::netdevice::name_to_index;
 use tidecast_net::Network;
 use tidecast_trust::{ConsoleProfile, EdgeConfig, FleetDir, RelayConfig, read_toml};
 
-use crate::say;
+use crate::{say, workable};
 
 #[derive(Args)]
 pub struct Check {
@@ -29,10 +30,12 @@ fn check(path: &Path) -> Result<()> {
         return check_fleet(&FleetDir::open(path)?);
     }
     let keys: toml::Table = read_toml(path)?;
+    let place = || path.display().to_string();
     if keys.contains_key("next_edge_id") && !keys.contains_key("peers") {
         check_fleet(&FleetDir::open(path.parent().unwrap_or(path))?)
     } else if keys.contains_key("listen") {
         let config = RelayConfig::load(path)?;
+        workable::check_relay(&config).with_context(place)?;
         Ok(say!(
             "{}: a relay on {}, with the key {}",
             path.display(),
@@ -40,11 +43,15 @@ fn check(path: &Path) -> Result<()> {
             config.identity()?.key
         )?)
     } else if keys.contains_key("edges") {
-        let edges = ConsoleProfile::load(path)?.edges;
+        let ConsoleProfile { edges, network, .. } = ConsoleProfile::load(path)?;
+        workable::check_profile_edges(&edges).with_context(place)?;
+        workable::check_interface(&network).with_context(place)?;
         let edges = Vec::from_iter(edges.iter().map(ToString::to_string)).join(", ");
         Ok(say!("{}: a console profile for the edges [{edges}]", path.display())?)
     } else {
-        check_edge(path, &EdgeConfig::load(path)?)
+        let config = EdgeConfig::load(path)?;
+        workable::check_edge(&config).with_context(place)?;
+        check_edge(path, &config)
     }
 }
 
@@ -57,6 +64,14 @@ fn check_edge(path: &Path, config: &EdgeConfig) -> Result<()> {
             Ok(socket) => {
                 name_to_index(socket, name)
                     .with_context(|| format!("{path}: this host has no interface {name:?}"))?;
+                let carried = fs::read_to_string(format!("/sys/class/net/{name}/mtu"));
+                let mtu = i64::from(config.channels.mtu);
+                if let Ok(carried) = carried.unwrap_or_default().trim().parse::<i64>() {
+                    ensure!(
+                        mtu <= carried,
+                        "{path}: `mtu` is {mtu}, but {name:?} carries {carried} bytes"
+                    );
+                }
             }
             Err(_) => {
                 unchecked = format!(". The interface {name:?} can only be checked on that host")

@@ -103,7 +103,8 @@ impl Init {
             [0, spec.edges.len()].contains(&with_ipv6),
             "give every edge an IPv6 address too, or none"
         );
-        ensure!(self.port_rate != Some(Rate(0)), "--port-rate must be above 0");
+        crate::workable::check_fleet(&spec, &channels, self.port_rate)?;
+        crate::workable::check_profile_edges(&self.profile_edges)?;
         let mut fleet = FleetDir::create_with(&self.dir, &spec, channels)?;
         for edge in fleet.edges() {
             set_port_rate(&fleet, edge.id, self.port_rate)?;

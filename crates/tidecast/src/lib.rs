@@ -10,6 +10,7 @@ mod certificates;
 mod check;
 mod children;
 mod console_list;
+mod date;
 mod demo;
 mod edge;
 mod gateway;
@@ -37,6 +38,7 @@ mod token;
 mod token_file;
 mod token_keys;
 mod up;
+mod workable;
 
 use std::fs::File;
 use std::io::{self, Write};

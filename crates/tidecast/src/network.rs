@@ -69,7 +69,7 @@ impl Network {
 
 pub fn print_links(links: &[LinkStatus]) -> Result<()> {
     if links.is_empty() {
-        return Ok(say!("No link has had a console since the map was set")?);
+        return Ok(say!("No link has had a console")?);
     }
     say!("Links with consoles, worst first. Rates are in Mbit/s.")?;
     let mbit = |bps: u64| format!("{:.1}", bps as f64 / 1e6);

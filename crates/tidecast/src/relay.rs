@@ -102,6 +102,7 @@ pub struct InitRelay {
 impl InitRelay {
     pub fn run(self) -> Result<()> {
         let Self { fleet, place, data_dir } = self;
+        crate::workable::check_relay_size(place.size)?;
         let settings = ((place.address, place.ipv6_address.map(Into::into)), data_dir, place.size);
         let config = RelayConfig::create(&place.out, &fleet.open()?.console_profile(), settings)?;
         place.print_entry(config.identity()?.key, None)

@@ -17,7 +17,7 @@ use crate::relay::print_relays;
 use crate::titles::print_titles;
 use crate::{FleetOption, print_json, print_table, say};
 
-/// How long `--wait` takes a silent edge for one that is starting, and not one that is down.
+/// How long `--wait` takes a silent edge or relay for one that is starting, and not one that is down.
 const STARTING: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
@@ -41,7 +41,8 @@ impl Status {
     pub fn run(self) -> Result<ExitCode> {
         let (client, started) = (self.fleet.client()?, Instant::now());
         let is_settled = |status: &admin::Status| {
-            let all_answer = status.edges.iter().all(|edge| edge.report.is_some());
+            let all_answer = status.edges.iter().all(|edge| edge.report.is_some())
+                && status.relays.iter().all(|relay| relay.state.is_some());
             status.ready && (all_answer || started.elapsed() >= STARTING)
         };
         let ask = || if self.links { client.status_with_links() } else { client.status() };

@@ -54,7 +54,7 @@ pub struct Reschedule {
 #[derive(Args)]
 struct Release {
     /// Keep it from consoles until this time, such as 2030-06-01T09:00Z or 2030-06-01T11:00+02:00
-    #[arg(long, value_name = "DATE", value_parser = parse_date)]
+    #[arg(long, value_name = "DATE", value_parser = crate::date::parse)]
     release_at: Option<Timestamp>,
     /// Keep it from consoles for this long from the start of the command, such as 90m. 0s releases it now
     #[arg(long, value_name = "TIME", conflicts_with = "release_at")]
@@ -247,11 +247,6 @@ fn state(title: &TitleStatus, now: u64) -> String {
 pub fn held_until(release_at: Option<u64>, now: u64) -> Option<String> {
     let time = Timestamp::from_second(release_at.filter(|at| *at > now)?.try_into().ok()?).ok()?;
     Some(format!("held until {time}"))
-}
-
-fn parse_date(text: &str) -> Result<Timestamp, String> {
-    text.parse()
-        .map_err(|cause| format!("{cause}. Give the time zone too, as in 2030-06-01T09:00Z"))
 }
 
 #[cfg(test)]

@@ -100,7 +100,7 @@ pub struct TitleStatus {
     /// Consoles that are downloading it.
     #[serde(default)]
     pub consoles: u64,
-    /// Downloads that have finished since each edge started.
+    /// Downloads that have finished.
     #[serde(default)]
     pub completed: u64,
 }
@@ -196,13 +196,13 @@ impl TitleStatus {
             return Vec::new();
         }
         let missing = store.missing_objects().borrow().clone();
+        let completed = stats.outcomes().titles;
         let is_readable = store.disk_health().failing.is_none();
         let titles = catalogue.titles.iter().map(|(name, title)| {
-            let (copy, downloads) =
-                (store.object(&title.layout.stored()), stats.downloads(title.number));
+            let copy = store.object(&title.layout.stored());
             Self {
-                consoles: downloads.consoles,
-                completed: downloads.completed,
+                consoles: stats.downloads(title.number),
+                completed: completed.get(name).copied().unwrap_or(0),
                 held_by: copy.iter().map(|_| edge).collect(),
                 damaged_on: copy
                     .iter()

@@ -33,8 +33,8 @@ pub struct Status {
     pub hold: Option<HoldReason>,
     /// Whether it can serve, and waits for nothing.
     pub ready: bool,
-    /// The edges that are catching up or filling, those that it can't do without, and the titles
-    /// with too few copies, in words.
+    /// The edges that are catching up or filling, those that it can't do without, the titles with too
+    /// few copies, and the relays that lack one, in words.
     pub waiting_for: Vec<String>,
     /// What the operator should know, though the fleet does not wait for it.
     pub warnings: Vec<String>,
@@ -109,6 +109,33 @@ impl Status {
 
     fn report(&self, edge: EdgeId) -> Option<&EdgeReport> {
         self.edges.iter().find(|status| status.id == edge)?.report.as_ref()
+    }
+
+    /// The homes of a relay that lacks a title fall on the backbone, so the fleet waits for its relays.
+    fn add_relays(&mut self, relays: Vec<RelayStatus>) {
+        let mut awaited = relays.iter().filter_map(|it| Some((it, it.awaited_title.as_ref()?)));
+        if let Some((relay, title)) = awaited.next() {
+            let need = match &relay.state {
+                None => "come up with",
+                Some(state) if relay.titles_missing <= state.titles_left_out => "get room for",
+                Some(_) => "fetch",
+            };
+            let others = match awaited.count() {
+                0 => String::new(),
+                others => format!(", and {others} more of the relays"),
+            };
+            let (relay, title) = (relay.name.as_str(), title.as_str());
+            self.waiting_for.push(format!("the relay {relay:?} to {need} {title:?}{others}"));
+            self.ready = false;
+        }
+        let states = || relays.iter().filter_map(|relay| relay.state.as_ref());
+        let down = ("are down", relays.len() - states().count());
+        let full =
+            ("have no room for a title", states().filter(|it| it.titles_left_out > 0).count());
+        for (trouble, count) in [down, full].into_iter().filter(|(_, count)| *count > 0) {
+            self.warnings.push(format!("relays that {trouble}: {count} of {}", relays.len()));
+        }
+        self.relays = relays;
     }
 
     /// An edge that is down is not waited for, as long as the fleet could lose another and a majority
@@ -215,12 +242,9 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Sta
         };
         EdgeStatus { id, address, report, error }
     });
-    let mut status = Status { links, relays, ..summarise(edges.collect(), titles) };
+    let mut status = Status { links, ..summarise(edges.collect(), titles) };
     status.warnings.extend(warnings);
-    let down = status.relays.iter().filter(|relay| relay.state.is_none()).count();
-    status.warnings.extend(
-        (down > 0).then(|| format!("relays that are down: {down} of {}", status.relays.len())),
-    );
+    status.add_relays(relays);
     status
 }
 

@@ -15,6 +15,7 @@ use super::fitness::{Fitness, Standing};
 use super::heartbeat::{self, Item};
 use super::peers::{Peer, Peers, SILENCE};
 use super::reach::{OwnReach, Reach};
+use super::regions::Miss;
 use super::shared::{FleetView, SharedState};
 use super::title_state::TitleState;
 use super::transmitter::{Transmitter, Transmitters};
@@ -23,7 +24,6 @@ use crate::base::faults::Fault;
 use crate::base::moment::Moment;
 use crate::links::{EdgeLoads, LinkReview};
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::ids::Name;
 use tidecast_wire::time::Time;
 
 const BEAT: Duration = Duration::from_millis(100);
@@ -53,6 +53,9 @@ pub struct ChannelSender {
     /// Whether it has ever ranked the candidates. Until then it could name no sender to a console.
     has_ranked: bool,
     draining: bool,
+    /// Its answers to other edges' questions, until the next heartbeat.
+    answers: Vec<Item>,
+    started: Option<Time>,
     last_review: Time,
     next_beat: Time,
     next_refresh: Time,
@@ -73,6 +76,8 @@ impl ChannelSender {
             handovers: 0,
             has_ranked: false,
             draining: false,
+            answers: Vec::new(),
+            started: None,
             last_review: Time::default(),
             next_beat: Time::default(),
             next_refresh: Time::default(),
@@ -134,10 +139,11 @@ impl ChannelSender {
                 impaired,
                 missed_percent,
                 unheard,
+                uptime,
             } => {
                 let (hears_me, standing) =
                     (hears.contains(&self.me), Standing { impaired, missed_percent, unheard });
-                self.shared.stats.relays.hear_edge(now, from);
+                self.shared.stats.relays.hear_edge(now, from, uptime);
                 self.peers.hear(
                     from,
                     Peer { heard: now, hears_me, ready, standing, lacks, vouches, connections },
@@ -148,7 +154,20 @@ impl ChannelSender {
             Item::Reach { source, reach } => {
                 self.hear_reach(now, source, reach);
             }
-            Item::Unreached { source, link } => self.hear_unreached(now, source, &link),
+            Item::Unreached { source, link, is_only_sender } => {
+                self.hear_unreached(now, &Miss { source, link, is_only_sender })
+            }
+            Item::Departed(departed) => {
+                let downloads: Vec<_> =
+                    self.shared.stats.outcome_counter().find(now, &departed).collect();
+                if !downloads.is_empty() {
+                    self.answers.push(Item::Found { asker: from, downloads });
+                }
+            }
+            Item::Found { asker, downloads } if asker == self.me => {
+                self.shared.stats.outcome_counter().note_found(&downloads)
+            }
+            Item::Found { .. } => {}
             Item::Members { title, .. }
             | Item::Abandoned { title, .. }
             | Item::Sending { title, .. } => {
@@ -166,9 +185,9 @@ impl ChannelSender {
         own.for_each(|(_, own)| own.hear(now, reach));
     }
 
-    fn hear_unreached(&mut self, now: Time, source: IpAddr, link: &Name) {
-        let own = self.sources.iter_mut().filter(|(own, _)| *own == source);
-        own.for_each(|(_, own)| own.hear_unreached(now, link.clone()));
+    fn hear_unreached(&mut self, now: Time, miss: &Miss) {
+        let own = self.sources.iter_mut().filter(|(own, _)| *own == miss.source);
+        own.for_each(|(_, own)| own.hear_unreached(now, miss));
     }
 
     /// Returns the items to tell the other edges. The fleet's own come before the consoles'.
@@ -219,7 +238,9 @@ impl ChannelSender {
                 impaired,
                 missed_percent,
                 unheard,
+                uptime: Some(now - *self.started.get_or_insert(now)),
             });
+            demand_items.append(&mut self.answers);
             let links = self.links.run(moment, self.peers.is_certain());
             demand_items.extend(links.into_iter().map(Item::Link));
             let relays = self.shared.stats.relays.review(now, moment.catalogue.network.as_ref());
@@ -264,10 +285,13 @@ impl ChannelSender {
             let reach = std::mem::take(&mut demand.reach);
             reach.iter().for_each(|(source, shown)| self.hear_reach(now, *source, *shown));
             items.extend(reach.into_iter().map(|(source, reach)| Item::Reach { source, reach }));
-            for (source, link) in demand.regions.review(now) {
-                self.hear_unreached(now, source, &link);
-                items.push(Item::Unreached { source, link });
+            for miss in demand.regions.review(now) {
+                self.hear_unreached(now, &miss);
+                let Miss { source, link, is_only_sender } = miss;
+                items.push(Item::Unreached { source, link, is_only_sender });
             }
+            let departed = shared.stats.outcome_counter().ask(now, self.peers.is_certain());
+            items.extend((!departed.is_empty()).then_some(Item::Departed(departed)));
         }
         demand.titles.retain(|title, demand| {
             if let Some(title_state) = self.title_states.get_mut(title) {

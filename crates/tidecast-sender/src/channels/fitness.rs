@@ -145,9 +145,14 @@ impl Fitness {
             )
         });
         let cause = cause.or_else(|| {
-            let link = sources.iter().find_map(|(_, reach)| reach.unreached(now))?.as_str();
+            let miss = sources.iter().find_map(|(_, reach)| reach.unreached(now))?;
+            let others = match miss.is_only_sender {
+                true => "no other edge sends there, so the link itself may be at fault",
+                false => "those of other edges do",
+            };
             Some(format!(
-                "its channels do not reach the link {link:?}, and those of other edges do"
+                "its channels do not reach the link {:?}, and {others}",
+                miss.link.as_str()
             ))
         });
         // A fault that the edge can see for itself is the likelier cause.

@@ -4,11 +4,12 @@
 //! datagram may be lost. Nothing here affects a packet's bytes, only which are sent, and by whom.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
 use super::reach::Reach;
-use crate::links::{LinkItem, RelayItem};
+use crate::links::{Departed, DownloadId, LinkItem, RelayItem};
 use tidecast_wire::ids::{ChannelIndex, EdgeId, Name};
 use tidecast_wire::tagged;
 use tidecast_wire::varint::{Reader, WireError};
@@ -49,6 +50,9 @@ pub enum Item {
         /// Whether consoles have lately found its channels silent, and none has heard them.
         #[cbor(n(7), default)]
         unheard: bool,
+        /// How long it has been running.
+        #[n(8)]
+        uptime: Option<Duration>,
     },
     /// Its consoles below a link.
     #[n(1)]
@@ -111,7 +115,7 @@ pub enum Item {
     /// A relay that reports to it.
     #[n(10)]
     Relay(#[n(0)] RelayItem),
-    /// Its consoles below a link hear the channels of other edges, and not those of one.
+    /// Its consoles below a link don't hear the channels of one edge.
     #[n(11)]
     Unreached {
         /// The address that those channels come from.
@@ -120,6 +124,22 @@ pub enum Item {
         /// The link.
         #[n(1)]
         link: Name,
+        /// Whether they have no other sender, so that the link itself may be at fault.
+        #[cbor(n(2), default)]
+        is_only_sender: bool,
+    },
+    /// Asks whether downloads that left it unfinished have gone on elsewhere.
+    #[n(12)]
+    Departed(#[n(0)] Vec<Departed>),
+    /// Answers that these have come to it.
+    #[n(13)]
+    Found {
+        /// The edge that asked.
+        #[n(0)]
+        asker: EdgeId,
+        /// The downloads.
+        #[n(1)]
+        downloads: Vec<DownloadId>,
     },
 }
 
@@ -134,6 +154,8 @@ impl Item {
             | Self::Link(_)
             | Self::Relay(_)
             | Self::Reach { .. }
+            | Self::Departed(_)
+            | Self::Found { .. }
             | Self::Unreached { .. } => None,
         }
     }

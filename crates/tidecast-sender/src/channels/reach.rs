@@ -10,11 +10,10 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use minicbor::{Decode, Encode};
-use tidecast_wire::ids::Name;
 use tidecast_wire::message::{CALM_REPORTS, PROMPT_REPORTS};
 use tidecast_wire::time::Time;
 
-use super::regions::BLAMED;
+use super::regions::{BLAMED, Miss};
 
 /// The longest that a report takes to reach the sender through the console's edge.
 const RELAY: Duration = Duration::from_millis(600);
@@ -55,7 +54,7 @@ pub(crate) struct OwnReach {
     heard_until: Time,
     doubt: Option<Doubt>,
     /// A link that it misses, and until when that is believed.
-    unreached: Option<(Name, Time)>,
+    unreached: Option<(Miss, Time)>,
 }
 
 /// A run of reports of silence, with no acknowledgement among them.
@@ -100,13 +99,16 @@ impl OwnReach {
         }
     }
 
-    pub fn hear_unreached(&mut self, now: Time, link: Name) {
-        self.unreached = Some((link, now + BLAMED));
+    pub fn hear_unreached(&mut self, now: Time, miss: &Miss) {
+        // An edge that nobody hears passes its channels on, and its successor shows who is at fault.
+        if !miss.is_only_sender || now < self.heard_until {
+            self.unreached = Some((miss.clone(), now + BLAMED));
+        }
     }
 
-    /// A link that it misses, though other edges reach it.
-    pub fn unreached(&self, now: Time) -> Option<&Name> {
-        self.unreached.as_ref().filter(|(_, until)| now < *until).map(|(link, _)| link)
+    /// A link that it misses.
+    pub fn unreached(&self, now: Time) -> Option<&Miss> {
+        self.unreached.as_ref().filter(|(_, until)| now < *until).map(|(miss, _)| miss)
     }
 
     /// Whether other edges should send its channels.

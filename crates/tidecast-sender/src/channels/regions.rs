@@ -2,8 +2,9 @@
 //!
 //! Each edge polls its own consoles, link by link. Homes with no multicast miss every sender alike, so
 //! the consoles of other senders show how common those are. A sender is to blame if none of its
-//! consoles below the link hears it, and they are too many for that to be chance. This only raises a
-//! fault and moves no channel, so a link full of liars costs other consoles nothing.
+//! consoles below the link hears it, and they are too many for that to be chance. A link's only sender
+//! is compared with the other links. This only raises a fault and moves no channel, so a link full of
+//! liars costs other consoles nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -16,6 +17,8 @@ use tidecast_wire::time::Time;
 const POLL: Duration = Duration::from_secs(8);
 /// How unlikely it must be that a sender's consoles all lack multicast by chance.
 const CHANCE: f64 = 1e-4;
+/// A link's homes may be worse off than those of other links, so this share at least is taken to lack multicast.
+const WORST_HOMES: f64 = 0.7;
 /// How long a sender is blamed after an edge last found that it misses a link.
 pub(super) const BLAMED: Duration = Duration::from_secs(60);
 
@@ -26,6 +29,15 @@ pub(crate) struct Regions {
     ends: Time,
     /// What the last poll found. A sender that has only just begun may fail one, but not two.
     suspects: BTreeSet<(IpAddr, Name)>,
+}
+
+/// A sender that no console below a link hears.
+#[derive(Clone)]
+pub(crate) struct Miss {
+    pub source: IpAddr,
+    pub link: Name,
+    /// Whether they have no other sender, so that the link itself may be at fault.
+    pub is_only_sender: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,27 +59,42 @@ impl Regions {
         }
     }
 
-    /// Ends the poll if it is time, and returns each sender that misses a link, with that link.
-    pub fn review(&mut self, now: Time) -> Vec<(IpAddr, Name)> {
+    /// Ends the poll if it is time, and returns each sender that misses a link.
+    pub fn review(&mut self, now: Time) -> Vec<Miss> {
         if now < self.ends {
             return Vec::new();
         }
         self.ends = now + POLL;
-        let earlier = std::mem::take(&mut self.suspects);
-        for (link, senders) in std::mem::take(&mut self.counts) {
-            let heard = senders.values().filter(|counts| counts.hearing > 0);
-            let (hearing, missing) =
-                heard.fold((0, 0), |(h, m), counts| (h + counts.hearing, m + counts.missing));
-            // By Laplace's rule of succession, so that a few consoles prove little.
-            let lacks_multicast = f64::from(missing + 1) / f64::from(hearing + missing + 2);
-            let missed = senders.into_iter().filter(|(_, counts)| {
-                let chance = lacks_multicast.powf(counts.missing.into());
-                hearing > 0 && counts.hearing == 0 && chance < CHANCE
-            });
-            self.suspects.extend(missed.map(|(source, _)| (source, link.clone())));
+        let (earlier, links) =
+            (std::mem::take(&mut self.suspects), std::mem::take(&mut self.counts));
+        let anywhere = share_without_multicast(links.values().flat_map(BTreeMap::values));
+        let anywhere = anywhere.unwrap_or(0.0).max(WORST_HOMES);
+        let mut misses = Vec::new();
+        for (link, senders) in links {
+            let is_only_sender = senders.len() == 1;
+            let share = share_without_multicast(senders.values());
+            // A link that several senders all miss is itself at fault.
+            let Some(share) = share.or(is_only_sender.then_some(anywhere)) else { continue };
+            for (source, Counts { hearing, missing }) in senders {
+                if hearing == 0 && share.powf(missing.into()) < CHANCE {
+                    let suspect = (source, link.clone());
+                    if earlier.contains(&suspect) {
+                        misses.push(Miss { source, link: link.clone(), is_only_sender });
+                    }
+                    self.suspects.insert(suspect);
+                }
+            }
         }
-        self.suspects.intersection(&earlier).cloned().collect()
+        misses
     }
+}
+
+/// The share of homes that lack multicast, among the consoles of the senders that some console hears.
+fn share_without_multicast<'a>(senders: impl Iterator<Item = &'a Counts>) -> Option<f64> {
+    let heard = senders.filter(|counts| counts.hearing > 0);
+    let (hearing, missing) = heard.fold((0, 0), |(h, m), it| (h + it.hearing, m + it.missing));
+    // By Laplace's rule of succession, so that a few consoles prove little.
+    (hearing > 0).then(|| f64::from(missing + 1) / f64::from(hearing + missing + 2))
 }
 
 #[cfg(test)]
@@ -96,7 +123,7 @@ mod tests {
             }
         }
         assert!(
-            blames.iter().all(|(sender, link)| (*sender, link.as_str()) == (source(0), "north"))
+            blames.iter().all(|miss| (miss.source, miss.link.as_str()) == (source(0), "north"))
         );
         blames.len()
     }
@@ -107,11 +134,11 @@ mod tests {
         assert_eq!(blames([(0, 40), (30, 10)]), 2);
     }
 
-    /// A known issue: this looks just like a link with no multicast.
     #[test]
-    fn the_only_sender_below_a_link_that_it_misses_is_still_not_blamed() {
+    fn the_only_sender_below_a_link_that_it_misses_is_blamed() {
         assert_eq!(blames([(0, 500), (6, 0)]), 2);
-        assert_eq!(blames([(0, 500), (0, 0)]), 0, "the issue is fixed");
+        assert_eq!(blames([(0, 500), (0, 0)]), 2);
+        assert_eq!(blames([(0, 20), (0, 0)]), 0, "so few may all lack multicast");
     }
 
     #[test]

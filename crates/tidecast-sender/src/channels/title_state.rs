@@ -102,6 +102,8 @@ impl TitleState {
             | Item::Link(_)
             | Item::Relay(_)
             | Item::Reach { .. }
+            | Item::Departed(_)
+            | Item::Found { .. }
             | Item::Unreached { .. } => {}
         }
     }

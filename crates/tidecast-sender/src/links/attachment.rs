@@ -118,6 +118,11 @@ impl Attachment {
         &self.table
     }
 
+    /// The console's own link.
+    pub fn link(&self) -> LinkIndex {
+        self.hops[0].link
+    }
+
     /// The name of the console's own link.
     pub fn link_name(&self) -> &Name {
         &self.table.map.link(self.hops[0].link).name
@@ -193,14 +198,6 @@ impl Attachment {
     pub fn note_delivered(&self, bits: u64) {
         if self.is_recovering && bits > 0 {
             self.hops.iter().for_each(|hop| self.table.state(hop.link).note_delivered(bits));
-        }
-    }
-
-    /// Counts a download that has ended on each of its links.
-    pub fn count_outcome(&self, completed: bool) {
-        for hop in &self.hops {
-            let state = &mut *self.table.state(hop.link);
-            *if completed { &mut state.completed } else { &mut state.failed } += 1;
         }
     }
 

@@ -12,6 +12,7 @@ use tidecast_wire::time::Time;
 
 use super::division::{Opening, TitleCost, divide};
 use super::jam::{Branch, Jam};
+use super::outcomes::Outcomes;
 use super::queue::{Class, UnicastQueue};
 use super::slow_start::SlowStart;
 use super::status::LinkStatus;
@@ -47,8 +48,6 @@ pub(super) struct LinkState {
     reviewed: (Time, u32),
     /// Whether what it allows has changed since that was last asked.
     has_news: bool,
-    pub completed: u64,
-    pub failed: u64,
 }
 
 struct LinkTitle {
@@ -219,11 +218,13 @@ impl LinkState {
     }
 
     /// How the link fares, unless this edge has never had a console below it.
-    pub fn status(&self, name: &Name) -> Option<LinkStatus> {
-        let Self { rate_bps, completed, failed, total, .. } = *self;
+    pub fn status(&self, name: &Name, outcomes: &Outcomes) -> Option<LinkStatus> {
+        let Self { rate_bps, total, .. } = *self;
+        let [completed, failed] = [&outcomes.completed, &outcomes.failed]
+            .map(|counts| counts.get(name).copied().unwrap_or(0));
         let idle = LinkStatus::idle(name.clone(), rate_bps, completed, failed);
         if self.own.consoles == 0 {
-            return (completed + failed > 0).then_some(idle);
+            return (completed > 0 || failed > 0).then_some(idle);
         }
         Some(LinkStatus {
             consoles: total.consoles,

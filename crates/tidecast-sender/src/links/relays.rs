@@ -3,17 +3,20 @@
 //! Each relay reports to one edge, which tells the others every few seconds, and at once of a
 //! change that bears on their choices. A relay reports for its caches too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::{LinkIndex, NetworkMap, Relay};
-use tidecast_wire::relay::{MAX_NAMED_RELAYS, RelayKey, RelayState, TICKET_RENEWAL};
+use tidecast_wire::relay::{
+    MAX_NAMED_RELAYS, MAX_RELAY_TITLES, RelayKey, RelayState, TICKET_RENEWAL,
+};
 use tidecast_wire::time::Time;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -60,6 +63,13 @@ pub struct RelayStatus {
     pub origin: Option<Name>,
     /// The titles that it can serve.
     pub titles: Vec<Name>,
+    /// How many more the map lets it hold.
+    #[serde(default)]
+    pub titles_missing: u32,
+    /// One of those that the fleet is not ready without: the relay is still fetching it, or its
+    /// release is to come.
+    #[serde(default)]
+    pub awaited_title: Option<Name>,
     /// What it last reported, unless it is down.
     pub state: Option<RelayState>,
 }
@@ -94,14 +104,16 @@ pub struct Relays {
 struct Table {
     map: Option<Arc<NetworkMap>>,
     up: BTreeMap<RelayKey, Known>,
-    /// When each other edge was last heard.
-    edges: BTreeMap<EdgeId, Time>,
+    /// For each other edge, the time from its last start until it was last heard.
+    edges: BTreeMap<EdgeId, RangeInclusive<Time>>,
 }
 
 #[derive(Debug)]
 struct Known {
     state: RelayState,
     heard: Time,
+    /// When its edge was last heard, before any restart made that edge forget it.
+    vouched: Time,
     /// The edge that it reports to, unless that is this one.
     edge: Option<EdgeId>,
     /// When the other edges are next told.
@@ -110,22 +122,40 @@ struct Known {
 
 impl Relays {
     /// Every relay and cache in the map.
-    pub fn statuses(&self, catalogue: &Catalogue) -> Vec<RelayStatus> {
+    pub fn statuses(&self, catalogue: &Catalogue, now: SystemTime) -> Vec<RelayStatus> {
         let Some(map) = catalogue.network.as_ref().filter(|map| !map.relays().is_empty()) else {
             return Vec::new();
         };
-        let names: BTreeMap<_, _> =
-            catalogue.titles.iter().map(|(name, title)| (title.number, name)).collect();
+        let now = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        let titles: BTreeMap<_, _> =
+            catalogue.titles.iter().map(|(name, title)| (title.number, (name, title))).collect();
+        let state_of = |key| lock(&self.table).up.get(&key).map(|known| known.state.clone());
         let status = |relay: &Relay| {
-            let state = lock(&self.table).up.get(&relay.key).map(|known| known.state.clone());
+            let (state, origin) =
+                (state_of(relay.key), relay.origin.and_then(|key| map.relay(key)));
             let numbers = state.iter().flat_map(|state| &state.titles);
+            let stored = BTreeSet::from_iter(numbers.clone());
+            let allowed = titles.values().rev().filter(|(name, title)| {
+                !title.withdrawn
+                    && relay.may_hold(name)
+                    && origin.is_none_or(|it| it.may_hold(name))
+            });
+            let missing =
+                allowed.take(MAX_RELAY_TITLES).filter(|it| !stored.contains(&it.1.number));
+            let missing = Vec::from_iter(missing);
+            // A cache serves from its origin's disk. A disk that is full keeps the newest titles.
+            let disk = state.as_ref().and_then(|_| state_of(origin.unwrap_or(relay).key));
+            let is_filling = disk.is_some_and(|it| missing.len() > it.titles_left_out as usize);
+            let awaited = missing.iter().find(|it| is_filling || it.1.release_at > Some(now));
             RelayStatus {
                 name: relay.name.clone(),
                 link: map.link(relay.link).name.clone(),
                 address: relay.address,
                 rate_bps: relay.rate_bps,
-                origin: relay.origin.and_then(|key| map.relay(key)).map(|it| it.name.clone()),
-                titles: numbers.filter_map(|number| names.get(number).copied().cloned()).collect(),
+                origin: origin.map(|it| it.name.clone()),
+                titles: numbers.filter_map(|number| Some(titles.get(number)?.0.clone())).collect(),
+                titles_missing: missing.len() as u32,
+                awaited_title: awaited.map(|it| it.0.clone()),
                 state,
             }
         };
@@ -146,11 +176,12 @@ impl Relays {
             known.edge.is_none() && is_busy(relay, &known.state) == is_busy(relay, &state)
         });
         let next_telling = told.map_or(now, |known| known.next_telling);
-        up.insert(key, Known { state, heard: now, edge, next_telling });
+        up.insert(key, Known { state, heard: now, vouched: now, edge, next_telling });
     }
 
-    pub(crate) fn hear_edge(&self, now: Time, edge: EdgeId) {
-        lock(&self.table).edges.insert(edge, now);
+    pub(crate) fn hear_edge(&self, now: Time, edge: EdgeId, uptime: Option<Duration>) {
+        let started = uptime.map(|uptime| now - uptime).unwrap_or_default();
+        lock(&self.table).edges.insert(edge, started..=now);
     }
 
     pub(crate) fn hear(&self, now: Time, from: EdgeId, RelayItem { key, state }: RelayItem) {
@@ -172,9 +203,11 @@ impl Relays {
             (table.up.len(), table.map.as_ref().map(Arc::as_ptr) == map.map(Arc::as_ptr));
         table.map = map.cloned();
         table.up.retain(|&key, known| {
-            let its_edge = known.edge.and_then(|edge| table.edges.get(&edge).copied());
-            let vouched = known.heard.max(its_edge.unwrap_or_default());
-            let is_up = now - vouched < RELAY_SILENCE && now - known.heard < MEMORY;
+            let its_edge = known.edge.and_then(|edge| table.edges.get(&edge));
+            if let Some(run) = its_edge.filter(|run| run.contains(&known.heard)) {
+                known.vouched = *run.end();
+            }
+            let is_up = now - known.vouched < RELAY_SILENCE && now - known.heard < MEMORY;
             if known.edge.is_none() && (!is_up || now >= known.next_telling) {
                 known.next_telling = now + REPEAT;
                 items.push(RelayItem { key, state: is_up.then(|| known.state.clone()) });

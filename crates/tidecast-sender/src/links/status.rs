@@ -29,9 +29,9 @@ pub struct LinkStatus {
     /// The rate at which relays send to the consoles below it.
     #[serde(default)]
     pub relay_bps: u64,
-    /// Downloads that finished on this edge since the map was set.
+    /// Downloads that finished on this edge.
     pub completed: u64,
-    /// Downloads that left this edge unfinished.
+    /// Downloads that left this edge unfinished, and have not come to any edge since.
     pub failed: u64,
 }
 

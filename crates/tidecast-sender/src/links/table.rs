@@ -12,6 +12,7 @@ use tidecast_wire::time::Time;
 use super::division::TitleCost;
 use super::home::Homes;
 use super::link_state::LinkState;
+use super::outcomes::Outcomes;
 use super::status::LinkStatus;
 use crate::base::lock::lock;
 
@@ -38,9 +39,9 @@ pub struct LiveLinks(Mutex<Weak<LinkTable>>);
 
 impl LiveLinks {
     /// Every link that has had consoles on this edge, worst first.
-    pub fn statuses(&self) -> Vec<LinkStatus> {
+    pub fn statuses(&self, outcomes: &Outcomes) -> Vec<LinkStatus> {
         let table = lock(&self.0).upgrade();
-        table.map(|table| table.statuses()).unwrap_or_default()
+        table.map(|table| table.statuses(outcomes)).unwrap_or_default()
     }
 
     pub(crate) fn set(&self, table: &Arc<LinkTable>) {
@@ -69,8 +70,8 @@ impl LinkTable {
     }
 
     /// Every link that has had consoles on this edge, worst first.
-    pub fn statuses(&self) -> Vec<LinkStatus> {
-        let status = |index| self.state(index).status(&self.map.link(index).name);
+    pub fn statuses(&self, outcomes: &Outcomes) -> Vec<LinkStatus> {
+        let status = |index| self.state(index).status(&self.map.link(index).name, outcomes);
         let mut statuses: Vec<_> = self.map.indices().filter_map(status).collect();
         LinkStatus::sort_worst_first(&mut statuses);
         statuses

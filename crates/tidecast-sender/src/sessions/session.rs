@@ -35,10 +35,13 @@ use crate::base::tuning::{
 };
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
-use crate::links::{Asking, Attachment, Branch, Class, Needs, Opening, Reception, Relayed};
+use crate::links::{
+    Asking, Attachment, Branch, Class, DownloadId, Needs, Opening, Reception, Relayed,
+};
 
 pub(super) struct Session {
     pub identity: Identity,
+    began: Time,
     /// The release time that is known to have come.
     release_at: Option<u64>,
     place: Arc<Place>,
@@ -118,6 +121,8 @@ impl Session {
         shared.demand().title(title).receivers += 1;
         if !identity.is_relay() {
             shared.stats.begin_download(title.number);
+            let id = DownloadId::new(&identity.console, title.number);
+            shared.stats.outcome_counter().begin(now, id);
         }
         let (stack, progress) = (moment.catalogue.stack_of(address), Progress::new(now));
         let needs = Needs { layers: progress.layers(), ..Needs::default() };
@@ -125,6 +130,7 @@ impl Session {
         let mut session = Self {
             home: Branch::named(identity.console.as_str()),
             identity,
+            began: now,
             release_at: None,
             place,
             address,
@@ -162,7 +168,7 @@ impl Session {
         self.grants.abandon(shared);
         shared.demand().title(self.grants.title()).receivers -= 1;
         if !self.identity.is_relay() {
-            shared.stats.end_download(self.grants.title().number, self.progress.is_complete());
+            self.count_outcome(shared);
         }
         shared.places.give_back(self.identity.console, &self.place, &shared.stats.connections);
     }
@@ -560,6 +566,19 @@ impl Session {
         }
     }
 
+    fn count_outcome(&self, shared: &SharedState) {
+        let (map, link) = (&self.attachment.table().map, self.attachment.link());
+        let title = self.grants.title().number;
+        shared.stats.end_download(title);
+        let mut counter = shared.stats.outcome_counter();
+        if self.progress.is_complete() {
+            counter.complete(&self.identity.name, map, link);
+        } else {
+            let id = DownloadId::new(&self.identity.console, title);
+            counter.leave(id, self.began, map.clone(), link);
+        }
+    }
+
     fn log_outcome(&self, refusal: Option<Refusal>) {
         let ((measured, reported), completed) =
             (self.progress.latest(), self.progress.is_complete());
@@ -570,7 +589,6 @@ impl Session {
             None if self.invited.is_some_and(|at| reported - at < PATIENCE) => return,
             None => "disconnected",
         };
-        self.attachment.count_outcome(completed);
         let symbol_size = self.grants.title().layout.symbol_size() as u64;
         tracing::info!(
             outcome,

@@ -25,6 +25,7 @@ fn heartbeat_of(hears: &[u16], lacks: &[u32]) -> Item {
         impaired: false,
         missed_percent: 0,
         unheard: false,
+        uptime: None,
     }
 }
 
@@ -70,6 +71,18 @@ fn a_member_that_loses_its_connection_keeps_its_own_layers_going_for_an_epoch() 
     run_beside_peer(&mut edge, 900, 0, &[0]);
     assert_eq!(run_beside_peer(&mut edge, 110, 0, &[0]), [0, 1]);
     assert_eq!(run_beside_peer(&mut edge, 50, 0, &[0]), [0; 0]);
+}
+
+#[test]
+fn the_members_of_an_edge_that_dies_keep_their_channel_until_their_keys_end() {
+    let mut edge = Edge::new(3, room_for(1));
+    run_beside_peer(&mut edge, 100, 0, &[0]);
+    hear(&mut edge, 2, &[Item::Members { title: 0, channel: 0, layers: 2 }]);
+    for second in 0..24 {
+        assert_eq!(run_beside_peer(&mut edge, 100, 0, &[0]), [0, 1], "in second {second}");
+    }
+    run_beside_peer(&mut edge, 20, 0, &[0]);
+    assert_eq!(run_beside_peer(&mut edge, 100, 0, &[0]), [0; 0]);
 }
 
 #[test]

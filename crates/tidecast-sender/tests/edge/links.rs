@@ -53,7 +53,8 @@ fn fetch(fleet: &mut Fleet, console: SessionId) {
 }
 
 fn status(fleet: &mut Fleet) -> Vec<LinkStatus> {
-    LinkStatus::merge((0..3).map(|edge| fleet.edge(edge).stats.links.statuses()))
+    let stats = fleet.shards.iter().map(|shard| &shard.edge.stats);
+    LinkStatus::merge(stats.map(|stats| stats.links.statuses(&stats.outcomes())))
 }
 
 fn status_of(fleet: &mut Fleet, name: &str) -> LinkStatus {
@@ -147,6 +148,42 @@ fn downloads_are_counted_on_their_links_as_they_end() {
         shard.say(console, Request::Report(Measurements { missing_blocks, ..Default::default() }));
         shard.session_tables[console % 2].disconnect(console);
     }
+    fleet.run(4000);
+    set_map(&mut fleet, LINE_BPS);
     let ended = ["west", "east", "backbone"].map(|name| status_of(&mut fleet, name));
     assert_eq!(ended.map(|link| (link.completed, link.failed)), [(2, 0), (0, 1), (2, 1)]);
+}
+
+/// The failures in the west, as an operator would see them every 100 ms for 5 s.
+fn failures(fleet: &mut Fleet) -> Vec<u64> {
+    let mut seen = Vec::from_iter((0..50).map(|_| {
+        fleet.run(100);
+        status(fleet).iter().find(|link| link.name.as_str() == "west").map_or(0, |it| it.failed)
+    }));
+    seen.dedup();
+    seen
+}
+
+#[test]
+fn a_download_counts_as_failed_only_while_no_edge_has_taken_it_on() {
+    let mut fleet = fleet(100 * LINE_BPS);
+    let come = |fleet: &mut Fleet, edge: usize| {
+        fleet.shards[edge].transcript.told.clear();
+        assert_eq!(fleet.shards[edge].hello(WEST, "mover"), Told::Offer);
+        fleet.run(100);
+    };
+    let leave =
+        |fleet: &mut Fleet, edge: usize| fleet.shards[edge].session_tables[0].disconnect(WEST);
+    come(&mut fleet, 0);
+    come(&mut fleet, 1);
+    come(&mut fleet, 2);
+    leave(&mut fleet, 1);
+    assert_eq!(failures(&mut fleet), [0], "it has moved");
+
+    leave(&mut fleet, 2);
+    assert_eq!(failures(&mut fleet), [0, 1], "its first edge has yet to notice that it left");
+    leave(&mut fleet, 0);
+    come(&mut fleet, 1);
+    assert_eq!(failures(&mut fleet).last(), Some(&0), "it has come back");
+    assert!((0..3).all(|edge| fleet.edge(edge).stats.settled_outcomes().failed.is_empty()));
 }

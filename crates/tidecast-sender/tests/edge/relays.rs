@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use tidecast_sender::{CurrentLease, Holders, Service, SessionId, SharedState, TicketTable};
@@ -274,7 +274,7 @@ fn a_cache_is_named_with_its_origins_tickets_and_its_own_key_gets_nothing() {
     let caches = vec![(key_and_credential(1).0, 7), (key_and_credential(2).0, 7)];
     let report = RelayRequest::Report { sent: shard.edge.now, state, caches };
     ask(&mut shard, RELAY, report);
-    let statuses = shard.edge.stats.relays.statuses(&shard.edge.catalogue);
+    let statuses = shard.edge.stats.relays.statuses(&shard.edge.catalogue, UNIX_EPOCH);
     let consoles = statuses.iter().map(|it| it.state.as_ref().map(|state| state.consoles));
     assert!(consoles.eq([Some(0), Some(7), None]), "it reports only for its own: {statuses:?}");
     let without_https = ask(&mut shard, 0, RelayRequest::Name { current: None, https: false });
@@ -365,7 +365,7 @@ fn other_edges_hear_at_once_that_a_relay_is_up_or_down_and_seldom_otherwise() {
         for heartbeat in shard.edge.heartbeats.drain(..) {
             other.channel_sender.hear(other.now, EdgeId(1), &heartbeat);
         }
-        let state = other.stats.relays.statuses(&other.catalogue).remove(0).state;
+        let state = other.stats.relays.statuses(&other.catalogue, UNIX_EPOCH).remove(0).state;
         up_at.extend(state.map(|state| (Duration::from_millis(100 * tenth), state.sent_bps)));
     }
     let (first, last) = (up_at[0].0, up_at[up_at.len() - 1].0);
@@ -383,10 +383,56 @@ fn a_relay_that_dies_with_its_edge_is_down_at_the_others_within_5_s() {
     for heartbeat in shard.edge.heartbeats.drain(..) {
         other.channel_sender.hear(other.now, EdgeId(1), &heartbeat);
     }
-    let is_up = |other: &Edge| other.stats.relays.statuses(&other.catalogue)[0].state.is_some();
+    let is_up =
+        |other: &Edge| other.stats.relays.statuses(&other.catalogue, UNIX_EPOCH)[0].state.is_some();
     assert!(is_up(&other));
     (0..490).for_each(|_| other.tick());
     assert!(!is_up(&other));
+}
+
+#[test]
+fn an_edge_that_restarts_at_once_does_not_keep_its_dead_relay_up() {
+    let (mut shard, mut other) = (edge_with(vec![relay(0, 1, 1)]), Edge::new(1, room_for(1)));
+    set_relays(&mut other, vec![relay(0, 1, 1)]);
+    let mut is_up_after = |edge: &mut Edge, ticks| {
+        for _ in 0..ticks {
+            edge.tick();
+            other.tick();
+            for heartbeat in edge.heartbeats.drain(..) {
+                other.channel_sender.hear(other.now, EdgeId(1), &heartbeat);
+            }
+        }
+        other.stats.relays.statuses(&other.catalogue, UNIX_EPOCH)[0].state.is_some()
+    };
+    assert!(is_up_after(&mut shard.edge, 30));
+    assert!(!is_up_after(&mut Edge::new(1, room_for(1)), 400));
+}
+
+#[test]
+fn a_relay_is_awaited_while_it_fetches_a_title_or_lacks_one_that_is_yet_to_be_released() {
+    let full = RelayState { titles_left_out: 1, ..RelayState::default() };
+    for (state, awaited) in [
+        (Some(RelayState { titles: vec![0], ..RelayState::default() }), [false, false]),
+        (Some(RelayState { titles_lacking: 1, ..RelayState::default() }), [true, true]),
+        // It has not heard of the title yet.
+        (Some(RelayState::default()), [true, true]),
+        (Some(full), [false, true]),
+        (None, [false, true]),
+    ] {
+        let mut shard = edge_with(vec![relay(0, 1, 1)]);
+        shard.run_until(1200);
+        let (sent, caches) = (shard.edge.now, Vec::new());
+        match state.clone() {
+            Some(state) => _ = ask(&mut shard, RELAY, RelayRequest::Report { sent, state, caches }),
+            None => _ = shard.run_until(5000),
+        }
+        let is_awaited = |release_at| {
+            shard.title().release_at = release_at;
+            let Edge { stats, catalogue, .. } = &shard.edge;
+            stats.relays.statuses(catalogue, UNIX_EPOCH)[0].awaited_title.is_some()
+        };
+        assert_eq!([None, Some(60)].map(is_awaited), awaited, "{state:?}");
+    }
 }
 
 #[test]
@@ -401,7 +447,7 @@ fn a_cache_lists_no_title_outside_its_prefix() {
     let state = RelayState { titles: vec![0], ..RelayState::default() };
     let (sent, caches) = (shard.edge.now, vec![(key_and_credential(1).0, 0)]);
     ask(&mut shard, RELAY, RelayRequest::Report { sent, state, caches });
-    let statuses = shard.edge.stats.relays.statuses(&shard.edge.catalogue);
+    let statuses = shard.edge.stats.relays.statuses(&shard.edge.catalogue, UNIX_EPOCH);
     let titles = statuses.iter().map(|it| it.state.is_some().then_some(it.titles.len()));
     assert_eq!(Vec::from_iter(titles), [Some(1), Some(0)]);
 }

@@ -199,6 +199,20 @@ fn a_relay_listens_on_every_address_of_both_families() {
 }
 
 #[test]
+fn a_fleet_is_ready_for_a_release_only_once_its_relays_have_the_title() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        work.write("patch", 4 << 20);
+        work.run("publish --fleet fleet patch --name patch --release-in 1h");
+        work.refuse("status --fleet fleet --wait 1s", "\"relay-5\" to come up with \"patch\"");
+        let _relays = RELAYS.map(|host| bridge.on_new_host(host, || start_relay(&work, host)));
+        let status = work.run("status --fleet fleet --wait 90s --json");
+        let status: Value = serde_json::from_str(&status).unwrap();
+        assert!((0..2).all(|relay| status["relays"][relay]["titles"][0] == "patch"), "{status}");
+    });
+}
+
+#[test]
 fn a_wrong_relay_in_a_map_is_named_with_its_line() {
     let work = Workdir::new();
     work.run("init --dir fleet --backbone 1Gbit 192.0.2.1");

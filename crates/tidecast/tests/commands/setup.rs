@@ -103,3 +103,70 @@ fn a_fastest_line_that_init_refuses_is_read_from_a_folder_that_has_it() {
     }
     work.run("check fleet");
 }
+
+#[test]
+fn init_refuses_settings_that_can_never_work_and_writes_nothing() {
+    let work = Workdir::new();
+    for (options, cause) in [
+        ("192.0.2.1 --groups 232.7.0.0/29", "no room for a title"),
+        ("192.0.2.1 --groups 232.0.0.0/24", "no room for a title"),
+        ("2001:db8::1 --groups ff31::8000:0/97", "keeps them on one host"),
+        ("192.0.2.1 --metrics-listen 0.0.0.0:4433", "have that TCP port"),
+        ("192.0.2.1 --metrics-listen 127.0.0.1:0", "nothing can be reached"),
+        ("192.0.2.1 --interface a-name-that-is-too-long", "no interface can be named"),
+        ("192.0.2.1 --profile-edges 0.0.0.0:4433", "not an address"),
+        ("192.0.2.1 --port-rate 25kbit", "that one console needs"),
+        ("192.0.2.1 --narrowest-link 1kbit", "that one console needs"),
+        ("192.0.2.1 127.0.0.1", "can't reach each other"),
+        ("255.255.255.255", "not an address"),
+        ("fe80::1", "not an address"),
+    ] {
+        work.refuse(&format!("init --dir fleet --backbone 1Gbit {options}"), cause);
+        assert!(!work.path("fleet").exists(), "{options}");
+    }
+}
+
+#[test]
+fn check_refuses_settings_that_can_never_work() {
+    let work = Workdir::new();
+    work.run("init --dir fleet --backbone 1Gbit 192.0.2.1");
+    let relay =
+        "init-relay --fleet fleet r --link backbone --address 192.0.2.5:4433 --rate 1Gbit --out r";
+    work.refuse(&format!("{relay} --size 0B"), "can hold no title");
+    work.run(&format!("{relay} --size 1GB"));
+    let (edge, profile) = ("fleet/edge-0/edge.toml", "fleet/console.toml");
+    for (file, from, to, cause) in [
+        (edge, "ttl = 16", "ttl = 0", "no packet leaves the host"),
+        (edge, "version = 1", "version = 1\nmax_connections = 0", "no console is served"),
+        (edge, ":4435", ":4433", "consoles have that port"),
+        (edge, "127.0.0.1:9433", "192.0.2.1:4433", "have that TCP port"),
+        (edge, "[channels]", "[channels]\ngroups = '232.1.1.1/32'", "no room for a title"),
+        (edge, "data_dir = \"", "data_dir = \"edge.pem/", "must be a folder"),
+        (profile, "192.0.2.1:4433", "232.0.2.1:4433", "not an address"),
+        ("r/relay.toml", ":4433", ":0", "nothing can be reached"),
+    ] {
+        let text = fs::read_to_string(work.path(file)).unwrap();
+        fs::write(work.path(file), text.replacen(from, to, 1)).unwrap();
+        work.refuse(&format!("check {file}"), cause);
+        fs::write(work.path(file), text).unwrap();
+    }
+}
+
+#[test]
+fn counts_of_downloads_outlast_a_restart() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 100_000);
+    work.run("get --fleet fleet patch -o copy");
+    let has_counted = || {
+        let status = work.command("status --fleet fleet --links --json").output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+        status["titles"][0]["completed"] == 1 && status["links"][0]["completed"] == 1
+    };
+    wait_for("the download to be counted", has_counted);
+    // `up` kills its edges, so they keep only what they have saved.
+    let has_saved =
+        || !work.tool("find", &["fleet", "-ignore_readdir_race", "-name", "downloads"]).is_empty();
+    wait_for("the count to be saved", has_saved);
+    let _up = work.restart(up);
+    wait_for("the count to come back", has_counted);
+}

@@ -155,13 +155,17 @@ impl Server {
                 }
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
-                let links = if links { self.stats.links.statuses() } else { Vec::new() };
+                let links = if links {
+                    self.stats.links.statuses(&self.stats.outcomes())
+                } else {
+                    Vec::new()
+                };
                 let catalogue = self.fleet.catalogue().borrow().clone();
                 let (titles, relays) = match detail {
                     Detail::Brief => Default::default(),
                     Detail::Full | Detail::Probed => (
                         TitleStatus::gather(fleet, &self.store, &self.stats),
-                        self.stats.relays.statuses(&catalogue),
+                        self.stats.relays.statuses(&catalogue, *fleet.wall_clock().start()),
                     ),
                 };
                 reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
