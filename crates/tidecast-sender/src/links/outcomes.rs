@@ -26,12 +26,16 @@ const MOST_DOWNLOADS: usize = 500_000;
 
 /// A hash of a console's identity and its title.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
-#[cbor(transparent)]
-pub struct DownloadId(u64);
+pub struct DownloadId {
+    /// The XXH3 of the identity, seeded with the title's number.
+    #[n(0)]
+    hash: u64,
+}
 
 /// A download that left an edge unfinished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Departed {
+    /// Which.
     #[n(0)]
     id: DownloadId,
     /// The milliseconds since it came to that edge.
@@ -78,7 +82,7 @@ struct Awaited {
 
 impl DownloadId {
     pub(crate) fn new(console: &ConsoleId, title: u32) -> Self {
-        Self(xxh3_64_with_seed(console.as_str().as_bytes(), title.into()))
+        Self { hash: xxh3_64_with_seed(console.as_str().as_bytes(), title.into()) }
     }
 }
 
@@ -193,7 +197,9 @@ mod tests {
         let map = Arc::new(NetworkMap::simplest(&provider).unwrap());
         let (mut counter, start) = (OutcomeCounter::default(), Time(Duration::from_hours(9)));
         counter.ask(start, true);
-        (0..1000).for_each(|id| counter.leave(DownloadId(!id), Time::default(), map.clone(), 0));
+        (0..1000).for_each(|id| {
+            counter.leave(DownloadId { hash: !id }, Time::default(), map.clone(), 0)
+        });
         for second in 0..=AWAITED.as_secs() {
             let asked = counter.ask(start + Duration::from_secs(second), true);
             assert!(minicbor::to_vec(asked).unwrap().len() < 1000);
