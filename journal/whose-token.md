@@ -36,7 +36,7 @@ So the token that it lost is shown once more, as in 0.4, and the edge has the la
 |---|---|
 | `a_token_that_names_no_key_issuer_or_title_is_still_lost_to_those_of_another_key`, `a_titles_token_whose_key_was_not_trusted_is_still_lost_to_that_of_another` | `a_token_that_came_before_its_key_outlasts_any_number_for_other_titles`, on a running fleet |
 | `a_refused_renewal_of_a_revoked_identity_still_ends_the_download_with_no_wait`, `a_renewal_whose_key_was_not_trusted_is_shown_once_more_when_the_old_token_ends` | `a_refused_renewal_is_shown_once_more_when_the_old_token_ends_and_hides_nothing` |
-| The ten tests of one pool among several titles and of its order of trials, and that of `token_scope.rs` | `no_run_of_other_titles_tokens_pushes_out_one_that_is_good_or_may_become_so`, `one_titles_verdicts_are_not_anothers`, and the gateway's `tokens.rs` |
+| The eleven tests of one pool among several titles and of its order of trials, and that of `token_scope.rs` | `no_run_of_other_titles_tokens_pushes_out_one_that_is_good_or_may_become_so`, `one_titles_verdicts_are_not_anothers`, and the gateway's `tokens.rs` |
 | The two tests of when an early renewal is shown again | `a_refused_renewal_is_shown_again_on_its_connection_only_if_it_may_become_good` |
 | `a_revocation_is_final_only_once_no_newer_token_may_allow_the_title` | `a_revocation_ends_a_download_only_if_it_has_no_other_identitys_token` |
 | `a_hello_and_a_renewal_are_held_to_the_same_rules` expected a bad renewal to end the session | It expects the session to end when the first token does |

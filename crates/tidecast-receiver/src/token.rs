@@ -50,7 +50,7 @@ pub(crate) struct Token {
     next_retry: Time,
     /// The tokens that have cost it a connection since one was last accepted.
     tried: BTreeSet<u64>,
-    /// The one of those that was good until then, or else the first.
+    /// The one of those whose refusal best says why it has no good token.
     cause: Option<u64>,
     /// Why another is needed, and when the download gives up waiting for it.
     awaited: Option<(Refusal, Time)>,
@@ -132,10 +132,7 @@ impl Token {
         if self.pending.is_some() {
             return Some(Duration::ZERO);
         }
-        let is_in_use = |held: Option<Held>| held.is_some_and(|held| held.mark == self.in_use);
-        let is_newest = is_in_use(self.tokens.newest(|_| true).filter(|it| it.refusal().is_none()));
-        let was_good = is_in_use(self.accepted()) || (is_newest && reason == TokenExpired);
-        self.cause = self.cause.filter(|_| !was_good).or(Some(self.in_use));
+        self.note_cause(reason);
         self.tokens.judge(self.in_use, Verdict::Refused(reason));
         self.tried.insert(self.in_use);
         let refused_as = |reason| self.tokens.newest(|held| held.refusal() == Some(reason));
@@ -152,6 +149,23 @@ impl Token {
             self.awaited = may_pass.then_some((reason, now + RENEWAL_WAIT));
             may_pass.then_some(RENEWAL_WAIT)
         }
+    }
+
+    /// The token in use is the cause if it was accepted, or is the first to be refused. An expiry also
+    /// says more than a damaged token does, or an earlier expiry.
+    fn note_cause(&mut self, reason: Refusal) {
+        use Refusal::{BadToken, TokenExpired};
+        let verdict = |mark| self.tokens.newest(|held| held.mark == mark).map(|held| held.verdict);
+        self.cause = match (self.cause.and_then(verdict), verdict(self.in_use), reason) {
+            (None, ..)
+            | (_, Some(Verdict::Accepted { .. }), _)
+            | (
+                Some(Verdict::Refused(BadToken | TokenExpired)),
+                Some(Verdict::Untried),
+                TokenExpired,
+            ) => Some(self.in_use),
+            _ => self.cause,
+        };
     }
 
     pub fn is_awaited(&self) -> bool {
