@@ -1,0 +1,127 @@
+//! One timed download, to a console with a modelled disk, little memory and cores of its own.
+
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use xshell::{Cmd, Shell, cmd};
+
+use crate::drive::Drive;
+use crate::game::Game;
+use crate::line::Line;
+use crate::process::{Daemon, MemoryLimit, pin};
+use crate::provider::{Provider, SERVER};
+use crate::results::Figures;
+use crate::table::{Client, Home, Neighbour};
+
+/// For the client and its page cache.
+const MEMORY: u64 = 512 << 20;
+/// A download that takes longer is ended, and has failed.
+const WORST_STRETCH: f64 = 20.0;
+/// Joins the memory limit, and shows it in `/proc/meminfo`, as a machine of that size would.
+const CONFINE: &str = r#"echo $$ >"$1" && mount --bind "$2" /proc/meminfo && shift 2 && exec "$@""#;
+
+/// The console gets the first of `cores`, and its line and disk run on the last.
+pub fn measure(
+    provider: &Provider,
+    folder: &Path,
+    home: &Home,
+    client: Client,
+    cores: &[usize],
+) -> Result<Figures> {
+    pin(&cores[cores.len() - 1..])?;
+    let (sh, size) = (Shell::new()?, home.size.0 as f64);
+    let (port, address) = provider.next_home(home.relay);
+    let drive = Drive::mount(&folder.join("disk"))?;
+    let line =
+        Line::connect(&sh, &provider.bridge, &port, &address, home.line, home.emulate.as_ref())?;
+
+    let Provider { tidecast, folder: served, .. } = provider;
+    let token = cmd!(sh, "{tidecast} token --fleet {served}/fleet {port}").read()?;
+    sh.write_file(folder.join("token"), token)?;
+    let kib = MEMORY >> 10;
+    sh.write_file(folder.join("meminfo"), format!("MemTotal: {kib} kB\nMemAvailable: {kib} kB\n"))?;
+    sh.set_var("TIDECAST", tidecast);
+    sh.set_var("PROVIDER", served);
+    sh.set_var("SERVER", SERVER);
+    sh.set_var("TOKEN", folder.join("token"));
+    sh.set_var("TITLE", home.size.0.to_string());
+
+    let ideal_s = size * 8.0 / home.line.0 as f64;
+    let limit = (30.0 + WORST_STRETCH * ideal_s).to_string();
+    let game = Game::start(&provider.server, &line.home, &address)?;
+    let _neighbour = home
+        .beside
+        .map(|neighbour| {
+            let name = match neighbour {
+                Neighbour::Download => "download",
+                Neighbour::Video => "video",
+            };
+            Daemon::start(
+                script(cmd!(sh, "unshare --pid --kill-child"), name),
+                &folder.join("neighbour.log"),
+            )
+        })
+        .transpose()?;
+
+    pin(&cores[..home.cores.min(cores.len())])?;
+    let memory = MemoryLimit::new(MEMORY)?;
+    let members = memory.members();
+    sh.change_dir(&drive.path);
+    let confined = cmd!(
+        sh,
+        "unshare --mount --propagation slave sh -c {CONFINE} - {members} {folder}/meminfo
+        timeout -k 5 {limit} time -o {folder}/usage -f '%U %S %M'"
+    );
+    let name = match client {
+        Client::Get => "get",
+        Client::Unicast => "unicast",
+        Client::Gateway => "gateway",
+        Client::Curl => "peer",
+    };
+    drive.slow_to(home.disk);
+    let began = Instant::now();
+    let output = script(confined, name).ignore_status().output()?;
+    let (took, disk, lag) = (began.elapsed(), drive.stop_timing(), game.end());
+    let line_time = home.emulate.as_ref().map_or(took, |emulation| emulation.line_time(took));
+
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "{} after {took:.0?}: {}",
+        output.status,
+        said.lines().last().unwrap_or("")
+    );
+    let received = received_bytes(&sh)? / size;
+    ensure!(
+        received >= 1.0,
+        "only {received:.2} of the title crossed the line, so its zeros were not fetched"
+    );
+    let title = provider.title(home.size.0);
+    cmd!(sh, "cmp {title} copy").read().context("the copy is wrong")?;
+
+    let usage = sh.read_file(folder.join("usage"))?;
+    let usage: Vec<f64> = usage.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
+    let mut figures = vec![
+        ("Stretch", line_time.as_secs_f64() / ideal_s),
+        ("CPU s/GB", (usage[0] + usage[1]) * 1e9 / size),
+        ("MiB", usage[2] / 1024.0),
+        ("Received", received),
+        ("Written", disk.written as f64 / size),
+        ("Read", disk.read as f64 / size),
+        ("Disk busy", disk.busy.div_duration_f64(took)),
+    ];
+    figures.extend(lag.map(|lag| ("Lag, ms", lag * 1e3)));
+    Ok(figures)
+}
+
+fn script<'a>(wrapper: Cmd<'a>, function: &str) -> Cmd<'a> {
+    wrapper.args(["bash", "-c", include_str!("clients.sh"), "clients.sh", function])
+}
+
+/// All that this thread's `eth0` has taken in, for the neighbours too.
+fn received_bytes(sh: &Shell) -> Result<f64> {
+    let link: serde_json::Value =
+        serde_json::from_str(&cmd!(sh, "ip -json -stats link show eth0").read()?)?;
+    link[0]["stats64"]["rx"]["bytes"].as_f64().context("ip gave no count of bytes")
+}

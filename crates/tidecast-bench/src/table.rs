@@ -1,0 +1,84 @@
+//! The rows to measure, as `table.toml` lists them.
+
+use serde::Deserialize;
+use tidecast_trust::units::{Rate, Size};
+
+use crate::line::Emulation;
+use tidecast_fabric::DriveKind;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Table {
+    pub homes: Vec<Home>,
+    pub crowds: Vec<Crowd>,
+}
+
+/// One real download, on Linux's own network.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Home {
+    pub name: String,
+    pub line: Rate,
+    pub disk: DriveKind,
+    pub size: Size,
+    /// The console's.
+    #[serde(default = "one")]
+    pub cores: usize,
+    #[serde(default)]
+    pub relay: bool,
+    /// Without this the line is the kernel's token bucket, which has no delay and keeps up with any rate.
+    pub emulate: Option<Emulation>,
+    pub beside: Option<Neighbour>,
+}
+
+impl Home {
+    /// The models of its line and disk get a core of their own, unless the line leaves the console's nearly idle.
+    pub fn cores_with_models(&self) -> usize {
+        self.cores + usize::from(self.line.0 > 100_000_000)
+    }
+}
+
+fn one() -> usize {
+    1
+}
+
+/// Someone else who uses the line.
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Neighbour {
+    Download,
+    Video,
+}
+
+/// A scenario for the lab.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Crowd {
+    pub name: String,
+    pub cores: usize,
+    /// Whether the quick form leaves it out.
+    #[serde(default)]
+    pub slow: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Client {
+    /// `tidecast get`
+    Get,
+    /// `tidecast get --unicast-only`
+    Unicast,
+    /// curl, through `tidecast gateway`
+    Gateway,
+    /// curl from nginx, with a hash of the stream
+    Curl,
+}
+
+#[test]
+fn the_standard_table_names_real_scenarios() {
+    let table: Table = toml::from_str(include_str!("../table.toml")).unwrap();
+    assert!(!table.homes.is_empty() && !table.crowds.is_empty());
+    for crowd in table.crowds {
+        let path = format!("{}/../../scenarios/{}.toml", env!("CARGO_MANIFEST_DIR"), crowd.name);
+        assert!(std::fs::exists(&path).unwrap(), "{path}");
+    }
+}
