@@ -103,12 +103,14 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Whole sources](whole-sources.md) | How does `publish` know that a URL or a pipe gave the right bytes? |
 | [Proofs on disk](proofs-on-disk.md) | How are an object's proofs stored? |
 | [Sick disks](sick-disks.md) | How does an edge judge its disk? |
+| [What an operator reads](true-status.md) | How does an edge tell a failed download from one that moved, and when is a fleet ready? |
 
 ## Trust
 
 | Entry | Question |
 |---|---|
 | [Tokens](tokens.md) | What can a login service issue, and what does expiry end? |
+| [Whose token](whose-token.md) | Which token does a download show, and what does a refused one cost? |
 | [Identities](identities.md) | When are two spellings the same console? |
 | [Revocation list](revocation-list.md) | How does the catalogue hold a million revoked consoles? |
 | [Certificates](certificates.md) | How are certificates renewed and revoked? |

@@ -34,6 +34,8 @@ pub const MAX_FETCHES: usize = 512;
 pub const LEAST_ALLOWED_BPS: u64 = 1000;
 /// About a packet a second. Only an application's cap makes unicast slower.
 pub const TRICKLE_BPS: u64 = 16_000;
+/// The least rate, each way, of a connection that promise 3 counts as live.
+pub const LIVE_BPS: u64 = 64_000;
 /// The most channels whose keys a console may hold at once.
 pub const MAX_GRANTS: usize = MAX_CHANNELS;
 /// How many of a channel's sources a console joins for: the sender and one standby.
@@ -284,6 +286,16 @@ pub enum Notice {
         /// How long from now it expires, by the fleet's time of day.
         #[n(1)]
         left: Duration,
+    },
+    /// Answers a renewal whose token is not good. The connection goes on with the token that it had.
+    #[n(23)]
+    RenewalRefused {
+        /// The same mark of the refused token.
+        #[n(0)]
+        mark: u64,
+        /// Why.
+        #[cbor(n(1), decode_with = "tagged::known_or_default")]
+        reason: Refusal,
     },
     /// Concerns relays.
     #[n(30)]

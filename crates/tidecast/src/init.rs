@@ -120,7 +120,8 @@ impl Init {
             [0, spec.edges.len()].contains(&with_ipv6),
             "give every edge an IPv6 address too, or none"
         );
-        ensure!(self.port_rate != Some(Rate(0)), "--port-rate must be above 0");
+        crate::workable::check_fleet(&spec, &channels, self.port_rate)?;
+        crate::workable::check_profile_edges(&self.profile_edges)?;
         let described = (0..).map(EdgeId).zip(&spec.edges).zip(&hosts);
         let members = Members::first(described.map(|((id, spec), host)| host.edge(spec.peer(id))));
         let mut fleet = create(&self.dir, &spec, channels, members.clone(), &self.archive)?;
