@@ -120,7 +120,7 @@ impl Publish {
                     Stage::Hashing => "hashing",
                     Stage::Storing => "storing on the edges",
                     Stage::Precoding => "precoding on the edges",
-                    Stage::Listing(_) => return,
+                    Stage::Listing => return,
                 };
                 meter.show(step.done_bytes, step.total_bytes, stage.into());
             });

@@ -303,10 +303,14 @@ impl Client {
 
     /// Lets consoles back in.
     pub fn unrevoke(&self, consoles: &[ConsoleId]) -> Result<(), Error> {
-        let (seen, mut batches) = (self.stamp()?.seen, consoles.chunks(BATCH).map(<[_]>::to_vec));
-        batches.try_for_each(|consoles| {
-            self.change(Request::Unrevoke { stamp: Stamp::new(seen), consoles })
-        })
+        let (seen, mut last) = (self.stamp()?.seen, Ok(()));
+        for consoles in consoles.chunks(BATCH).map(<[_]>::to_vec) {
+            last = self.change(Request::Unrevoke { stamp: Stamp::new(seen), consoles });
+            if !matches!(last, Ok(()) | Err(Error::Waiting)) {
+                break;
+            }
+        }
+        last
     }
 
     /// The edges that the log has, which may not be those of the folder.

@@ -62,7 +62,7 @@ pub enum Error {
     InForce,
     /// The same for a change that grants access, which it does only once it is confirmed.
     #[error(
-        "it is not yet confirmed, and grants nothing until the archive takes it. The fleet keeps trying: see `tidecast status`"
+        "it is not yet confirmed, and grants nothing until the archive takes it. See `tidecast status`, and then run this again to finish"
     )]
     Waiting,
     /// The archive did not answer, or is not fit to be one.

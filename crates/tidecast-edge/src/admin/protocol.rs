@@ -53,14 +53,9 @@ pub(super) enum Request {
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
     /// the stream ends or the log lists the name.
     Hold { name: Name, layout: Layout },
-    /// [`Done`], once these runs of blocks, which follow the call, are written. A caller that `waits`, as 0.3
-    /// does not, first gets [`Queued`] until it may send them.
-    Upload {
-        layout: Layout,
-        runs: Vec<Range<BlockIndex>>,
-        #[serde(default)]
-        waits: bool,
-    },
+    /// [`Done`], once these runs of blocks, which follow the call, are written. The caller
+    /// first gets [`Queued`] until it may send them.
+    Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },
     /// [`Done`], if the edge has the whole object. It then keeps it for long enough to be listed.
     Keep { layout: Layout },
     /// [`Listed`].

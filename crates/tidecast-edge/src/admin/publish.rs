@@ -44,8 +44,8 @@ pub enum Stage {
     Storing,
     /// Waiting for a majority of edges to precode it for its channels.
     Precoding,
-    /// About to ask the log to list this object.
-    Listing(Layout),
+    /// About to ask the log to list it.
+    Listing,
 }
 
 /// A confirmed publish.
@@ -154,7 +154,7 @@ impl Publish {
         let mut spread = start(&self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;
-        let (stage, total_bytes) = (Stage::Listing(layout), layout.length());
+        let (stage, total_bytes) = (Stage::Listing, layout.length());
         progress(Progress { stage, done_bytes: total_bytes, total_bytes });
         if !is_kept(&self.fleet, layout, &self.prepared.edges).await {
             spread = start(&self.prepared.edges);

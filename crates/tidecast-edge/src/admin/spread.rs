@@ -104,7 +104,7 @@ impl<'a> Spread<'a> {
         runs: Runs,
     ) -> Result<(), tidecast_store::Error> {
         let Ok(link) = Link::connect(self.fleet, edge).await else { return Ok(()) };
-        let request = Request::Upload { layout: source.layout(), runs: runs.clone(), waits: true };
+        let request = Request::Upload { layout: source.layout(), runs: runs.clone() };
         let Ok((mut send, mut receive)) = link.start(&request).await else { return Ok(()) };
         loop {
             match timeout(FLEET_WAIT / 2, answer(&mut receive)).await {

@@ -228,7 +228,7 @@ fn a_publish_whose_copies_go_while_it_is_paused_sends_them_again() {
         (0..3).for_each(|edge| fleet.restart(edge));
     };
     let published = client.publish(&file, name("patch"), PublishOptions::default(), &mut |step| {
-        if let Stage::Listing(_) = step.stage {
+        if step.stage == Stage::Listing {
             thread::scope(|scope| _ = scope.spawn(&mut lose_copies));
         }
     });

@@ -115,18 +115,6 @@ impl NetworkMap {
         Ok(Self { relays: Relays { all, ..relays }, ..self })
     }
 
-    /// Those of its relays and caches that `next` drops, or lets hold fewer titles.
-    pub fn relays_narrowed_by(&self, next: &Self) -> impl Iterator<Item = RelayKey> {
-        let is_kept = |old: &Relay, new: &Relay| {
-            let prefix = old.title_prefix.as_ref();
-            new.origin == old.origin
-                && prefix.map_or(new.title_prefix.is_none(), |it| new.may_hold(it))
-        };
-        let narrowed =
-            move |old: &&Relay| !next.relay_or_cache(old.key).is_some_and(|new| is_kept(old, new));
-        self.relays().iter().filter(narrowed).map(|relay| relay.key)
-    }
-
     /// Its relays.
     pub fn relays(&self) -> &[Relay] {
         &self.relays.all

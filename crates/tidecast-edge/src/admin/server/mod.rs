@@ -204,8 +204,8 @@ impl Server {
                     _ = receive.read_to_end(0) => {}
                 }
             }
-            Request::Upload { layout, runs, waits } => {
-                let done = self.upload(layout, &runs, waits.then_some(send), receive).await;
+            Request::Upload { layout, runs } => {
+                let done = self.upload(layout, &runs, send, receive).await;
                 reply(send, done).await;
             }
             Request::Keep { layout } => reply(send, self.keep(layout).await).await,

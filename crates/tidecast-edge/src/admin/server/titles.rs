@@ -69,7 +69,7 @@ impl Server {
         &self,
         layout: Layout,
         runs: &[Range<BlockIndex>],
-        mut waiter: Option<&mut SendStream>,
+        send: &mut SendStream,
         from: &mut RecvStream,
     ) -> Answer<Done> {
         let hold = self.store.hold(layout).await.map_err(refused)?;
@@ -80,9 +80,7 @@ impl Server {
                 turn = &mut waiting => Some(turn),
                 () = moved.notified() => None,
             };
-            if let Some(send) = &mut waiter {
-                reply(send, Ok(Queued { may_send: turn.is_some() })).await;
-            }
+            reply(send, Ok(Queued { may_send: turn.is_some() })).await;
             if let Some(turn) = turn {
                 break turn;
             }
