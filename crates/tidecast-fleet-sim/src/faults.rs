@@ -142,7 +142,10 @@ impl Episode {
                 Fault::LargeMessagesLost => machine.loses_large_messages = false,
                 Fault::Pause => cluster.resume(victim),
                 Fault::Suspend => cluster.resume_with_stopped_clock(victim, true),
-                Fault::StoppedClocks => cluster.resume_with_stopped_clock(victim, false),
+                Fault::StoppedClocks => {
+                    let is_shown = is_within_stated_limit(victim, cluster);
+                    cluster.resume_with_stopped_clock(victim, is_shown);
+                }
                 Fault::SlowDisks => machine.disk_delay = Duration::from_millis(3),
                 Fault::FailingDisks => machine.disk_fails = false,
                 Fault::ArchiveDown => machine.reaches_archive = true,
@@ -227,4 +230,18 @@ fn change_edges(fault: Fault, victim: usize, cluster: &mut Cluster) {
     };
     let stamp = cluster.stamp(asked);
     cluster.begin(asked, Call::Edit(stamp, edit.into()));
+}
+
+/// Nothing can show a machine that all its clocks stopped if it wakes to company that has no better time than its
+/// own, or needs no company. The manual states that limit, so such a machine's hardware clock is made to show it.
+fn is_within_stated_limit(victim: usize, cluster: &Cluster) -> bool {
+    let knows_time = |index: usize| {
+        let machine = &cluster.machines[index];
+        let time = machine.running().and_then(|it| it.timing().at_least(machine.clock(cluster.now)));
+        time.is_some() && machine.woke_at.is_none_or(|at| cluster.now - at > Duration::from_secs(3))
+    };
+    let Some(process) = &cluster.machines[victim].process else { return true };
+    let others = Vec::from_iter(process.node.peers().map(|edge| usize::from(edge.peer.id.0)));
+    process.node.confirmed().members.voters.sets().any(|voters| voters.len() == 1)
+        || !others.into_iter().all(knows_time)
 }

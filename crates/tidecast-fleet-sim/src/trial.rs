@@ -23,8 +23,6 @@ const TROUBLED_FOR: Duration = Duration::from_secs(70);
 const HEALS_WITHIN: Duration = Duration::from_secs(10 + 16);
 /// A clone reads the archive's next slot each second, and then makes a quorum read.
 const CLONE_GRACE: Duration = Duration::from_secs(3);
-/// Edges whose clocks all stop together, and that then hear only each other, bear each other out.
-const BETWEEN_STOPPED_CLOCKS: Duration = Duration::from_secs(60);
 
 /// What happened in runs that broke no promise.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -104,7 +102,6 @@ impl Trial {
         // An idle fleet is a case of its own, as its clones never contend for a slot.
         let command_rate = if self.cluster.rng.random_bool(0.1) { 0.0 } else { 0.06 };
         let (mut episodes, mut backups) = (Vec::<Episode>::new(), Vec::<Backup>::new());
-        let mut clocks_may_stop = self.cluster.now;
         while self.cluster.now < end {
             self.step()?;
             let (now, cluster) = (self.cluster.now, &mut self.cluster);
@@ -119,14 +116,6 @@ impl Trial {
                 continue;
             }
             let fault = *faults.choose(&mut cluster.rng).expect("each kind has some");
-            if fault == Fault::StoppedClocks {
-                // Nothing can tell a fleet's only voter that its clocks have stopped.
-                let has_company = |it| cluster.status(it).voters.len() > 2 && cluster.is_settled();
-                if now < clocks_may_stop || !cluster.leader().is_some_and(has_company) {
-                    continue;
-                }
-                clocks_may_stop = now + BETWEEN_STOPPED_CLOCKS;
-            }
             episodes.push(Episode::begin(fault, cluster, &backups));
             self.tally.faults += 1;
             if fault.harms_disks() {

@@ -140,6 +140,11 @@ impl Clock {
         false
     }
 
+    /// Whether an edge's last datagram came from this edge's future.
+    pub fn is_behind(&self, edge: EdgeId) -> bool {
+        self.ahead.contains(&edge)
+    }
+
     /// Makes a leader's anchor exact, since the others go by it. Otherwise its error would grow until it hid a pause.
     ///
     /// It also keeps up with edges that have gained on it, as they do while its clock is slewed back.

@@ -1,9 +1,10 @@
 //! `tidecast check`.
 
+use std::fs;
 use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use rustix::net::netdevice::name_to_index;
 use tidecast_edge::admin::{Client, check_archive_of};
@@ -12,7 +13,7 @@ use tidecast_trust::{
     ArchiveAddress, ArchiveConfig, ConsoleProfile, EdgeConfig, FleetDir, RelayConfig, read_toml,
 };
 
-use crate::say;
+use crate::{say, workable};
 
 #[derive(Args)]
 pub struct Check {
@@ -32,6 +33,7 @@ fn check(path: &Path) -> Result<()> {
         return check_fleet(&FleetDir::open(path)?);
     }
     let keys: toml::Table = read_toml(path)?;
+    let place = || path.display().to_string();
     if keys.contains_key("next_edge_id") && !keys.contains_key("peers") {
         check_fleet(&FleetDir::open(path.parent().unwrap_or(path))?)
     } else if keys.contains_key("archive_dir") {
@@ -42,6 +44,7 @@ fn check(path: &Path) -> Result<()> {
         )?)
     } else if keys.contains_key("listen") {
         let config = RelayConfig::load(path)?;
+        workable::check_relay(&config).with_context(place)?;
         Ok(say!(
             "{}: a relay on {}, with the key {}",
             path.display(),
@@ -49,7 +52,9 @@ fn check(path: &Path) -> Result<()> {
             config.identity()?.key
         )?)
     } else if keys.contains_key("edges") {
-        let edges = ConsoleProfile::load(path)?.edges;
+        let ConsoleProfile { edges, network, .. } = ConsoleProfile::load(path)?;
+        workable::check_profile_edges(&edges).with_context(place)?;
+        workable::check_interface(&network).with_context(place)?;
         let edges = Vec::from_iter(edges.iter().map(ToString::to_string)).join(", ");
         Ok(say!("{}: a console profile for the edges [{edges}]", path.display())?)
     } else {
@@ -64,6 +69,7 @@ fn report_archive(archive: &ArchiveAddress, entries: u64) -> Result<()> {
 }
 
 fn check_edge(path: &Path, config: &EdgeConfig) -> Result<()> {
+    workable::check_edge(config).with_context(|| path.display().to_string())?;
     let EdgeConfig { id, peers, console_address, peer_listen, network, .. } = config;
     let (path, mut unchecked) = (path.display(), String::new());
     if let Network::Kernel { interface: Some(name), .. } = network {
@@ -72,6 +78,14 @@ fn check_edge(path: &Path, config: &EdgeConfig) -> Result<()> {
             Ok(socket) => {
                 name_to_index(socket, name)
                     .with_context(|| format!("{path}: this host has no interface {name:?}"))?;
+                let carried = fs::read_to_string(format!("/sys/class/net/{name}/mtu"));
+                let mtu = i64::from(config.channels.mtu);
+                if let Ok(carried) = carried.unwrap_or_default().trim().parse::<i64>() {
+                    ensure!(
+                        mtu <= carried,
+                        "{path}: `mtu` is {mtu}, but {name:?} carries {carried} bytes"
+                    );
+                }
             }
             Err(_) => {
                 unchecked = format!(". The interface {name:?} can only be checked on that host")

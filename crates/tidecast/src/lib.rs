@@ -10,6 +10,7 @@ mod certificates;
 mod check;
 mod children;
 mod console_list;
+mod date;
 mod demo;
 mod edge;
 mod fleet_option;
@@ -38,6 +39,7 @@ mod token;
 mod token_file;
 mod token_keys;
 mod up;
+mod workable;
 
 use std::io::{self, Write};
 use std::process::ExitCode;

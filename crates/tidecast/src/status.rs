@@ -16,7 +16,7 @@ use crate::relay::print_relays;
 use crate::titles::print_titles;
 use crate::{FleetOption, print_json, print_table, say};
 
-/// How long `--wait` takes a silent edge for one that is starting, and not one that is down.
+/// How long `--wait` takes a silent edge or relay for one that is starting, and not one that is down.
 const STARTING: Duration = Duration::from_secs(3);
 
 #[derive(Args)]
@@ -40,7 +40,8 @@ impl Status {
     pub fn run(self) -> Result<ExitCode> {
         let (client, started) = (self.fleet.client()?, Instant::now());
         let is_settled = |status: &admin::Status| {
-            let all_answer = status.edges.iter().all(|edge| edge.report.is_some());
+            let all_answer = status.edges.iter().all(|edge| edge.report.is_some())
+                && status.relays.iter().all(|relay| relay.state.is_some());
             status.ready && (all_answer || started.elapsed() >= STARTING)
         };
         let ask = || self.ask(&client);
@@ -62,8 +63,9 @@ impl Status {
         let mut status = if self.links { client.status_with_links() } else { client.status() };
         let copied = if status.can_serve { self.fleet.copy_history(client) } else { Ok(()) };
         let has_lost_changes = matches!(copied, Err(admin::Error::LostHistory(_)));
-        status.ready &= !has_lost_changes;
-        status.warnings.extend(copied.err().map(|error| error.to_string()));
+        status.ready &= copied.is_ok();
+        let lead = if has_lost_changes { "" } else { "can't look for lost changes: " };
+        status.warnings.extend(copied.err().map(|error| format!("{lead}{error}")));
         (status, has_lost_changes)
     }
 }

@@ -68,6 +68,7 @@ fn a_revocation_from_an_edge_that_missed_an_undo_is_refused_for_good_and_its_rep
     let [_, stale, _] = fleet.roles();
     fleet.confirm(revoke("thief"));
     fleet.isolate(&[stale]);
+    fleet.machines[stale].reaches_archive = false;
     fleet.confirm(unrevoke("thief"));
     let late = Call::Edit(fleet.stamp(stale), revoke("thief").into());
     fleet.network.cuts.clear();

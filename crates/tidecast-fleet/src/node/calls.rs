@@ -10,7 +10,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::Node;
-use super::host::Host;
+use super::host::{Host, within};
 use super::message::{GroupMessage, Request};
 use super::reads::STOPPED_AFTER;
 use crate::error::{Error, Rejection, edge_list};
@@ -22,6 +22,8 @@ use crate::history::state::State;
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 /// How often an edit is sent to the same leader.
 const SEND_EVERY: Duration = Duration::from_millis(700);
+/// Edits that follow each other more closely share a message.
+const BATCH_FOR: Duration = Duration::from_millis(10);
 /// The orphans that are sent at a time.
 const ORPHANS_AT_ONCE: usize = 64;
 /// How long the voters that the operator gives up get to show that they are running.
@@ -80,6 +82,7 @@ pub struct Position {
 pub struct Calls {
     waiting: BTreeMap<u64, Waiting>,
     orphans_sent: Sent,
+    sent_at: Option<Time>,
 }
 
 #[derive(Clone)]
@@ -140,6 +143,9 @@ impl Node {
     pub(super) fn send_edits(&mut self, host: &mut dyn Host) {
         let (Some(member), Some(_)) = (&self.member, self.known_leader()) else { return };
         let (term, now, mut requests) = (member.term, host.now(), Vec::new());
+        if within(self.calls.sent_at, BATCH_FOR, now) {
+            return;
+        }
         let is_open = |stamp: &Stamp| self.chain.state().decided.get(&stamp.id).is_none();
         let orphans = &self.saver.notes().orphans;
         if !orphans.is_empty() && self.calls.orphans_sent.renew(term, now) {
@@ -158,8 +164,9 @@ impl Node {
                 requests.push(Request { stamp: *stamp, edit: Edit::clone(edit), is_orphan: false });
             }
         }
-        for request in requests {
-            self.tell_leader(GroupMessage::Propose(request.into()), host);
+        if !requests.is_empty() {
+            self.calls.sent_at = Some(now);
+            self.tell_leader(GroupMessage::Propose(requests), host);
         }
     }
 

@@ -230,7 +230,7 @@ impl Node {
             GroupMessage::Vote(canvass, voter) => self.hear_vote(from, canvass, voter, host),
             GroupMessage::Behind(accepted, applied) => self.hear_behind(from, accepted, applied),
             GroupMessage::TakeOver(term) => self.take_over(term, host),
-            GroupMessage::Propose(request) => self.enqueue(*request),
+            GroupMessage::Propose(requests) => requests.into_iter().for_each(|it| self.enqueue(it)),
             GroupMessage::Read(asker, asked) => self.hear_read(from, asker, asked, host.now()),
             GroupMessage::ReadReply(reply) => self.hear_read_reply(reply, host.now()),
             GroupMessage::Retire(incarnation) => {

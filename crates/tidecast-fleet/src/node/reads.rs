@@ -104,7 +104,8 @@ impl Node {
     }
 
     pub(super) fn hear_clock(&mut self, from: EdgeId, time: Option<(Era, FleetTime)>, now: Time) {
-        if self.clock.compare(from, time, now) {
+        // A leader that has missed a pause passes its time on, so it can't wait for a second edge to be ahead.
+        if self.clock.compare(from, time, now) || self.leader.is_some() && self.clock.is_behind(from) {
             tracing::warn!("this machine's clock has stood still; asking the fleet for the time");
             self.forget_time(now);
         }
@@ -123,6 +124,7 @@ impl Node {
 
     fn forget_time(&mut self, trusts_others_from: Time) {
         self.clock.void();
+        self.leader.iter_mut().for_each(|leader| leader.timekeeping = Default::default());
         self.trusts_others_from = trusts_others_from;
         if let Some(Reads { current_at, unapplied, .. }) =
             self.member.as_mut().map(|it| &mut it.reads)

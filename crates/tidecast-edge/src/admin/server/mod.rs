@@ -141,13 +141,17 @@ impl Server {
                 }
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
-                let links = if links { self.stats.links.statuses() } else { Vec::new() };
+                let links = if links {
+                    self.stats.links.statuses(&self.stats.outcomes())
+                } else {
+                    Vec::new()
+                };
                 let catalogue = self.fleet.catalogue().borrow().clone();
                 let (titles, relays) = match detail {
                     Detail::Brief => Default::default(),
                     Detail::Full | Detail::Probed => (
                         TitleStatus::gather(fleet, &self.store, &self.stats),
-                        self.stats.relays.statuses(&catalogue),
+                        self.stats.relays.statuses(&catalogue, *fleet.wall_clock().start()),
                     ),
                 };
                 reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
@@ -200,8 +204,8 @@ impl Server {
                     _ = receive.read_to_end(0) => {}
                 }
             }
-            Request::Upload { layout, runs, waits } => {
-                let done = self.upload(layout, &runs, waits.then_some(send), receive).await;
+            Request::Upload { layout, runs } => {
+                let done = self.upload(layout, &runs, send, receive).await;
                 reply(send, done).await;
             }
             Request::Keep { layout } => reply(send, self.keep(layout).await).await,
@@ -287,14 +291,17 @@ impl Server {
     }
 
     /// The first leader puts its own config's rates and token key in the log, so that every edge
-    /// uses the same.
+    /// uses the same. Any leader adds the certificates that were revoked while there was none.
     async fn seed_log(self: Arc<Self>) {
-        let catalogue = self.fleet.catalogue();
-        while catalogue.borrow().network.is_none() || catalogue.borrow().token_keys.is_none() {
+        loop {
             let status = self.fleet.status();
             if status.caught_up
                 && status.leader == Some(status.edge)
-                && let Err(error) = tokio::try_join!(self.seed_network(), self.seed_token_keys())
+                && let Err(error) = tokio::try_join!(
+                    self.seed_network(),
+                    self.seed_token_keys(),
+                    self.fleet.seed_revoked_certificates()
+                )
             {
                 tracing::debug!(%error, "the first map and token key are not in the log yet");
             }
