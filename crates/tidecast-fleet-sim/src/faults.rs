@@ -237,7 +237,8 @@ fn change_edges(fault: Fault, victim: usize, cluster: &mut Cluster) {
 fn is_within_stated_limit(victim: usize, cluster: &Cluster) -> bool {
     let knows_time = |index: usize| {
         let machine = &cluster.machines[index];
-        let time = machine.running().and_then(|it| it.timing().at_least(machine.clock(cluster.now)));
+        let time =
+            machine.running().and_then(|it| it.timing().at_least(machine.clock(cluster.now)));
         time.is_some() && machine.woke_at.is_none_or(|at| cluster.now - at > Duration::from_secs(3))
     };
     let Some(process) = &cluster.machines[victim].process else { return true };

@@ -22,6 +22,7 @@ use crate::error::{Error, Rejection};
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
 use crate::history::roster::Members;
+use crate::history::state::State;
 use crate::node::{CALL_TIMEOUT, Call, Node, Outcome, Position, Standing, TICK};
 use crate::runtime::driver::{Event, View};
 use crate::runtime::thread::{self, Running};

@@ -105,7 +105,9 @@ impl Node {
 
     pub(super) fn hear_clock(&mut self, from: EdgeId, time: Option<(Era, FleetTime)>, now: Time) {
         // A leader that has missed a pause passes its time on, so it can't wait for a second edge to be ahead.
-        if self.clock.compare(from, time, now) || self.leader.is_some() && self.clock.is_behind(from) {
+        if self.clock.compare(from, time, now)
+            || self.leader.is_some() && self.clock.is_behind(from)
+        {
             tracing::warn!("this machine's clock has stood still; asking the fleet for the time");
             self.forget_time(now);
         }

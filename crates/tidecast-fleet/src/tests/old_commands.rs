@@ -128,7 +128,11 @@ async fn a_late_copy_of_a_refused_edit_is_refused_too_and_a_refusal_overtakes_no
 async fn no_title_is_listed_on_the_groups_of_another() {
     let cluster = Cluster::start(1).await;
     let plan = Plan::for_lines(&title_of(1).layout, 1 << 20..=1 << 24, None);
-    let title = |object| Title { plan: plan.clone(), first_group: "232.1.0.0".parse().ok(), ..title_of(object) };
+    let title = |object| Title {
+        plan: plan.clone(),
+        first_group: "232.1.0.0".parse().ok(),
+        ..title_of(object)
+    };
     let publish = |text, object| cluster.edit(0, Edit::Publish(name(text), title(object)));
     publish("a", 1).await.unwrap();
     assert!(matches!(publish("b", 2).await, Err(Error::Rejected(Rejection::GroupsTaken(_)))));
