@@ -7,7 +7,8 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidecast_fleet::Edit;
-use tidecast_fleet::node::{Call, Input};
+use tidecast_fleet::node::{Call, Input, Node};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use crate::cluster::{Cluster, edge};
@@ -232,17 +233,19 @@ fn change_edges(fault: Fault, victim: usize, cluster: &mut Cluster) {
     cluster.begin(asked, Call::Edit(stamp, edit.into()));
 }
 
-/// Nothing can show a machine that all its clocks stopped if it wakes to company that has no better time than its
-/// own, or needs no company. The manual states that limit, so such a machine's hardware clock is made to show it.
+/// Nothing can show a machine that all its clocks stopped if it makes a quorum with edges that were paused too, or
+/// have lost the time. The manual states that limit, so such a machine's hardware clock is made to show it.
 fn is_within_stated_limit(victim: usize, cluster: &Cluster) -> bool {
-    let knows_time = |index: usize| {
-        let machine = &cluster.machines[index];
-        let time =
-            machine.running().and_then(|it| it.timing().at_least(machine.clock(cluster.now)));
-        time.is_some() && machine.woke_at.is_none_or(|at| cluster.now - at > Duration::from_secs(3))
+    let is_misled = |edge: EdgeId| {
+        let (index, machine) = (usize::from(edge.0), &cluster.machines[usize::from(edge.0)]);
+        let has_lost_time = |node: &Node| {
+            cluster.status(index).votes
+                && node.timing().at_least(machine.clock(cluster.now)).is_none()
+        };
+        machine.paused_at.is_some()
+            || machine.woke_at.is_some_and(|at| cluster.now - at < Duration::from_secs(25))
+            || machine.running().is_some_and(has_lost_time)
     };
-    let Some(process) = &cluster.machines[victim].process else { return true };
-    let others = Vec::from_iter(process.node.peers().map(|edge| usize::from(edge.peer.id.0)));
-    process.node.confirmed().members.voters.sets().any(|voters| voters.len() == 1)
-        || !others.into_iter().all(knows_time)
+    let process = cluster.machines[victim].process.as_ref();
+    process.is_some_and(|it| it.node.chain().state().members.voters.is_quorum(is_misled))
 }

@@ -17,9 +17,8 @@ const MISSED_PAUSE: Duration = Duration::from_millis(500);
 /// How long readings must stay behind a clock before they set it back. If it is the leader's clock
 /// that stood still, the other edges' datagrams have shown it that by then.
 const BEHIND_FOR: Duration = Duration::from_secs(3);
-/// For how long another edge's agreement bears a clock out. It is under the 2 s that are promised, since a datagram
-/// may have waited through the pause.
-const BORNE_OUT_FOR: Duration = Duration::from_millis(1700);
+/// An edge that is up is heard more often than this.
+const HEARD_WITHIN: Duration = Duration::from_millis(800);
 
 /// A random name for an unbroken run of fleet time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +59,8 @@ pub struct Clock {
     read_between: Option<(Time, Time)>,
     /// When each edge's last datagram came.
     heard: BTreeMap<EdgeId, Time>,
+    /// When each last showed a time that was not ahead.
+    agreed: BTreeMap<EdgeId, Time>,
     /// The edges whose last datagram came from this edge's future.
     ahead: BTreeSet<EdgeId>,
     /// How far ahead each edge was, if only slightly, that has been heard since [`Clock::lead`].
@@ -103,7 +104,7 @@ impl Clock {
     }
 
     /// Until when keys may be used by this clock. A machine that wakes cut off, with every clock stopped, can't
-    /// tell that it was paused. It can only tell that nobody bears its time out.
+    /// tell that it was paused. It can only tell that no quorum bears its time out.
     pub fn trusted_until(&self) -> Time {
         self.trusted_until
     }
@@ -136,8 +137,13 @@ impl Clock {
             return self.ahead.len() >= self.witnesses(now);
         }
         self.ahead.remove(&edge);
-        both.inspect(|_| self.trust_until(now + BORNE_OUT_FOR));
+        self.agreed.extend(both.map(|_| (edge, now)));
         false
+    }
+
+    /// Whether an edge has just borne this clock out.
+    pub fn agrees_with(&self, edge: EdgeId, now: Time) -> bool {
+        self.agreed.get(&edge).is_some_and(|at| now - *at < HEARD_WITHIN)
     }
 
     /// Whether an edge's last datagram came from this edge's future.
@@ -195,7 +201,7 @@ impl Clock {
 
     /// How many edges must be ahead to count: two, so that one fast clock shows nothing, unless only one is heard.
     fn witnesses(&self, now: Time) -> usize {
-        self.heard.values().filter(|at| now - **at < BORNE_OUT_FOR).take(2).count()
+        self.heard.values().filter(|at| now - **at < HEARD_WITHIN).take(2).count()
     }
 }
 

@@ -98,7 +98,7 @@ pub enum Rule {
     RefuseOldArchive,
     /// A new group waits for the edges that the last one left behind.
     WaitForStragglers,
-    /// An edge that nobody has borne out for 2 s does not trust its time.
+    /// An edge that no quorum has borne out for 2 s does not trust its time.
     CheckTime,
 }
 

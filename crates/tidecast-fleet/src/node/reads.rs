@@ -19,6 +19,8 @@ use crate::clock::{Era, TimedReading};
 pub const CURRENT_FOR: Duration = Duration::from_secs(2);
 /// The same, with time for an edge to act on its end, and for what it has sent to arrive.
 pub const STOPPED_AFTER: Duration = CURRENT_FOR.saturating_add(Duration::from_millis(500));
+/// For how long a quorum's datagrams bear a clock out. They may be 0.8 s old, which makes the 2 s that are promised.
+const BORNE_OUT_FOR: Duration = Duration::from_millis(1150);
 /// The time between reads. With an election added, it is still less than an edge stays current for.
 const READ_EVERY: Duration = Duration::from_millis(250);
 /// The same for an edge that does not know the time.
@@ -110,6 +112,12 @@ impl Node {
         {
             tracing::warn!("this machine's clock has stood still; asking the fleet for the time");
             self.forget_time(now);
+        }
+        // This needs no leader, so channels flow through an election however long it takes.
+        let agrees = |edge| edge == self.id || self.clock.agrees_with(edge, now);
+        if self.chain.state().members.voters.is_quorum(agrees) && self.clock.agrees_with(from, now)
+        {
+            self.clock.trust_until(now + BORNE_OUT_FOR);
         }
     }
 

@@ -29,7 +29,7 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// The fleet's time, while a quorum read or another edge's clock has lately borne it out.
+    /// The fleet's time, while a quorum read or a quorum's clocks have lately borne it out.
     pub fn fleet_time(&self, now: Time) -> Option<FleetTime> {
         self.anchor.filter(|_| now < self.trusted_until).map(|anchor| anchor.at(now))
     }

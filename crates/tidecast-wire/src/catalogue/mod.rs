@@ -1,4 +1,4 @@
-//! What the fleet agrees on. Every edge holds a copy, fed by the replicated log.
+//! What the fleet agrees on. Every edge holds a copy, fed by the fleet's history.
 
 pub mod groups;
 mod layers;
@@ -32,7 +32,7 @@ pub const EPOCH_LEAD: Duration = Duration::from_millis(14_600);
 /// seconds of keys left to find another.
 pub const KEY_LEAD: Duration = Duration::from_secs(14);
 
-/// The state of the replicated log after some prefix of it.
+/// What the history adds up to, with the key epochs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalogue {
     /// The edges, and the address at which consoles reach each. Its IP is also its SSM source.
