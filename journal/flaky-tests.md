@@ -24,8 +24,8 @@ and each is a race that a quiet machine can lose too.
 Waiting in the first test until the old leader had noticed would have made it pass, and left two edges saying that they led.
 
 The founder's fix only widens a window. An empty disk with an old config can't know that the fleet has grown. A mark left by `init`
-would tell a new fleet from a lost disk, but not where `data_dir` is elsewhere, so it was not built. [The manual](../docs/internals/recovery.md#founding)
-states the limit.
+would tell a new fleet from a lost disk, but not where `data_dir` is elsewhere, so it was not built. The manual of that time
+stated the limit.
 
 ## Faults in the checks
 

@@ -15,6 +15,8 @@ pub struct Network {
     pub loss: f64,
     /// The share that is held up for seconds.
     pub stragglers: f64,
+    /// Whether every message takes the same time, so that clocks are anchored exactly.
+    pub is_steady: bool,
 }
 
 impl Network {
@@ -33,6 +35,8 @@ impl Network {
     pub(crate) fn delay(&self, link: (usize, usize), rng: &mut SmallRng) -> Option<Duration> {
         if self.cuts.contains(&link) || rng.random_bool(self.loss) {
             return None;
+        } else if self.is_steady {
+            return Some(Duration::from_micros(500));
         }
         let most = if rng.random_bool(self.stragglers) { 3_000_000 } else { 1000 };
         Some(Duration::from_micros(rng.random_range(100..most)))

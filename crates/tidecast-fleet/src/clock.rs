@@ -146,9 +146,9 @@ impl Clock {
         self.agreed.get(&edge).is_some_and(|at| now - *at < HEARD_WITHIN)
     }
 
-    /// Whether an edge's last datagram came from this edge's future.
-    pub fn is_behind(&self, edge: EdgeId) -> bool {
-        self.ahead.contains(&edge)
+    /// Whether a reading comes from this edge's future.
+    pub fn is_behind(&self, reading: Reading, now: Time) -> bool {
+        reading.era == self.era && self.at(now).is_some_and(|own| reading.time > own + MISSED_PAUSE)
     }
 
     /// Makes a leader's anchor exact, since the others go by it. Otherwise its error would grow until it hid a pause.

@@ -177,7 +177,7 @@ impl Edge {
         let (me, source) = (EdgeId(index as u16), edge_address(index).ip());
         let (channel_sender, transmitter) = ChannelSender::new(me, &[source], shared.clone());
         Process {
-            replica: log.replica(disk == Disk::Old),
+            replica: log.replica(index, disk),
             servers: Servers::new(index, &shared, stats, &mut self.rng),
             reads: Reads::default(),
             channel_sender,

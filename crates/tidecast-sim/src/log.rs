@@ -1,59 +1,69 @@
-//! A model of the replicated log: what is committed and when, and who has applied it.
-//!
-//! It commits only under a leader that reaches a majority both ways. Revocations go before the
-//! next epoch, and when no edge knows the fleet's time it resumes after every committed epoch.
+//! The fleet's real nodes, kept in step with the simulated edges, and the operator who sends them edits.
 
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
-use tidecast_wire::catalogue::{Catalogue, EPOCH_LEAD, EPOCH_LENGTH, Epoch, Title};
-use tidecast_wire::ids::EdgeId;
-use tidecast_wire::secret::Secret;
+use tidecast_fleet::node::{Call, Timing};
+use tidecast_fleet::{Edit, Error, Genesis, Members, Stamp};
+use tidecast_fleet_sim::Cluster;
+use tidecast_trust::Peer;
+use tidecast_wire::catalogue::{Catalogue, Title};
+use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::time::{FleetTime, Time};
 
 use crate::object::title_name;
 use crate::world::{START, Surroundings};
-use crate::{Sabotage, Scenario};
+use crate::{Disk, Sabotage, Scenario};
 
-const ELECTION: Duration = Duration::from_millis(600);
-/// How far behind the fleet's clock an edge's reading may be.
+/// How far behind the fleet's clock an edge's reading may be, as on paths that are slower one way.
 const CLOCK_ERROR: Duration = Duration::from_millis(30);
-const A_YEAR: u64 = 365 * 24 * 3600;
-const EPOCHS_KEPT: usize = 4;
+/// When the fleet's first epoch begins. It is fixed, so that a change to cold starts does not shift every run.
+const FIRST_EPOCH: Time = Time(START.0.saturating_add(Duration::from_millis(610)));
 
 pub(crate) struct Log {
-    /// The catalogue after each commit, and when that was.
-    history: Vec<(Time, Arc<Catalogue>)>,
-    /// One moment on the real clock and the fleet's.
-    anchor: Option<(Time, FleetTime)>,
-    /// Whether the fleet's clock has started afresh since the last epoch was committed.
-    has_lost_time: bool,
-    /// The leader, and when its election ends.
-    leader: Option<(usize, Time)>,
+    cluster: Cluster,
+    /// How far the cluster's clock is behind the world's.
+    offset: Duration,
+    /// The edges that have had a process.
+    started: BTreeSet<usize>,
     /// Consoles that the operator has asked to revoke.
     pub revoking: Vec<usize>,
+    /// Those of them whose revocation has been sent, and shows on no edge yet.
+    unlisted: Vec<usize>,
     /// The factor on the backbone of a map that the operator has asked to set.
     pub remapping: Option<f64>,
     /// Titles that the operator is to publish, and when.
     publishing: Option<(Time, Vec<Arc<Title>>)>,
+    commands: Vec<Command>,
     rng: SmallRng,
 }
 
-/// One running edge's copy of the log, and its reading of the fleet's clock.
+/// An edit that the operator sends to every edge until one has an outcome.
+struct Command {
+    call: Call,
+    /// The number of its open call on each edge.
+    open: BTreeMap<usize, u64>,
+}
+
+/// What one running edge has been shown by its node.
 #[derive(Default)]
 pub(crate) struct Replica {
     pub catalogue: Arc<Catalogue>,
-    applied: usize,
-    anchor: Option<(Time, FleetTime)>,
+    /// Later catalogues that a lagging edge has yet to see, and when its node had each.
+    unseen: VecDeque<(Time, Arc<Catalogue>)>,
+    latest: Arc<Catalogue>,
+    timing: Timing,
+    offset: Duration,
     clock_error: Duration,
 }
 
 impl Replica {
     pub fn fleet_time(&self, now: Time, skew: Duration) -> Option<FleetTime> {
-        self.anchor.map(|(then, fleet)| fleet + (now - then) - (self.clock_error + skew))
+        self.timing.fleet_time(now - self.offset).map(|time| time - (self.clock_error + skew))
     }
 }
 
@@ -62,30 +72,56 @@ impl Log {
         let late = scenario.release.filter(|release| release.is_unannounced);
         let publishing = late.map(|it| (START + Duration::from_secs(it.at), titles.to_vec()));
         let titles = if publishing.is_some() { &[] } else { titles };
-        let catalogue = Catalogue {
-            edges: (0..scenario.edges).map(|e| (EdgeId(e as u16), edge_address(e))).collect(),
+        let edge = |index| Peer {
+            console_address: edge_address(index),
+            ..tidecast_fleet_sim::edge(index).peer
+        };
+        let genesis = Genesis {
+            members: Members::first((0..scenario.edges).map(|index| edge(index).into())),
             titles: (0..).map(title_name).zip(titles.iter().cloned()).collect(),
             network: Some(scenario.network_map(1.0).into()),
-            ..Catalogue::default()
+            ..Genesis::default()
         };
-        let history = vec![(Time::default(), catalogue.into())];
+        let mut cluster =
+            Cluster::new(scenario.generator("fleet").random(), genesis, Time::default());
+        cluster.network.is_steady = true;
+        cluster.start_all();
+        cluster.run_until(Duration::from_secs(10), Cluster::is_settled);
+        let time = cluster.node(0).timing().fleet_time(cluster.now).expect("the fleet has formed");
+        let offset = FIRST_EPOCH + time.0 - cluster.now;
+        let (started, revoking, unlisted, remapping, commands) = Default::default();
         Self {
-            history,
-            anchor: None,
-            has_lost_time: false,
-            leader: None,
-            revoking: Vec::new(),
-            remapping: None,
+            cluster,
+            offset,
+            started,
+            revoking,
+            unlisted,
+            remapping,
             publishing,
+            commands,
             rng: scenario.generator("log"),
         }
     }
 
-    /// A replica for an edge that starts, with an `old` log or with none.
-    pub fn replica(&mut self, old: bool) -> Replica {
-        let catalogue = self.history.get(1).filter(|_| old).map(|(_, old)| old.clone());
+    /// The replica of a new process. An edge's first process takes over the node that formed the fleet.
+    pub fn replica(&mut self, index: usize, disk: Disk) -> Replica {
+        if !self.started.insert(index) {
+            self.restart(index, disk);
+        }
         let clock_error = CLOCK_ERROR.mul_f64(self.rng.random());
-        Replica { catalogue: catalogue.unwrap_or_default(), clock_error, ..Replica::default() }
+        Replica { offset: self.offset, clock_error, ..Replica::default() }
+    }
+
+    fn restart(&mut self, index: usize, disk: Disk) {
+        self.cluster.stop(index);
+        let history = &mut self.cluster.machines[index].disk.history;
+        match disk {
+            Disk::Kept => {}
+            Disk::Old => history.truncate(history.len() / 2),
+            Disk::Empty => history.clear(),
+        }
+        self.cluster.start(index);
+        self.commands.iter_mut().for_each(|command| _ = command.open.remove(&index));
     }
 
     /// `running` has each edge's replica and lag, unless it is dead or frozen.
@@ -94,80 +130,87 @@ impl Log {
         running: &mut [Option<(&mut Replica, Duration)>],
         around: &mut Surroundings<'_>,
     ) {
-        let (now, edges) = (around.now, running.len());
-        let followers = |leader: usize| -> Vec<usize> {
-            let follows = |e: &usize| running[*e].is_some() && around.network.links(leader, *e);
-            (0..edges).filter(follows).collect()
-        };
-        let can_lead = |edge: usize| running[edge].is_some() && 2 * followers(edge).len() > edges;
-        self.leader = self
-            .leader
-            .filter(|(leader, _)| can_lead(*leader))
-            .or_else(|| Some(((0..edges).find(|edge| can_lead(*edge))?, now + ELECTION)));
-        let Some((leader, _)) = self.leader.filter(|(_, elected)| now >= *elected) else { return };
-        let followers = followers(leader);
-
-        let knows_time =
-            |e: &usize| running[*e].as_ref().is_some_and(|(r, _)| r.anchor == self.anchor);
-        if self.anchor.is_none() || !followers.iter().any(knows_time) {
-            self.has_lost_time = self.anchor.is_some();
-            self.anchor = Some((now, self.last_epoch().1));
-        }
-        self.commit(around);
-        for follower in followers {
-            let Some((replica, lag)) = &mut running[follower] else { continue };
-            replica.anchor = self.anchor;
-            let known = self.history.partition_point(|(committed, _)| *committed + *lag <= now);
-            if known > replica.applied {
-                (replica.applied, replica.catalogue) = (known, self.history[known - 1].1.clone());
-            }
-        }
-    }
-
-    fn commit(&mut self, around: &mut Surroundings<'_>) {
-        let (now, (last, end)) = (around.now, self.last_epoch());
-        let fleet_now = self.anchor.map_or(end, |(then, fleet)| fleet + (now - then));
-        let epoch_due = fleet_now + EPOCH_LEAD >= end;
-        let published = self.publishing.take_if(|(at, _)| now >= *at);
-        if self.revoking.is_empty() && self.remapping.is_none() && published.is_none() && !epoch_due
-        {
+        let now = around.now;
+        if now < FIRST_EPOCH {
             return;
         }
-        let mut catalogue = self.latest().clone();
-        if let Some((_, titles)) = published {
-            catalogue.titles = (0..).map(title_name).zip(titles).collect();
-        }
-        if let Some(factor) = self.remapping.take() {
-            catalogue.network = Some(around.scenario.network_map(factor).into());
-        }
-        for console in self.revoking.drain(..) {
-            around.checks.lockout.committed(console, last + 1);
-            if around.scenario.sabotage != Some(Sabotage::ForgetRevocations) {
-                let name = console.to_string().parse().expect("a number is a valid name");
-                catalogue.revoked.insert_cow(name);
+        self.cluster.network.cuts = around.network.severed.iter().copied().collect();
+        for (index, edge) in running.iter().enumerate() {
+            match edge {
+                None => self.cluster.pause(index),
+                Some(_) if self.cluster.machines[index].running().is_none() => {
+                    self.cluster.resume(index)
+                }
+                Some(_) => {}
             }
         }
-        if epoch_due {
-            let (start, secret) = (end.max(fleet_now), Secret::new(self.rng.random()));
-            // After a gap the fleet skips ahead, past any number that a lost log may have used.
-            let follows = last == 0 || (start == end && !std::mem::take(&mut self.has_lost_time));
-            let sequence =
-                if follows { last + 1 } else { (last + 1).max(A_YEAR + now.0.as_secs()) };
-            catalogue.epochs.push(Epoch { sequence, start, end: start + EPOCH_LENGTH, secret });
-            catalogue.epochs.drain(..catalogue.epochs.len().saturating_sub(EPOCHS_KEPT));
-            around
-                .checks
-                .trace(now, format_args!("epoch {} starts in {:?}", sequence, start - fleet_now));
+        self.begin_commands(around);
+        self.repeat_commands();
+        self.cluster.run_for(now - self.offset - self.cluster.now);
+        for (index, edge) in running.iter_mut().enumerate() {
+            let Some((replica, lag)) = edge else { continue };
+            replica.timing = self.cluster.node(index).timing();
+            if !Arc::ptr_eq(&replica.latest, self.cluster.node(index).catalogue()) {
+                replica.latest = self.cluster.node(index).catalogue().clone();
+                replica.unseen.push_back((now, self.inspect(replica.latest.clone(), around)));
+            }
+            while let Some((_, next)) = replica.unseen.pop_front_if(|(at, _)| *at + *lag <= now) {
+                replica.catalogue = next;
+            }
         }
-        self.history.push((now, catalogue.into()));
     }
 
-    fn latest(&self) -> &Catalogue {
-        &self.history.last().expect("it starts with one").1
+    fn begin_commands(&mut self, around: &Surroundings<'_>) {
+        let published = self.publishing.take_if(|(at, _)| around.now >= *at).into_iter();
+        let titles = published.flat_map(|(_, titles)| titles).zip(0..);
+        let map = self.remapping.take().map(|factor| around.scenario.network_map(factor).into());
+        self.unlisted.extend(&self.revoking);
+        for edit in (titles
+            .map(|(title, nth)| Edit::Publish(title_name(nth), Title::clone(&title))))
+        .chain(map.map(Edit::SetNetwork))
+        .chain(self.revoking.drain(..).map(|console| Edit::Revoke(vec![identity(console)])))
+        {
+            let seen = self.cluster.running().map(|it| self.cluster.node(it).chain().head()).max();
+            let stamp = Stamp { seen: seen.unwrap_or_default(), id: self.rng.random() };
+            self.commands
+                .push(Command { call: Call::Edit(stamp, edit.into()), open: BTreeMap::new() });
+        }
     }
 
-    /// The last committed epoch's sequence number and end.
-    fn last_epoch(&self) -> (u64, FleetTime) {
-        self.latest().epochs.last().map(|epoch| (epoch.sequence, epoch.end)).unwrap_or_default()
+    fn repeat_commands(&mut self) {
+        let cluster = &mut self.cluster;
+        self.commands.retain_mut(|Command { call, open }| {
+            for index in Vec::from_iter(cluster.running()) {
+                let number =
+                    *open.entry(index).or_insert_with(|| cluster.begin(index, call.clone()));
+                match cluster.answers.remove(&number) {
+                    Some(Err(Error::NoQuorum)) => _ = open.remove(&index),
+                    Some(_) => return false,
+                    None => {}
+                }
+            }
+            true
+        });
     }
+
+    /// Tells the checks of the revocations in a new catalogue, and returns it as the edge is to see it.
+    fn inspect(
+        &mut self,
+        mut catalogue: Arc<Catalogue>,
+        around: &mut Surroundings<'_>,
+    ) -> Arc<Catalogue> {
+        let next_epoch = catalogue.epochs.last().map_or(1, |last| last.sequence + 1);
+        for console in self.unlisted.extract_if(.., |it| catalogue.revoked.contains(&identity(*it)))
+        {
+            around.checks.lockout.committed(console, next_epoch);
+        }
+        if around.scenario.sabotage == Some(Sabotage::ForgetRevocations) {
+            Arc::make_mut(&mut catalogue).revoked = Default::default();
+        }
+        catalogue
+    }
+}
+
+fn identity(console: usize) -> ConsoleId {
+    console.to_string().parse().expect("a number is a valid name")
 }

@@ -96,7 +96,8 @@ impl Node {
 
         let mut next = Agreed::clone(&member.applied);
         // Fleet time follows the numbers from one group to the next, so no edge sees it go back.
-        let first = FleetTime(EPOCH_LENGTH * sequence as u32).max(self.served.last_epoch_end());
+        let first =
+            FleetTime(EPOCH_LENGTH * (sequence - 1) as u32).max(self.served.last_epoch_end());
         let end = last.map_or(first, |last| last.end);
         if time.is_none() {
             // Nothing bounds how long the clocks stood still, so time resumes after every committed epoch.
@@ -121,7 +122,7 @@ impl Node {
         is_due.then_some(Body::Reserve(last + RESERVATION))
     }
 
-    /// The fleet's time, or `Some(None)` once a quorum has answered and none of them had it.
+    /// The fleet's time, or `Some(None)` once a quorum has answered and too few had it.
     fn leaders_time(&mut self, now: Time) -> Option<Option<FleetTime>> {
         let (member, leader) = (self.member.as_ref()?, self.leader.as_mut()?);
         if self.clock.at(now).is_some() || member.applied.epochs.is_empty() {
@@ -142,6 +143,9 @@ impl Node {
         // A clock that is wrong has stood still, so the one that is furthest ahead counts.
         let sure = readings.values().filter(is_sure).map(|(_, timed)| timed);
         let best = sure.max_by_key(|timed| timed.reading.time + (now - timed.answered));
+        // If most have dropped their time, the few that kept theirs may only have failed to notice why.
+        let has_time = |edge, _| edge == self.id || readings.get(&edge).filter(is_sure).is_some();
+        let best = best.filter(|_| member.applied.is_quorum(has_time));
         best.into_iter().for_each(|best| self.clock.adjust(best));
         Some(self.clock.at(now))
     }

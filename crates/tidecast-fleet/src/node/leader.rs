@@ -119,6 +119,11 @@ impl Node {
     pub(super) fn hear_ack(&mut self, from: EdgeId, ack: Ack, host: &mut dyn Host) {
         self.saver.hear_of(ack.archive);
         self.raise_term(ack.term);
+        // So no quorum read passes on a time that has missed a pause.
+        if self.leader.is_some() && ack.time.is_some_and(|it| self.clock.is_behind(it, host.now()))
+        {
+            self.notice_pause(host.now());
+        }
         let (Some(member), Some(leader)) = (&self.member, &mut self.leader) else { return };
         let follower = leader.followers.entry(from).or_default();
         let last = follower.ack.as_ref();

@@ -106,12 +106,8 @@ impl Node {
     }
 
     pub(super) fn hear_clock(&mut self, from: EdgeId, time: Option<(Era, FleetTime)>, now: Time) {
-        // A leader that has missed a pause passes its time on, so it can't wait for a second edge to be ahead.
-        if self.clock.compare(from, time, now)
-            || self.leader.is_some() && self.clock.is_behind(from)
-        {
-            tracing::warn!("this machine's clock has stood still; asking the fleet for the time");
-            self.forget_time(now);
+        if self.clock.compare(from, time, now) {
+            self.notice_pause(now);
         }
         // This needs no leader, so channels flow through an election however long it takes.
         let agrees = |edge| edge == self.id || self.clock.agrees_with(edge, now);
@@ -119,6 +115,11 @@ impl Node {
         {
             self.clock.trust_until(now + BORNE_OUT_FOR);
         }
+    }
+
+    pub(super) fn notice_pause(&mut self, now: Time) {
+        tracing::warn!("this machine's clock has stood still; asking the fleet for the time");
+        self.forget_time(now);
     }
 
     /// A machine that is rolled back with its memory wakes as from a pause, and may have forgotten a vote.
