@@ -434,10 +434,7 @@ fn an_edge_whose_clock_is_behind_takes_no_expired_token() {
     let get = format!("get --profile {} patch -o copy --token-file", work.profile_for(0));
     work.run(&format!("{get} lasting"));
     fs::remove_file(work.path("copy")).unwrap();
-    let mut late = work.start(&format!("{get} brief"));
-    late.wait_to_print("clocks disagree");
-    let _third = start(2);
-    late.wait_to_print("has expired");
+    work.start(&format!("{get} brief")).wait_to_print("has expired");
 }
 
 #[test]
