@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidecast_fleet::node::Node;
-use tidecast_fleet::{Place, Position};
+use tidecast_fleet::{Chain, Place, Position};
 use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::time::Time;
 
@@ -76,6 +76,10 @@ struct Ban {
 impl Checks {
     pub fn epochs_used(&self) -> u64 {
         self.used.len() as u64
+    }
+
+    pub fn is_true_history(&self, chain: &Chain) -> bool {
+        self.history.last().is_none_or(|last| chain.contains(*last))
     }
 
     pub fn promise_entry(&mut self, slot: u64, now: Time) {

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidecast_fleet::Edit;
-use tidecast_fleet::node::{Call, Input};
+use tidecast_fleet::node::{Call, Input, Node};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use crate::cluster::{Cluster, edge};
@@ -16,7 +17,9 @@ use crate::machine::{Disk, Machine};
 /// No machine is saved and restored in less.
 const YOUNGEST_IMAGE: Duration = Duration::from_secs(10);
 
+/// Something that goes wrong for a while, mostly on some machines that are drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "most names say it all")]
 pub enum Fault {
     Partition,
     OneWayCut,
@@ -40,8 +43,6 @@ pub enum Fault {
     FlakyArchive,
     AddEdge,
     RemoveEdge,
-    /// It only takes the images that later faults go back to.
-    Backup,
     EmptyDisks,
     OldDisks,
     DamagedDisks,
@@ -57,7 +58,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub fn harms_disks(self) -> bool {
+    pub(crate) fn harms_disks(self) -> bool {
         use Fault::*;
         matches!(
             self,
@@ -79,8 +80,15 @@ pub struct Backup {
     archive: BTreeMap<String, Bytes>,
 }
 
+impl Backup {
+    pub fn of(cluster: &Cluster) -> Self {
+        let machines = (0..cluster.machines.len()).map(|index| cluster.image(index)).collect();
+        Self { at: cluster.now, machines, archive: cluster.store.contents().objects.clone() }
+    }
+}
+
 impl Episode {
-    pub fn begin(fault: Fault, cluster: &mut Cluster, backups: &mut Vec<Backup>) -> Self {
+    pub fn begin(fault: Fault, cluster: &mut Cluster, backups: &[Backup]) -> Self {
         let (victims, others) = draw_victims(fault, cluster);
         let longest = *[300, 3000, 8000, 30_000].choose(&mut cluster.rng).expect("there are four");
         let mut lasts = Duration::from_millis(cluster.rng.random_range(0..longest));
@@ -96,11 +104,6 @@ impl Episode {
             }
             Fault::FlakyArchive => cluster.mishaps = cluster.rng.random_range(0.1..0.7),
             Fault::AddEdge | Fault::RemoveEdge => change_edges(fault, victims[0], cluster),
-            Fault::Backup => {
-                let machines = (0..cluster.machines.len()).map(|it| cluster.image(it)).collect();
-                let archive = cluster.store.contents().objects.clone();
-                backups.push(Backup { at: cluster.now, machines, archive });
-            }
             Fault::CloneFleet if cluster.machines.iter().all(|machine| machine.fleet == 0) => {
                 cluster.clone_fleet();
             }
@@ -111,7 +114,7 @@ impl Episode {
             }
             Fault::MoveArchive => {
                 let running = cluster.running().filter(|it| others.first() != Some(it));
-                if cluster.seed_archive(&Vec::from_iter(running)) {
+                if cluster.seed_archive(&Vec::from_iter(running), None) {
                     victims
                         .iter()
                         .for_each(|it| cluster.machines[*it].store = cluster.store.clone());
@@ -140,7 +143,10 @@ impl Episode {
                 Fault::LargeMessagesLost => machine.loses_large_messages = false,
                 Fault::Pause => cluster.resume(victim),
                 Fault::Suspend => cluster.resume_with_stopped_clock(victim, true),
-                Fault::StoppedClocks => cluster.resume_with_stopped_clock(victim, false),
+                Fault::StoppedClocks => {
+                    let is_shown = is_within_stated_limit(victim, cluster);
+                    cluster.resume_with_stopped_clock(victim, is_shown);
+                }
                 Fault::SlowDisks => machine.disk_delay = Duration::from_millis(3),
                 Fault::FailingDisks => machine.disk_fails = false,
                 Fault::ArchiveDown => machine.reaches_archive = true,
@@ -225,4 +231,21 @@ fn change_edges(fault: Fault, victim: usize, cluster: &mut Cluster) {
     };
     let stamp = cluster.stamp(asked);
     cluster.begin(asked, Call::Edit(stamp, edit.into()));
+}
+
+/// Nothing can show a machine that all its clocks stopped if it makes a quorum with edges that were paused too, or
+/// have lost the time. The manual states that limit, so such a machine's hardware clock is made to show it.
+fn is_within_stated_limit(victim: usize, cluster: &Cluster) -> bool {
+    let is_misled = |edge: EdgeId| {
+        let (index, machine) = (usize::from(edge.0), &cluster.machines[usize::from(edge.0)]);
+        let has_lost_time = |node: &Node| {
+            cluster.status(index).votes
+                && node.timing().at_least(machine.clock(cluster.now)).is_none()
+        };
+        machine.paused_at.is_some()
+            || machine.woke_at.is_some_and(|at| cluster.now - at < Duration::from_secs(25))
+            || machine.running().is_some_and(has_lost_time)
+    };
+    let process = cluster.machines[victim].process.as_ref();
+    process.is_some_and(|it| it.node.chain().state().members.voters.is_quorum(is_misled))
 }

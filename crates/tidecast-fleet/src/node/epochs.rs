@@ -132,9 +132,11 @@ impl Node {
         let Search { began, first_round, readings } = leader.timekeeping.search.get_or_insert(new);
         // An edge that was paused along with this one tells the wrong time until it has noticed.
         let is_sure = |(since, timed): &&(Time, TimedReading)| timed.asked - *since >= NOTICE_JUMP;
-        let wait =
-            if readings.values().all(|it| is_sure(&it)) { NOTICE_JUMP } else { SEARCH_AT_MOST };
-        if now - *began < wait || leader.answered < *first_round {
+        let is_awaited = |it: &(Time, _)| !is_sure(&it) && now - it.0 < SEARCH_AT_MOST;
+        if now - *began < NOTICE_JUMP
+            || leader.answered < *first_round
+            || readings.values().any(is_awaited)
+        {
             return None;
         }
         // A clock that is wrong has stood still, so the one that is furthest ahead counts.

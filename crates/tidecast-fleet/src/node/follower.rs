@@ -21,7 +21,7 @@ impl Node {
         }
         let round = member.following.map_or(0, |it| it.round).max(append.round);
         member.following = Some(Following { leader: from, round, heard: host.now(), told: None });
-        member.campaign = None;
+        (member.campaign, member.has_given_way) = (None, false);
         member.campaign_at = host.now() + jitter(host, LEADER_TIMEOUT_MS);
         self.led_at = Some(host.now());
         if round == append.round {

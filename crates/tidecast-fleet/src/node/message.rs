@@ -43,7 +43,7 @@ pub enum GroupMessage {
     Behind(Proposal, Arc<Agreed>),
     /// From the leader of this term: campaign now.
     TakeOver(u64),
-    Propose(Box<Request>),
+    Propose(Vec<Request>),
     /// Asks the leader for a quorum read, at this time on the asker's clock.
     Read(Incarnation, Time),
     ReadReply(ReadReply),

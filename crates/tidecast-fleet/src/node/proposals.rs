@@ -13,7 +13,7 @@ use crate::history::entry::{Body, Place, Verdict};
 use crate::history::state::State;
 
 /// Edits that may wait for an entry. Later ones are dropped, and their edges send them again.
-const MAX_QUEUED: usize = 1024;
+const MAX_QUEUED: usize = 4096;
 /// An entry takes no further edit once it names this many consoles.
 const ENTRY_WEIGHT: usize = 16_384;
 /// What any other edit counts as.
@@ -40,7 +40,7 @@ impl Node {
             true => member.progress.in_force,
             false => self.leader.as_ref().map_or(0, |leader| leader.archiver.confirmed()),
         };
-        let seats = self.next_seats(now);
+        let seats = self.next_seats(host);
         if seats.as_ref().is_some_and(|all| all.iter().all(|it| !it.contains_key(&self.id))) {
             self.hand_over(host);
             return false;
