@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::Frame;
-use tidecast_console::{Layout, Name, ProvenReader};
+use tidecast_console::{Layout, Name};
 use tokio::sync::mpsc::{self, OwnedPermit};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -26,11 +26,11 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::Gateway;
 use crate::demand::ClientName;
 use crate::limit::Limit;
+use crate::memory::WINDOW;
 use crate::names::PATIENCE;
-use crate::object::{Lease, State};
+use crate::object::{Lease, Reader, State};
 use crate::pace::Pace;
 use crate::problem::Problem;
-use crate::slices::{SLICE_BYTES, is_slice};
 use crate::unread::Ends;
 
 /// What one read of the disk takes in, which is the largest block. A response holds up to two.
@@ -46,6 +46,8 @@ const RESERVE: u64 = 1 << 20;
 const LOW: u64 = 16 << 10;
 /// Channels first have this long to bring it, so that short downloads and ranges need no unicast.
 const CHANNELS_FIRST: Duration = Duration::from_secs(4);
+/// The least and the most that a slice has.
+const SLICE_BYTES: (u64, u64) = (4 << 10, 2 << 20);
 /// How long a slice waits for channels. That keeps the unicast for each of a
 /// cache's clients to about 3 Mbit/s.
 const SLICE_WAIT: Duration = Duration::from_secs(5);
@@ -58,6 +60,8 @@ const TRIAL: (u64, u64) = (2000, 2 << 20);
 const TRIAL_BEGINS: Duration = Duration::from_secs(2);
 /// A response ends when it has had nothing to send for this long, and the download knows why.
 const GIVE_UP: Duration = Duration::from_secs(60);
+/// How often a response that goes by way of memory looks for room in the store.
+const STORE_RETRY: Duration = Duration::from_secs(5);
 /// A client that takes nothing for this long is cut off, so that its title can be evicted.
 pub(crate) const STUCK: Duration = Duration::from_secs(300);
 
@@ -124,6 +128,8 @@ pub(crate) struct Writer {
     /// If it is a slice, when that has waited long enough.
     slice_due: Option<Instant>,
     last_sent: Instant,
+    /// When it may next look for room in the store, unless the disk has turned out to have none.
+    store_retry: Option<Instant>,
 }
 
 /// A chunk, until the connection has written it or ended.
@@ -159,7 +165,6 @@ impl Writer {
         let ((chunks, body), now, object) = (mpsc::channel(1), Instant::now(), lease.object());
         let is_scan = matches!(&ranges[..], [one] if object.demand().note_request(one));
         let is_slice = matches!(&ranges[..], [one] if is_slice(one, object.layout.length()));
-        lease.set_request((ranges.len() == 1).then(|| (name.clone(), ranges[0].clone())));
         let wanted_from =
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
@@ -181,15 +186,16 @@ impl Writer {
             wanted_from,
             slice_due: is_slice.then_some(asked + SLICE_WAIT),
             last_sent,
+            store_retry: Some(now + STORE_RETRY),
         };
         (writer, Body::Stream(body))
     }
 
     /// Waits until it has a byte to send, as a failure can be the response's status until then.
-    pub async fn begin(&mut self, deadline: Instant) -> Result<(), Problem> {
+    pub async fn begin(&mut self, deadline: Instant, is_part: bool) -> Result<(), Problem> {
         let start = self.rest[0].start;
         loop {
-            let State { reader, hindrance, failure, .. } = self.state().await?;
+            let State { reader, hindrance, failure, .. } = self.state(is_part).await?;
             let lacks = |range: &Range<u64>| proven_until(&reader, range.start) < range.end;
             if let Some(problem) = failure.filter(|_| self.rest.iter().any(lacks)) {
                 return Err(problem);
@@ -198,7 +204,9 @@ impl Writer {
             } else if Instant::now() >= deadline {
                 let own = if reader.is_some() { Problem::NoFirstBlock } else { Problem::Opening };
                 let problem = hindrance.unwrap_or(own);
-                if self.slice_due.is_some() && problem.is_delay() {
+                // Nothing in memory would be there for the next try.
+                let is_in_memory = matches!(reader, Some(Reader::Memory(_)));
+                if (self.slice_due.is_some() || is_in_memory) && problem.is_delay() {
                     break;
                 }
                 self.lease.object().demand().promise(start);
@@ -233,7 +241,7 @@ impl Writer {
         while let Some(rest) = self.rest.front().cloned().filter(|rest| !rest.is_empty()) {
             let room = self.room().await?;
             let State { reader, hindrance, failure, .. } =
-                self.state().await.map_err(Cut::Problem)?;
+                self.state(true).await.map_err(Cut::Problem)?;
             let proven_to = proven_until(&reader, rest.start);
             let ahead = proven_to.min(rest.end) - rest.start;
             let (now, next_drip) = (Instant::now(), self.last_sent + DRIP_INTERVAL);
@@ -267,7 +275,7 @@ impl Writer {
     }
 
     /// Tells the object what this response needs, and returns how much to hold back before a gap.
-    fn state_need(&mut self, reader: Option<&ProvenReader>) -> u64 {
+    fn state_need(&mut self, reader: Option<&Reader>) -> u64 {
         let now = Instant::now();
         if now >= self.pace.next_look() {
             self.look(now);
@@ -319,7 +327,11 @@ impl Writer {
         let is_queued = self.lease.object().control.is_waiting_for_turn()
             || self.lease.object().demand().makes_way;
         let is_dry = ahead < LOW && (now >= self.wanted_from || is_queued);
-        let mut wants = first_bytes(&self.rest, window);
+        let most = match reader {
+            Some(Reader::Memory(_)) => WINDOW.min(next.end - next.start),
+            _ => u64::MAX,
+        };
+        let mut wants = first_bytes(&self.rest, window.min(most));
         // The shortest want goes first, so no response is silent while others' windows are fetched.
         wants.extend((is_dry && (window == 0 || ahead == 0)).then(|| first.start..first.start + 1));
         let queued = self.turn.map(|(since, _)| since.into_std());
@@ -351,9 +363,13 @@ impl Writer {
 
     /// The object's state. If the fleet has stopped serving a download under another name of the same
     /// bytes, or its files are gone, it first ends that, and starts one under this response's own.
-    async fn state(&mut self) -> Result<State, Problem> {
+    async fn state(&mut self, must_be_served: bool) -> Result<State, Problem> {
         loop {
             let state = self.lease.state.borrow_and_update().clone();
+            if let Some(lease) = self.better_place(&state, must_be_served).await? {
+                self.lease = lease;
+                continue;
+            }
             let (object, problem) =
                 (self.lease.object(), state.failure.as_ref().or(state.hindrance.as_ref()));
             let lacks = |range: &Range<u64>| proven_until(&state.reader, range.start) < range.end;
@@ -371,18 +387,35 @@ impl Writer {
                 problem.clone()
             });
             drop(state);
-            self.lease =
-                self.gateway.lease(&self.name, self.layout, Instant::now() + PATIENCE).await?;
+            let (title, deadline) = ((&self.name, self.layout), Instant::now() + PATIENCE);
+            self.lease = self.gateway.lease(title, deadline, must_be_served).await?;
         }
     }
 
-    async fn read(&self, reader: ProvenReader, range: Range<u64>) -> Result<Bytes, Cut> {
-        let read = tokio::task::spawn_blocking(move || {
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            let length = reader.read_at(range.start, &mut bytes)?;
-            bytes.truncate(length);
-            Ok(bytes.into())
-        });
+    /// A lease in memory once the disk has no room for what it lacks, or in the store once that has some.
+    async fn better_place(
+        &mut self,
+        state: &State,
+        must_be_served: bool,
+    ) -> Result<Option<Lease>, Problem> {
+        let (title, now) = ((&self.name, self.layout), Instant::now());
+        let lacks = |range: &Range<u64>| proven_until(&state.reader, range.start) < range.end;
+        match (&state.reader, &state.failure) {
+            (Some(Reader::Memory(memory)), _) if !memory.narrow_to(&self.rest[0]) => {}
+            (Some(Reader::Memory(_)), _) if self.store_retry.is_some_and(|at| now >= at) => {
+                self.store_retry = Some(now + STORE_RETRY);
+                return Ok(self.gateway.lease_stored(title, now + DRIP_INTERVAL).await.ok());
+            }
+            (_, Some(why)) if why.is_a_miss(must_be_served) && self.rest.iter().any(lacks) => {
+                self.store_retry = None
+            }
+            _ => return Ok(None),
+        }
+        self.gateway.lease_memory(title).map(Some)
+    }
+
+    async fn read(&self, reader: Reader, range: Range<u64>) -> Result<Bytes, Cut> {
+        let read = tokio::task::spawn_blocking(move || reader.read(range).map(Bytes::from));
         read.await.unwrap_or_else(|failed| Err(failed.into())).map_err(|error: std::io::Error| {
             // The next request opens the object again, and fetches what is damaged.
             let problem = Problem::Local(format!("the store can't be read: {error}"));
@@ -420,8 +453,14 @@ impl Writer {
     }
 }
 
-pub(crate) fn proven_until(reader: &Option<ProvenReader>, offset: u64) -> u64 {
+pub(crate) fn proven_until(reader: &Option<Reader>, offset: u64) -> u64 {
     reader.as_ref().map_or(offset, |reader| reader.proven_until(offset))
+}
+
+/// Whether a cache may have asked for this range of an object. Its last slice can be of any size.
+fn is_slice(range: &Range<u64>, length: u64) -> bool {
+    let bytes = range.end - range.start;
+    bytes < length && bytes <= SLICE_BYTES.1 && (bytes >= SLICE_BYTES.0 || range.end == length)
 }
 
 /// The first `most` bytes of `ranges`.

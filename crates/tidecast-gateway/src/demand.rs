@@ -10,10 +10,9 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use hyper::header::HeaderValue;
-use tidecast_console::{Name, Progress};
+use tidecast_console::Progress;
 
 use crate::limit::Limit;
-use crate::slices::Slices;
 
 /// While the object is fetched whole, short ranges still come at once, until they add up to this
 /// share of the object, or these bytes.
@@ -44,7 +43,8 @@ pub(crate) struct Demand {
     promised: Vec<u64>,
     /// Whether it fetches only wanted ranges, so that other titles get their first bytes.
     pub makes_way: bool,
-    pub slices: Slices,
+    /// Whether the object has no room in the store, so that it is never fetched whole.
+    pub is_in_memory: bool,
     short_ranges_left: u64,
     /// The latest is last.
     runs: Vec<Run>,
@@ -62,8 +62,6 @@ pub(crate) struct Need {
     pub awaited: u64,
     /// Whether it has yet to get its first byte.
     pub is_beginning: bool,
-    /// Its name and its range, unless it has several.
-    pub request: Option<(Name, Range<u64>)>,
     /// The most that its client lets the line carry.
     pub cap_bps: Option<u64>,
 }
@@ -88,7 +86,7 @@ impl Demand {
             lingers_until: now,
             promised: Vec::new(),
             makes_way: false,
-            slices: Slices::new(length),
+            is_in_memory: false,
             short_ranges_left: (length / SHORT_RANGES.0).max(SHORT_RANGES.1),
             runs: Vec::new(),
             limits: HashMap::new(),
@@ -114,9 +112,7 @@ impl Demand {
         if self.is_whole(progress) {
             self.lingers_until = self.last_left + LINGER;
         }
-        if let Some((name, range)) = self.needs.remove(&id).and_then(|need| need.request) {
-            self.slices.note(self.last_left, name, &range);
-        }
+        self.needs.remove(&id);
     }
 
     /// Since when nobody has been reading the object.
@@ -129,7 +125,9 @@ impl Demand {
     pub fn is_whole(&self, progress: &Progress) -> bool {
         let awaited = self.needs.values().fold(0, |sum, need| need.awaited.saturating_add(sum));
         let unreceived = self.length.saturating_sub(progress.received_bytes);
-        awaited > 0 && awaited.saturating_add(progress.unicast_bytes) >= unreceived / 2
+        !self.is_in_memory
+            && awaited > 0
+            && awaited.saturating_add(progress.unicast_bytes) >= unreceived / 2
     }
 
     /// Whether the download is to fetch more than the wanted ranges.

@@ -3,7 +3,7 @@
 //! A request names a title. `names` asks the fleet which object that is, `answers` says how long its
 //! word holds, and `selection` which bytes to send. `store` keeps objects by their hashes, so a response never mixes two.
 //! Each `object` has one download, from which every `body` reads, and their `demand` decides what it
-//! fetches.
+//! fetches. A response whose object has no room in the store gets one of its own, in `memory`.
 
 mod answers;
 mod body;
@@ -12,6 +12,7 @@ mod first_edge;
 mod fleet;
 mod hosts;
 mod limit;
+mod memory;
 mod names;
 mod object;
 mod pace;
@@ -19,7 +20,6 @@ mod problem;
 mod response;
 mod selection;
 mod server;
-mod slices;
 mod status;
 mod store;
 mod title_tokens;

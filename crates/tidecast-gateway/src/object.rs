@@ -1,4 +1,4 @@
-//! One object in the store: its download, and what its readers are waiting for.
+//! One object, in the store or in memory: its download, and what its readers are waiting for.
 
 use std::io::ErrorKind;
 use std::ops::Range;
@@ -12,10 +12,11 @@ use tidecast_console::{
     Control, Download, Error, Event, FileSink, Layout, Name, Progress, ProvenReader, Sink,
     SinkError, Wait,
 };
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use crate::demand::{Demand, Need};
 use crate::lock;
+use crate::memory::Memory;
 use crate::problem::Problem;
 use crate::status::Metrics;
 use crate::store::files;
@@ -44,13 +45,20 @@ pub(crate) struct Object {
 #[derive(Clone, Default)]
 pub(crate) struct State {
     /// Once what was on disk has been proven.
-    pub reader: Option<ProvenReader>,
+    pub reader: Option<Reader>,
     /// When that was.
     opened: Option<Instant>,
     /// Why no block is coming, while the download keeps trying.
     pub hindrance: Option<Problem>,
     /// Why no block will come.
     pub failure: Option<Problem>,
+}
+
+/// Reads an object's proven bytes.
+#[derive(Clone)]
+pub(crate) enum Reader {
+    Stored(ProvenReader),
+    Memory(Memory),
 }
 
 /// One response's use of an object, which keeps it in the store and its download running.
@@ -62,29 +70,19 @@ pub(crate) struct Lease {
 
 impl Object {
     /// Opens what `folder` has of the object, and downloads the rest. When the disk is full,
-    /// `make_room` removes something toward the bytes that are needed, or says why it can't. It is also
-    /// told whether the download has begun.
+    /// `make_room` removes something toward the bytes that are needed, or says why it can't.
     pub fn start(
         (name, layout): (&Name, Layout),
         folder: PathBuf,
         (download, metrics): (impl Fn() -> Download + Send + 'static, Arc<Metrics>),
-        make_room: impl Fn(u64, bool) -> Result<(), Problem> + Send + 'static,
+        make_room: impl Fn(u64) -> Result<(), Problem> + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let first = download();
-        first.control().set_only_wanted(true);
-        let object = Arc::new(Self {
-            name: name.clone(),
-            layout,
-            control: first.control(),
-            state: watch::Sender::default(),
-            demand: Demand::new(layout.length()).into(),
-            is_running: true.into(),
-            is_stopped: false.into(),
-        });
+        let object = Self::new((name, layout), first.control());
         let this = object.clone();
         thread::Builder::new().name("download".into()).spawn(move || {
             let has_begun = || this.state.borrow().reader.is_some();
-            let make_room = |needed| this.wait_for_room(|| make_room(needed, has_begun()));
+            let make_room = |needed| make_room(needed).map_err(|why| this.fail(why)).is_ok();
             let mut filled = this.open_and_fill(&folder, first, make_room, &metrics);
             // Other downloads or programs may take the room that this one began with.
             while matches!(filled, Err(Error::Sink(SinkError::DiskFull { needed })) if make_room(needed)) {
@@ -106,6 +104,39 @@ impl Object {
             this.is_running.store(false, Ordering::Release);
         })?;
         Ok(object)
+    }
+
+    /// Fetches into memory whatever one response wants, until its lease ends. It keeps `place` until then.
+    pub fn in_memory(
+        (name, layout): (&Name, Layout),
+        (download, metrics): (Download, Arc<Metrics>),
+        place: OwnedSemaphorePermit,
+    ) -> io::Result<Lease> {
+        let (this, mut memory) =
+            (Self::new((name, layout), download.control()), Memory::new(layout));
+        this.demand().is_in_memory = true;
+        this.set_reader(Reader::Memory(memory.clone()));
+        let lease = this.lease();
+        thread::Builder::new().name("download".into()).spawn(move || {
+            if let Err(error) = this.fill(&mut memory, download.on_one_thread(), &metrics) {
+                this.fail(error.into());
+            }
+            drop(place);
+        })?;
+        Ok(lease)
+    }
+
+    fn new((name, layout): (&Name, Layout), control: Control) -> Arc<Self> {
+        control.set_only_wanted(true);
+        Arc::new(Self {
+            name: name.clone(),
+            layout,
+            control,
+            state: watch::Sender::default(),
+            demand: Demand::new(layout.length()).into(),
+            is_running: true.into(),
+            is_stopped: false.into(),
+        })
     }
 
     pub fn lease(self: &Arc<Self>) -> Lease {
@@ -163,20 +194,10 @@ impl Object {
         self.state.send_modify(|state| _ = state.failure.get_or_insert(problem));
     }
 
-    /// Returns whether room was made. A title between two slices may soon give its own up.
-    fn wait_for_room(&self, make_room: impl Fn() -> Result<(), Problem>) -> bool {
-        while !self.is_stopped.load(Ordering::Relaxed) {
-            let made = make_room();
-            let hindrance = made.clone().err().filter(|it| *it == Problem::StoreInUse);
-            self.state.send_modify(|state| state.hindrance = hindrance.clone());
-            let Some(problem) = hindrance else { return made.is_ok() };
-            thread::sleep(LET_GO);
-            // Nothing is removed for a client that has gone.
-            if self.idle_since().is_some() {
-                self.fail(problem);
-            }
-        }
-        false
+    fn set_reader(&self, reader: Reader) {
+        self.state.send_modify(|state| {
+            (state.reader, state.opened) = (Some(reader), Some(Instant::now()))
+        });
     }
 
     fn open(&self, folder: &Path, make_room: impl Fn(u64) -> bool) -> Result<FileSink, Error> {
@@ -216,17 +237,23 @@ impl Object {
         metrics: &Metrics,
     ) -> Result<(), Error> {
         let mut sink = self.open(folder, make_room)?;
-        let (reader, title) = (sink.reader(), self.name.as_str());
-        let is_complete = reader.proven_bytes() == self.layout.length();
-        self.state.send_modify(|state| {
-            (state.reader, state.opened) = (Some(reader), Some(Instant::now()))
-        });
+        let is_complete = sink.reader().proven_bytes() == self.layout.length();
+        self.set_reader(Reader::Stored(sink.reader()));
         if is_complete && sink.confirm()? {
             return Ok(sink.finish()?);
         }
-        let download = download.expect_hash(self.layout.object());
+        self.fill(&mut sink, download, metrics)
+    }
+
+    fn fill(
+        &self,
+        sink: &mut dyn Sink,
+        download: Download,
+        metrics: &Metrics,
+    ) -> Result<(), Error> {
+        let (download, title) = (download.expect_hash(self.layout.object()), self.name.as_str());
         let mut counted = Progress::default();
-        let summary = download.run(&mut sink, &mut |event| match event {
+        let summary = download.run(sink, &mut |event| match event {
             Event::Progress(progress) => _ = self.state.send_if_modified(|state| {
                 let last = std::mem::replace(&mut counted, progress);
                 if last.total_bytes == 0 {
@@ -258,6 +285,29 @@ fn has_link(folder: &Path) -> bool {
     files(folder).any(|file| file.path().is_symlink())
 }
 
+impl Reader {
+    /// The first offset from `offset` on that can't be read now.
+    pub fn proven_until(&self, offset: u64) -> u64 {
+        match self {
+            Self::Stored(reader) => reader.proven_until(offset),
+            Self::Memory(memory) => memory.proven_until(offset),
+        }
+    }
+
+    /// As much of the start of `range` as is proven. It may wait for the disk.
+    pub fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        match self {
+            Self::Stored(reader) => {
+                let mut bytes = vec![0; (range.end - range.start) as usize];
+                let length = reader.read_at(range.start, &mut bytes)?;
+                bytes.truncate(length);
+                Ok(bytes)
+            }
+            Self::Memory(memory) => Ok(memory.read(range)),
+        }
+    }
+}
+
 impl Lease {
     pub fn object(&self) -> &Object {
         &self.object
@@ -271,10 +321,6 @@ impl Lease {
     /// Replaces the ranges that this response wants by unicast, their turn, and its client's limit.
     pub fn set_wants(&self, wants: Vec<Range<u64>>, queued: Option<Instant>, cap_bps: Option<u64>) {
         self.change(|need| (need.wants, need.queued, need.cap_bps) = (wants, queued, cap_bps));
-    }
-
-    pub fn set_request(&self, request: Option<(Name, Range<u64>)>) {
-        self.change(|need| need.request = request);
     }
 
     pub fn set_beginning(&self, is_beginning: bool) {
@@ -297,5 +343,8 @@ impl Drop for Lease {
     fn drop(&mut self) {
         self.object.demand().leave(self.id, &self.object.control.progress());
         self.object.steer();
+        if self.object.demand().is_in_memory {
+            self.object.control.cancel();
+        }
     }
 }

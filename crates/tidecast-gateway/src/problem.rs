@@ -40,8 +40,9 @@ pub(crate) enum Problem {
     TooLarge { needed: u64, limit: u64 },
     #[error("the store's disk is full: {needed} more bytes are needed")]
     DiskFull { needed: u64 },
+    /// No client is told this, since its response then goes by way of memory.
     #[error("the store has no room until other titles are no longer being read")]
-    StoreInUse,
+    NoRoom,
     #[error("too many titles are being asked for at once")]
     TooManyTitles,
     #[error("the gateway has as many clients as it can take")]
@@ -93,7 +94,7 @@ impl Problem {
             Self::Refused(Refusal::Revoked) => StatusCode::FORBIDDEN,
             Self::Refused(reason) if reason.needs_another_token() => StatusCode::FORBIDDEN,
             Self::Refused(_)
-            | Self::StoreInUse
+            | Self::NoRoom
             | Self::TooManyTitles
             | Self::TooManyClients
             | Self::Opening
@@ -109,6 +110,13 @@ impl Problem {
 
     pub fn retry_after(&self) -> Option<Duration> {
         (self.status() == StatusCode::SERVICE_UNAVAILABLE).then_some(RETRY)
+    }
+
+    /// Whether a response is to go by way of memory. If its title could never fit, only one that
+    /// `must_be_served` does: a range, or a response that has begun.
+    pub fn is_a_miss(&self, must_be_served: bool) -> bool {
+        *self == Self::NoRoom
+            || (must_be_served && matches!(self, Self::TooLarge { .. } | Self::DiskFull { .. }))
     }
 
     /// Whether the bytes are only late.

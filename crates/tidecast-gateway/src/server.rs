@@ -14,14 +14,14 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tidecast_console::{Layout, Name};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::body::{Body, Cut, Piece, STUCK, Writer, proven_until};
 use crate::hosts::Hosts;
 use crate::names::{Names, PATIENCE};
-use crate::object::{Lease, State};
+use crate::object::{Lease, Object, State};
 use crate::problem::Problem;
 use crate::selection::{self, Selection};
 use crate::status::Metrics;
@@ -31,6 +31,8 @@ use crate::{Fleet, Store, response};
 
 /// Connections served at once. As many more are told that the gateway is full, and the rest wait for that.
 pub const MAX_CONNECTIONS: usize = 1024;
+/// Responses that have no room in the store. Each takes a thread, and a few megabytes.
+const MAX_IN_MEMORY: usize = 256;
 /// How long a connection may take to send its next request, and one that is to be refused.
 const IDLE: Duration = Duration::from_secs(30);
 const IDLE_WHEN_FULL: Duration = Duration::from_secs(2);
@@ -47,6 +49,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Gateway {
     pub(crate) names: Arc<Names>,
     store: Arc<Store>,
+    in_memory: Arc<Semaphore>,
     hosts: Hosts,
     token_source: TokenSource,
     pub(crate) metrics: Arc<Metrics>,
@@ -58,7 +61,8 @@ impl Gateway {
     pub fn new(fleet: Fleet, store: Store, hosts: Vec<String>) -> Arc<Self> {
         let (names, metrics) = (Names::new(fleet).into(), Metrics::new().into());
         let (hosts, token_source) = (Hosts(hosts), TokenSource::default());
-        Arc::new(Self { names, store: store.into(), hosts, token_source, metrics })
+        let in_memory = Semaphore::new(MAX_IN_MEMORY).into();
+        Arc::new(Self { names, store: store.into(), in_memory, hosts, token_source, metrics })
     }
 
     /// Answers requests until the future is dropped.
@@ -142,9 +146,6 @@ impl Gateway {
                 .await
                 .unwrap_or_else(|problem| {
                     tracing::info!(method, path, status = problem.status().as_u16(), %problem);
-                    if let Ok(name) = selection::name(path) {
-                        self.await_no_slice(name, &problem);
-                    }
                     response::refusal(&problem)
                 });
             if own_page(path).is_none() {
@@ -195,7 +196,9 @@ impl Gateway {
         }
 
         let deadline = asked + FIRST_BYTE;
-        let mut lease = self.lease(&name, layout, deadline).await?;
+        let is_part = matches!(selection, Selection::Ranges(_))
+            && ranges.iter().all(|range| *range != (0..layout.length()));
+        let mut lease = self.lease((&name, layout), deadline, is_part).await?;
         let is_open = |state: &State| state.reader.is_some() || state.failure.is_some();
         let _the_writer_says_why =
             timeout_at(deadline, lease.state.wait_for(is_open)).await.is_err();
@@ -204,8 +207,6 @@ impl Gateway {
         };
         let lacking = ranges.iter().map(lacking).sum();
 
-        let is_part = matches!(selection, Selection::Ranges(_))
-            && ranges.iter().all(|range| *range != (0..layout.length()));
         let is_hurried = is_part
             && (selection::is_urgent(&head.headers)
                 || lease.object().demand().spend_on_short_ranges(lacking));
@@ -217,7 +218,10 @@ impl Gateway {
             ranges,
             is_hurried,
         );
-        writer.begin(deadline).await.inspect_err(|problem| self.names.doubt(&name, problem))?;
+        writer
+            .begin(deadline, is_part)
+            .await
+            .inspect_err(|problem| self.names.doubt(&name, problem))?;
         *response.body_mut() = body;
         tokio::spawn(self.clone().send((name, layout), writer, pieces, hang_up.clone()));
         Ok(response)
@@ -249,9 +253,6 @@ impl Gateway {
                 problem = ban => outcome = Err(Cut::Refused(problem)),
             }
         }
-        if let Err(Cut::Problem(problem) | Cut::Refused(problem)) = &outcome {
-            self.await_no_slice(name.clone(), problem);
-        }
         let why = match outcome {
             Ok(()) | Err(Cut::ClientLeft) => return,
             Err(Cut::Problem(problem)) => problem.to_string(),
@@ -268,39 +269,53 @@ impl Gateway {
         self.metrics.cut_responses.inc();
     }
 
-    /// No room is kept for a slice that the fleet would refuse.
-    fn await_no_slice(&self, name: Name, problem: &Problem) {
-        if problem.is_verdict() {
-            let store = self.store.clone();
-            spawn_blocking(move || {
-                store.open_objects().iter().for_each(|it| it.demand().slices.forget(&name))
-            });
-        }
-    }
-
-    /// Other titles may soon make way, so a request is not turned away before `deadline`.
+    /// Starts a response's use of an object, in the store if that has room. One that `must_be_served` gets
+    /// it even if it could never fit there. Other titles may soon make way, so a request is not turned
+    /// away before `deadline`.
     pub(crate) async fn lease(
         self: &Arc<Self>,
-        name: &Name,
-        layout: Layout,
+        title: (&Name, Layout),
         deadline: Instant,
+        must_be_served: bool,
     ) -> Result<Lease, Problem> {
         loop {
-            let (gateway, name) = (self.clone(), name.clone());
-            let lease = spawn_blocking(move || {
-                gateway.store.lease((&gateway.names, &gateway.metrics), &name, layout)
-            });
-            // Making room for a title may take a slow disk a long time.
-            let lease = timeout_at(deadline + RETRY, lease).await.or(Err(Problem::Opening))?;
-            match lease.map_err(|failed| Problem::Local(failed.to_string()))? {
-                Err(Problem::TooManyTitles | Problem::StoreInUse)
-                    if Instant::now() + RETRY < deadline =>
-                {
+            let lease = match self.lease_stored(title, deadline).await {
+                Err(problem) if problem.is_a_miss(must_be_served) => self.lease_memory(title),
+                outcome => outcome,
+            };
+            match lease {
+                Err(Problem::TooManyTitles) if Instant::now() + RETRY < deadline => {
                     sleep(RETRY).await
                 }
                 outcome => return outcome,
             }
         }
+    }
+
+    pub(crate) async fn lease_stored(
+        self: &Arc<Self>,
+        (name, layout): (&Name, Layout),
+        deadline: Instant,
+    ) -> Result<Lease, Problem> {
+        let (gateway, name) = (self.clone(), name.clone());
+        let lease = spawn_blocking(move || {
+            gateway.store.lease((&gateway.names, &gateway.metrics), &name, layout)
+        });
+        // Making room for a title may take a slow disk a long time.
+        let lease = timeout_at(deadline + RETRY, lease).await.or(Err(Problem::NoRoom))?;
+        lease.map_err(|failed| Problem::Local(failed.to_string()))?
+    }
+
+    pub(crate) fn lease_memory(&self, (name, layout): (&Name, Layout)) -> Result<Lease, Problem> {
+        let place = self.in_memory.clone().try_acquire_owned().or(Err(Problem::TooManyTitles))?;
+        tracing::info!(
+            title = name.as_str(),
+            "the store has no room, so a response comes by unicast"
+        );
+        self.metrics.unstored.inc();
+        let download = self.names.download(name, layout, false);
+        Object::in_memory((name, layout), (download, self.metrics.clone()), place)
+            .map_err(|failed| Problem::Local(failed.to_string()))
     }
 }
 

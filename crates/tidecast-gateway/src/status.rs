@@ -7,12 +7,14 @@ use prometheus::{IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncode
 use tidecast_console::Progress;
 
 use crate::Store;
+use crate::object::Reader;
 
 /// What a gateway has done since it started.
 pub(crate) struct Metrics {
     registry: Registry,
     pub responses: IntCounterVec,
     pub cut_responses: IntCounter,
+    pub unstored: IntCounter,
     pub sent_bytes: IntCounter,
     pub connections: IntGauge,
     multicast_bytes: IntCounter,
@@ -32,6 +34,10 @@ impl Metrics {
         Self {
             responses: register(&registry, IntCounterVec::new(responses, &["status"])),
             cut_responses: counter("cut_responses_total", "Responses that it had to end early."),
+            unstored: counter(
+                "unstored_downloads_total",
+                "Downloads that had no room in the store.",
+            ),
             sent_bytes: counter("sent_bytes_total", "Bytes of titles sent to clients."),
             multicast_bytes: counter("multicast_bytes_total", "Bytes received on channels."),
             unicast_bytes: counter("unicast_bytes_total", "Bytes received by unicast."),
@@ -76,7 +82,10 @@ impl Metrics {
         objects.sort_by(|a, b| a.name.cmp(&b.name));
         for object in objects {
             let (state, length) = (object.state(), object.layout.length());
-            let proven = state.reader.as_ref().map_or(0, |reader| reader.proven_bytes());
+            let proven = match &state.reader {
+                Some(Reader::Stored(reader)) => reader.proven_bytes(),
+                _ => 0,
+            };
             let doing = match state.failure.or(state.hindrance) {
                 _ if proven == length => "whole".into(),
                 Some(problem) => problem.to_string(),

@@ -11,7 +11,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use tidecast_console::{Layout, Name, Room};
 
@@ -103,12 +103,11 @@ impl Store {
             used: SystemTime::now(),
             open: None,
         };
-        let entry = entries.entry(hash).or_insert(entry);
+        let entry = entries.entry(hash.clone()).or_insert(entry);
         let (names, its_name) = (names.clone(), name.clone());
         let download = move || names.download(&its_name, layout, multicast);
-        let make_room = move |needed, has_begun| {
-            store.upgrade().ok_or(Problem::Stopped)?.free_disk(needed, has_begun)
-        };
+        let make_room =
+            move |needed| store.upgrade().ok_or(Problem::Stopped)?.free_disk(&hash, needed);
         let object = fs::create_dir_all(&folder)
             .and_then(|()| {
                 Object::start((name, layout), folder, (download, metrics.clone()), make_room)
@@ -150,9 +149,7 @@ impl Store {
                 entry.used = SystemTime::now();
                 let folder = File::open(self.folder.join(hash));
                 let _orders_evictions_only = folder.and_then(|it| it.set_modified(entry.used));
-            } else if object.has_failed()
-                || (object.is_running() && idle > IDLE_STOPS && !entry.awaits_slice())
-            {
+            } else if object.has_failed() || (object.is_running() && idle > IDLE_STOPS) {
                 entry.close();
             }
         }
@@ -169,9 +166,9 @@ impl Store {
 
     /// Removes nothing unless that makes enough room.
     fn make_room(&self, entries: &mut Entries, bytes: u64) -> Result<(), Problem> {
-        let in_use = entries.values().filter(|it| it.last_used().is_none() || it.awaits_slice());
+        let in_use = entries.values().filter(|it| it.last_used().is_none());
         if in_use.map(Entry::charge).sum::<u64>() + bytes > self.limit {
-            return Err(Problem::StoreInUse);
+            return Err(Problem::NoRoom);
         }
         while charged(entries) + bytes > self.limit {
             self.evict(entries)?;
@@ -179,32 +176,28 @@ impl Store {
         Ok(())
     }
 
-    /// Removes an object from a full disk, unless removing all that are unread would be too little.
-    /// A download that `has_begun` has a client for certain, so it goes before one that is only awaited.
-    fn free_disk(&self, needed: u64, has_begun: bool) -> Result<(), Problem> {
+    /// Removes an object from a full disk, unless removing all that are unread would be too little for
+    /// the one with the hash `own`.
+    fn free_disk(&self, own: &str, needed: u64) -> Result<(), Problem> {
         let mut entries = lock(&self.entries);
         let free_bytes = self.room(&mut entries).map_or(0, |room| room.free);
-        let (mut unread_bytes, mut awaited_bytes) = (0, 0);
-        for (hash, entry) in entries.iter().filter(|(_, entry)| entry.last_used().is_some()) {
-            let sum = if entry.awaits_slice() && !has_begun {
-                &mut awaited_bytes
-            } else {
-                &mut unread_bytes
-            };
+        let (mut unread_bytes, mut read_bytes) = (0, 0);
+        for (hash, entry) in entries.iter().filter(|(hash, _)| *hash != own) {
+            let sum = if entry.last_used().is_some() { &mut unread_bytes } else { &mut read_bytes };
             // A partial object frees less than it is charged.
             *sum += taken(&self.folder.join(hash));
         }
         let full = Problem::DiskFull { needed };
         match needed.saturating_sub(free_bytes.saturating_add(unread_bytes)) {
             0 => self.evict(&mut entries).or(Err(full)),
-            lacking if lacking <= awaited_bytes => Err(Problem::StoreInUse),
+            lacking if lacking <= read_bytes => Err(Problem::NoRoom),
             _ => Err(full),
         }
     }
 
     /// Removes the object that has gone unread for longest.
     fn evict(&self, entries: &mut Entries) -> Result<(), Problem> {
-        let (hash, entry) = least_used(entries, |_| true).ok_or(Problem::StoreInUse)?;
+        let (hash, entry) = least_used(entries, |_| true).ok_or(Problem::NoRoom)?;
         entry.close();
         let folder = self.folder.join(&hash);
         // A download that is ending may add or rename a file meanwhile.
@@ -233,10 +226,6 @@ impl Entry {
         Some(SystemTime::now() - object.idle_since()?.elapsed())
     }
 
-    fn awaits_slice(&self) -> bool {
-        self.open.as_ref().is_some_and(|it| it.demand().slices.is_next_awaited(Instant::now()))
-    }
-
     fn close(&mut self) {
         (self.used, self.bytes) = (self.last_used().unwrap_or(self.used), self.charge());
         self.open.take().inspect(|object| object.fail(Problem::Stopped));
@@ -248,8 +237,7 @@ fn least_used(
     pick: impl Fn(&Entry) -> bool,
 ) -> Option<(String, &mut Entry)> {
     let idle = entries.iter_mut().filter(|(_, entry)| pick(entry) && entry.last_used().is_some());
-    idle.min_by_key(|(_, entry)| (entry.awaits_slice(), entry.last_used()))
-        .map(|(hash, entry)| (hash.clone(), entry))
+    idle.min_by_key(|(_, entry)| entry.last_used()).map(|(hash, entry)| (hash.clone(), entry))
 }
 
 /// Closes an unread object, if no more may be open.

@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::net::TcpStream;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use rustix::process::Signal;
@@ -22,9 +24,36 @@ fn fill_disk(work: &Workdir) {
     io::copy(&mut io::repeat(0), &mut File::create(work.path("store/other")).unwrap()).unwrap_err();
 }
 
+#[track_caller]
+fn read_range(gateway: &Gateway, name: &str, range: Range<usize>) {
+    let part = gateway.request(name, &["-r", &format!("{}-{}", range.start, range.end - 1)]);
+    assert_eq!(part.status, 206, "{}", part.text());
+    assert!(part.body == fs::read(gateway.work.path(name)).unwrap()[range]);
+}
+
 fn read_two_slices(gateway: &Gateway) {
-    for range in ["0-999999", "1000000-1999999"] {
-        assert_eq!(gateway.request("sliced", &["-r", range]).status, 206);
+    read_range(gateway, "sliced", 0..1_000_000);
+    read_range(gateway, "sliced", 1_000_000..2_000_000);
+}
+
+/// A client that takes nothing of its response.
+fn hold(gateway: &Gateway, name: &str) -> TcpStream {
+    let mut client = gateway.connect();
+    write!(client, "GET /{name} HTTP/1.0\r\n\r\n").unwrap();
+    client.peek(&mut [0]).unwrap();
+    client
+}
+
+/// Runs `test` on a store, and then on a disk, that has room for only one of `sliced` and `next`.
+fn with_room_for_one(test: impl Fn(&Gateway) + Sync) {
+    for (disk, options) in [("200m", "--store-size 30MB"), ("30m", "")] {
+        with_private_mounts(|| {
+            let (work, _up) = Workdir::with_fleet();
+            ["sliced", "next"].into_iter().for_each(|name| _ = work.publish(name, 20_000_000));
+            let store = mount_store(&work, disk);
+            test(&Gateway::start(&work, options));
+            system(&format!("umount --lazy {store}"));
+        });
     }
 }
 
@@ -43,14 +72,15 @@ fn the_store_keeps_to_its_size() {
     assert_eq!([&old, &used, &new].map(|hash| stored(&work, hash)), [false, true, true]);
     let huge = gateway.request("huge", &[]);
     assert!(huge.status == 507 && huge.text().contains("--store-size"), "{}", huge.text());
+    read_range(&gateway, "huge", 5..2_000_000);
     assert!(stored(&work, &used) && stored(&work, &new));
 
     assert!(gateway.process.stop(Signal::TERM).success());
     let gateway = Gateway::start(&work, "--store-size 5MB --max-rate 1Mbit");
     assert_eq!([&used, &new].map(|hash| stored(&work, hash)).iter().filter(|it| **it).count(), 1);
     let _reading = gateway.begin("old", &[]);
-    let full = gateway.request("new", &[]);
-    assert!(full.status == 503 && full.text().contains("no room"), "{}", full.text());
+    read_range(&gateway, "new", 0..1000);
+    assert!(!stored(&work, &new) && gateway.metric("store_bytes") <= 5_000_000);
 }
 
 #[test]
@@ -135,54 +165,60 @@ fn a_deleted_title_gives_its_room_back() {
 }
 
 #[test]
-fn a_title_is_not_evicted_between_two_of_its_slices() {
-    let (work, _up) = Workdir::with_fleet();
-    let [sliced, _] = ["sliced", "next"].map(|name| work.publish(name, 4_000_000));
-    let gateway = Gateway::start(&work, "--store-size 6MB");
-    gateway.fetch("sliced");
-    let slice = || assert_eq!(gateway.request("sliced", &["-r", "0-65535"]).status, 206);
-    slice();
-    let mut next = work.spawn(&mut gateway.curl("next", &["--fail", "-o", "copy"]));
-    while next.is_running() {
-        slice();
-        assert_eq!(gateway.request("sliced", &["-r", "-65536"]).status, 206);
-    }
-    assert!(!next.end().success() && stored(&work, &sliced));
-}
-
-#[test]
-fn a_cache_that_pauses_between_slices_keeps_its_title_in_a_full_store_and_on_a_full_disk() {
-    for (disk, options) in [("60m", "--store-size 6MB"), ("6m", "")] {
-        with_private_mounts(move || {
-            let (work, _up) = Workdir::with_fleet();
-            let [sliced, _] = ["sliced", "next"].map(|name| work.publish(name, 4_000_000));
-            let store = mount_store(&work, disk);
-            let gateway = Gateway::start(&work, options);
-            gateway.fetch("sliced");
-            let slice = |name, range| assert_eq!(gateway.request(name, &["-r", range]).status, 206);
-            read_two_slices(&gateway);
-            let next = gateway.request("next", &[]);
-            assert!(next.status == 503 && next.text().contains("no room"), "{}", next.head);
-            assert!(stored(&work, &sliced));
-            slice("sliced", "2000000-");
-            gateway.fetch("next");
-            // One short range has no other title refused.
-            slice("next", "0-999999");
-            gateway.fetch("sliced");
-            system(&format!("umount --lazy {store}"));
+fn a_cache_gets_every_slice_of_a_title_that_has_lost_its_room_to_another() {
+    with_room_for_one(|gateway| {
+        gateway.fetch("sliced");
+        read_range(gateway, "sliced", 0..1_000_000);
+        gateway.fetch("next");
+        let _reading = hold(gateway, "next");
+        std::thread::scope(|scope| {
+            for start in (1_000_000..20_000_000).step_by(1_000_000) {
+                scope.spawn(move || read_range(gateway, "sliced", start..start + 1_000_000));
+            }
         });
-    }
+        assert_eq!(gateway.metric("unstored_downloads_total"), 19);
+        assert_eq!(gateway.metric("cut_responses_total"), 0);
+    });
 }
 
 #[test]
-fn a_title_that_is_done_with_is_evicted_before_an_older_one_between_two_slices() {
+fn no_title_is_refused_for_a_cache_that_may_come_back_and_neither_is_that_cache() {
+    with_room_for_one(|gateway| {
+        gateway.fetch("sliced");
+        read_two_slices(gateway);
+        gateway.fetch("next");
+        read_range(gateway, "sliced", 2_000_000..3_000_000);
+    });
+}
+
+#[test]
+fn a_title_with_no_room_is_served_whole_or_in_ranges_of_any_order_until_it_is_banned() {
+    with_room_for_one(|gateway| {
+        gateway.fetch("next");
+        let _reading = hold(gateway, "next");
+        gateway.fetch("sliced");
+        let parts = gateway.request("sliced", &["-r", "0-99,9000000-9000099,100-199"]);
+        let bytes = fs::read(gateway.work.path("sliced")).unwrap();
+        let has = |start: usize| parts.body.windows(100).any(|it| *it == bytes[start..][..100]);
+        assert!(parts.is_whole && [0, 9_000_000, 100].into_iter().all(has));
+
+        let _slow = gateway.begin("sliced", &["--limit-rate", "400K"]);
+        gateway.work.run("withdraw --fleet fleet sliced");
+        wait_for("the ban", || gateway.metric("cut_responses_total") == 1);
+    });
+}
+
+#[test]
+fn a_response_with_no_room_moves_to_the_store_once_that_has_some() {
     let (work, _up) = Workdir::with_fleet();
-    let hashes = ["sliced", "done", "next"].map(|name| work.publish(name, 4_000_000));
-    let gateway = Gateway::start(&work, "--store-size 10MB");
-    ["sliced", "done"].into_iter().for_each(|name| gateway.fetch(name));
-    read_two_slices(&gateway);
-    ["done", "next"].into_iter().for_each(|name| gateway.fetch(name));
-    assert_eq!(hashes.map(|hash| stored(&work, &hash)), [true, false, true]);
+    let [_, late] = ["first", "late"].map(|name| work.publish(name, 20_000_000));
+    let gateway = Gateway::start(&work, "--store-size 30MB --max-rate 8Mbit");
+    let first = gateway.begin("first", &[]);
+    let mut curl = gateway.begin("late", &[]);
+    assert!(!stored(&work, &late));
+    drop(first);
+    curl.succeed();
+    assert!(work.hash("late.copy") == late && stored(&work, &late));
 }
 
 #[test]
@@ -222,9 +258,7 @@ fn a_paused_client_keeps_no_room_for_a_download_that_was_deleted() {
         let store = mount_store(&work, "48m");
         let gateway = Gateway::start(&work, "--max-rate 24Mbit");
         assert_eq!(gateway.request("patch", &["-r", "0-12000000"]).status, 206);
-        let mut paused = gateway.connect();
-        paused.write_all(b"GET /patch HTTP/1.0\r\n\r\n").unwrap();
-        paused.peek(&mut [0]).unwrap();
+        let mut paused = hold(&gateway, "patch");
         let mut curl = gateway.begin("patch", &[]);
         fs::rename(work.path("store").join(&hash), work.path("store/trash")).unwrap();
         wait_for("its deletion", || fs::remove_dir_all(work.path("store/trash")).is_ok());
