@@ -28,6 +28,13 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Senders of a title](senders-of-a-title.md) | Which edge sends a channel, and how do members find it? |
 | [Sender fitness](sender-fitness.md) | When should a live edge give up its channels? |
 
+## Folders
+
+| Entry | Question |
+|---|---|
+| [Builds and patches](builds-and-patches.md) | How does a player download only what changed? |
+| [Updating in place](updating-in-place.md) | How does an update survive a power cut, with no room for a second copy? |
+
 ## A console and its line
 
 | Entry | Question |

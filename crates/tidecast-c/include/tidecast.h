@@ -30,7 +30,7 @@ enum tidecast_status
     TIDECAST_STATUS_OK = 0,
     // A NULL pointer, text that is not UTF-8, or a bad name, range or `size`.
     TIDECAST_STATUS_INVALID_ARGUMENT = 1,
-    // The download has already been run, or another download is using the file.
+    // The download has already been run, or another program is using the file or the folder.
     TIDECAST_STATUS_IN_USE = 2,
     // The profile can't be used.
     TIDECAST_STATUS_BAD_PROFILE = 3,
@@ -50,6 +50,12 @@ enum tidecast_status
     TIDECAST_STATUS_UNTRUSTED = 10,
     // The edges speak another version of the protocol.
     TIDECAST_STATUS_INCOMPATIBLE = 11,
+    // A folder was asked for, and the title is a single file.
+    TIDECAST_STATUS_NOT_A_BUILD = 12,
+    // The build is malformed, or has an entry that no build may have.
+    TIDECAST_STATUS_BAD_BUILD = 13,
+    // The build needs a path at which the player keeps something else.
+    TIDECAST_STATUS_IN_THE_WAY = 14,
     // The fleet refused, for a reason that has no status of its own, such as a full edge.
     TIDECAST_STATUS_REFUSED = 100,
     // The token is malformed, or no key that the fleet trusts has signed it.
@@ -78,6 +84,29 @@ enum tidecast_status
 typedef enum tidecast_status tidecast_status;
 #else
 typedef int32_t tidecast_status;
+#endif // __STDC_VERSION__ >= 202311L
+#endif // __cplusplus
+
+// What a download to a folder is doing. With several patches, it goes through these for each.
+enum tidecast_stage
+#if defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+  : uint32_t
+#endif // defined(__cplusplus) || __STDC_VERSION__ >= 202311L
+ {
+    // Waiting for bytes to arrive.
+    TIDECAST_STAGE_DOWNLOADING = 0,
+    // Reading what the folder has.
+    TIDECAST_STAGE_CHECKING = 1,
+    // Making the new bytes.
+    TIDECAST_STAGE_APPLYING = 2,
+    // Putting files in their places, and reading them back.
+    TIDECAST_STAGE_FINISHING = 3,
+};
+#ifndef __cplusplus
+#if __STDC_VERSION__ >= 202311L
+typedef enum tidecast_stage tidecast_stage;
+#else
+typedef uint32_t tidecast_stage;
 #endif // __STDC_VERSION__ >= 202311L
 #endif // __cplusplus
 
@@ -194,6 +223,15 @@ typedef struct tidecast_progress {
     uint64_t received_bytes;
     // 1 if it is decoding what it has received.
     uint64_t decoding;
+    // For a folder, the bytes of `stage` that are done. The fields above are then of the title that
+    // it is downloading, but the bytes by multicast and unicast are of all.
+    uint64_t stage_done_bytes;
+    // All the bytes of `stage`, or 0 while that is not known.
+    uint64_t stage_total_bytes;
+    // What a download to a folder is doing.
+    tidecast_stage stage;
+    // Always 0.
+    uint32_t reserved;
 } tidecast_progress;
 
 // The bytes from `start` up to, and not including, `end`. This struct never grows.
@@ -407,6 +445,13 @@ tidecast_status tidecast_download_to_file(const struct tidecast_download *downlo
                                           const struct tidecast_file *file,
                                           struct tidecast_title *title);
 
+// Makes the existing file at `path` the title, by writing only the blocks that differ once they have
+// all come. It needs no room for a second copy. A crash at the very end can leave the file as neither
+// version, which a new download mends.
+tidecast_status tidecast_download_in_place(const struct tidecast_download *download,
+                                           const char *path,
+                                           struct tidecast_title *title);
+
 // Like `tidecast_download_to_file`, for storage of your own.
 tidecast_status tidecast_download_to_storage(const struct tidecast_download *download,
                                              const struct tidecast_storage *storage,
@@ -445,6 +490,14 @@ tidecast_status tidecast_file_proven_bytes(const struct tidecast_file *file,
 
 // Syncs and frees a file, or does nothing with NULL. An unfinished one stays on disk, to be resumed.
 void tidecast_file_free(struct tidecast_file *file);
+
+// Installs, updates or repairs the folder at `path`, and returns once every file of the build is
+// proven and synced. It keeps trying as `tidecast_download_to_file` does. The options' `expected_hash`
+// is then the build's, as `tidecast publish` printed it, and `old_version` and wanted ranges have no
+// effect. On success it fills the 32 bytes at `hash`, which may be NULL.
+tidecast_status tidecast_download_to_folder(const struct tidecast_download *download,
+                                            const char *path,
+                                            uint8_t *hash);
 
 // Calls `each` for every paused download that has files in `folder`, oldest first. With a NULL
 // folder, it lists those of storages that have no `scratch_path`. `context` may be NULL.

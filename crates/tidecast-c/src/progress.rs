@@ -25,6 +25,29 @@ pub struct Progress {
     pub received_bytes: u64,
     /// 1 if it is decoding what it has received.
     pub decoding: u64,
+    /// For a folder, the bytes of `stage` that are done. The fields above are then of the title that
+    /// it is downloading, but the bytes by multicast and unicast are of all.
+    pub stage_done_bytes: u64,
+    /// All the bytes of `stage`, or 0 while that is not known.
+    pub stage_total_bytes: u64,
+    /// What a download to a folder is doing.
+    pub stage: Stage,
+    /// Always 0.
+    pub reserved: u32,
+}
+
+/// What a download to a folder is doing. With several patches, it goes through these for each.
+#[repr(u32)]
+#[cfg_attr(not(target_os = "linux"), allow(dead_code, reason = "only downloads have some"))]
+pub enum Stage {
+    /// Waiting for bytes to arrive.
+    Downloading = 0,
+    /// Reading what the folder has.
+    Checking = 1,
+    /// Making the new bytes.
+    Applying = 2,
+    /// Putting files in their places, and reading them back.
+    Finishing = 3,
 }
 
 // SAFETY: integers that fill whole words.
@@ -44,6 +67,10 @@ impl From<tidecast_receiver::Progress> for Progress {
             waiting_for_storage: 0,
             received_bytes: progress.received_bytes,
             decoding: 0,
+            stage_done_bytes: 0,
+            stage_total_bytes: 0,
+            stage: Stage::Downloading,
+            reserved: 0,
         }
     }
 }

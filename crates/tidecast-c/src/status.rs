@@ -16,7 +16,7 @@ pub enum Status {
     Ok = 0,
     /// A NULL pointer, text that is not UTF-8, or a bad name, range or `size`.
     InvalidArgument = 1,
-    /// The download has already been run, or another download is using the file.
+    /// The download has already been run, or another program is using the file or the folder.
     InUse = 2,
     /// The profile can't be used.
     BadProfile = 3,
@@ -36,6 +36,12 @@ pub enum Status {
     Untrusted = 10,
     /// The edges speak another version of the protocol.
     Incompatible = 11,
+    /// A folder was asked for, and the title is a single file.
+    NotABuild = 12,
+    /// The build is malformed, or has an entry that no build may have.
+    BadBuild = 13,
+    /// The build needs a path at which the player keeps something else.
+    InTheWay = 14,
     /// The fleet refused, for a reason that has no status of its own, such as a full edge.
     Refused = 100,
     /// The token is malformed, or no key that the fleet trusts has signed it.

@@ -27,6 +27,7 @@ AT(event, proven_bytes, 32); AT(event, total_bytes, 40);
 AT(storage, context, 8); AT(storage, open, 16); AT(storage, write, 24); AT(storage, confirm, 32);
 AT(storage, finish, 40); AT(storage, read, 48); AT(storage, scratch_path, 56); AT(options, old_version, 56);
 AT(progress, received_bytes, 48); AT(progress, decoding, 56); AT(event, received_bytes, 48);
+AT(progress, stage_done_bytes, 64); AT(progress, stage_total_bytes, 72); AT(progress, stage, 80);
 AT(action, kind, 8); AT(action, generation, 12); AT(action, until, 16); AT(action, offset, 24);
 AT(action, bytes, 32); AT(action, length, 40); AT(action, sources, 48); AT(action, host, 56);
 AT(action, title, 64); AT(action, event, 72); AT(action, address, 80); AT(address, version, 16);
@@ -594,12 +595,69 @@ static void paused_downloads(void) {
     INVALID(tidecast_paused_list(NULL, NULL, NULL), "each");
 }
 
+static tidecast_download *pinned_to(const char *name, const uint8_t *hash) {
+    tidecast_options options = {.size = sizeof options, .name = name, .token = token, .expected_hash = hash};
+    tidecast_download *download = NULL;
+    OK(tidecast_download_new(client, &options, &download));
+    return download;
+}
+
+// Frees the download, and returns how far it came.
+static tidecast_progress last_of(tidecast_download *download) {
+    tidecast_progress last = {.size = sizeof last};
+    OK(tidecast_download_progress(download, &last));
+    tidecast_download_free(download);
+    return last;
+}
+
+static void *install_until_cancelled(void *download) {
+    FAILS(tidecast_download_to_folder(download, "game", NULL), CANCELLED, "cancelled");
+    return NULL;
+}
+
+static void folders(void) {
+    CHECK(system("mkdir build && cp large small build && tidecast publish --fleet fleet build --name game-1 && "
+                 "cat small large >build/large && tidecast publish --fleet fleet build --name game-2") == 0);
+    tidecast_download *it = download_of("game-1");
+    tidecast_progress now = {.size = sizeof now};
+    pthread_t thread;
+    INVALID(tidecast_download_to_folder(it, NULL, NULL), "path");
+    OK(tidecast_download_set_cap(it, SLOW));
+    CHECK(pthread_create(&thread, NULL, install_until_cancelled, it) == 0);
+    AWAIT((tidecast_download_progress(it, &now), now.received_bytes > 1000000));
+    OK(tidecast_download_cancel(it));
+    CHECK(pthread_join(thread, NULL) == 0 && last_of(it).received_bytes < 30000000);
+
+    uint8_t hash[32];
+    OK(tidecast_download_to_folder(it = download_of("game-1"), "game", hash));
+    now = last_of(it);
+    CHECK(now.stage == TIDECAST_STAGE_FINISHING && now.stage_total_bytes == 31000001);
+    FAILS(tidecast_download_to_folder(it = pinned_to("game-2", hash), "game", NULL), UNEXPECTED_HASH, "expected");
+    tidecast_download_free(it);
+    FAILS(tidecast_download_to_folder(it = download_of("small"), "game", NULL), NOT_A_BUILD, "single file");
+    tidecast_download_free(it);
+    OK(tidecast_download_to_folder(it = download_of("game-2"), "game", NULL));
+    now = last_of(it);
+    CHECK(now.multicast_bytes + now.unicast_bytes < 100000 && system("diff -r build game") == 0);
+    CHECK(system("tidecast withdraw --fleet fleet game-1 && tidecast withdraw --fleet fleet game-2") == 0);
+}
+
+static void repair_in_place(void) {
+    CHECK(system("cp large copy && echo rot | dd of=copy bs=1M seek=9 conv=notrunc status=none") == 0);
+    tidecast_download *it = download_of("large");
+    FAILS(tidecast_download_in_place(it, "absent", NULL), STORAGE, "No such file");
+    OK(tidecast_download_in_place(it, "copy", NULL));
+    tidecast_progress last = last_of(it);
+    CHECK(last.multicast_bytes + last.unicast_bytes < 4000000 && same_files("large", "copy"));
+}
+
 int main(void) {
 #define CASE(name) {#name, name}
     struct { const char *name; void (*run)(void); } cases[] = {
         CASE(bad_arguments), CASE(pinned_hash), CASE(pause_cancel_and_resume), CASE(several_titles),
         CASE(own_storage), CASE(token_renewal), CASE(refusals), CASE(no_multicast), CASE(empty_title),
         CASE(hotfix), CASE(own_storage_with_scratch), CASE(receiver_without_a_network), CASE(paused_downloads),
+        CASE(folders), CASE(repair_in_place),
     };
     token = output_of("cat token");
     for (size_t at = 0; at < sizeof cases / sizeof *cases; at++) {

@@ -29,6 +29,7 @@ const MOST_THREADS: usize = 4;
 const SLOW_TO_CHECK: u64 = 256 << 20;
 
 /// What to download, and as whom.
+#[derive(Clone)]
 pub struct Options {
     /// The fleet's edges and authority.
     pub profile: ConsoleProfile,

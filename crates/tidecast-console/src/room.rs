@@ -18,7 +18,7 @@ pub struct Room {
     /// The bytes that can still be stored. Those kept for root, or past a quota, don't count.
     pub free: u64,
     /// Whether part of a file can be freed, so that rows make way for blocks as they are decoded.
-    pub(crate) can_punch: bool,
+    pub can_punch: bool,
 }
 
 /// What a download has yet to put on one disk.

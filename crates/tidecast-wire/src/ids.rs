@@ -83,6 +83,10 @@ pub type BlockIndex = u32;
 #[serde(try_from = "String")]
 pub struct Name(String);
 
+/// A part's name is its build's, this mark, and so many digits of its own hash.
+const PART_MARK: &str = "/@";
+const PART_DIGITS: usize = 16;
+
 /// A console's identity, as its token states it.
 pub type ConsoleId = Name;
 
@@ -101,9 +105,29 @@ impl Name {
     /// The longest name.
     pub const MAX_BYTES: usize = 128;
 
+    /// What [`Self::part`] adds to a name.
+    pub const PART_SUFFIX_BYTES: usize = PART_MARK.len() + PART_DIGITS;
+
     /// The name as text.
     pub fn as_str(&self) -> &str {
         &self.0
+    }
+
+    /// The name of a title that carries some of this build, unless that would be too long.
+    pub fn part(&self, object: ObjectId) -> Option<Self> {
+        format!("{self}{PART_MARK}{:.PART_DIGITS$}", object.to_string()).try_into().ok()
+    }
+
+    /// Whether this is such a name.
+    pub fn is_part(&self) -> bool {
+        self.whole() != self.0
+    }
+
+    /// The name of the build that this is a part of, or else this name.
+    pub fn whole(&self) -> &str {
+        let is_hash =
+            |it: &str| it.len() == PART_DIGITS && it.bytes().all(|b| b.is_ascii_hexdigit());
+        self.0.rsplit_once(PART_MARK).filter(|(_, end)| is_hash(end)).map_or(&self.0, |it| it.0)
     }
 }
 

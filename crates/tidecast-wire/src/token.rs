@@ -155,10 +155,11 @@ impl Claims {
         }
     }
 
-    /// Whether they allow a title.
+    /// Whether they allow a title. To name a build is to name its parts too.
     pub fn check_title(&self, name: &Name) -> Result<(), Refusal> {
-        let name = name.as_str();
-        let is_named = self.titles.as_ref().is_none_or(|titles| titles.iter().any(|t| t == name));
+        let (name, whole) = (name.as_str(), name.whole());
+        let names_it = |title: &String| title == name || title == whole;
+        let is_named = self.titles.as_ref().is_none_or(|titles| titles.iter().any(names_it));
         let is_within = self.title_prefix.as_ref().is_none_or(|p| name.starts_with(p.as_str()));
         if is_named && is_within { Ok(()) } else { Err(Refusal::NotEntitled) }
     }

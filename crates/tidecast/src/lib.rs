@@ -6,6 +6,7 @@
 #![warn(clippy::print_stderr)]
 
 mod advice;
+mod builds;
 mod certificates;
 mod check;
 mod children;
@@ -61,9 +62,9 @@ enum Command {
     Demo(demo::Demo),
     /// Run a fleet and a simulated network on this machine, until Ctrl-C
     Up(up::Up),
-    /// Put a file, a URL or standard input on the fleet under a name
+    /// Put a folder, a file, a URL or standard input on the fleet under a name
     Publish(titles::Publish),
-    /// Download a title, or resume a download
+    /// Download a file, or install, update or repair a folder
     Get(get::Get),
     /// List the unfinished downloads on this machine, and the room that they take
     Paused(paused::Paused),

@@ -1,5 +1,6 @@
 //! A release's life: `publish`, `reschedule`, `list` and `withdraw`.
 
+use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
@@ -10,13 +11,13 @@ use tidecast_edge::admin::{
     self, Client, Fact, Lift, PublishOptions, Published, Stage, Subject, TimeOfDay, TitleStatus,
 };
 use tidecast_trust::units::Span;
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{Name, ObjectId};
 
 use crate::meter::Meter;
 use crate::output::counted;
 use crate::record::{Intent, Recording};
 use crate::source::Source;
-use crate::{FleetOption, note, print_json, print_table, say};
+use crate::{FleetOption, builds, note, print_json, print_table, say};
 
 /// A release time further back than this is taken for a slip, such as last year's date.
 const LONG_AGO: SignedDuration = SignedDuration::from_mins(10);
@@ -38,6 +39,8 @@ pub struct Publish {
     /// Print the title as JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    folder: builds::FolderOptions,
 }
 
 #[derive(Args)]
@@ -80,6 +83,16 @@ pub struct Withdraw {
 
 impl Publish {
     pub fn run(self) -> Result<()> {
+        if self.folder.applies_to(&self.source)? {
+            let release_at = self.release.time(&self.fleet.client()?, &self.name)?;
+            let options = PublishOptions { channels: self.channels, release_at };
+            let (fleet, source, name) = (&self.fleet, &self.source, &self.name);
+            let put = &|path: &Path, name: &Name, options| {
+                put(Recording::begin_lifting(fleet)?, (path, None), name, options)
+            };
+            return builds::Publisher { fleet, source, name, options, put }
+                .run(&self.folder, self.json);
+        }
         let recording = Recording::begin_lifting(&self.fleet)?;
         let release_at = self.release.time(&recording.client, &self.name)?;
         let published =
@@ -103,7 +116,7 @@ impl Publish {
         Ok(say!("{}  {}", title.object, title.name)?)
     }
 
-    fn publish(&self, mut recording: Recording, options: PublishOptions) -> Result<Published> {
+    fn publish(&self, recording: Recording, options: PublishOptions) -> Result<Published> {
         let (name, expected) = (self.name.clone(), self.source.expect_hash);
         // A fleet that is down, or a name that is taken, should not cost a download to find out.
         if self.source.is_spooled()
@@ -114,48 +127,62 @@ impl Publish {
             return Err(admin::Error::NameTaken { name, object: title.object }.into());
         }
         let local = self.source.open(&mut Meter::new())?;
-        let [withdrawals, embargoes] =
-            recording.bans([Subject::Title(name.clone()), Subject::Release(name.clone())])?;
-        let mut intent = Intent::undoing(&[&withdrawals[..], &embargoes].concat());
-        let (mut meter, client) = (Meter::new(), recording.client_for(&intent));
-        let outcome =
-            client.publish_expecting(&local.path(), expected, name, options, &mut |step| {
-                let stage = match step.stage {
-                    Stage::Hashing => "hashing",
-                    Stage::Storing => "storing on the edges",
-                    Stage::Precoding => "precoding on the edges",
-                    Stage::Listing(layout) => {
-                        let listing = Lift::Publish(
-                            self.name.clone(),
-                            layout.object(),
-                            Some(layout.block_log2()),
-                        );
-                        let mut facts =
-                            Fact::release(&self.name, options.release_at, intent.mark, &embargoes);
-                        facts.push(Fact::lift(listing, &withdrawals));
-                        return recording.write(&mut intent, facts);
-                    }
-                };
-                meter.show(step.done_bytes, step.total_bytes, stage.into());
-            });
-        recording.conclude(intent, outcome.as_ref().err());
-        recording.end();
-        if matches!(outcome, Ok(_) | Err(admin::Error::UnexpectedHash { .. })) {
+        let outcome = put(recording, (&local.path(), expected), &name, options);
+        let error = outcome.as_ref().err().map(|error| error.downcast_ref());
+        if matches!(error, None | Some(Some(admin::Error::UnexpectedHash { .. }))) {
             local.discard();
         }
-        Ok(outcome?)
+        outcome
     }
+}
+
+fn put(
+    mut recording: Recording,
+    (path, expected): (&Path, Option<ObjectId>),
+    name: &Name,
+    options: PublishOptions,
+) -> Result<Published> {
+    let [withdrawals, embargoes] =
+        recording.bans([Subject::Title(name.clone()), Subject::Release(name.clone())])?;
+    let mut intent = Intent::undoing(&[&withdrawals[..], &embargoes].concat());
+    let (mut meter, client) = (Meter::new(), recording.client_for(&intent));
+    let outcome = client.publish_expecting(path, expected, name.clone(), options, &mut |step| {
+        let stage = match step.stage {
+            Stage::Hashing => "hashing",
+            Stage::Storing => "storing on the edges",
+            Stage::Precoding => "precoding on the edges",
+            Stage::Listing(layout) => {
+                let listing =
+                    Lift::Publish(name.clone(), layout.object(), Some(layout.block_log2()));
+                let mut facts = Fact::release(name, options.release_at, intent.mark, &embargoes);
+                facts.push(Fact::lift(listing, &withdrawals));
+                return recording.write(&mut intent, facts);
+            }
+        };
+        meter.show(step.done_bytes, step.total_bytes, stage.into());
+    });
+    recording.conclude(intent, outcome.as_ref().err());
+    recording.end();
+    Ok(outcome?)
 }
 
 impl Reschedule {
     pub fn run(self) -> Result<()> {
         let (recording, name) = (Recording::begin_lifting(&self.fleet)?, &self.name);
         let time = self.release.time(&recording.client, name)?.expect("one of the two is required");
-        let [embargoes] = recording.bans([Subject::Release(name.clone())])?;
-        let title = recording.make(
-            |mark| Fact::release(name, Some(time), mark, &embargoes),
-            |client| client.reschedule(name.clone(), time),
-        )?;
+        let reschedule = |recording: Recording, name: &Name| {
+            let [embargoes] = recording.bans([Subject::Release(name.clone())])?;
+            recording
+                .make(
+                    |mark| Fact::release(name, Some(time), mark, &embargoes),
+                    |client| client.reschedule(name.clone(), time),
+                )
+                .map_err(anyhow::Error::from)
+        };
+        let title = reschedule(recording, name)?;
+        for part in builds::parts_of(&self.fleet.client()?, name)? {
+            reschedule(Recording::begin_lifting(&self.fleet)?, &part)?;
+        }
         Ok(say!("{name} is {}", state(&title, now(&self.fleet.client()?)))?)
     }
 }
@@ -200,10 +227,16 @@ impl List {
 
 impl Withdraw {
     pub fn run(self) -> Result<()> {
-        Recording::begin(&self.fleet)?.make(
-            |mark| vec![Fact::ban(Subject::Title(self.name.clone()), mark)],
-            |client| client.withdraw(self.name.clone()),
-        )?;
+        let withdraw = |name: &Name| {
+            Recording::begin(&self.fleet)?
+                .make(
+                    |mark| vec![Fact::ban(Subject::Title(name.clone()), mark)],
+                    |client| client.withdraw(name.clone()),
+                )
+                .map_err(anyhow::Error::from)
+        };
+        withdraw(&self.name)?;
+        builds::parts_of(&self.fleet.client()?, &self.name)?.iter().try_for_each(withdraw)?;
         Ok(say!("Withdrew {}", self.name)?)
     }
 }

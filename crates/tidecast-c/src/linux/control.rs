@@ -1,7 +1,9 @@
 //! Steering a download and watching it, before its run, during it or after it.
 
 use std::ffi::c_char;
+use std::sync::atomic::Ordering::Relaxed;
 
+use tidecast_builds::InstallControl;
 use tidecast_console::Control;
 
 use super::download::Download;
@@ -17,12 +19,15 @@ pub unsafe extern "C" fn tidecast_download_progress(
     progress: *mut Progress,
 ) -> Status {
     guard(|| {
-        let control = control(download)?;
-        let now = Progress {
-            waiting_for_turn: control.is_waiting_for_turn().into(),
-            waiting_for_storage: control.is_waiting_for_sink().into(),
-            decoding: control.is_decoding().into(),
-            ..control.progress().into()
+        let Download { control, install, is_install, .. } = required(download, "download")?;
+        let now = match is_install.load(Relaxed) {
+            true => super::folder::progress(install),
+            false => Progress {
+                waiting_for_turn: control.is_waiting_for_turn().into(),
+                waiting_for_storage: control.is_waiting_for_sink().into(),
+                decoding: control.is_decoding().into(),
+                ..control.progress().into()
+            },
         };
         // SAFETY: the header's rules.
         unsafe { write_struct(progress, now, "progress") }
@@ -32,19 +37,19 @@ pub unsafe extern "C" fn tidecast_download_progress(
 /// Stops taking anything from the line. Blocks that were already asked for still arrive.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidecast_download_pause(download: Option<&Download>) -> Status {
-    guard(|| control(download).map(Control::pause))
+    guard(|| steer(download, Control::pause, InstallControl::pause))
 }
 
 /// Undoes `tidecast_download_pause`.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidecast_download_resume(download: Option<&Download>) -> Status {
-    guard(|| control(download).map(Control::resume))
+    guard(|| steer(download, Control::resume, InstallControl::resume))
 }
 
 /// Makes the run return `TIDECAST_STATUS_CANCELLED`, and does not wait for that. What is stored stays.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidecast_download_cancel(download: Option<&Download>) -> Status {
-    guard(|| control(download).map(Control::cancel))
+    guard(|| steer(download, Control::cancel, InstallControl::cancel))
 }
 
 /// Limits this download, in bits a second of whole IP packets. 0 leaves only its client's limit.
@@ -53,7 +58,8 @@ pub extern "C" fn tidecast_download_set_cap(
     download: Option<&Download>,
     bits_per_second: u64,
 ) -> Status {
-    guard(|| control(download).map(|control| control.set_cap(cap(bits_per_second))))
+    let cap = cap(bits_per_second);
+    guard(|| steer(download, |it| it.set_cap(cap), |it| it.set_cap(cap)))
 }
 
 /// Of a client's downloads, those of the highest priority go first, and among them the one with least
@@ -63,7 +69,7 @@ pub extern "C" fn tidecast_download_set_priority(
     download: Option<&Download>,
     priority: i32,
 ) -> Status {
-    guard(|| control(download).map(|control| control.set_priority(priority)))
+    guard(|| steer(download, |it| it.set_priority(priority), |it| it.set_priority(priority)))
 }
 
 /// Replaces the ranges to fetch before the rest, the most urgent first. With a `count` of 0 there are
@@ -77,7 +83,7 @@ pub unsafe extern "C" fn tidecast_download_want(
     guard(|| {
         // SAFETY: the header's rules.
         let ranges = unsafe { read_ranges(ranges, count) }?;
-        control(download)?.want(ranges);
+        required(download, "download")?.control.want(ranges);
         Ok(())
     })
 }
@@ -91,11 +97,18 @@ pub unsafe extern "C" fn tidecast_download_renew_token(
 ) -> Status {
     guard(|| {
         // SAFETY: the header's rules.
-        control(download)?.renew_token(unsafe { text(token, "token") }?);
-        Ok(())
+        let token = unsafe { text(token, "token") }?;
+        steer(download, |it| it.renew_token(token), |it| it.renew_token(token))
     })
 }
 
-fn control(download: Option<&Download>) -> Result<&Control> {
-    Ok(&required(download, "download")?.control)
+fn steer(
+    download: Option<&Download>,
+    file: impl FnOnce(&Control),
+    folder: impl FnOnce(&InstallControl),
+) -> Result<()> {
+    let Download { control, install, .. } = required(download, "download")?;
+    file(control);
+    folder(install);
+    Ok(())
 }

@@ -1,13 +1,15 @@
 //! Making a download, and running it.
 
-use std::ffi::c_void;
+use std::ffi::{c_char, c_void};
 use std::mem::MaybeUninit;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Mutex, PoisonError};
 
+use tidecast_builds::{BuildId, InPlaceSink, Install, InstallControl};
 use tidecast_console::{self as console, Control, Sink};
 
 use super::client::Client;
-use super::file::File;
+use super::file::{File, failure};
 use super::optional_path;
 use super::storage::{OwnStorage, Storage};
 use crate::arguments::{create, read_struct, required, size, text, write_struct};
@@ -18,9 +20,12 @@ use crate::title::Title;
 
 /// One attempt to download a title. It runs once, and a new one resumes from what is stored.
 pub struct Download {
-    waiting: Mutex<Option<console::Download>>,
+    /// Only the call that runs it tells which of the two it is, so both are steered.
+    waiting: Mutex<Option<(console::Download, Install)>>,
     pub(crate) control: Control,
-    listener: Listener,
+    pub(crate) install: InstallControl,
+    pub(crate) is_install: AtomicBool,
+    pub(super) listener: Listener,
 }
 
 /// Makes a download that has not started. It can be steered at once. On failure, `*download` is NULL.
@@ -33,15 +38,17 @@ pub unsafe extern "C" fn tidecast_download_new(
     // SAFETY: the header's rules.
     let make = || unsafe {
         let (client, options) = (required(client, "client")?, read_struct(options, "options")?);
-        let mut download = console::Download::new(console::Options {
+        let wanted = console::Options {
             profile: client.profile.clone(),
             token: text(options.token, "token")?.to_owned(),
             name: options.name()?,
             multicast: options.unicast_only == 0,
-        })
-        .on_line(&client.line);
+        };
+        let mut install = Install::new(wanted.clone()).on_line(&client.line);
+        let mut download = console::Download::new(wanted).on_line(&client.line);
         if let Some(hash) = options.expected_hash() {
-            download = download.expect_hash(hash);
+            (download, install) =
+                (download.expect_hash(hash), install.expect_build(BuildId(hash.0)));
         }
         if let Some(path) = optional_path(options.old_version) {
             let unusable =
@@ -49,7 +56,13 @@ pub unsafe extern "C" fn tidecast_download_new(
             download = download.reusing(console::open_old_version(&path).map_err(unusable)?);
         }
         let (control, listener) = (download.control(), Listener(options.on_event, options.context));
-        Ok(Download { control, waiting: Mutex::new(Some(download)), listener })
+        Ok(Download {
+            control,
+            install: install.control(),
+            is_install: false.into(),
+            waiting: Mutex::new(Some((download, install))),
+            listener,
+        })
     };
     guard(|| create(download, "download", make))
 }
@@ -64,6 +77,22 @@ pub unsafe extern "C" fn tidecast_download_to_file(
 ) -> Status {
     // SAFETY: the header's rules.
     guard(|| unsafe { run(download, Some(&mut *required(file, "file")?.sink()?), title) })
+}
+
+/// Makes the existing file at `path` the title, by writing only the blocks that differ once they have
+/// all come. It needs no room for a second copy. A crash at the very end can leave the file as neither
+/// version, which a new download mends.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidecast_download_in_place(
+    download: Option<&Download>,
+    path: *const c_char,
+    title: *mut Title,
+) -> Status {
+    // SAFETY: the header's rules.
+    guard(|| unsafe {
+        let mut sink = InPlaceSink::new(required(optional_path(path), "path")?).map_err(failure)?;
+        run(download, Some(&mut sink), title)
+    })
 }
 
 /// Like `tidecast_download_to_file`, for storage of your own.
@@ -106,8 +135,7 @@ unsafe fn run(
         // SAFETY: the header's rules.
         unsafe { size(title, "title") }?;
     }
-    let download = handle.waiting.lock().unwrap_or_else(PoisonError::into_inner).take();
-    let download = download.ok_or_else(|| Status::InUse.because("a download runs only once"))?;
+    let (download, _) = handle.start()?;
     let events = &mut |event| handle.listener.tell(event);
     let layout = match sink {
         Some(sink) => download.run(sink, events)?.layout,
@@ -117,11 +145,21 @@ unsafe fn run(
     if title.is_null() { Ok(()) } else { unsafe { write_struct(title, (&layout).into(), "title") } }
 }
 
+impl Download {
+    pub(super) fn start(&self) -> Result<(console::Download, Install)> {
+        let waiting = self.waiting.lock().unwrap_or_else(PoisonError::into_inner).take();
+        waiting.ok_or_else(|| Status::InUse.because("a download runs only once"))
+    }
+}
+
 /// The application's callback, and its context.
-struct Listener(Option<unsafe extern "C-unwind" fn(*mut c_void, *const Event)>, *mut c_void);
+pub(super) struct Listener(
+    Option<unsafe extern "C-unwind" fn(*mut c_void, *const Event)>,
+    *mut c_void,
+);
 
 impl Listener {
-    fn tell(&self, event: console::Event) {
+    pub fn tell(&self, event: console::Event) {
         if let (Self(Some(callback), context), Some(happening)) = (self, Happening::of(event)) {
             // SAFETY: the header's rules.
             unsafe { callback(*context, &happening.event) };

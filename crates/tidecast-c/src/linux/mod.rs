@@ -4,6 +4,7 @@ mod client;
 mod control;
 mod download;
 mod file;
+mod folder;
 mod paused;
 mod storage;
 

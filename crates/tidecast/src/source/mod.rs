@@ -32,7 +32,7 @@ const VOUCH: &str = "give --expect-hash or --expect-size, or --unchecked to take
 
 #[derive(Args)]
 pub struct Source {
-    /// A file, an https:// URL, or - for standard input
+    /// A folder, a file, an https:// URL, or - for standard input
     #[arg(value_name = "SOURCE", value_parser = Place::parse)]
     place: Place,
     /// Publish nothing unless the bytes have this BLAKE3 hash, as b3sum prints it
@@ -40,17 +40,17 @@ pub struct Source {
     pub expect_hash: Option<ObjectId>,
     /// Publish nothing unless there are exactly this many bytes
     #[arg(long, value_name = "BYTES")]
-    expect_size: Option<u64>,
+    pub expect_size: Option<u64>,
     /// Publish though nothing shows that the bytes are whole, as from a pipe. If they aren't, the name is spent
     #[arg(long)]
-    unchecked: bool,
+    pub unchecked: bool,
     /// For a URL, give up after this long with no new byte
     #[arg(long, value_name = "TIME", default_value = "60s")]
     timeout: Span,
     /// For a URL, trust the authorities in this PEM file instead of the system's
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
-    /// Where a URL or a pipe is kept until it is published [default: ~/.cache/tidecast]
+    /// Where a URL, a pipe or a folder's titles are kept until they are published [default: ~/.cache/tidecast]
     #[arg(long, value_name = "DIR")]
     spool: Option<PathBuf>,
 }
@@ -70,6 +70,11 @@ pub enum Local {
 }
 
 impl Source {
+    /// Its path, if it is a folder.
+    pub fn folder(&self) -> Option<&Path> {
+        if let Place::Path(path) = &self.place { path.is_dir().then_some(path) } else { None }
+    }
+
     /// Whether its bytes have to be copied before they can be hashed.
     pub fn is_spooled(&self) -> bool {
         !matches!(&self.place, Place::Path(path) if path.is_file())
@@ -98,10 +103,7 @@ impl Source {
                 self.check_finished(&File::open(path)?)?;
                 Ok(Local::InPlace(path.clone()))
             }
-            Place::Path(path) => {
-                ensure!(!path.is_dir(), "a title is one file: make one of the folder with tar");
-                self.read_stream(File::open(path)?, meter)
-            }
+            Place::Path(path) => self.read_stream(File::open(path)?, meter),
             Place::StandardInput => {
                 self.read_stream(io::stdin().as_fd().try_clone_to_owned()?.into(), meter)
             }
@@ -160,7 +162,7 @@ impl Source {
         Ok(())
     }
 
-    fn spool_folder(&self) -> Result<PathBuf> {
+    pub fn spool_folder(&self) -> Result<PathBuf> {
         let variable =
             |name| env::var_os(name).map(PathBuf::from).filter(|path| path.is_absolute());
         let cache = variable("XDG_CACHE_HOME").or_else(|| Some(variable("HOME")?.join(".cache")));

@@ -24,7 +24,7 @@ pub fn download_of(work: &Workdir, name: &str) -> Download {
     Download::new(options_of(work, name)).with_sockets(&FabricSockets).on_line(&Line::new())
 }
 
-fn options_of(work: &Workdir, name: &str) -> Options {
+pub fn options_of(work: &Workdir, name: &str) -> Options {
     Options {
         profile: ConsoleProfile::load(work.path("fleet/console.toml")).unwrap(),
         token: work.run("token --fleet fleet den").trim().to_owned(),

@@ -4,6 +4,7 @@ mod addresses;
 mod backups;
 mod blocked_udp;
 mod bridge;
+mod builds;
 mod certificates;
 mod disks;
 mod downloads;

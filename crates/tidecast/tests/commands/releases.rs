@@ -61,7 +61,7 @@ fn a_file_that_cannot_be_published_leaves_no_title() {
         &format!("publish --fleet fleet patch --name patch --expect-hash {other}"),
         "expected",
     );
-    work.refuse("publish --fleet fleet fleet --name patch", "a title is one file");
+    work.refuse("publish --fleet fleet fleet --name patch", "private keys");
     work.refuse("publish --fleet fleet absent --name patch", "No such file");
     assert_eq!(work.run("list --fleet fleet --json"), "[]\n");
 }

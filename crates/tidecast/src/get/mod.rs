@@ -1,23 +1,24 @@
 //! `tidecast get`: the console library under a progress bar.
 
+mod job;
+mod unless_build;
+
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{BinaryBytes, DecimalBytes, HumanDuration};
-use tidecast_console::{
-    Control, Download, Error, Event, FileSink, Name, Options, Progress, Refusal, SinkError,
-    Summary, Wait, no_thread, open_old_version,
-};
-use tidecast_fabric::FabricSockets;
+use tidecast_console::{Event, Name, Options, Progress, Refusal, Wait, no_thread};
 use tidecast_net::Network;
 use tidecast_trust::units::{Rate, Span};
 use tidecast_trust::{ConsoleProfile, FleetDir};
 use tidecast_wire::ids::ConsoleId;
 
+use self::job::{Handle, Job, News, Outcome, View, Way};
 use crate::interrupt::Interrupt;
 use crate::logging::LogOptions;
 use crate::meter::Meter;
@@ -35,14 +36,17 @@ const OWN_TOKEN_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
 
 #[derive(Args)]
 pub struct Get {
-    /// The title to download
+    /// The title or build to download
     name: Name,
-    /// Where to put it. Until it is whole it is FILE.partial, and the same command resumes it
-    #[arg(short, long, value_name = "FILE")]
+    /// Where to put the file, or the folder to install, update or repair. The same command resumes
+    #[arg(short, long, value_name = "PATH")]
     output: PathBuf,
     /// An earlier version, whose unchanged parts are not fetched. The file at --output is always tried
     #[arg(long, value_name = "FILE")]
     reuse: Option<PathBuf>,
+    /// Write only the blocks that differ into the file at --output, and make no second copy
+    #[arg(long)]
+    in_place: bool,
     /// The fleet's folder, from which to take the profile and issue a token
     #[arg(long, value_name = "DIR", required_unless_present = "profile")]
     fleet: Option<PathBuf>,
@@ -89,38 +93,48 @@ impl Get {
         }
         self.log.start()?;
         let mut tokens = self.tokens()?;
-        let mut download =
-            Download::new(self.options(tokens.token()?)?).with_sockets(&FabricSockets);
-        if let Some(path) = &self.reuse {
-            let old =
-                open_old_version(path).with_context(|| format!("can't reuse {}", path.display()));
-            download = download.reusing(old?);
-        }
-        let control = download.control();
-        control.set_cap(self.max_rate.map(|rate| rate.0));
         let interrupt = Interrupt::catch()?;
+        let is_folder = self.output.is_dir() || self.output.as_os_str().as_bytes().ends_with(b"/");
+        let mut way = match (is_folder, self.in_place) {
+            (true, _) => Way::Folder,
+            (false, true) => Way::InPlace,
+            (false, false) => Way::FileUnlessBuild,
+        };
+        let (got, took) = loop {
+            match self.try_by(way, &interrupt, &mut tokens)? {
+                (Outcome::Got(got), took) => break (got, took),
+                (Outcome::Instead(other), _) => way = other,
+            }
+        };
+        note!(
+            "{} verified in {:.1?}: {} came by multicast and {} by unicast",
+            DecimalBytes(got.size),
+            took,
+            DecimalBytes(got.progress.multicast_bytes),
+            DecimalBytes(got.progress.unicast_bytes),
+        );
+        Ok(say!("{}  {}", got.hash, self.output.display())?)
+    }
+
+    fn try_by(
+        &self,
+        way: Way,
+        interrupt: &Interrupt,
+        tokens: &mut Tokens,
+    ) -> Result<(Outcome, Duration)> {
+        let job = Job::new(way, self.options(tokens.token()?)?, self.reuse.as_deref())?;
+        let control = job.handle(self.max_rate.map(|rate| rate.0));
         let (tell, news) = mpsc::channel();
         let output = self.output.clone();
-        let run = move || drop(tell.send(News::Ended(download_to(&output, download, &tell))));
+        let run = move || drop(tell.send(News::Ended(job.run(&output, &tell))));
         thread::Builder::new().spawn(run).map_err(no_thread)?;
-        let outcome = self.watch(&control, &news, &interrupt, &mut tokens).inspect_err(|_| {
+        let outcome = self.watch(&control, &news, interrupt, tokens).inspect_err(|_| {
             control.cancel();
             // Blocks in memory are worth a moment. Leaving is safe, whatever the disk is doing.
             let deadline = Instant::now() + LAST_WRITES;
             while news.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok() {}
         });
-        let (summary, took) =
-            outcome.with_context(|| format!("can't get {:?}", self.name.as_str()))?;
-
-        let Progress { total_bytes, multicast_bytes, unicast_bytes, .. } = summary.progress;
-        note!(
-            "{} verified in {:.1?}: {} came by multicast and {} by unicast",
-            DecimalBytes(total_bytes),
-            took,
-            DecimalBytes(multicast_bytes),
-            DecimalBytes(unicast_bytes),
-        );
-        Ok(say!("{}  {}", summary.layout.object(), self.output.display())?)
+        outcome.with_context(|| format!("can't get {:?}", self.name.as_str()))
     }
 
     fn fleet(&self) -> Result<FleetDir> {
@@ -154,11 +168,11 @@ impl Get {
     /// Shows progress until the download ends, or there is reason to give up on it.
     fn watch(
         &self,
-        control: &Control,
+        control: &Handle,
         news: &Receiver<News>,
         interrupt: &Interrupt,
         tokens: &mut Tokens,
-    ) -> Result<(Summary, Duration)> {
+    ) -> Result<(Outcome, Duration)> {
         let (mut meter, mut wait) = (Meter::new(), None);
         let (mut started, mut bytes, mut advanced, mut refusal) =
             (None, (0, 0, 0), Instant::now(), None);
@@ -201,18 +215,18 @@ impl Get {
                 Err(RecvTimeoutError::Disconnected) => bail!("the download stopped unexpectedly"),
             }
             ensure!(!interrupt.happened(), "interrupted. The same command resumes");
-            let progress = control.progress();
+            let View { progress, is_on_disk, is_decoding, task } = control.view();
             let Progress { received_bytes, proven_bytes, total_bytes, .. } = progress;
-            let on_disk = started.is_none() || control.is_waiting_for_sink();
+            let on_disk = started.is_none() || is_on_disk;
             // On a small share of a link, one block can take longer than the time limit.
             let latest =
                 (received_bytes, proven_bytes, progress.unicast_bytes + progress.hash_bytes);
-            if latest != bytes || on_disk || control.is_decoding() {
+            if latest != bytes || on_disk || is_decoding {
                 (bytes, advanced) = (latest, Instant::now());
                 (refusal, wait) = (None, None);
             }
             let has_fetched = progress.multicast_bytes + progress.unicast_bytes > 0;
-            let state = match (on_disk, control.is_decoding()) {
+            let state = match (on_disk, is_decoding) {
                 (true, _) if proven_bytes == total_bytes || !has_fetched => {
                     "checking what is on disk".into()
                 }
@@ -228,7 +242,10 @@ impl Get {
             if !self.wait && advanced.elapsed() >= patience {
                 bail!("{state}. Gave up after {:.0?}; --wait keeps trying", advanced.elapsed());
             }
-            meter.show(received_bytes, total_bytes, state);
+            match task {
+                Some((done, total, task)) => meter.show(done, total, task.into()),
+                None => meter.show(received_bytes, total_bytes, state),
+            }
         }
     }
 }
@@ -257,34 +274,6 @@ impl Tokens {
             _ => None,
         }
     }
-}
-
-/// What the download's thread tells the one that shows progress.
-enum News {
-    /// The files on disk have been read.
-    Started,
-    /// Of the progress events, only the first.
-    Event(Event),
-    Ended(Result<Summary>),
-}
-
-fn download_to(output: &Path, download: Download, tell: &Sender<News>) -> Result<Summary> {
-    let mut sink =
-        FileSink::new(output).with_context(|| format!("can't download to {}", output.display()))?;
-    let tell = |news| drop(tell.send(news));
-    tell(News::Started);
-    let mut has_progress = false;
-    let outcome = download.run(&mut sink, &mut |event| {
-        if !matches!(event, Event::Progress(_)) || !mem::replace(&mut has_progress, true) {
-            tell(News::Event(event));
-        }
-    });
-    outcome.map_err(|error| match error {
-        Error::Sink(full @ SinkError::DiskFull { .. }) => {
-            anyhow!("{full}. Make room, and the same command resumes")
-        }
-        error => error.into(),
-    })
 }
 
 fn describe(progress: &Progress, refusal: Option<Refusal>, wait: Option<Wait>) -> String {

@@ -1,0 +1,265 @@
+//! A real folder. Every path is resolved beneath it, so no link can lead a change out of it.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use cap_std::fs::{
+    Dir, DirBuilder, DirBuilderExt, MetadataExt, OpenOptions, OpenOptionsExt, Permissions,
+    PermissionsExt,
+};
+use rustix::fs::{FallocateFlags, OFlags};
+use twox_hash::XxHash3_64;
+
+use super::{Change, Disk, FileStat, Room, Stat, User, users};
+use crate::error::{Error, Result, cant};
+use crate::manifest::{WORK, parent};
+
+/// How many files stay open, since one that was just used tends to be used again.
+const OPEN_FILES: usize = 8;
+/// With more changed paths than this, it is quicker to sync the whole file system.
+const SYNCED_SINGLY: usize = 64;
+/// The record's place if nothing can be written beside the folder.
+const INNER_RECORD: &str = ".tidecast/installed";
+
+/// A folder on this machine.
+pub struct Folder {
+    dir: Arc<Dir>,
+    path: PathBuf,
+    open: Vec<OpenFile>,
+    /// The paths that have changed since the last sync, or `None` if they are many or unknown.
+    dirty: Option<BTreeSet<String>>,
+    _lock: Option<File>,
+}
+
+struct OpenFile {
+    path: String,
+    is_writable: bool,
+    file: File,
+}
+
+impl Folder {
+    /// Opens a folder to read it.
+    pub fn open(path: &Path) -> Result<Self> {
+        let open = || {
+            let path = path.canonicalize()?;
+            let dir = Dir::open_ambient_dir(&path, cap_std::ambient_authority())?.into();
+            io::Result::Ok(Self { dir, path, open: Vec::new(), dirty: None, _lock: None })
+        };
+        open().map_err(cant("open the folder", path.display()))
+    }
+
+    /// Opens or makes a folder, and keeps other updates out of it.
+    pub fn lock(path: &Path) -> Result<Self> {
+        if !path.exists() {
+            fs::create_dir_all(path).map_err(cant("make the folder", path.display()))?;
+        }
+        let mut folder = Self::open(path)?;
+        let lock = folder.open_file("", false).map_err(cant("lock", path.display()))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Busy,
+            TryLockError::Error(cause) => cant("lock", path.display())(cause),
+        })?;
+        // An update that was killed may have left any of its changes unsynced.
+        let dirty = folder.stat(WORK)?.is_none().then(BTreeSet::new);
+        Ok(Self { dirty, _lock: Some(lock), ..folder })
+    }
+
+    /// Its absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The same folder, for another thread to read.
+    pub fn reader(&self) -> Self {
+        let (dir, path) = (self.dir.clone(), self.path.clone());
+        Self { dir, path, open: Vec::new(), dirty: None, _lock: None }
+    }
+
+    fn open_file(&self, path: &str, to_write: bool) -> io::Result<File> {
+        // Without NONBLOCK, a pipe in a file's place would hold this up for ever.
+        let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
+        let mut options = OpenOptions::new();
+        options.read(true).write(to_write).create(to_write).mode(0o644).custom_flags(flags);
+        Ok(self.dir.open_with(or_top(path), &options)?.into_std())
+    }
+
+    fn file(&mut self, path: &str, to_write: bool) -> io::Result<&File> {
+        let suits = |open: &OpenFile| open.path == path && open.is_writable >= to_write;
+        let open = match self.open.iter().position(suits) {
+            Some(at) => self.open.remove(at),
+            None => {
+                let file = match self.open_file(path, to_write) {
+                    // A build may have read-only files. The update ends by setting every mode.
+                    Err(denied) if to_write && denied.kind() == ErrorKind::PermissionDenied => {
+                        self.set_mode(path, 0o600).map_err(|_| denied)?;
+                        self.open_file(path, true)?
+                    }
+                    opened => opened?,
+                };
+                OpenFile { path: path.into(), is_writable: to_write, file }
+            }
+        };
+        self.open.truncate(OPEN_FILES - 1);
+        self.open.insert(0, open);
+        Ok(&self.open[0].file)
+    }
+
+    fn set_mode(&self, path: &str, mode: u16) -> io::Result<()> {
+        self.dir.set_permissions(path, Permissions::from_mode(mode.into()))
+    }
+
+    fn apply(&mut self, path: &str, change: Change) -> io::Result<()> {
+        match change {
+            Change::Write(offset, bytes) => self.file(path, true)?.write_all_at(bytes, offset),
+            Change::Resize(size) => self.file(path, true)?.set_len(size),
+            Change::Punch(range) => {
+                let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+                let file = self.file(path, true)?;
+                Ok(rustix::fs::fallocate(file, flags, range.start, range.end - range.start)?)
+            }
+            Change::SetMode(mode) => self.set_mode(path, mode),
+            Change::MoveTo(to) => {
+                self.open.clear();
+                self.note_change(to);
+                self.dir.rename(path, &self.dir, to)
+            }
+            Change::MakeFolder => self.dir.create_dir_with(path, DirBuilder::new().mode(0o700)),
+            Change::Link(target) => self.dir.symlink(target, path),
+            Change::Remove => {
+                self.open.clear();
+                self.dir.remove_file(path)
+            }
+            Change::RemoveIfEmpty => match self.dir.remove_dir(path) {
+                Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
+                outcome => outcome,
+            },
+        }
+    }
+
+    fn note_change(&mut self, path: &str) {
+        if let Some(dirty) = &mut self.dirty {
+            dirty.extend([path, parent(path)].map(String::from));
+        }
+        self.dirty.take_if(|dirty| dirty.len() > SYNCED_SINGLY);
+    }
+
+    /// The record stays outside, so that the folder is exactly what the studio published.
+    fn outer_record(&self) -> PathBuf {
+        self.path.with_added_extension("tidecast")
+    }
+}
+
+impl Disk for Folder {
+    fn stat(&mut self, path: &str) -> Result<Option<Stat>> {
+        let found = if_present(self.dir.symlink_metadata(or_top(path)));
+        let Some(found) = found.map_err(cant("look at", path))? else { return Ok(None) };
+        let mode = found.mode() as u16 & 0o777;
+        Ok(Some(if found.is_dir() {
+            Stat::Folder(mode)
+        } else if found.is_file() {
+            let marks = [found.ino(), found.len(), found.ctime() as u64, found.ctime_nsec() as u64];
+            Stat::File(FileStat {
+                mode,
+                size: found.len(),
+                allocated: found.blocks() * 512,
+                is_shared: found.nlink() > 1,
+                stamp: XxHash3_64::oneshot(marks.map(u64::to_le_bytes).as_flattened()),
+            })
+        } else if found.is_symlink() {
+            let target = self.dir.read_link_contents(path).map_err(cant("read", path))?;
+            target.to_str().map_or(Stat::Special, |target| Stat::Link(target.into()))
+        } else {
+            Stat::Special
+        }))
+    }
+
+    fn list(&mut self, path: &str) -> Result<Vec<String>> {
+        let names = |entries: cap_std::fs::ReadDir| {
+            entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+        };
+        let names = if_present(self.dir.read_dir(or_top(path)).and_then(names));
+        Ok(names.map_err(cant("list", or_top(path)))?.unwrap_or_default())
+    }
+
+    fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let read = self.file(path, false).and_then(|file| file.read_exact_at(buffer, offset));
+        read.map_err(cant("read", path))
+    }
+
+    fn change(&mut self, path: &str, change: Change) -> Result<()> {
+        self.note_change(path);
+        let (action, subject) = match change {
+            Change::Write(..) | Change::Resize(_) | Change::Punch(_) => ("write", path),
+            Change::SetMode(_) => ("set the mode of", path),
+            Change::MoveTo(to) => ("replace", to),
+            Change::MakeFolder | Change::Link(_) => ("make", path),
+            Change::Remove | Change::RemoveIfEmpty => ("remove", path),
+        };
+        self.apply(path, change).map_err(cant(action, subject))
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        // A link, or a file that its mode keeps shut, can only be synced with everything else.
+        let open = |path: &String| if_present(self.open_file(path, false)).ok();
+        let files: Option<Vec<_>> =
+            self.dirty.as_ref().and_then(|it| it.iter().map(open).collect());
+        let synced = match files {
+            Some(files) => files.iter().flatten().try_for_each(File::sync_all),
+            None => self.open_file("", false).and_then(|top| Ok(rustix::fs::syncfs(top)?)),
+        };
+        self.dirty = Some(BTreeSet::new());
+        synced.map_err(cant("sync", self.path.display()))
+    }
+
+    fn room(&mut self) -> Result<Room> {
+        let probe = tempfile::tempfile_in(self.path.join(WORK));
+        let room = probe.and_then(|probe| tidecast_console::Room::of(&probe));
+        let room = room.map_err(cant("find the free space of", self.path.display()))?;
+        Ok(Room { free: room.free, can_punch: room.can_punch })
+    }
+
+    fn users(&mut self) -> Vec<User> {
+        self.open.clear();
+        users::of(&self.path)
+    }
+
+    fn record(&mut self) -> Result<Vec<u8>> {
+        let inner = if_present(self.dir.read(INNER_RECORD)).map_err(cant("read", INNER_RECORD))?;
+        let path = self.outer_record();
+        let outer = || if_present(fs::read(&path)).map_err(cant("read", path.display()));
+        inner.map_or_else(|| Ok(outer()?.unwrap_or_default()), Ok)
+    }
+
+    fn set_record(&mut self, record: &[u8]) -> Result<()> {
+        if self.stat(INNER_RECORD)?.is_none() && replace(&self.outer_record(), record).is_ok() {
+            return Ok(());
+        }
+        replace(&self.path.join(INNER_RECORD), record).map_err(cant("write", INNER_RECORD))
+    }
+}
+
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    if_present(fs::remove_file(&draft))?;
+    let mut file = File::create_new(&draft)?;
+    let written = file.write_all(bytes).and_then(|()| file.sync_all());
+    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))?;
+    File::open(path.parent().unwrap_or(path))?.sync_all()
+}
+
+fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
+}
+
+fn or_top(path: &str) -> &str {
+    if path.is_empty() { "." } else { path }
+}

@@ -1,0 +1,94 @@
+//! Why a build can't be made or installed.
+
+use std::io;
+
+/// Why a build can't be made or installed. After any of these, the same update resumes.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The title is a single file.
+    #[error("the title is a single file, and not a folder")]
+    NotABuild,
+    /// What the publisher made breaks the format's rules.
+    #[error("the build is malformed: {0}")]
+    Malformed(String),
+    /// A build may not have this entry.
+    #[error("a build can't have {path:?}: {why}")]
+    Forbidden {
+        /// The entry, from the top of the folder.
+        path: String,
+        /// The rule that it breaks.
+        why: String,
+    },
+    /// A symbolic link may lead out of the folder.
+    #[error("a build can't have {path:?}: its target {target:?} leads out of the folder")]
+    LinkLeadsOut {
+        /// The link, from the top of the folder.
+        path: String,
+        /// What it points to.
+        target: String,
+    },
+    /// The build needs a path at which the player keeps something else.
+    #[error("{0:?} belongs to no build, and is in the way. Move it")]
+    InTheWay(String),
+    /// A file that must change is open.
+    #[error("{path:?} is in use by {program}")]
+    InUse {
+        /// The file, from the top of the folder.
+        path: String,
+        /// The name and number of the process.
+        program: String,
+    },
+    /// Another update has the folder.
+    #[error("another program is updating the folder")]
+    Busy,
+    /// There is no room.
+    #[error("the disk is full: {needed} more bytes are needed")]
+    DiskFull {
+        /// How much more must be free.
+        needed: u64,
+    },
+    /// A file did not keep the bytes that it had a moment ago.
+    #[error("{0:?} was changed by another program, or the disk is failing")]
+    Changed(String),
+    /// The file system refused something.
+    #[error("can't {action} {path:?}: {cause}")]
+    Disk {
+        /// What was tried, as a verb.
+        action: &'static str,
+        /// On what.
+        path: String,
+        /// The system's answer.
+        cause: io::Error,
+    },
+    /// One of the build's titles could not be had, or the update was cancelled.
+    #[error(transparent)]
+    Download(tidecast_console::Error),
+}
+
+pub(crate) type Result<T> = std::result::Result<T, Error>;
+
+pub(crate) fn malformed(why: impl ToString) -> Error {
+    Error::Malformed(why.to_string())
+}
+
+/// Fails as [`Error::Malformed`] unless `holds`.
+pub(crate) fn require(holds: bool, otherwise: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(malformed(otherwise)) }
+}
+
+pub(crate) fn cant<E: Into<io::Error>>(
+    action: &'static str,
+    path: impl ToString,
+) -> impl FnOnce(E) -> Error {
+    move |cause| Error::Disk { action, path: path.to_string(), cause: cause.into() }
+}
+
+impl From<tidecast_console::Error> for Error {
+    fn from(error: tidecast_console::Error) -> Self {
+        use tidecast_console::{Error::Sink, SinkError};
+        match error {
+            Sink(SinkError::DiskFull { needed }) => Self::DiskFull { needed },
+            error => Self::Download(error),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Steers an install from any thread.
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tidecast_console::{Control, Progress};
+
+use crate::update::Stage;
+
+/// A handle on an [`Install`](crate::Install). It steers each of its downloads in turn.
+#[derive(Clone, Default)]
+pub struct InstallControl(Arc<Mutex<Shared>>);
+
+/// How far an install has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct InstallProgress {
+    /// What it is doing on the disk. With several patches, it goes through the stages for each.
+    pub stage: Stage,
+    /// The bytes of that stage that are done.
+    pub done_bytes: u64,
+    /// All the bytes of that stage, or 0 while that is not known.
+    pub total_bytes: u64,
+    /// The present or last download. Its bytes by multicast and by unicast include all earlier ones'.
+    pub download: Progress,
+}
+
+#[derive(Default)]
+struct Shared {
+    token: String,
+    is_paused: bool,
+    is_cancelled: bool,
+    cap_bps: Option<u64>,
+    priority: i32,
+    present: Option<Control>,
+    /// As it was when the last download ended, but for the stage.
+    progress: InstallProgress,
+}
+
+impl InstallControl {
+    /// Stops downloading. What has arrived is still applied.
+    pub fn pause(&self) {
+        self.change(|shared| shared.is_paused = true);
+    }
+
+    /// Undoes [`Self::pause`].
+    pub fn resume(&self) {
+        self.change(|shared| shared.is_paused = false);
+    }
+
+    /// Ends the install. A new one resumes it.
+    pub fn cancel(&self) {
+        self.change(|shared| shared.is_cancelled = true);
+    }
+
+    /// See [`Control::set_cap`].
+    pub fn set_cap(&self, cap_bps: Option<u64>) {
+        self.change(|shared| shared.cap_bps = cap_bps);
+    }
+
+    /// See [`Control::set_priority`].
+    pub fn set_priority(&self, priority: i32) {
+        self.change(|shared| shared.priority = priority);
+    }
+
+    /// See [`Control::renew_token`].
+    pub fn renew_token(&self, token: impl Into<String>) {
+        let mut shared = self.shared();
+        shared.token = token.into();
+        shared.present.iter().for_each(|download| download.renew_token(&shared.token));
+    }
+
+    /// How far it has come.
+    pub fn progress(&self) -> InstallProgress {
+        let shared = self.shared();
+        let InstallProgress { stage, done_bytes, total_bytes, .. } = shared.progress;
+        let download = shared.download();
+        let (done_bytes, total_bytes) = match stage {
+            Stage::Downloading => (download.received_bytes, download.total_bytes),
+            _ => (done_bytes, total_bytes),
+        };
+        InstallProgress { stage, done_bytes, total_bytes, download }
+    }
+
+    /// Whether the disk or a decode is what it waits for, and not the network.
+    pub fn is_busy(&self) -> bool {
+        let shared = self.shared();
+        let is_busy = |download: &Control| download.is_waiting_for_sink() || download.is_decoding();
+        shared.progress.stage != Stage::Downloading || shared.present.as_ref().is_none_or(is_busy)
+    }
+
+    pub(super) fn token(&self) -> String {
+        self.shared().token.clone()
+    }
+
+    /// Returns whether to go on.
+    pub(super) fn report(&self, stage: Stage, done_bytes: u64, total_bytes: u64) -> bool {
+        let mut shared = self.shared();
+        shared.progress = InstallProgress { stage, done_bytes, total_bytes, ..shared.progress };
+        !shared.is_cancelled
+    }
+
+    /// Closes the account of the present download, and steers `next` from now on.
+    pub(super) fn steer(&self, next: Option<Control>) {
+        self.change(|shared| {
+            shared.progress.download = shared.download();
+            next.iter().for_each(|download| download.renew_token(&shared.token));
+            shared.present = next;
+        });
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Shared)) {
+        let mut shared = self.shared();
+        change(&mut shared);
+        let Some(download) = &shared.present else { return };
+        download.set_cap(shared.cap_bps);
+        download.set_priority(shared.priority);
+        match (shared.is_cancelled, shared.is_paused) {
+            (true, _) => download.cancel(),
+            (false, true) => download.pause(),
+            (false, false) => download.resume(),
+        }
+    }
+
+    fn shared(&self) -> MutexGuard<'_, Shared> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Shared {
+    fn download(&self) -> Progress {
+        let earlier = self.progress.download;
+        let Some(present) = self.present.as_ref().map(Control::progress) else { return earlier };
+        Progress {
+            multicast_bytes: earlier.multicast_bytes + present.multicast_bytes,
+            unicast_bytes: earlier.unicast_bytes + present.unicast_bytes,
+            hash_bytes: earlier.hash_bytes + present.hash_bytes,
+            ..present
+        }
+    }
+}

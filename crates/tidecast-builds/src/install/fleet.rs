@@ -1,0 +1,189 @@
+//! Gets a build's titles from a fleet. Each download runs on a thread of its own, while the caller's
+//! thread works on the disk and passes events on.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+use std::{panic, slice};
+
+use tidecast_console::{
+    self as console, Control, Download, Event, FileSink, Line, Name, Options, ProvenReader, Sink,
+    Sockets, no_thread,
+};
+
+use super::control::InstallControl;
+use super::ranges::RangeSink;
+use crate::error::{Result, cant, require};
+use crate::index::{Index, Part};
+use crate::update::{Source, Stage, is_withheld};
+
+/// How often a wait for bytes looks whether they have come.
+const POLL: Duration = Duration::from_millis(20);
+/// A shorter title is over by unicast before a channel could be joined.
+const WORTH_A_CHANNEL: u64 = 256 << 10;
+
+pub struct Fleet<'a> {
+    pub options: Options,
+    pub sockets: &'static dyn Sockets,
+    pub line: Line,
+    pub control: InstallControl,
+    pub events: &'a mut dyn FnMut(Event),
+    pub folder: PathBuf,
+    /// The name of the build that is wanted. The update can do without any other's titles.
+    pub owner: Option<Name>,
+    pub arriving: Option<Arriving>,
+}
+
+pub struct Arriving {
+    transfer: Transfer<FileSink>,
+    reader: ProvenReader,
+    path: String,
+}
+
+/// A download on its thread. It is cancelled when this is dropped.
+struct Transfer<S> {
+    download: Control,
+    install: InstallControl,
+    events: Receiver<Event>,
+    /// `None` once it has ended.
+    thread: Option<JoinHandle<std::result::Result<S, console::Error>>>,
+    is_optional: bool,
+}
+
+impl Fleet<'_> {
+    pub fn fetch_index(&mut self) -> Result<Index> {
+        let download = self.download(self.options.name.clone(), false);
+        // One byte more shows that a title is too long to be an index.
+        let sink = RangeSink::new(slice::from_ref(&(0..Index::MAX_BYTES + 1)));
+        let transfer = self.spawn(download, sink, false)?;
+        Index::decode(&self.collect(transfer)?[0])
+    }
+
+    fn download(&self, name: Name, multicast: bool) -> Download {
+        let (profile, token) = (self.options.profile.clone(), self.control.token());
+        Download::new(Options { profile, token, name, multicast })
+            .with_sockets(self.sockets)
+            .on_line(&self.line)
+    }
+
+    fn spawn_part<S>(&self, part: &Part, sink: S, multicast: bool) -> Result<Transfer<S>>
+    where
+        S: Sink + Send + 'static,
+    {
+        let download = self.download(part.name(), multicast).expect_hash(part.object);
+        self.spawn(download, sink, self.owner.as_ref() != Some(&part.owner))
+    }
+
+    fn spawn<S>(&self, download: Download, mut sink: S, is_optional: bool) -> Result<Transfer<S>>
+    where
+        S: Sink + Send + 'static,
+    {
+        let ((tell, events), control) = (mpsc::channel(), download.control());
+        self.control.steer(Some(control.clone()));
+        let run = move || download.run(&mut sink, &mut |event| _ = tell.send(event)).map(|_| sink);
+        let thread = thread::Builder::new().name("download".into()).spawn(run);
+        let thread = Some(thread.map_err(|cause| console::Error::from(no_thread(cause)))?);
+        let install = self.control.clone();
+        Ok(Transfer { download: control, install, events, thread, is_optional })
+    }
+
+    fn collect(&mut self, mut transfer: Transfer<RangeSink>) -> Result<Vec<Vec<u8>>> {
+        loop {
+            self.report(Stage::Downloading, 0, 0)?;
+            if let Some(sink) = transfer.poll(POLL, self.events)? {
+                return Ok(sink.bytes);
+            }
+        }
+    }
+
+    /// Waits until the download has ended, or `is_enough` says so of what has come.
+    fn wait(&mut self, is_enough: impl Fn(&ProvenReader) -> bool) -> Result<&Arriving> {
+        let arriving = self.arriving.as_mut().expect("a download was started");
+        while arriving.transfer.thread.is_some() && !is_enough(&arriving.reader) {
+            self.control.report(Stage::Downloading, 0, 0);
+            arriving.transfer.poll(POLL, self.events)?;
+        }
+        Ok(arriving)
+    }
+}
+
+impl Source for Fleet<'_> {
+    fn start(&mut self, part: &Part, path: &str) -> Result<()> {
+        self.stop();
+        let sink = FileSink::new(self.folder.join(path)).map_err(cant("download to", path))?;
+        let multicast = self.options.multicast && part.length >= WORTH_A_CHANNEL;
+        let (reader, transfer) = (sink.reader(), self.spawn_part(part, sink, multicast)?);
+        self.arriving = Some(Arriving { transfer, reader, path: path.into() });
+        Ok(())
+    }
+
+    fn read(&mut self, range: Range<u64>) -> Result<Vec<u8>> {
+        let arriving = self.wait(|reader| reader.proven_until(range.start) >= range.end)?;
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        let read = arriving.reader.read_at(range.start, &mut bytes);
+        check_length(read.map_err(cant("read", &arriving.path))?, &range).map(|()| bytes)
+    }
+
+    fn finish(&mut self) -> Result<()> {
+        self.wait(|_| false).map(drop)
+    }
+
+    fn stop(&mut self) {
+        self.arriving = None;
+    }
+
+    fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>> {
+        let transfer = self.spawn_part(part, RangeSink::new(ranges), false)?;
+        let all = self.collect(transfer)?;
+        all.iter().zip(ranges).try_for_each(|(bytes, range)| check_length(bytes.len(), range))?;
+        Ok(all)
+    }
+
+    fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()> {
+        if let Some(arriving) = &mut self.arriving {
+            arriving.transfer.poll(Duration::ZERO, self.events)?;
+        }
+        match self.control.report(stage, done, total) {
+            true => Ok(()),
+            false => Err(console::Error::Cancelled.into()),
+        }
+    }
+}
+
+impl<S> Transfer<S> {
+    /// Passes events on, after waiting up to `patience` for the first. Returns the sink at the end.
+    fn poll(&mut self, mut patience: Duration, tell: &mut dyn FnMut(Event)) -> Result<Option<S>> {
+        while self.thread.is_some() {
+            match self.events.recv_timeout(std::mem::take(&mut patience)) {
+                // A download would wait for a release or another token, but there are other routes.
+                Ok(Event::Refused { reason: Some(why), .. })
+                    if self.is_optional && is_withheld(why) =>
+                {
+                    return Err(console::Error::Refused(why).into());
+                }
+                Ok(Event::Release { .. }) if self.is_optional => {}
+                Ok(event) => tell(event),
+                Err(RecvTimeoutError::Timeout) => break,
+                Err(RecvTimeoutError::Disconnected) => {
+                    let ended = self.thread.take().expect("it was running").join();
+                    return Ok(Some(ended.unwrap_or_else(|why| panic::resume_unwind(why))?));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl<S> Drop for Transfer<S> {
+    fn drop(&mut self) {
+        self.download.cancel();
+        let _nobody_asks_any_more = self.thread.take().map(JoinHandle::join);
+        self.install.steer(None);
+    }
+}
+
+fn check_length(found: usize, asked: &Range<u64>) -> Result<()> {
+    require(found as u64 == asked.end - asked.start, "a title is shorter than its index says")
+}

@@ -1,0 +1,97 @@
+//! Installs a build from a fleet.
+
+mod control;
+mod fleet;
+mod ranges;
+
+use std::path::{Path, PathBuf};
+
+pub use control::{InstallControl, InstallProgress};
+use fleet::Fleet;
+use tidecast_console::{Error, Event, Line, ObjectId, Options, Progress, Sockets};
+use tidecast_net::KernelSockets;
+
+use crate::disk::Folder;
+use crate::error::Result;
+use crate::index::Index;
+use crate::manifest::BuildId;
+use crate::update::update;
+
+/// Installs, updates or repairs one folder.
+pub struct Install {
+    options: Options,
+    sockets: &'static dyn Sockets,
+    line: Line,
+    control: InstallControl,
+    expected: Option<BuildId>,
+}
+
+/// A finished install.
+#[derive(Clone, Copy, Debug)]
+pub struct Installed {
+    /// The build that the folder now is.
+    pub build: BuildId,
+    /// The bytes in its files.
+    pub size: u64,
+    /// How many patches were downloaded and applied.
+    pub patches: usize,
+    /// The final counts. See [`InstallProgress::download`].
+    pub download: Progress,
+}
+
+impl Install {
+    /// An install, not yet started, of the build that `options` names.
+    pub fn new(options: Options) -> Self {
+        let control = InstallControl::default();
+        control.renew_token(&options.token);
+        Self { options, sockets: &KernelSockets, line: Line::of_process(), control, expected: None }
+    }
+
+    /// Fails with [`Error::UnexpectedHash`] unless the name stands for this build, as `publish`
+    /// printed it. Every file is then proven against it.
+    pub fn expect_build(self, build: BuildId) -> Self {
+        Self { expected: Some(build), ..self }
+    }
+
+    /// Takes turns with the downloads on `line`, instead of with all others of this process.
+    pub fn on_line(self, line: &Line) -> Self {
+        Self { line: line.clone(), ..self }
+    }
+
+    /// Opens its sockets through `sockets` instead of the kernel.
+    pub fn with_sockets(self, sockets: &'static dyn Sockets) -> Self {
+        Self { sockets, ..self }
+    }
+
+    /// A handle for other threads.
+    pub fn control(&self) -> InstallControl {
+        self.control.clone()
+    }
+
+    /// Fetches only the build's index, which has its size and those of its patches.
+    pub fn look_up(self, events: &mut dyn FnMut(Event)) -> Result<Index> {
+        self.fleet(events).fetch_index()
+    }
+
+    /// Makes `folder` the build, and tells `events` on this thread what its downloads do meanwhile.
+    /// Like a download, it retries whatever can pass until it is cancelled.
+    pub fn run(self, folder: impl AsRef<Path>, events: &mut dyn FnMut(Event)) -> Result<Installed> {
+        let (expected, mut fleet) = (self.expected, self.fleet(events));
+        let index = fleet.fetch_index()?;
+        if let Some(expected) = expected.filter(|expected| *expected != index.build) {
+            let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
+            return Err(Error::UnexpectedHash { expected, offered }.into());
+        }
+        let mut folder = Folder::lock(folder.as_ref())?;
+        (fleet.folder, fleet.owner) = (folder.path().into(), Some(index.full.owner.clone()));
+        let patches = update(&mut folder, &mut fleet, &index)?;
+        let download = fleet.control.progress().download;
+        Ok(Installed { build: index.build, size: index.size, patches, download })
+    }
+
+    fn fleet(self, events: &mut dyn FnMut(Event)) -> Fleet<'_> {
+        let Self { options, sockets, line, control, .. } = self;
+        let folder = PathBuf::new();
+        Fleet { options, sockets, line, control, events, folder, owner: None, arriving: None }
+    }
+}

@@ -1,0 +1,49 @@
+//! Ships folders on top of titles.
+//!
+//! A *build* is one version of a folder. A publisher makes a [`Release`] of it: one full title,
+//! patches from earlier builds, and an [`Index`] that lists them. On a console, an [`Install`]
+//! takes the cheapest of those and applies them in place.
+//!
+//! ```no_run
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let token = String::new();
+//! use tidecast_builds::Install;
+//! use tidecast_console::{ConsoleProfile, Options};
+//!
+//! let profile = ConsoleProfile::load("console.toml")?;
+//! let install = Install::new(Options { profile, token, name: "kestrel-1.2".parse()?, multicast: true });
+//! let installed = install.run("games/kestrel", &mut |_event| {})?;
+//! # Ok(()) }
+//! ```
+
+mod compression;
+mod disk;
+mod error;
+mod in_place;
+mod index;
+mod install;
+#[doc(hidden)]
+mod manifest;
+#[doc(hidden)]
+mod pack;
+mod publish;
+mod update;
+
+pub use error::Error;
+pub use in_place::InPlaceSink;
+pub use index::{Index, Part, Patch};
+pub use install::{Install, InstallControl, InstallProgress, Installed};
+pub use manifest::BuildId;
+pub use publish::{Build, OutwardLinks, Release, Report, Task};
+pub use update::Stage;
+
+/// The formats, and the update apart from its disk and network. They are public for tests and
+/// benchmarks that need no fleet.
+#[doc(hidden)]
+pub mod internals {
+    pub use crate::compression::compress;
+    pub use crate::disk::{Change, Disk, FileStat, Folder, Room, Stat, User};
+    pub use crate::manifest::{Kind, hash_piece};
+    pub use crate::pack::{Copy, Extent, Recipe};
+    pub use crate::update::{Source, update};
+}

@@ -1,0 +1,211 @@
+//! The contents of a full title or a patch. A full title is a patch from the empty build.
+//!
+//! A title has the new manifest, compressed against the old one, then a table, and then frames.
+//! Each frame gives whole pieces of the new build, and depends on no other frame. A title leaves
+//! out the pieces that are unchanged, and has only the first of those that are equal.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::compression::{inflate, inflate_within};
+use crate::error::{Result, malformed, require};
+use crate::manifest::Manifest;
+
+/// These three bound a console's memory.
+pub const MAX_FRAME_BYTES: u64 = 8 << 20;
+pub const MAX_CONTEXT_BYTES: u64 = 16 << 20;
+pub const MAX_TABLE_BYTES: usize = 128 << 20;
+const MAX_RECIPE_BYTES: usize = 4 << 20;
+
+/// How to make some pieces from the old build's stream and from *literals*, which are new bytes.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Recipe {
+    /// The numbers of the pieces, whose bytes end to end are the output.
+    pub pieces: Vec<Range<u32>>,
+    /// The literals fill the output around these.
+    pub copies: Vec<Copy>,
+    /// The old bytes that the literals are compressed against.
+    pub context: Vec<Extent>,
+    /// The length of the compressed literals, which are the frame.
+    pub packed_len: u32,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Copy {
+    /// How many literals come between the last copy and this.
+    pub after_literals: u32,
+    pub from: Extent,
+}
+
+/// Some bytes of the old stream.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Extent {
+    /// The table has it as a distance from the end of the extent before, which compresses better.
+    start: i64,
+    pub len: u32,
+}
+
+pub struct Frame {
+    pub recipe: Recipe,
+    /// Its place in the title.
+    pub at: Range<u64>,
+}
+
+/// A title's recipes, all checked. They stay encoded, as they then take a third of the memory.
+pub struct Table {
+    recipes: Vec<u8>,
+    frames_at: u64,
+}
+
+impl Table {
+    /// `frames` is the part of the title that they take.
+    pub fn decode(
+        packed: &[u8],
+        frames: Range<u64>,
+        base_size: u64,
+        target: &Manifest,
+    ) -> Result<Self> {
+        let recipes = inflate_within(packed, &[], MAX_TABLE_BYTES)?;
+        let (mut rest, mut next_piece, mut end) = (&recipes[..], 0, frames.start);
+        while !rest.is_empty() {
+            let recipe = Recipe::take(&mut rest)?;
+            require(!recipe.pieces.is_empty(), "a frame gives no piece")?;
+            for run in &recipe.pieces {
+                let is_next = next_piece <= run.start && run.start < run.end;
+                let exists = run.end as usize <= target.hashes().len();
+                require(is_next && exists, "a frame gives the wrong pieces")?;
+                next_piece = run.end;
+            }
+            recipe.check(base_size, target)?;
+            end += u64::from(recipe.packed_len);
+        }
+        require(end == frames.end, "the frames don't fill their title")?;
+        Ok(Self { recipes, frames_at: frames.start })
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = Frame> {
+        let (mut rest, mut end) = (&self.recipes[..], self.frames_at);
+        std::iter::from_fn(move || {
+            let recipe = Recipe::take(&mut rest).ok()?;
+            let at = end..end + u64::from(recipe.packed_len);
+            end = at.end;
+            Some(Frame { recipe, at })
+        })
+    }
+}
+
+impl Recipe {
+    pub fn piece_numbers(&self) -> impl Iterator<Item = usize> {
+        self.pieces.iter().flat_map(|run| run.start as usize..run.end as usize)
+    }
+
+    /// All that it reads of the old stream.
+    pub fn sources(&self) -> impl Iterator<Item = Extent> {
+        self.copies.iter().map(|copy| copy.from).chain(self.context.iter().copied())
+    }
+
+    /// Makes the output. `read_old` fills a buffer from an offset in the old stream.
+    pub fn follow(
+        &self,
+        packed: &[u8],
+        target: &Manifest,
+        mut read_old: impl FnMut(u64, &mut [u8]),
+    ) -> Result<Vec<u8>> {
+        let literals = self.literals(packed, target, &mut read_old)?;
+        if self.copies.is_empty() {
+            return Ok(literals);
+        }
+        let mut output = vec![0; self.output_len(target) as usize];
+        let (mut literals, mut rest) = (&literals[..], &mut output[..]);
+        for copy in &self.copies {
+            let (fresh, copied, before);
+            (fresh, literals) = literals.split_at(copy.after_literals as usize);
+            (before, rest) = rest.split_at_mut(fresh.len());
+            (copied, rest) = rest.split_at_mut(copy.from.len as usize);
+            before.copy_from_slice(fresh);
+            read_old(copy.from.range().start, copied);
+        }
+        rest.copy_from_slice(literals);
+        Ok(output)
+    }
+
+    /// Inflates the frame. Whether that succeeds does not depend on what `read_old` gives.
+    pub fn literals(
+        &self,
+        packed: &[u8],
+        target: &Manifest,
+        read_old: impl FnMut(u64, &mut [u8]),
+    ) -> Result<Vec<u8>> {
+        let length = self.output_len(target) - total(self.copies.iter().map(|copy| copy.from.len));
+        inflate(packed, &self.read_context(read_old), length as usize)
+    }
+
+    pub fn read_context(&self, mut read_old: impl FnMut(u64, &mut [u8])) -> Vec<u8> {
+        let (mut context, mut at) = (vec![0; self.context_len() as usize], 0);
+        for extent in &self.context {
+            read_old(extent.range().start, &mut context[at..][..extent.len as usize]);
+            at += extent.len as usize;
+        }
+        context
+    }
+
+    pub fn append_to(mut self, table: &mut Vec<u8>) {
+        let mut end = 0;
+        for extent in self.extents_mut() {
+            (extent.start, end) = (extent.start - end, extent.start + i64::from(extent.len));
+        }
+        let recipe = postcard::to_stdvec(&self).expect("a vector takes anything");
+        postcard::to_io(&recipe, table).expect("a vector takes anything");
+    }
+
+    fn take(table: &mut &[u8]) -> Result<Self> {
+        let bytes: &[u8];
+        (bytes, *table) = postcard::take_from_bytes(table).map_err(malformed)?;
+        require(bytes.len() <= MAX_RECIPE_BYTES, "a frame has too many copies")?;
+        let (mut recipe, mut end) = (postcard::from_bytes::<Self>(bytes).map_err(malformed)?, 0);
+        for extent in recipe.extents_mut() {
+            extent.start = extent.start.saturating_add(end);
+            end = extent.start.saturating_add(extent.len.into());
+        }
+        Ok(recipe)
+    }
+
+    fn check(&self, base_size: u64, target: &Manifest) -> Result<()> {
+        let output = self.output_len(target);
+        let is_small = output <= MAX_FRAME_BYTES
+            && self.context_len() <= MAX_CONTEXT_BYTES
+            && self.packed_len as usize <= zstd::zstd_safe::compress_bound(output as usize);
+        require(is_small, "a frame is too large")?;
+        let placed = total(self.copies.iter().flat_map(|it| [it.after_literals, it.from.len]));
+        require(placed <= output, "a frame copies more than its pieces hold")?;
+        let is_inside = |extent: Extent| extent.start >= 0 && extent.range().end <= base_size;
+        require(self.sources().all(is_inside), "a frame reads outside the old build")
+    }
+
+    fn extents_mut(&mut self) -> impl Iterator<Item = &mut Extent> {
+        self.copies.iter_mut().map(|copy| &mut copy.from).chain(&mut self.context)
+    }
+
+    fn output_len(&self, target: &Manifest) -> u64 {
+        self.piece_numbers().map(|number| target.piece(number).len as u64).sum()
+    }
+
+    fn context_len(&self) -> u64 {
+        total(self.context.iter().map(|extent| extent.len))
+    }
+}
+
+impl Extent {
+    pub fn new(start: u64, len: usize) -> Self {
+        Self { start: start as i64, len: len as u32 }
+    }
+
+    pub fn range(self) -> Range<u64> {
+        self.start as u64..self.start as u64 + u64::from(self.len)
+    }
+}
+
+fn total(lengths: impl Iterator<Item = u32>) -> u64 {
+    lengths.map(u64::from).sum()
+}

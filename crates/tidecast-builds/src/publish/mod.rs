@@ -1,0 +1,13 @@
+//! Makes the titles of a build.
+
+mod delta;
+mod packer;
+mod release;
+mod scan;
+mod signature;
+mod tally;
+
+pub use release::Release;
+pub use scan::{Build, OutwardLinks};
+use tally::Tally;
+pub use tally::{Report, Task};

@@ -1,0 +1,96 @@
+//! Gathers a build's titles, and the index that lists them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tempfile::TempDir;
+use tidecast_wire::ids::Name;
+
+use super::{Build, Report, packer};
+use crate::error::{Error, Result, cant};
+use crate::index::{Index, Part, Patch};
+
+/// The titles of one build, as files that last as long as this does.
+pub struct Release<'a> {
+    build: &'a Build,
+    index: Index,
+    inherited: Vec<Patch>,
+    parts: Vec<(Part, PathBuf)>,
+    folder: TempDir,
+    report: Report<'a>,
+}
+
+impl<'a> Release<'a> {
+    /// Makes the full title, in a new folder inside `spool`.
+    pub fn new(name: &Name, build: &'a Build, spool: &Path, report: Report<'a>) -> Result<Self> {
+        if name.as_str().len() > Part::MAX_OWNER_BYTES || name.is_part() {
+            let why = format!(
+                "its name may have {} bytes, and may not be that of a part",
+                Part::MAX_OWNER_BYTES
+            );
+            return Err(Error::Forbidden { path: name.to_string(), why });
+        }
+        let folder = TempDir::with_prefix_in("build-", spool);
+        let folder = folder.map_err(cant("write in", spool.display()))?;
+        let path = folder.path().join("full");
+        let full = packer::write(None, (build, name), &path, report)?;
+        let parts = vec![(full.clone(), path)];
+        let (patches, earlier) = Default::default();
+        let index =
+            Index { build: build.id(), size: build.size(), serial: 1, full, patches, earlier };
+        Ok(Self { build, index, inherited: Vec::new(), parts, folder, report })
+    }
+
+    /// Puts this build after an earlier one, whose patches then lead consoles here too. Call it for
+    /// the newest first, as an index has room for only so many.
+    pub fn follow(&mut self, earlier: &Index) {
+        self.index.serial = self.index.serial.max(earlier.serial.saturating_add(1));
+        self.index.earlier.push((earlier.build, earlier.full.clone()));
+        self.inherited.extend_from_slice(&earlier.patches);
+    }
+
+    /// Makes a patch for consoles that have `old`, and returns its length. With `None`, it would
+    /// have saved them nothing.
+    pub fn patch_from(&mut self, old: &Build) -> Result<Option<u64>> {
+        self.patch(old, self.build, &self.index.full.owner.clone())
+    }
+
+    /// The same for a rollback from this build to `old`, which was published as `name`.
+    pub fn patch_back_to(&mut self, old: &Build, name: &Name) -> Result<Option<u64>> {
+        self.patch(self.build, old, name)
+    }
+
+    fn patch(&mut self, from: &Build, to: &Build, owner: &Name) -> Result<Option<u64>> {
+        if from.id() == to.id() {
+            return Ok(Some(0));
+        }
+        let path = self.folder.path().join(format!("patch-{}", self.parts.len()));
+        let part = packer::write(Some(from), (to, owner), &path, self.report)?;
+        let length = part.length;
+        if to.id() == self.index.build && length >= self.index.full.length {
+            return fs::remove_file(&path).map(|()| None).map_err(cant("remove", path.display()));
+        }
+        self.index.patches.push(Patch { from: from.id(), to: to.id(), part: part.clone() });
+        self.parts.push((part, path));
+        Ok(Some(length))
+    }
+
+    /// The full title and the patches, each with its file. Publish them before the index, so that
+    /// no console hears of a title that is not there.
+    pub fn parts(&self) -> &[(Part, PathBuf)] {
+        &self.parts
+    }
+
+    /// What to publish under the build's own name.
+    pub fn index(&self) -> Index {
+        let mut index = self.index.clone();
+        for patch in &self.inherited {
+            if !index.patches.contains(patch) {
+                index.patches.push(patch.clone());
+            }
+        }
+        index.patches.truncate(Index::MAX_PATCHES);
+        index.earlier.truncate(Index::MAX_EARLIER);
+        index
+    }
+}

@@ -1,0 +1,40 @@
+//! All that an update asks of the network and tells its application.
+
+use std::ops::Range;
+
+use crate::error::Result;
+use crate::index::Part;
+
+/// Gives proven bytes of a build's titles, and downloads one whole title at a time.
+pub trait Source {
+    /// Starts or resumes the download of `part` to a file at `path` in the folder, in the background.
+    fn start(&mut self, part: &Part, path: &str) -> Result<()>;
+    /// Waits for some bytes of that download.
+    fn read(&mut self, range: Range<u64>) -> Result<Vec<u8>>;
+    /// Waits until its file is whole and durable. It can still be read.
+    fn finish(&mut self) -> Result<()>;
+    /// Ends it, if there is one, and closes its files.
+    fn stop(&mut self);
+    /// Fetches only these bytes of a title.
+    fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>>;
+    /// Says how many bytes of a stage are done. It fails if the update should end.
+    fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()>;
+}
+
+/// What an update is doing on the disk. A download may go on meanwhile.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Stage {
+    /// Nothing, until bytes arrive.
+    #[default]
+    Downloading,
+    /// Reading what the folder has.
+    Checking,
+    /// Making the new bytes.
+    Applying,
+    /// Putting files in their places, and reading them back.
+    Finishing,
+}
+
+pub fn fetch_one(source: &mut dyn Source, part: &Part, range: Range<u64>) -> Result<Vec<u8>> {
+    Ok(source.fetch(part, &[range])?.swap_remove(0))
+}

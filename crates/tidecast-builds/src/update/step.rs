@@ -1,0 +1,219 @@
+//! Takes a folder from one build to the next.
+//!
+//! Invariants:
+//! - A piece counts as present only by its hash, so no note of progress has to survive a crash.
+//! - Nothing outside the work folder changes until the download is whole and checked, no file that
+//!   will change is in use, and the journal is durable.
+//! - Bytes are freed only once every piece that is made from them is durable.
+
+use super::commit::Commit;
+use super::obstacles;
+use super::reclaim::{DISK_BLOCK, Reclaim};
+use super::record::Record;
+use super::schedule::{Demand, Schedule};
+use super::source::{Source, Stage};
+use super::supply::{Needs, Supply};
+use super::survey::{Place, Standing, Survey};
+use super::work::{JOURNAL, Work};
+use crate::disk::{Change, Disk, read_stream, remove_all};
+use crate::error::{Error, Result};
+use crate::index::Part;
+use crate::manifest::{Manifest, PIECE, Piece, hash_piece};
+use crate::pack::{Recipe, Table};
+
+/// Besides its growth, an update takes one part in this many of the build before it frees old bytes.
+const ALLOWANCE_SHARE: u64 = 20;
+/// It frees at least one part in this many at a time.
+const BATCH_SHARE: u64 = 64;
+/// The room that a download may take besides its title, for coded rows.
+const DOWNLOAD_SCRATCH: u64 = 64 << 20;
+/// The room that an entry or a piece takes in folders, the journal and the record.
+const BOOKKEEPING: u64 = 64;
+
+pub struct Step<'a> {
+    pub disk: &'a mut dyn Disk,
+    pub source: &'a mut dyn Source,
+    pub survey: Survey,
+    base: &'a Manifest,
+    target: &'a Manifest,
+    work: Work,
+    /// The title that is downloaded whole.
+    pub download: Option<Part>,
+    has_begun: bool,
+}
+
+impl<'a> Step<'a> {
+    /// Surveys the folder. `presume` may say whether a piece is in place, so that it is not read.
+    pub fn new(
+        disk: &'a mut dyn Disk,
+        source: &'a mut dyn Source,
+        (base, target): (&'a Manifest, &'a Manifest),
+        work: Work,
+        presume: &dyn Fn(Piece) -> Option<bool>,
+    ) -> Result<Self> {
+        let presume = |piece: Piece, _| presume(piece);
+        let mut survey = Survey::take(disk, (source, Stage::Checking), target, &presume)?;
+        obstacles::check_paths(disk, (base, target), &survey)?;
+        survey.add_staged(disk, source, (target, &work))?;
+        Ok(Self { disk, source, survey, base, target, work, download: None, has_begun: false })
+    }
+
+    pub fn target(&self) -> &'a Manifest {
+        self.target
+    }
+
+    pub fn table(&self, part: &Part, packed: &[u8]) -> Result<Table> {
+        Table::decode(packed, part.frames_at..part.length, self.base.size(), self.target)
+    }
+
+    /// Stages the missing pieces that a title gives. Those that come out wrong, as from a damaged
+    /// base, stay missing.
+    pub fn stage(&mut self, table: &Table, mut supply: Supply) -> Result<()> {
+        let needs = Needs::new(table, self.target, &self.survey);
+        if needs.costs.is_empty() {
+            return Ok(());
+        }
+        self.work.make(self.disk)?;
+        self.download = supply.download().cloned().or(self.download.take());
+        let (mut reclaim, schedule) = self.plan(&needs, &supply)?;
+        let (mut done, total) = (0, needs.costs.iter().sum());
+        let first_free = schedule.frees.iter().position(|frees| *frees);
+        for (count, frame) in needs.frames().enumerate() {
+            self.source.report(Stage::Applying, done, total)?;
+            if schedule.frees[count] {
+                if Some(count) == first_free {
+                    supply.check(self.source, needs.frames().skip(count), self.target)?;
+                }
+                self.begin()?;
+                reclaim.release(self.disk, count)?;
+                if let Some(part) = supply.download().filter(|it| it.frames_at < frame.at.start) {
+                    let applied = Change::Punch(part.frames_at..frame.at.start);
+                    self.disk.change(&self.work.download(part), applied)?;
+                }
+            }
+            let packed = supply.next(self.disk, self.source, &self.work, &needs.places[count..])?;
+            let output = frame.recipe.follow(&packed, self.target, |offset, buffer| {
+                let _shows_in_the_hashes = read_stream(self.disk, self.base, offset, buffer);
+            });
+            match output {
+                Ok(output) => self.store(&frame.recipe, &output, &needs)?,
+                // It was checked before the journal was written, so the disk has damaged it since.
+                Err(_) if matches!(supply, Supply::Stored(_)) => {}
+                Err(error) => return Err(error),
+            }
+            done += needs.costs[count];
+        }
+        if matches!(supply, Supply::Arriving(_)) { self.source.finish() } else { Ok(()) }
+    }
+
+    fn store(&mut self, recipe: &Recipe, mut output: &[u8], needs: &Needs) -> Result<()> {
+        for number in recipe.piece_numbers() {
+            let bytes = output.split_off(..self.target.piece(number).len).expect("it has them all");
+            let wanting = Vec::from_iter(needs.missing_twins(number, &self.survey));
+            if wanting.is_empty() || hash_piece(bytes) != self.target.hashes()[number] {
+                continue;
+            }
+            for piece in wanting.into_iter().map(|number| self.target.piece(number)) {
+                let path = self.work.staged(piece.file);
+                self.disk.change(&path, Change::Write(piece.offset, bytes))?;
+                self.survey.places[piece.number] = Place::Staged;
+            }
+        }
+        Ok(())
+    }
+
+    /// Works out when to free old bytes, or fails if the disk is too small even so.
+    fn plan(&mut self, needs: &Needs, supply: &Supply) -> Result<(Reclaim<'a>, Schedule)> {
+        let room = self.disk.room()?;
+        let mut reclaim = match room.can_punch {
+            true => Reclaim::new(self.disk, (self.base, self.target), &self.survey)?,
+            false => Reclaim::nothing(self.base),
+        };
+        for (before, frame) in needs.frames().enumerate() {
+            reclaim.keep(&frame.recipe, before + 1);
+        }
+        let (costs, gains) = (needs.costs.clone(), reclaim.gains(needs.costs.len()));
+        // An earlier run has used up some of the allowance, if it staged more than it freed.
+        let staged: u64 =
+            self.target.files().map(|it| self.survey.bytes_at(it, Place::Staged)).sum();
+        let growth = (staged + costs.iter().sum::<u64>())
+            .saturating_sub(reclaim.holes() + gains.iter().sum::<u64>());
+        let allowance = (growth + (self.target.size() / ALLOWANCE_SHARE).max(PIECE))
+            .saturating_sub(staged.saturating_sub(reclaim.holes()));
+
+        let mut demand = Demand { costs, gains, batch: self.batch() };
+        if room.can_punch && supply.download().is_some() {
+            let applied = demand.gains[1..].iter_mut().zip(&needs.places);
+            applied.for_each(|(gain, frame)| *gain += frame.end - frame.start);
+        }
+        let reserve = self.room_to_commit(room.can_punch);
+        if let Supply::Arriving(part) = supply {
+            let schedule = demand.schedule(allowance);
+            if schedule.peak + reserve + 2 * part.length + DOWNLOAD_SCRATCH <= room.free {
+                return Ok((reclaim, schedule));
+            }
+            // The two must not race for the last of the room.
+            self.source.finish()?;
+        }
+        let free = self.disk.room()?.free;
+        let schedule = demand.schedule(allowance.min(free.saturating_sub(reserve)));
+        match (schedule.peak + reserve).saturating_sub(free) {
+            0 => Ok((reclaim, schedule)),
+            needed => Err(Error::DiskFull { needed }),
+        }
+    }
+
+    fn batch(&self) -> u64 {
+        (self.target.size() / BATCH_SHARE).max(PIECE / 4)
+    }
+
+    /// The room that is needed besides that of the staged pieces.
+    fn room_to_commit(&self, can_punch: bool) -> u64 {
+        let (mut folders, mut copied) = (0, 0);
+        for entry in self.survey.wrong(self.target) {
+            let kept = self.survey.bytes_at(entry, Place::Installed);
+            folders += u64::from(entry.kind.is_folder());
+            copied += if can_punch { kept.min(entry.kind.size() - kept) } else { kept };
+        }
+        let copied = if can_punch { copied.min(self.batch().max(PIECE)) } else { copied };
+        let items = (self.survey.standing.len() + self.survey.places.len()) as u64;
+        copied + (folders + 16) * DISK_BLOCK + items * BOOKKEEPING
+    }
+
+    /// Makes what is staged durable, and allows changes to the old build.
+    fn begin(&mut self) -> Result<()> {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            obstacles::check_paths(self.disk, (self.base, self.target), &self.survey)?;
+            obstacles::check_users(self.disk, (self.base, self.target), &self.survey)?;
+            self.work.make(self.disk)?;
+            if self.disk.stat(JOURNAL)?.is_none() {
+                let journal = Record::encode(self.target, &[], self.download.as_ref());
+                let written = self.disk.change(JOURNAL, Change::Write(0, &journal));
+                written.inspect_err(|_| _ = remove_all(self.disk, JOURNAL))?;
+            }
+        }
+        self.disk.sync()
+    }
+
+    /// Makes the folder the new build, but for any missing pieces.
+    pub fn commit(&mut self) -> Result<()> {
+        let is_right = self.survey.standing.iter().all(|it| matches!(it, Standing::Right(_)));
+        if is_right && self.base.entries().all(|old| self.target.find(old.path).is_some()) {
+            return Ok(());
+        }
+        self.begin()?;
+        let batch = self.disk.room()?.can_punch.then(|| self.batch());
+        let Self { disk, source, base, target, survey, work, .. } = self;
+        Commit { disk: *disk, source: *source, base, target, survey, work, batch }.run()
+    }
+
+    /// Reads every file that has changed since the survey, and returns the first that is wrong.
+    pub fn read_back(self) -> Result<Option<String>> {
+        let is_as_it_was = |piece: Piece, stamp| {
+            (self.survey.standing[piece.file.number] == Standing::Right(stamp)).then_some(true)
+        };
+        let progress = (self.source, Stage::Finishing);
+        let now = Survey::take(self.disk, progress, self.target, &is_as_it_was)?;
+        Ok(now.wrong(self.target).next().map(|entry| entry.path.into()))
+    }
+}

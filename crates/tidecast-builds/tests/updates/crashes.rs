@@ -1,0 +1,108 @@
+//! Kills and power cuts at seeded moments of an update.
+
+use rand::prelude::*;
+use tidecast_builds::internals::Disk;
+
+use crate::player::Player;
+use crate::studio::Studio;
+use crate::tree::{MIB, Tree};
+
+const SEEDS: u64 = 12;
+const TRIALS: usize = 12;
+const JOURNAL: &str = ".tidecast/journal";
+
+/// Three builds. Each shifts one pack and changes a byte of another, besides its other changes.
+fn studio(random: &mut StdRng) -> Studio {
+    let first =
+        Tree::of(&[("main.pak", 5 * MIB), ("more.pak", 3 * MIB + 9), ("a/b", 70_000), ("f", 9)]);
+    let mut next = |tree: &Tree| {
+        let shift = |bytes: &mut Vec<u8>| bytes.insert(MIB + 5, 7);
+        tree.clone().edit("main.pak", shift).edit("more.pak", |bytes| bytes[77] ^= 1).evolve(random)
+    };
+    let second = next(&first);
+    Studio::publish(&[&first, &second, &next(&second)], 1)
+}
+
+/// Returns whether the update was cut short.
+fn crash(player: &mut Player, studio: &Studio, number: usize, random: &mut StdRng) -> bool {
+    player.fuse = Some(random.random_range(0..=player.clone().get(studio, number).operations));
+    let is_killed = player.try_get(studio, number).is_err();
+    assert!(!is_killed || player.fuse == Some(0));
+    player.fuse = None;
+    if random.random_bool(0.7) {
+        player.disk.cut_power(random);
+    }
+    is_killed
+}
+
+#[test]
+fn an_update_resumes_to_the_exact_folder_with_no_more_bytes_than_its_patches() {
+    let (mut crashes, mut between_builds) = (0, 0);
+    for seed in 0..SEEDS {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let studio = studio(random);
+        let mut start = Player::with(&studio, 0);
+        Tree::default().file("saves/slot", "level 9").write_to(&mut start.disk);
+        start.disk.sync().unwrap();
+        let builds =
+            Vec::from_iter(studio.trees.iter().map(|it| it.clone().file("saves/slot", "level 9")));
+        for trial in 0..TRIALS {
+            let (mut player, wanted) = (start.clone(), random.random_range(1..=2));
+            for _ in 0..3 {
+                crashes += usize::from(crash(&mut player, &studio, wanted, random));
+                let has_journal = player.disk.stat(JOURNAL).unwrap().is_some();
+                let is_a_build = builds.contains(&player.tree().without(".tidecast"));
+                assert!(has_journal || is_a_build, "seed {seed}, trial {trial}");
+                between_builds += usize::from(!is_a_build);
+            }
+            player.try_get(&studio, wanted).unwrap();
+            assert_eq!(player.tree(), builds[wanted], "seed {seed}, trial {trial}");
+            let patches: u64 = (0..wanted).map(|from| studio.patch_bytes(from, from + 1)).sum();
+            let costs = (player.costs.downloaded(), player.costs.fetched);
+            assert_eq!(costs, (patches, 0), "seed {seed}, trial {trial}");
+
+            player.disk.cut_power(random);
+            assert_eq!(
+                player.tree().without(".tidecast"),
+                builds[wanted],
+                "seed {seed}, trial {trial}"
+            );
+        }
+    }
+    assert!(crashes >= 300 && between_builds >= 100, "{crashes} and {between_builds}");
+}
+
+#[test]
+fn after_any_crash_any_other_build_can_be_had() {
+    for seed in 0..SEEDS {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (studio, mut player) = (studio(random), Player::default());
+        for trial in 0..TRIALS {
+            for _ in 0..2 {
+                crash(&mut player, &studio, random.random_range(0..3), random);
+            }
+            if player.disk.stat("main.pak").unwrap().is_some() && random.random() {
+                player.damage("main.pak", random.random_range(0..2 * MIB));
+            }
+            let wanted = random.random_range(0..3);
+            player.get(&studio, wanted);
+            let found = player.tree().without(".tidecast");
+            assert_eq!(found, studio.trees[wanted], "seed {seed}, trial {trial}");
+        }
+    }
+}
+
+#[test]
+fn losing_the_work_folder_halfway_costs_only_bytes() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let studio = studio(random);
+    let start = Player::with(&studio, 0);
+    for _ in 0..TRIALS {
+        let mut player = start.clone();
+        crash(&mut player, &studio, 1, random);
+        let (left, mut copy) = (player.tree().without(".tidecast"), <Player>::default());
+        left.write_to(&mut copy.disk);
+        copy.disk.set_record(&player.disk.record().unwrap()).unwrap();
+        copy.get_exactly(&studio, 1);
+    }
+}

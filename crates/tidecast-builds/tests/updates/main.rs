@@ -1,0 +1,11 @@
+//! Publishes folders and updates others to them, with no fleet between.
+
+mod crashes;
+mod hostile;
+mod memory_disk;
+mod patches;
+mod player;
+mod real_disks;
+mod repairs;
+mod studio;
+mod tree;

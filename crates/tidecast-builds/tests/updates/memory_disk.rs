@@ -1,0 +1,197 @@
+//! A disk in memory that can lose power.
+//!
+//! A power cut keeps the unsynced changes of names up to some point, as a journalling file system
+//! does. Of the unsynced changes to files it keeps any, and may tear a write.
+
+use std::collections::BTreeMap;
+use std::io::ErrorKind;
+use std::ops::Range;
+
+use rand::prelude::*;
+use tidecast_builds::Error;
+use tidecast_builds::internals::{Change, Disk, FileStat, Room, Stat, User};
+
+use crate::tree::Node;
+
+#[derive(Clone, Default)]
+pub struct MemoryDisk {
+    now: State,
+    durable: State,
+    renames: Vec<Rename>,
+    edits: Vec<(usize, Edit)>,
+    record: Vec<u8>,
+    pub has_no_holes: bool,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    names: BTreeMap<String, usize>,
+    /// Each with the number of its changes.
+    inodes: Vec<(Node, u64)>,
+}
+
+#[derive(Clone)]
+struct Rename {
+    from: Option<String>,
+    to: Option<(String, usize)>,
+}
+
+#[derive(Clone)]
+enum Edit {
+    Write(usize, Vec<u8>),
+    Resize(usize),
+    Punch(Range<u64>),
+    SetMode(u16),
+}
+
+impl MemoryDisk {
+    pub fn cut_power(&mut self, random: &mut StdRng) {
+        self.renames.truncate(random.random_range(0..=self.renames.len()));
+        self.edits.retain_mut(|(_, edit)| {
+            if let Edit::Write(_, bytes) = edit
+                && random.random_bool(0.2)
+            {
+                bytes.truncate(random.random_range(0..=bytes.len()));
+            }
+            random.random()
+        });
+        self.sync().unwrap();
+        self.now = self.durable.clone();
+    }
+
+    fn rename(&mut self, from: Option<&str>, to: Option<(&str, usize)>) {
+        if let Some((parent, _)) = to.and_then(|(path, _)| path.rsplit_once('/')) {
+            assert!(matches!(self.node(parent), Some(Node::Folder(_))), "{to:?} is in no folder");
+        }
+        let rename = Rename { from: from.map(Into::into), to: to.map(|it| (it.0.into(), it.1)) };
+        self.now.rename(&rename);
+        self.renames.push(rename);
+    }
+
+    fn create(&mut self, path: &str, node: Node) {
+        assert_eq!(self.node(path), None, "{path} exists");
+        self.now.inodes.push((node.clone(), 0));
+        self.durable.inodes.push((node, 0));
+        self.rename(None, Some((path, self.now.inodes.len() - 1)));
+    }
+
+    fn edit(&mut self, path: &str, edit: Edit) {
+        if self.node(path).is_none() && matches!(edit, Edit::Write(..) | Edit::Resize(_)) {
+            self.create(path, Node::File(0o644, Vec::new()));
+        }
+        let inode = self.now.names[path];
+        self.now.edit(inode, &edit);
+        self.edits.push((inode, edit));
+    }
+
+    fn node(&self, path: &str) -> Option<&Node> {
+        Some(&self.now.inodes[*self.now.names.get(path)?].0)
+    }
+}
+
+impl State {
+    fn rename(&mut self, rename: &Rename) {
+        rename.from.iter().for_each(|from| _ = self.names.remove(from).unwrap());
+        self.names.extend(rename.to.clone());
+    }
+
+    fn edit(&mut self, inode: usize, edit: &Edit) {
+        self.inodes[inode].1 += 1;
+        match (&mut self.inodes[inode].0, edit) {
+            (Node::File(mode, _) | Node::Folder(mode), Edit::SetMode(new)) => *mode = *new,
+            (Node::File(_, bytes), Edit::Resize(size)) => bytes.resize(*size, 0),
+            (Node::File(_, bytes), Edit::Write(at, new)) => {
+                bytes.resize(bytes.len().max(at + new.len()), 0);
+                bytes[*at..][..new.len()].copy_from_slice(new);
+            }
+            (Node::File(_, bytes), Edit::Punch(range)) => {
+                let [start, end] = [range.start, range.end].map(|at| bytes.len().min(at as usize));
+                bytes[start..end].fill(0);
+            }
+            (node, _) => panic!("{node:?} can't take that change"),
+        }
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn stat(&mut self, path: &str) -> Result<Option<Stat>, Error> {
+        Ok(self.now.names.get(path).map(|inode| match &self.now.inodes[*inode] {
+            (Node::Folder(mode), _) => Stat::Folder(*mode),
+            (Node::Link(target), _) => Stat::Link(target.clone()),
+            (Node::File(mode, bytes), changes) => {
+                let blocks = bytes.chunks(4096).filter(|block| **block != [0; 4096][..block.len()]);
+                Stat::File(FileStat {
+                    mode: *mode,
+                    size: bytes.len() as u64,
+                    allocated: blocks.count() as u64 * 4096,
+                    is_shared: false,
+                    stamp: ((*inode as u64) << 32) + changes,
+                })
+            }
+        }))
+    }
+
+    fn list(&mut self, path: &str) -> Result<Vec<String>, Error> {
+        let split = self.now.names.keys().map(|it| it.rsplit_once('/').unwrap_or(("", it)));
+        Ok(split.filter(|(parent, _)| *parent == path).map(|(_, name)| name.into()).collect())
+    }
+
+    fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+        let bytes = if let Some(Node::File(_, bytes)) = self.node(path) { &bytes[..] } else { &[] };
+        let rest = bytes.get(offset as usize..).unwrap_or_default();
+        let length = rest.len().min(buffer.len());
+        buffer[..length].copy_from_slice(&rest[..length]);
+        let cause = ErrorKind::UnexpectedEof.into();
+        let short = Error::Disk { action: "read", path: path.into(), cause };
+        if length == buffer.len() { Ok(()) } else { Err(short) }
+    }
+
+    fn change(&mut self, path: &str, change: Change) -> Result<(), Error> {
+        let is_folder = |disk: &Self, path| matches!(disk.node(path), Some(Node::Folder(_)));
+        match change {
+            Change::Write(at, bytes) => self.edit(path, Edit::Write(at as usize, bytes.into())),
+            Change::Resize(size) => self.edit(path, Edit::Resize(size as usize)),
+            Change::Punch(range) => {
+                assert!(!self.has_no_holes);
+                self.edit(path, Edit::Punch(range));
+            }
+            Change::SetMode(mode) => self.edit(path, Edit::SetMode(mode)),
+            Change::MakeFolder => self.create(path, Node::Folder(0o700)),
+            Change::Link(target) => self.create(path, Node::Link(target.into())),
+            Change::MoveTo(to) => {
+                assert!(!is_folder(self, path) && !is_folder(self, to), "{path} to {to}");
+                self.rename(Some(path), Some((to, self.now.names[path])));
+            }
+            Change::Remove | Change::RemoveIfEmpty => {
+                assert_eq!(is_folder(self, path), matches!(change, Change::RemoveIfEmpty));
+                if self.list(path)?.is_empty() {
+                    self.rename(Some(path), None);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self) -> Result<(), Error> {
+        self.renames.drain(..).for_each(|rename| self.durable.rename(&rename));
+        self.edits.drain(..).for_each(|(inode, edit)| self.durable.edit(inode, &edit));
+        Ok(())
+    }
+
+    fn room(&mut self) -> Result<Room, Error> {
+        Ok(Room { free: 1 << 40, can_punch: !self.has_no_holes })
+    }
+
+    fn users(&mut self) -> Vec<User> {
+        Vec::new()
+    }
+
+    fn record(&mut self) -> Result<Vec<u8>, Error> {
+        Ok(self.record.clone())
+    }
+
+    fn set_record(&mut self, record: &[u8]) -> Result<(), Error> {
+        self.record = record.into();
+        Ok(())
+    }
+}

@@ -1,0 +1,192 @@
+//! What only a real file system shows.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::Command;
+
+use rand::prelude::*;
+use tempfile::TempDir;
+use tidecast_builds::internals::Folder;
+use tidecast_builds::{Build, Error, OutwardLinks};
+use tidecast_testing::{system, with_private_mounts};
+
+use crate::player::Player;
+use crate::studio::{QUIET, Studio};
+use crate::tree::{MIB, Node, Tree};
+
+/// A new process's view of the folder `game`.
+fn player(parent: impl AsRef<Path>) -> Player<Folder> {
+    Player::on(Folder::open(&made(&parent.as_ref().join("game"))).unwrap())
+}
+
+fn made(folder: &Path) -> std::path::PathBuf {
+    fs::create_dir_all(folder).map(|()| folder.into()).unwrap()
+}
+
+fn shifted() -> Studio {
+    let old =
+        Tree::of(&[("data/main.pak", 3 * MIB), ("hotfixed", 3 * MIB), ("same", 9), ("old/x", 9)]);
+    let new = old.clone().edit("data/main.pak", |bytes| bytes.insert(0, 1));
+    Studio::publish(&[&old, &new.edit("hotfixed", |bytes| bytes[0] ^= 1).without("old")], 1)
+}
+
+#[test]
+fn every_kind_of_entry_can_become_every_other() {
+    let kinds = [
+        Node::File(0o755, b"#!/bin/sh".into()),
+        Node::File(0o444, Vec::new()),
+        Node::Folder(0o750),
+        Node::Link("../main.pak".into()),
+        Node::Link("./../名前 🎮/nowhere".into()),
+    ];
+    let (mut old, mut new) = (Tree::of(&[("main.pak", MIB)]), Tree::of(&[("main.pak", MIB)]));
+    for (from, to) in (0..25).map(|pair| (pair / 5, pair % 5)) {
+        let path = format!("名前 🎮/-{from}\\\n*{to}");
+        (old, new) = (old.with(&path, kinds[from].clone()), new.with(&path, kinds[to].clone()));
+    }
+    let (old, new) =
+        (old.file("a/b/c", "deep").file("d", "flat"), new.file("a", "flat").file("d/e/f", "deep"));
+    let (studio, home) = (Studio::publish(&[&old, &new], 1), TempDir::new().unwrap());
+    for number in [0, 1, 0] {
+        player(&home).get_exactly(&studio, number);
+    }
+}
+
+#[test]
+fn an_update_needs_room_for_a_tenth_of_the_build_and_is_refused_with_much_less() {
+    let old = Tree::of(&[("main.pak", 48 * MIB)]);
+    let mut assets = Vec::from_iter(old.bytes("main.pak").chunks(300_001));
+    assets.shuffle(&mut StdRng::seed_from_u64(0));
+    let shuffled = Tree::default().file("main.pak", assets.concat());
+    let half_shifted = shuffled.clone().edit("main.pak", |bytes| bytes.insert(24 * MIB + 5, 1));
+    let studio = Studio::publish(&[&old, &shuffled, &half_shifted], 1);
+    let home = TempDir::new().unwrap();
+    with_private_mounts(|| {
+        let home = home.path().display().to_string();
+        let resize = |bytes| system(&format!("mount -o remount,size={bytes} {home}"));
+        system(&format!("mount -t tmpfs tmpfs {home}"));
+        // A first install frees its download as it goes.
+        resize(48 * MIB * 11 / 10);
+        player(&home).get_exactly(&studio, 0);
+        for number in [1, 2] {
+            resize(48 * MIB + MIB / 2);
+            let outcome = player(&home).try_get(&studio, number);
+            assert!(matches!(outcome, Err(Error::DiskFull { .. })), "{outcome:?}");
+            assert_eq!(player(&home).tree(), studio.trees[number - 1]);
+            resize(48 * MIB * 11 / 10);
+            let mut killed = Player { fuse: Some(30), ..player(&home) };
+            assert!(killed.try_get(&studio, number).is_err() && killed.costs.punched > 0);
+            drop(killed);
+            assert_eq!(player(&home).get_exactly(&studio, number).fetched, 0);
+        }
+    });
+}
+
+#[test]
+fn a_file_in_use_stops_the_update_only_if_it_would_change() {
+    let (studio, home) = (shifted(), TempDir::new().unwrap());
+    player(&home).get_exactly(&studio, 0);
+    for (path, stays) in [("data/main.pak", 0), ("old/x", 0), ("same", 1)] {
+        let open = File::open(home.path().join("game").join(path)).unwrap();
+        let mut game = Command::new("sleep").arg("600").stdin(open).spawn().unwrap();
+        let outcome = player(&home).try_get(&studio, 1).map_err(|error| error.to_string());
+        game.kill().and_then(|()| game.wait()).unwrap();
+        let names_it = |error: &String| error.starts_with(&format!("{path:?} is in use by "));
+        assert_eq!(outcome.as_ref().is_err_and(names_it), stays == 0, "{outcome:?}");
+        assert_eq!(player(&home).tree(), studio.trees[stays]);
+    }
+}
+
+#[test]
+fn two_updates_never_share_a_folder() {
+    let home = TempDir::new().unwrap();
+    let _first = Folder::lock(home.path()).unwrap();
+    assert!(matches!(Folder::lock(home.path()), Err(Error::Busy)));
+}
+
+#[test]
+fn a_backup_made_of_hard_links_keeps_its_bytes() {
+    let (studio, home) = (shifted(), TempDir::new().unwrap());
+    player(&home).get_exactly(&studio, 0);
+    let backup = made(&home.path().join("backup"));
+    system(&format!("cp -al {}/game {}", home.path().display(), backup.display()));
+    player(&home).get_exactly(&studio, 1);
+    assert_eq!(player(backup).tree(), studio.trees[0]);
+}
+
+#[test]
+fn nothing_is_changed_through_a_players_link() {
+    let (studio, home) = (shifted(), TempDir::new().unwrap());
+    let outside = home.path().join("outside");
+    player(&outside).get_exactly(&studio, 0);
+    player(&home).get_exactly(&studio, 0);
+    let lead_out = |path: &str| {
+        let link = home.path().join("game").join(path);
+        fs::remove_file(&link).or_else(|_| fs::remove_dir_all(&link)).unwrap();
+        symlink(outside.join("game").join(path), link).unwrap();
+    };
+    ["data", "hotfixed", "old"].into_iter().for_each(lead_out);
+    let outcome = player(&home).try_get(&studio, 1);
+    assert!(matches!(&outcome, Err(Error::InTheWay(path)) if path == "data"), "{outcome:?}");
+    fs::remove_file(home.path().join("game/data")).unwrap();
+    player(&home).get(&studio, 1);
+    assert_eq!(player(&home).tree().without("old"), studio.trees[1]);
+    assert_eq!(player(&outside).tree(), studio.trees[0]);
+}
+
+#[test]
+fn a_user_who_is_not_root_updates_read_only_files_in_a_read_only_place() {
+    let lock = |tree: &Tree| {
+        let mut tree = tree.clone();
+        for node in tree.0.values_mut() {
+            let (Node::File(mode, _) | Node::Folder(mode)) = node else { continue };
+            *mode &= 0o555;
+        }
+        tree
+    };
+    let home = TempDir::new().unwrap();
+    // This needs root, and has a thread of its own.
+    with_private_mounts(|| {
+        let trees = shifted().trees;
+        let studio = Studio::publish(&[&lock(&trees[0]), &lock(&trees[1])], 1);
+        let game = made(&home.path().join("game"));
+        system(&format!("chmod 755 {}", home.path().display()));
+        std::os::unix::fs::chown(&game, Some(65534), None).unwrap();
+        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534)).unwrap();
+        player(&home).get(&studio, 0);
+        let costs = player(&home).get(&studio, 1);
+        assert_eq!((costs.downloaded(), costs.fetched), (studio.patch_bytes(0, 1), 0));
+        assert_eq!(player(&home).tree().without(".tidecast"), studio.trees[1]);
+        assert!(game.join(".tidecast/installed").is_file());
+    });
+}
+
+#[test]
+fn a_publisher_is_told_what_no_console_would_take() {
+    let refusal = |make: &dyn Fn(&Path)| {
+        let folder = TempDir::new().unwrap();
+        make(folder.path());
+        let scan = |links| Build::scan(folder.path(), links, QUIET);
+        let omitted = scan(OutwardLinks::Omit).ok().map(|build| build.omitted().to_vec());
+        (scan(OutwardLinks::Refuse).err().unwrap().to_string(), omitted)
+    };
+    let (error, omitted) = refusal(&|folder| symlink("../fonts", folder.join("fonts")).unwrap());
+    assert_eq!(
+        error,
+        r#"a build can't have "fonts": its target "../fonts" leads out of the folder"#
+    );
+    assert_eq!(omitted.unwrap(), ["fonts"]);
+    let write =
+        |folder: &Path, name: &[u8]| fs::write(folder.join(OsStr::from_bytes(name)), "").unwrap();
+    assert!(refusal(&|folder| write(folder, b"caf\xe9")).0.contains("not UTF-8"));
+    assert!(
+        refusal(&|folder| [b"a", b"A"].iter().for_each(|it| write(folder, *it)))
+            .0
+            .contains("ignores case")
+    );
+    let pipe = |folder: &Path| drop(system(&format!("mkfifo {}/pipe", folder.display())));
+    assert!(refusal(&pipe).0.contains("not a file"));
+}

@@ -1,0 +1,84 @@
+//! Damage, and what the player keeps in the folder.
+
+use tidecast_builds::Error;
+use tidecast_builds::internals::{Change, Disk};
+
+use crate::player::Player;
+use crate::studio::Studio;
+use crate::tree::{MIB, Node, Tree};
+
+const ONE_FRAME: u64 = 3 * MIB as u64 + 1000;
+
+fn studio() -> Studio {
+    let old = Tree::of(&[("main.pak", 12 * MIB), ("music.pak", 9 * MIB), ("z/notes", 900)]);
+    Studio::publish(&[&old, &old.clone().edit("main.pak", |bytes| bytes.insert(0, 1))], 1)
+}
+
+#[test]
+fn one_damaged_byte_costs_one_frame() {
+    let studio = studio();
+    let mut player = Player::with(&studio, 0);
+    player.damage("main.pak", 7 * MIB + 5);
+    let costs = player.get_exactly(&studio, 0);
+    assert!(costs.downloads.is_empty() && costs.fetched <= ONE_FRAME, "{costs:?}");
+    assert!(costs.written < 3 * MIB, "{costs:?}");
+}
+
+#[test]
+fn a_damaged_base_costs_the_patch_and_the_damaged_pieces() {
+    let studio = studio();
+    for path in ["main.pak", "music.pak"] {
+        let mut player = Player::with(&studio, 0);
+        player.damage(path, 7 * MIB + 5);
+        let costs = player.get_exactly(&studio, 1);
+        assert_eq!(costs.downloaded(), studio.patch_bytes(0, 1));
+        assert!((1..=ONE_FRAME).contains(&costs.fetched), "{costs:?}");
+    }
+}
+
+#[test]
+fn files_that_are_gone_cut_grown_or_replaced_are_mended() {
+    let studio = studio();
+    let start = Player::with(&studio, 0);
+    let harms: [&[Change]; 6] = [
+        &[Change::Remove],
+        &[Change::Resize(100)],
+        &[Change::Resize(20 * MIB as u64)],
+        &[Change::SetMode(0o600)],
+        &[Change::Remove, Change::Link("music.pak")],
+        &[Change::Remove, Change::MakeFolder],
+    ];
+    for (harm, wanted) in harms.into_iter().flat_map(|harm| [(harm, 0), (harm, 1)]) {
+        let mut player = start.clone();
+        harm.iter().for_each(|change| player.disk.change("main.pak", change.clone()).unwrap());
+        assert_eq!(Vec::from_iter(player.get_exactly(&studio, wanted).touched), ["main.pak"]);
+    }
+}
+
+#[test]
+fn saves_and_mods_stay_even_in_a_folder_that_the_build_drops() {
+    let old = Tree::of(&[("game", 90_000), ("maps/old", 9), ("help/old", 9)]);
+    let new = old.clone().without("maps").without("help");
+    let studio = Studio::publish(&[&old, &new], 1);
+    let own = |tree: Tree| tree.file("maps/mine", "a mod").file("save", "level 9");
+    let mut player = Player::with(&studio, 0);
+    own(Tree::default()).write_to(&mut player.disk);
+    player.get(&studio, 1);
+    assert_eq!(player.tree(), own(new));
+}
+
+#[test]
+fn a_players_file_that_is_in_the_way_stops_the_update_before_any_change() {
+    let old = Tree::of(&[("game", 90_000), ("maps/deep/old", 9)]);
+    let new = Tree::of(&[("game", 90_001), ("maps", 9), ("extra/new", 9)]);
+    let studio = Studio::publish(&[&old, &new], 1);
+    let link = Node::Link("maps".into());
+    for (path, node) in [("maps/deep/mine", Node::File(0o644, vec![1])), ("extra", link)] {
+        let mut player = Player::with(&studio, 0);
+        Tree::default().with(path, node).write_to(&mut player.disk);
+        let before = player.tree();
+        let outcome = player.try_get(&studio, 1);
+        assert!(matches!(&outcome, Err(Error::InTheWay(found)) if found == path), "{outcome:?}");
+        assert_eq!(player.tree(), before);
+    }
+}

@@ -1,0 +1,72 @@
+//! Installing, updating and repairing a folder.
+
+use std::ffi::c_char;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidecast_builds::{self as builds, Error, InstallControl};
+
+use super::download::Download;
+use super::optional_path;
+use crate::arguments::required;
+use crate::progress::{Progress, Stage};
+use crate::status::{Failure, Status, guard};
+
+/// Installs, updates or repairs the folder at `path`, and returns once every file of the build is
+/// proven and synced. It keeps trying as `tidecast_download_to_file` does. The options' `expected_hash`
+/// is then the build's, as `tidecast publish` printed it, and `old_version` and wanted ranges have no
+/// effect. On success it fills the 32 bytes at `hash`, which may be NULL.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidecast_download_to_folder(
+    download: Option<&Download>,
+    path: *const c_char,
+    hash: *mut u8,
+) -> Status {
+    guard(|| {
+        // SAFETY: the header's rules.
+        let path = required(unsafe { optional_path(path) }, "path")?;
+        let handle = required(download, "download")?;
+        let (_, install) = handle.start()?;
+        handle.is_install.store(true, Relaxed);
+        let installed = install.run(path, &mut |event| handle.listener.tell(event))?;
+        if !hash.is_null() {
+            // SAFETY: it has 32 bytes.
+            unsafe { hash.cast::<[u8; 32]>().write(installed.build.0) };
+        }
+        Ok(())
+    })
+}
+
+pub(super) fn progress(control: &InstallControl) -> Progress {
+    let now = control.progress();
+    let stage = match now.stage {
+        builds::Stage::Downloading => Stage::Downloading,
+        builds::Stage::Checking => Stage::Checking,
+        builds::Stage::Applying => Stage::Applying,
+        builds::Stage::Finishing => Stage::Finishing,
+    };
+    Progress {
+        waiting_for_storage: control.is_busy().into(),
+        stage_done_bytes: now.done_bytes,
+        stage_total_bytes: now.total_bytes,
+        stage,
+        ..now.download.into()
+    }
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        let status = match error {
+            Error::Download(cause) => return cause.into(),
+            Error::NotABuild => Status::NotABuild,
+            Error::Malformed(_) | Error::Forbidden { .. } | Error::LinkLeadsOut { .. } => {
+                Status::BadBuild
+            }
+            Error::InTheWay(_) => Status::InTheWay,
+            Error::InUse { .. } | Error::Busy => Status::InUse,
+            Error::DiskFull { .. } => Status::DiskFull,
+            Error::Changed(_) => Status::Storage,
+            Error::Disk { ref cause, .. } => Status::of_storage(cause),
+        };
+        status.because(error)
+    }
+}

@@ -1,0 +1,54 @@
+//! What `publish` says of a build: above all, what each player will download.
+
+use anyhow::Result;
+use indicatif::DecimalBytes;
+use serde::Serialize;
+use tidecast_edge::admin::Published;
+use tidecast_wire::ids::Name;
+
+use crate::output::counted;
+use crate::{note, print_json, say};
+
+#[derive(Serialize)]
+pub struct Summary {
+    pub name: Name,
+    pub build: String,
+    pub bytes: u64,
+    pub files: usize,
+    pub full_bytes: u64,
+    pub patches: Vec<Download>,
+    pub rollback: Option<Download>,
+    /// The index, unless this was a dry run.
+    #[serde(flatten)]
+    pub published: Option<Published>,
+}
+
+/// A patch between this build and another.
+#[derive(Serialize)]
+pub struct Download {
+    pub build: String,
+    /// `None` if it would have been no shorter than the full title.
+    pub bytes: Option<u64>,
+}
+
+impl Summary {
+    pub fn print(&self, json: bool) -> Result<()> {
+        if json {
+            return print_json(self);
+        }
+        let news = match &self.published {
+            None => "Not published",
+            Some(published) if published.repeated => "Published before",
+            Some(_) => "Published",
+        };
+        note!("{news}: {} in {}", DecimalBytes(self.bytes), counted(self.files as u64, "file"));
+        let line = |what: String, bytes: Option<u64>| {
+            let bytes = DecimalBytes(bytes.unwrap_or(self.full_bytes)).to_string();
+            note!("{bytes:>11} to {what}");
+        };
+        line("install".into(), None);
+        self.patches.iter().for_each(|it| line(format!("update from {}", it.build), it.bytes));
+        self.rollback.iter().for_each(|it| line(format!("go back to {}", it.build), it.bytes));
+        Ok(say!("{}  {}", self.build, self.name)?)
+    }
+}

@@ -1,0 +1,192 @@
+//! One try at getting a title, as a file or as a folder, on a thread that `get` watches.
+
+use std::mem;
+use std::path::Path;
+use std::sync::mpsc::Sender;
+
+use anyhow::{Context, Result, anyhow};
+use tidecast_builds::{self as builds, InPlaceSink, Install, InstallControl, Stage};
+use tidecast_console::{
+    Control, Download, Error, Event, FileSink, ObjectId, Options, Progress, SinkError, Summary,
+    open_old_version,
+};
+
+use super::unless_build::UnlessBuild;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Way {
+    FileUnlessBuild,
+    File,
+    InPlace,
+    Folder,
+}
+
+pub enum Job {
+    Download(Way, Box<Download>),
+    Install(Box<Install>),
+}
+
+/// Steers a job from the thread that watches it.
+pub enum Handle {
+    Download(Control),
+    Install(InstallControl),
+}
+
+pub struct View {
+    pub progress: Progress,
+    pub is_on_disk: bool,
+    pub is_decoding: bool,
+    /// What an install does between downloads, after the bytes of it that are done and all its bytes.
+    pub task: Option<(u64, u64, &'static str)>,
+}
+
+/// What a job tells the thread that watches it.
+pub enum News {
+    /// The files on disk have been read.
+    Started,
+    /// Of the progress events, only the first.
+    Event(Event),
+    Ended(Result<Outcome>),
+}
+
+pub enum Outcome {
+    Got(Got),
+    /// Nothing was changed, and this way should work.
+    Instead(Way),
+}
+
+pub struct Got {
+    pub hash: ObjectId,
+    pub size: u64,
+    pub progress: Progress,
+}
+
+impl Job {
+    pub fn new(way: Way, options: Options, reuse: Option<&Path>) -> Result<Self> {
+        let sockets = &tidecast_fabric::FabricSockets;
+        if way == Way::Folder {
+            return Ok(Self::Install(Install::new(options).with_sockets(sockets).into()));
+        }
+        let mut download = Download::new(options).with_sockets(sockets);
+        if let Some(path) = reuse {
+            let old =
+                open_old_version(path).with_context(|| format!("can't reuse {}", path.display()));
+            download = download.reusing(old?);
+        }
+        Ok(Self::Download(way, download.into()))
+    }
+
+    pub fn handle(&self, cap_bps: Option<u64>) -> Handle {
+        match self {
+            Self::Download(_, download) => {
+                download.control().set_cap(cap_bps);
+                Handle::Download(download.control())
+            }
+            Self::Install(install) => {
+                install.control().set_cap(cap_bps);
+                Handle::Install(install.control())
+            }
+        }
+    }
+
+    pub fn run(self, output: &Path, tell: &Sender<News>) -> Result<Outcome> {
+        let tell = |news| drop(tell.send(news));
+        let mut has_progress = false;
+        let events = &mut |event| {
+            if !matches!(event, Event::Progress(_)) || !mem::replace(&mut has_progress, true) {
+                tell(News::Event(event));
+            }
+        };
+        let unusable = || format!("can't download to {}", output.display());
+        match self {
+            Self::Install(install) => {
+                tell(News::Started);
+                installed(install.run(output, events))
+            }
+            Self::Download(Way::InPlace, download) => {
+                let mut sink = InPlaceSink::new(output).with_context(unusable)?;
+                tell(News::Started);
+                downloaded(download.run(&mut sink, events))
+            }
+            Self::Download(way, download) => {
+                let sink = FileSink::new(output).with_context(unusable)?;
+                let mut sink = UnlessBuild { sink, is_known_file: way == Way::File, length: None };
+                tell(News::Started);
+                match download.run(&mut sink, events) {
+                    Err(_) if sink.may_be_build() => Ok(Outcome::Instead(Way::Folder)),
+                    // A file of the same length is likely to be the title, with some damage.
+                    Err(Error::Sink(SinkError::DiskFull { .. }))
+                        if output.metadata().is_ok_and(|old| Some(old.len()) == sink.length)
+                            && InPlaceSink::new(output).is_ok() =>
+                    {
+                        Ok(Outcome::Instead(Way::InPlace))
+                    }
+                    outcome => downloaded(outcome),
+                }
+            }
+        }
+    }
+}
+
+impl Handle {
+    pub fn renew_token(&self, token: String) {
+        match self {
+            Self::Download(control) => control.renew_token(token),
+            Self::Install(control) => control.renew_token(token),
+        }
+    }
+
+    pub fn cancel(&self) {
+        match self {
+            Self::Download(control) => control.cancel(),
+            Self::Install(control) => control.cancel(),
+        }
+    }
+
+    pub fn view(&self) -> View {
+        match self {
+            Self::Download(control) => View {
+                progress: control.progress(),
+                is_on_disk: control.is_waiting_for_sink(),
+                is_decoding: control.is_decoding(),
+                task: None,
+            },
+            Self::Install(control) => {
+                let (progress, is_on_disk) = (control.progress(), control.is_busy());
+                let task = match progress.stage {
+                    Stage::Downloading => is_on_disk.then_some("storing the download"),
+                    Stage::Checking => Some("checking the folder"),
+                    Stage::Applying => Some("making the new files"),
+                    Stage::Finishing => Some("finishing"),
+                };
+                let task = task.map(|task| (progress.done_bytes, progress.total_bytes, task));
+                View { progress: progress.download, is_on_disk, is_decoding: false, task }
+            }
+        }
+    }
+}
+
+fn downloaded(outcome: Result<Summary, Error>) -> Result<Outcome> {
+    match outcome {
+        Ok(Summary { layout, progress, .. }) => {
+            Ok(Outcome::Got(Got { hash: layout.object(), size: progress.total_bytes, progress }))
+        }
+        Err(Error::Sink(full @ SinkError::DiskFull { .. })) => Err(make_room(full)),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn installed(outcome: Result<builds::Installed, builds::Error>) -> Result<Outcome> {
+    match outcome {
+        Ok(builds::Installed { build, size, download, .. }) => {
+            Ok(Outcome::Got(Got { hash: ObjectId(build.0), size, progress: download }))
+        }
+        Err(builds::Error::NotABuild) => Ok(Outcome::Instead(Way::File)),
+        Err(full @ builds::Error::DiskFull { .. }) => Err(make_room(full)),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn make_room(full: impl std::fmt::Display) -> anyhow::Error {
+    anyhow!("{full}. Make room, and the same command resumes")
+}

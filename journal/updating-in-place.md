@@ -1,0 +1,43 @@
+# Updating in place
+
+## The problem
+
+An update had to fit in the patch, the build's growth and a tenth of the build, even if the build is one pack. It also had to resume to the exact folder after a power cut at any moment.
+
+## The options
+
+These were weighed on paper, and only the third was built.
+
+| Option | Room | Writes |
+|---|---|---|
+| Overwrite the old file, and keep aside the old bytes that are still needed | Up to half of a pack whose assets are reordered | Each shifted piece twice, since a torn write destroys its own source |
+| Write a new file, and punch holes in the old one after each block's last use | A few percent | All 48 GB, for a hotfix of one byte |
+| **Stage only the new pieces in a sparse file, punching as above. Then copy the smaller share into the file that has the larger** | A few percent | The changed pieces, and at most as many again |
+
+A repair is the same step with the same build on both sides, and a first install is the same step from the empty build.
+
+**The journal holds no progress.** It has only the new manifest and the title's name. A resumed update finds out by their hashes which pieces are in place or staged, so damage, a torn write and a lost work folder
+are one case. The order of syncs matters only for the cost: without it the folder would still come out right, but from the full title.
+
+**Old bytes go as late as they may.** Nothing is freed until the download is whole and its remaining frames have been inflated once. So a player whose line fails keeps a game that runs, and a bad frame
+at the end of a patch is found before anything has changed. Until then an update stages up to its growth and a twentieth of the build, while bytes still arrive. That overlap is real only by unicast, as a channel's bytes are proven near the end.
+
+**The record is beside the folder**, so that the folder is exactly what was published. The work folder is inside it, so that renames stay on one disk.
+
+## What the tests found
+
+The tests run updates on a disk in memory that loses power, keeping any of the unsynced writes and a prefix of the renames. Over 300 seeded kills and power cuts each resume to the exact folder, and take no byte besides their patches.
+A second test adds damage, and changes the build that is wanted between crashes. It found the one bug of the first version: after a patch had begun to free bytes, a fall back on the full title punched that download before it was whole.
+
+## Measured
+
+`examples/measure.rs` applied each patch three times to a fresh copy on tmpfs, in the dev profile on a busy machine. The time includes reading every file first, and reading back what was written.
+
+| | Wesnoth | Zip | Warzone | Panda3D |
+|---|---|---|---|---|
+| The most room taken, MB | 25.3 | 33.7 | 120.1 | 15.8 |
+| The patch, the growth and a tenth, MB | 36 | 42 | 137 | 25 |
+| CPU seconds a GB | 7.8 to 8.4 | 2.3 to 3.1 | 3.2 to 3.8 | 2.3 to 2.9 |
+| Memory, MiB | 23 | 13 | 30 | 14 |
+
+The aim was 3 CPU seconds a GB. Wesnoth misses it widely, as its files average 10 kB, and Warzone narrowly.
