@@ -58,7 +58,7 @@ impl Emulation {
         starts.map(|start| STEP.min(elapsed - start).mul_f64(self.share_at(start))).sum()
     }
 
-    fn household(&self, Rate(rate): Rate) -> Household {
+    fn household(&self, Rate(rate): Rate) -> Household<Vec<u8>> {
         let wifi = self.wifi.as_ref().map(|point| Wifi {
             basic_rate_bps: point.basic_rate.map(|basic| basic.0),
             fair: point.fair,
@@ -142,13 +142,18 @@ fn emulate(
             while let Ok(length) = from.recv(&mut buffer) {
                 let payload = length.saturating_sub(HEADERS);
                 let arrives = if is_down {
-                    household.down_to(now, payload, addressee(&buffer))
+                    household
+                        .down_to(now, payload, addressee(&buffer), || buffer[..length].to_vec())
                 } else {
                     household.up(now, payload)
                 };
                 serial += 1;
                 flying.extend(arrives.map(|at| ((at, serial), (to, buffer[..length].to_vec()))));
             }
+        }
+        while let Some((at, frame)) = household.poll(now) {
+            serial += 1;
+            flying.insert((at, serial), (&below, frame));
         }
         while let Some(due) = flying.first_entry().filter(|first| first.key().0 <= now) {
             let (to, frame) = due.remove();

@@ -16,8 +16,9 @@ const RESUME_BYTES: usize = PAUSE_BYTES / 4;
 /// How long a cap lasts. That doubles with each pause, less a quarter of the time without a cap.
 const HOLD: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(8);
 
+#[doc(hidden)]
 #[derive(Default)]
-pub(crate) struct Backlog {
+pub struct Backlog {
     bytes: usize,
     state: State,
     hold: Duration,

@@ -1,5 +1,7 @@
 //! The library that a console embeds to download from a Tidecast fleet.
 
+#[doc(hidden)]
+pub mod access_pattern;
 mod application;
 mod backlog;
 mod control;

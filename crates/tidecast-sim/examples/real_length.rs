@@ -4,8 +4,8 @@
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, FromArgMatches, Parser, ValueEnum};
-use tidecast_sim::bench::{Case, Figures, HEADING, Size, Word, play, row};
+use clap::{CommandFactory, FromArgMatches, Parser};
+use tidecast_sim::bench::{Case, Figures, HEADING, Size, play, row, vocabulary};
 use tidecast_sim::in_parallel;
 
 const SUITES: [(&str, &str); 3] = [
@@ -58,17 +58,9 @@ struct Options {
     trace: bool,
 }
 
-fn vocabulary() -> String {
-    let words = Word::value_variants().iter().filter_map(Word::to_possible_value);
-    let words =
-        words.map(|w| format!("  {:14}{}\n", w.get_name(), w.get_help().unwrap_or_default()));
-    let suites = SUITES.map(|(name, cases)| format!("  {name:14}{cases}\n")).concat();
-    let settings = "consoles=N edges=N titles=N link=MBIT line=MBIT line=LEAST-MOST";
-    format!("Words:\n{}\nSettings:\n  {settings}\n\nSuites:\n{suites}", words.collect::<String>())
-}
-
 fn main() -> ExitCode {
-    let mut command = Options::command().after_help(vocabulary());
+    let suites = SUITES.map(|(name, cases)| format!("  {name:18}{cases}\n")).concat();
+    let mut command = Options::command().after_help(format!("{}\nSuites:\n{suites}", vocabulary()));
     let options =
         Options::from_arg_matches(&command.get_matches_mut()).unwrap_or_else(|e| e.exit());
     if options.log {

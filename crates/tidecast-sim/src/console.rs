@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_fabric::edge_address;
+use tidecast_fabric::{DriveCounters, edge_address};
 use tidecast_quic::PROBE;
 use tidecast_receiver::{Client, Config, Event, Failure, Output, Turn};
 use tidecast_trust::FLEET_SERVER_NAME;
@@ -38,6 +38,9 @@ pub(crate) struct Console {
     pub intake: Vec<Intake>,
     /// How long after it arrived it got its last row or fetched block.
     pub received: Duration,
+    /// What its drive had served when it finished.
+    pub drive: DriveCounters,
+    pub refusals: usize,
     pub short_decodes: usize,
     pub spoiled_decodes: usize,
     process: Option<Box<Client>>,
@@ -115,6 +118,8 @@ impl Console {
             awaits_hashes: false,
             disk: None,
             received: Duration::ZERO,
+            drive: DriveCounters::default(),
+            refusals: 0,
             short_decodes: 0,
             spoiled_decodes: 0,
             buffer: Vec::new(),
@@ -126,7 +131,8 @@ impl Console {
     pub fn is_waiting(&self) -> bool {
         let Restraints { frozen, paused, cut_off, lacks_line, .. } = self.restraints;
         let is_idle = lacks_line && !self.application.lacks_wanted();
-        let paused = paused || is_idle || self.application.lacks_token;
+        let is_held_up = self.disk.as_ref().is_some_and(ConsoleDisk::holds_up);
+        let paused = paused || is_idle || is_held_up || self.application.lacks_token;
         self.process.is_some() && self.meddler.is_none() && !(frozen || paused || cut_off)
     }
 
@@ -155,7 +161,10 @@ impl Console {
         let _span = tracing::debug_span!("download", console = index).entered();
         let mut client = self.process.take().unwrap_or_else(|| self.start(around));
         let address = console_address(index, self.ports);
-        client.restrain(self.restraints.cap_bps, self.restraints.paused || self.awaits_hashes);
+        let (disk_bps, awaits_disk) =
+            self.disk.as_ref().map(ConsoleDisk::restraint).unwrap_or_default();
+        let cap_bps = self.restraints.cap_bps.into_iter().chain(disk_bps).min();
+        client.restrain(cap_bps, self.restraints.paused || self.awaits_hashes || awaits_disk);
         let waiting = Turn::Waiting { borrowed_bps: customer.rate_bps / 2 };
         client.set_turn(if self.restraints.lacks_line { waiting } else { Turn::default() });
         let state = (&self.restraints, self.disk.as_ref());
@@ -262,8 +271,10 @@ impl Console {
             }
             Output::Leave(group) => line.leave(now, index, |joined| joined == group.ip()),
             Output::Opened(layout) => {
-                let disk =
-                    self.disk.get_or_insert_with(|| ConsoleDisk::new(layout, around.scenario));
+                let drive = around.scenario.customers[index].drive;
+                let disk = self
+                    .disk
+                    .get_or_insert_with(|| ConsoleDisk::new(layout, around.scenario, drive));
                 client.resume(disk.holdings());
                 self.awaits_hashes = around.scenario.has_old_versions;
             }
@@ -273,19 +284,21 @@ impl Console {
             }
             Output::Block(block) => {
                 self.deliver(block.index(), Some(&block), around);
+                self.disk().write_fetched(now, &block);
                 self.count(block.data().len(), around);
                 client.recycle(block);
             }
             Output::Row(mut row) => {
                 row.bytes[0] ^= u8::from(around.scenario.sabotage == Some(Sabotage::WrongRow));
                 checks.kept(now, index, &row);
-                self.disk().keep_row(&row);
+                self.disk().keep_row(now, &row);
                 self.count(row.bytes.len(), around);
                 client.recycle_row(row);
             }
-            Output::Decode(generation) => self.disk().request_decode(generation),
+            Output::Decode(generation) => self.disk().request_decode(now, generation),
             Output::Discard(generation) => self.disk().discard(generation),
             Output::Event(Event::Refused { reason, retry_after }) => {
+                self.refusals += 1;
                 self.application.lacks_token |= reason == Some(Refusal::TokenExpired);
                 if reason.is_some_and(Refusal::needs_another_token) {
                     self.application.ask_for_token(now);
@@ -309,7 +322,9 @@ impl Console {
                 checks.trace(now, format_args!("console {index}: {:.2?}", client.time_spent()));
                 checks.finished(index);
                 let arrived = START + around.scenario.customers[index].arrives;
-                self.fate = Some(Fate::Complete(now - arrived));
+                let finished = self.disk.as_mut().map(|disk| disk.finish(now));
+                let (verified, drive) = finished.unwrap_or((now, self.drive));
+                (self.fate, self.drive) = (Some(Fate::Complete(verified - arrived)), drive);
             }
             Output::Finished(Err(Failure::Refused(Refusal::Revoked)))
                 if checks.lockout.is_revoked(index) =>

@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidecast_fabric::{DriveCounters, DriveSpec};
 use tidecast_receiver::Holdings;
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{
@@ -15,6 +16,7 @@ use tidecast_wire::proof::ProvenBlock;
 use tidecast_wire::time::Time;
 
 use crate::Scenario;
+use crate::disk_queue::{DiskQueue, Job};
 
 /// A console's blocks and scratch rows, which outlive a kill.
 ///
@@ -29,6 +31,8 @@ pub(crate) struct ConsoleDisk {
     bytes: Option<Bytes>,
     /// Bytes a second.
     decode_rate: f64,
+    /// It takes the place of that rate, for a console that has a drive.
+    queue: Option<Box<DiskQueue>>,
     waiting: VecDeque<Generation>,
     under_way: Option<Decode>,
 }
@@ -48,7 +52,7 @@ pub(crate) struct Decode {
 }
 
 impl ConsoleDisk {
-    pub fn new(layout: Layout, scenario: &Scenario) -> Self {
+    pub fn new(layout: Layout, scenario: &Scenario, drive: Option<DriveSpec>) -> Self {
         let coding = Coding::new(&layout);
         let generations = coding.generations() as usize;
         Self {
@@ -61,6 +65,7 @@ impl ConsoleDisk {
                 decoder: None,
             }),
             decode_rate: scenario.decode_rate,
+            queue: drive.map(|spec| DiskQueue::new(spec, layout, scenario.scale).into()),
             waiting: VecDeque::new(),
             under_way: None,
         }
@@ -97,7 +102,32 @@ impl ConsoleDisk {
         }
     }
 
-    pub fn keep_row(&mut self, row: &ReceivedRow) {
+    /// Charges the drive for a block that came by unicast.
+    pub fn write_fetched(&mut self, now: Time, block: &ProvenBlock) {
+        self.queue
+            .iter_mut()
+            .for_each(|it| it.submit(now, Job::Write(block.index()), block.data().len()));
+    }
+
+    /// The cap and the pause that keep the download to the pace of its drive.
+    pub fn restraint(&self) -> (Option<u64>, bool) {
+        self.queue.as_ref().map(|queue| queue.restraint()).unwrap_or_default()
+    }
+
+    /// Whether the console may be waiting for its own drive.
+    pub fn holds_up(&self) -> bool {
+        self.queue.is_some() && (self.restraint().1 || self.under_way.is_some())
+    }
+
+    /// The download has every block. Returns when its file is checked, and what its drive has served.
+    pub fn finish(&mut self, now: Time) -> (Time, DriveCounters) {
+        self.queue.take().map_or((now, DriveCounters::default()), |queue| queue.finish(now))
+    }
+
+    pub fn keep_row(&mut self, now: Time, row: &ReceivedRow) {
+        self.queue
+            .iter_mut()
+            .for_each(|it| it.submit(now, Job::Keep(row.generation), row.bytes.len()));
         let bytes = if self.bytes.is_some() { row.bytes.clone() } else { Vec::new() };
         self.rows[row.generation as usize].push(ReceivedRow { bytes, ..*row });
     }
@@ -106,14 +136,21 @@ impl ConsoleDisk {
         self.rows[generation as usize] = Vec::new();
     }
 
-    pub fn request_decode(&mut self, generation: Generation) {
-        self.waiting.push_back(generation);
+    pub fn request_decode(&mut self, now: Time, generation: Generation) {
+        match &mut self.queue {
+            Some(queue) => queue.submit(now, Job::Decode(generation), 0),
+            None => self.waiting.push_back(generation),
+        }
     }
 
     /// The next decode that has ended. Its blocks are not kept until they are passed to
     /// [`Self::keep_block`].
     pub fn poll_decode(&mut self, now: Time) -> Option<Decode> {
-        let Some(mut decode) = self.under_way.take_if(|decode| decode.ends <= now) else {
+        self.queue.iter_mut().for_each(|queue| queue.advance(now, |it| self.waiting.push_back(it)));
+        let has_ended = |decode: &mut Decode| {
+            self.queue.as_ref().map_or(decode.ends <= now, |queue| !queue.is_decoding(now))
+        };
+        let Some(mut decode) = self.under_way.take_if(has_ended) else {
             self.start_decode(now);
             return None;
         };
@@ -131,6 +168,8 @@ impl ConsoleDisk {
         let (coding, mut blocks) = (self.coding, Vec::new());
         let (held, missing): (Vec<_>, Vec<_>) =
             coding.blocks(generation).partition(|block| self.blocks.contains(*block));
+        let share = held.len() as f64 / (held.len() + missing.len()) as f64;
+        self.queue.iter_mut().for_each(|queue| queue.begin_decode(now, generation, share));
         let outcome = if let Some(bytes) = &mut self.bytes {
             let decoder = bytes.decoder.as_mut().expect("the hash list comes before any decode");
             decoder.start(generation);

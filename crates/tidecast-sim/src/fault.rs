@@ -100,6 +100,17 @@ pub enum Trouble {
     LoseHeartbeats(f64),
 }
 
+impl Trouble {
+    /// The link that it changes, and how.
+    pub(crate) fn of_link(&self) -> Option<(usize, Change)> {
+        match *self {
+            Self::Backbone(change) => Some((0, change)),
+            Self::Link(link, change) => Some((link, change)),
+            _ => None,
+        }
+    }
+}
+
 /// Which datagrams a home drops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Firewall {

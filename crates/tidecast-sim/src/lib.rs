@@ -9,6 +9,7 @@ mod check;
 mod collapse;
 mod console;
 mod disk;
+mod disk_queue;
 mod edge;
 mod fault;
 mod forger;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidecast_fabric::{Change, LineKind};
+use tidecast_fabric::{Change, DriveSpec, LineKind};
 use tidecast_sender::Limits;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::network_map::{Link, LinkIndex, NetworkMap};
@@ -48,7 +48,7 @@ pub struct Scenario {
     pub other_lengths: Vec<u64>,
     /// The title has the parts that it would have if its bytes and all rates were this many times more.
     pub scale: f64,
-    /// The bytes that a console decodes in a second.
+    /// The bytes that a console decodes in a second, if it has no drive.
     pub decode_rate: f64,
     /// The most layers that the title may have.
     pub channels: Option<u32>,
@@ -111,6 +111,8 @@ pub struct Customer {
     pub link: usize,
     /// An earlier console whose home and line it shares.
     pub housemate: Option<usize>,
+    /// Its drive. Without one, only decoding takes time.
+    pub drive: Option<DriveSpec>,
     /// Whether it tries channels at all.
     pub multicast: bool,
     /// The title that it asks for. They are numbered from 0.
@@ -332,8 +334,8 @@ impl Scenario {
 impl Customer {
     /// One that is alone in its home, and asks for the first title.
     pub(crate) fn new(arrives: Duration, rate_bps: u64, line: LineKind) -> Self {
-        let (link, housemate, title, handover) = Default::default();
-        Self { arrives, rate_bps, line, link, housemate, multicast: true, title, handover }
+        let (link, housemate, drive, title, handover) = Default::default();
+        Self { arrives, rate_bps, line, link, housemate, drive, multicast: true, title, handover }
     }
 
     fn draw(rng: &mut SmallRng, provider: &Provider, spread: Duration) -> Self {
@@ -359,6 +361,11 @@ impl Customer {
 
 pub(crate) fn pick<T: Copy>(rng: &mut SmallRng, choices: &[T]) -> T {
     *choices.choose(rng).expect("there is a choice")
+}
+
+/// The value that is `place` of the way from `least` to `most`, on a logarithmic scale.
+pub(crate) fn between((least, most): (f64, f64), place: f64) -> f64 {
+    least * (most / least).powf(place)
 }
 
 const fn provider(slowest_mbit: u64, fastest_mbit: u64, backbone_mbit: u64) -> Provider {

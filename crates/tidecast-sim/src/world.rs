@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_fabric::{Change, LineCounters, LinkCounters};
+use tidecast_fabric::{Change, DriveCounters, LineCounters, LinkCounters};
 use tidecast_sender::stats::StatsSnapshot;
 use tidecast_wire::time::Time;
 
@@ -50,6 +50,8 @@ pub struct Outcome {
     pub backbone: LineCounters,
     /// The same for each link of a tree.
     pub links: Vec<LinkCounters>,
+    /// What each console's drive had served when it finished.
+    pub drives: Vec<DriveCounters>,
     /// The longest that any console went with no block and no refusal.
     pub longest_silence: Duration,
     /// The consoles that ever left a channel for want of its next key.
@@ -64,6 +66,8 @@ pub struct Outcome {
     pub tunnel_handshakes: usize,
     /// How long each wanted range took, console by console.
     pub wants: Vec<Duration>,
+    /// How many refusals consoles reported.
+    pub refusals: usize,
     /// How many tokens were renewed.
     pub renewals: usize,
     /// A hash of every channel packet, QUIC datagram's length and delivered block, and their times.
@@ -153,6 +157,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         lines,
         backbone,
         links,
+        drives: world.consoles.iter().map(|console| console.drive).collect(),
         longest_silence: world.around.checks.silence.longest,
         missed_a_key: (0..world.consoles.len())
             .filter(|&c| world.consoles[c].missed_a_key)
@@ -166,6 +171,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
             .iter()
             .flat_map(|console| console.application.wants.clone())
             .collect(),
+        refusals: world.consoles.iter().map(|console| console.refusals).sum(),
         renewals: world.consoles.iter().map(|console| console.application.renewals).sum(),
         digest: world.around.checks.digest(),
         breaches: world.breaches,

@@ -22,11 +22,11 @@ use crate::{
 };
 
 /// About as much of the download as a power cut can cost, in blocks.
-const BLOCK_INTERVAL: Duration = Duration::from_millis(500);
+pub const BLOCK_INTERVAL: Duration = Duration::from_millis(500);
 /// Past this the download waits for the disk, which is then 1 GiB of the largest blocks behind.
 const MAX_UNCLAIMED: usize = 4096;
 /// Between checkpoints, the disk is given blocks this many bytes at a time.
-const WRITE_OUT: usize = 8 << 20;
+pub const WRITE_OUT: usize = 8 << 20;
 /// One generation in this many may be on disk twice, as rows and as blocks, while the next is written.
 pub const GENERATIONS_PER_DOUBLE: usize = 100;
 /// With less room than this, which is four of the largest generations, none is on disk twice.

@@ -8,12 +8,12 @@
 //! - No file is trusted: a block from an earlier download is held only once it is proven again.
 //! - No verdict outlives a download: the next one to the same sink checks the file again.
 
-mod checkpoint;
+pub(crate) mod checkpoint;
 mod destination;
 mod permissions;
-mod read_back;
+pub(crate) mod read_back;
 mod reader;
-mod record;
+pub(crate) mod record;
 mod survey;
 mod writer;
 

@@ -19,7 +19,7 @@ use crate::work_file::{WorkFile, read_direct};
 use crate::{BlockReader, Control, Layout, lock};
 
 /// The most in one read. It is a multiple of every block size.
-const RUN: usize = 1 << 20;
+pub const RUN: usize = 1 << 20;
 /// With one read at a time, the disk would idle while each is checked.
 const READS_AT_ONCE: usize = 2;
 

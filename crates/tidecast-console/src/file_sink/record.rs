@@ -91,6 +91,7 @@ pub fn recorded_in(file: &File) -> Option<Layout> {
     Layout::new(ObjectId(*object), u64::from_be_bytes(*length), block_log2[0]).ok()
 }
 
-fn slot(layout: &Layout, block: BlockIndex) -> u64 {
+/// Where a block's proof lies in the record.
+pub fn slot(layout: &Layout, block: BlockIndex) -> u64 {
     HEADER_LEN as u64 + u64::from(block) * layout.proof_len() as u64
 }

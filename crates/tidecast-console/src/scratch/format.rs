@@ -32,6 +32,7 @@ pub const MAX_STORED_ROW: usize = ROW_HEADER_LEN + ROW_BYTES;
 const ALIGNMENT: u64 = 1 << 20;
 
 /// Where an object's parts are in the file. It follows from the object's length alone.
+#[doc(hidden)]
 #[derive(Clone, Copy)]
 pub struct Format {
     length: u64,

@@ -1,11 +1,11 @@
 //! Scratch space: where coded rows wait until there are enough of them to decode a generation.
 
 mod file;
-mod format;
+pub(crate) mod format;
 mod hotfix;
-mod rows;
-mod scan;
-mod syncer;
+pub(crate) mod rows;
+pub(crate) mod scan;
+pub(crate) mod syncer;
 pub(crate) mod temporary;
 
 use std::io;

@@ -32,9 +32,9 @@ const WRITE: (usize, usize) = (16 << 10, 256 << 10);
 /// Until the first decode, those buffers have the decoder's memory too.
 const LENT: usize = MAX_ROWS as usize * ROW_BYTES;
 /// Rows stay in memory for no longer than this, while more come.
-const GATHER_TIME: Duration = Duration::from_secs(1);
+pub const GATHER_TIME: Duration = Duration::from_secs(1);
 /// Room is set aside this much at a time, or else the generations would be interleaved row by row.
-const RESERVATION: u64 = 4 << 20;
+pub const RESERVATION: u64 = 4 << 20;
 
 pub struct Rows {
     pub file: WorkFile,
@@ -170,7 +170,7 @@ impl Rows {
     }
 
     fn write_len(&self) -> usize {
-        let first = || share_of(GATHERED + LENT, self.regions.len());
+        let first = || first_write_len(self.regions.len());
         self.later_write_len.get().copied().unwrap_or_else(first)
     }
 
@@ -180,7 +180,7 @@ impl Rows {
             self.bytes_of(generation) < u64::from(self.coding.rows(generation)) * ROW_BYTES as u64
         };
         let unfilled = (0..self.coding.generations()).filter(is_unfilled).count();
-        self.later_write_len.get_or_init(|| share_of(GATHERED, unfilled));
+        self.later_write_len.get_or_init(|| later_write_len(unfilled));
         for (generation, region) in (0..).zip(&self.regions) {
             let mut region = lock(region);
             self.write_tail(generation, &mut region)?;
@@ -494,6 +494,16 @@ impl Region {
 pub fn named_in(file: &File) -> Option<(ObjectId, u64)> {
     let mut header = [0; HEADER_LEN];
     file.read_exact_at(&mut header, 0).ok().and(format::read_header(&header))
+}
+
+/// The size of each generation's buffer until the first decode.
+pub fn first_write_len(generations: usize) -> usize {
+    share_of(GATHERED + LENT, generations)
+}
+
+/// The size from then on, if so many generations still need rows.
+pub fn later_write_len(unfilled: usize) -> usize {
+    share_of(GATHERED, unfilled)
 }
 
 /// The size of each buffer, if so many generations share `memory`.

@@ -10,7 +10,7 @@ use crate::{Generation, ReceivedRow};
 
 /// A piece has the rows that start in this many bytes. They stay in the processor's cache from
 /// their check to their use.
-const PIECE: usize = 512 << 10;
+pub const PIECE: usize = 512 << 10;
 /// What is read for one piece.
 pub const BUFFER: usize = PIECE + MAX_STORED_ROW.next_multiple_of(PAGE);
 

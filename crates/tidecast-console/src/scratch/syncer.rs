@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::rows::Rows;
 
 /// About as much of the rows as a power cut can cost. A sync is one write for each generation.
-const INTERVAL: Duration = Duration::from_secs(2);
+pub const INTERVAL: Duration = Duration::from_secs(2);
 
 /// The thread, which ends when this is dropped or a sync fails.
 pub struct Syncer {

@@ -3,8 +3,9 @@
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::fair_queue::FairQueue;
+use super::fair_queue::{FairQueue, Waiting};
 use super::loss::Chance;
+use super::way_home::Header;
 use super::{MILLISECOND, Nanos, nanos};
 use crate::Wifi;
 
@@ -15,9 +16,9 @@ const HELD_PACKETS: u32 = 128;
 const FADE: std::ops::Range<Nanos> = 200 * MILLISECOND..1800 * MILLISECOND;
 
 #[derive(Debug)]
-pub(super) struct Air {
+pub(super) struct Air<P> {
     wifi: Wifi,
-    queue: FairQueue,
+    queue: FairQueue<(Header, P)>,
     random: SmallRng,
     /// The rate of unicast, and until when it holds.
     rate: (f64, Nanos),
@@ -33,24 +34,37 @@ struct Burst {
     packets: u32,
 }
 
-impl Air {
+impl<P> Air<P> {
     pub fn new(wifi: Wifi, mut random: SmallRng) -> Self {
-        let mut queue = FairQueue::new(false);
+        let mut queue = FairQueue::new(wifi.fair, false);
         queue.resize(wifi.rate_bps as f64, nanos(wifi.buffer));
         let beacon_phase = random.random_range(0..=wifi.dtim.map_or(0, nanos));
         Self { wifi, queue, random, rate: (0.0, 0), beacon_phase, bursts: Default::default() }
     }
 
-    /// Returns when the packet has crossed the air, if it does.
-    pub fn send(&mut self, at: Nanos, bytes: u64, multicast: bool, device: u64) -> Option<Nanos> {
-        let basic_rate = self.wifi.basic_rate_bps.filter(|_| multicast);
-        let (key, rate_bps) = match basic_rate {
+    pub fn push(&mut self, came: Nanos, packet: (Header, P), dropped: impl FnMut((Header, P))) {
+        let Header { bytes, multicast, device, .. } = packet.0;
+        let (key, rate_bps) = match self.wifi.basic_rate_bps.filter(|_| multicast) {
             Some(rate_bps) => (MULTICAST, rate_bps as f64),
-            None => (device, self.unicast_rate(at)),
+            None => (device, self.unicast_rate(came)),
         };
         let cost = (bytes as f64 * 8e9 / rate_bps).ceil() as Nanos;
-        let left = self.queue.offer(at, if self.wifi.fair { key } else { 0 }, bytes, cost)?;
-        if basic_rate.is_none() {
+        self.queue.push(key, Waiting { packet, came, bytes, cost }, dropped);
+    }
+
+    pub fn next_due(&self) -> Option<Nanos> {
+        self.queue.next_due()
+    }
+
+    /// The packet whose turn it is, and when it has crossed the air, if it does.
+    pub fn serve(&mut self) -> Option<((Header, P), Option<Nanos>)> {
+        let (begins, (packet, left)) = (self.queue.next_due()?, self.queue.serve()?);
+        let left = left.and_then(|left| self.cross(left, left - begins, packet.0.multicast));
+        Some((packet, left))
+    }
+
+    fn cross(&mut self, left: Nanos, cost: Nanos, multicast: bool) -> Option<Nanos> {
+        if !multicast || self.wifi.basic_rate_bps.is_none() {
             let in_the_way = self.bursts.iter().find(|it| (it.beacon..it.ends).contains(&left));
             return Some(in_the_way.map_or(left, |burst| burst.ends));
         }

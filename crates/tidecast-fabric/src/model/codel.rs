@@ -4,7 +4,9 @@ use super::{MILLISECOND, Nanos};
 
 const TARGET: Nanos = 5 * MILLISECOND;
 const INTERVAL: Nanos = 100 * MILLISECOND;
-const FULL_PACKET: f64 = 1500.0;
+const FULL_PACKET: u64 = 1500;
+/// If it begins to drop again within this long, it does so at the pace that it had reached.
+const MEMORY: Nanos = 16 * INTERVAL;
 
 #[derive(Debug, Default)]
 pub(super) struct Codel {
@@ -18,11 +20,12 @@ pub(super) struct Codel {
 }
 
 impl Codel {
-    /// If it begins to drop again within this long, it does so at the pace that it had reached.
-    pub const MEMORY: Nanos = 16 * INTERVAL;
+    pub fn remembers(&self, now: Nanos) -> bool {
+        now < self.next_drop + MEMORY
+    }
 
     /// Whether to drop the packet that comes to the head of the queue at `now`.
-    pub fn drops(&mut self, now: Nanos, waited: Nanos, queued_bytes: f64) -> bool {
+    pub fn drops(&mut self, now: Nanos, waited: Nanos, queued_bytes: u64) -> bool {
         if waited < TARGET || queued_bytes <= FULL_PACKET {
             (self.too_long_at, self.is_dropping) = (None, false);
             return false;
@@ -31,8 +34,8 @@ impl Codel {
             return false;
         }
         if !std::mem::replace(&mut self.is_dropping, true) {
-            let is_recent = now < self.next_drop + Self::MEMORY;
-            self.count = if is_recent { (self.count - self.first_count).max(1) } else { 1 };
+            self.count =
+                if self.remembers(now) { (self.count - self.first_count).max(1) } else { 1 };
             (self.first_count, self.next_drop) = (self.count, now);
         } else if now < self.next_drop {
             return false;

@@ -1,188 +1,110 @@
 //! Queues that get equal time on one wire, or in one home's air.
 //!
-//! The model gives a packet its fate as it is offered, but under fair queuing later packets of other flows overtake it.
-//! So the queues drain as a fluid, which makes their lengths, shares and drops exact, and a packet's wait is a forecast:
-//! its queue's length over the share that a busy queue has lately had. A test compares that with a true scheduler.
+//! Unlike a plain queue, this holds its packets, since later ones decide when each leaves and whether it is dropped.
 
+use std::collections::VecDeque;
+
+use super::Nanos;
 use super::codel::Codel;
-use super::{MILLISECOND, Nanos};
 
 /// The queues hold this much at least.
-const MIN_ROOM: f64 = 16.0 * 1500.0;
-/// The share is a mean over as long as the longest queue lasts, and this long at least.
-const MIN_MEMORY: f64 = (10 * MILLISECOND) as f64;
+const MIN_ROOM: u64 = 16 * 1500;
 
-#[derive(Debug, Default)]
-pub(super) struct FairQueue {
+#[derive(Debug)]
+pub(super) struct FairQueue<P> {
+    /// If not, there is one queue, which drops what finds it full.
+    is_fair: bool,
     has_codel: bool,
-    room: f64,
-    /// The latest time at which a packet was offered.
-    clock: Nanos,
-    flows: Vec<Flow>,
-    share: RecentShare,
+    room: u64,
+    bytes: u64,
+    flows: Vec<Flow<P>>,
+    free_at: Nanos,
+    /// The time that the flow now on the wire had been given before. A flow that starts is taken to have had as much.
+    round: Nanos,
 }
 
-#[derive(Debug, Default)]
-struct Flow {
+#[derive(Debug)]
+struct Flow<P> {
     key: u64,
-    /// The time that the wire needs for what it has queued, and the bytes of that.
-    backlog: f64,
-    bytes: f64,
-    last_departure: Nanos,
+    waiting: VecDeque<Waiting<P>>,
+    bytes: u64,
+    given: Nanos,
     codel: Codel,
 }
 
-/// The part of the wire's time that a queue has lately been given.
-#[derive(Debug, Default)]
-pub(super) struct RecentShare {
-    given: f64,
-    passed: f64,
+#[derive(Debug)]
+pub(super) struct Waiting<P> {
+    pub packet: P,
+    pub came: Nanos,
+    pub bytes: u64,
+    /// How long it takes the wire for.
+    pub cost: Nanos,
 }
 
-impl RecentShare {
-    /// `backlog` is the time that the whole wire would need for the queue.
-    pub fn note(&mut self, given: f64, passed: f64, backlog: f64) {
-        let memory = MIN_MEMORY.max(backlog);
-        let kept = memory / (memory + passed);
-        (self.given, self.passed) = (self.given * kept + given, self.passed * kept + passed);
-    }
-
-    pub fn get(&self) -> f64 {
-        if self.passed > 0.0 { self.given / self.passed } else { 1.0 }
-    }
-}
-
-impl FairQueue {
-    pub fn new(has_codel: bool) -> Self {
-        Self { has_codel, ..Self::default() }
+impl<P> FairQueue<P> {
+    pub fn new(is_fair: bool, has_codel: bool) -> Self {
+        Self {
+            is_fair,
+            has_codel,
+            room: MIN_ROOM,
+            bytes: 0,
+            flows: Vec::new(),
+            free_at: 0,
+            round: 0,
+        }
     }
 
     /// All queues together hold what this rate carries in `buffer`.
     pub fn resize(&mut self, rate_bps: f64, buffer: Nanos) {
-        self.room = MIN_ROOM.max(rate_bps * buffer as f64 / 8e9);
+        self.room = MIN_ROOM.max((rate_bps * buffer as f64 / 8e9) as u64);
     }
 
-    pub fn clock(&self) -> Nanos {
-        self.clock
-    }
-
-    /// Returns when a packet that takes the wire for `cost` has left, or `None` if it is dropped.
-    pub fn offer(&mut self, at: Nanos, key: u64, bytes: u64, cost: Nanos) -> Option<Nanos> {
-        self.drain_until(at);
-        let total: f64 = self.flows.iter().map(|flow| flow.bytes).sum();
-        let others = self.flows.iter().filter(|flow| flow.key != key && flow.backlog > 0.0).count();
+    /// Takes a packet, once all that was due before it came has been served.
+    pub fn push(&mut self, key: u64, waiting: Waiting<P>, mut dropped: impl FnMut(P)) {
+        if !self.is_fair && self.bytes + waiting.bytes > self.room {
+            return dropped(waiting.packet);
+        }
+        let (key, now) = (if self.is_fair { key } else { 0 }, waiting.came);
         let place = self.flows.iter().position(|flow| flow.key == key).unwrap_or_else(|| {
-            self.flows.retain(|it| it.backlog > 0.0 || it.last_departure + Codel::MEMORY > at);
-            self.flows.push(Flow { key, ..Flow::default() });
+            self.flows.retain(|flow| flow.bytes > 0 || flow.codel.remembers(now));
+            let (waiting, bytes, given, codel) = Default::default();
+            self.flows.push(Flow { key, waiting, bytes, given, codel });
             self.flows.len() - 1
         });
         let flow = &mut self.flows[place];
-        // Queues that have more than their share of the room make way for the others.
-        if total >= self.room && flow.bytes * (others + 1) as f64 >= self.room {
-            return None;
+        (flow.given, flow.bytes) = (flow.given.max(self.round), flow.bytes + waiting.bytes);
+        (self.free_at, self.bytes) = (self.free_at.max(now), self.bytes + waiting.bytes);
+        flow.waiting.push_back(waiting);
+        // The longest queue makes room, and from its head (RFC 8290, section 4.1).
+        while self.bytes > self.room
+            && let Some(oldest) =
+                self.flows.iter_mut().max_by_key(|it| it.bytes).and_then(Flow::pop)
+        {
+            self.bytes -= oldest.bytes;
+            dropped(oldest.packet);
         }
-        let starts = flow.last_departure.max(at + (flow.backlog / self.share.get()) as Nanos);
-        if self.has_codel && flow.codel.drops(starts, starts - at, flow.bytes) {
-            return None;
-        }
-        flow.backlog += cost as f64;
-        flow.bytes += bytes as f64;
-        flow.last_departure = starts + cost;
-        Some(flow.last_departure)
     }
 
-    fn drain_until(&mut self, at: Nanos) {
-        let mut left = at.saturating_sub(self.clock) as f64;
-        self.clock = self.clock.max(at);
-        while left >= 1.0 {
-            let (mut count, mut shortest, mut longest) = (0.0, f64::MAX, 0.0_f64);
-            for Flow { backlog, .. } in self.flows.iter().filter(|flow| flow.backlog > 0.0) {
-                (count, shortest, longest) =
-                    (count + 1.0, shortest.min(*backlog), longest.max(*backlog));
-            }
-            if count == 0.0 {
-                return;
-            }
-            let each = shortest.min(left / count);
-            for flow in self.flows.iter_mut().filter(|flow| flow.backlog > 0.0) {
-                flow.bytes *= 1.0 - each / flow.backlog;
-                flow.backlog -= each;
-            }
-            self.share.note(each, each * count, longest);
-            left -= each * count;
+    pub fn next_due(&self) -> Option<Nanos> {
+        (self.bytes > 0).then_some(self.free_at)
+    }
+
+    /// The packet whose turn it is, and when it has left, unless CoDel drops it.
+    pub fn serve(&mut self) -> Option<(P, Option<Nanos>)> {
+        let flow = self.flows.iter_mut().filter(|it| it.bytes > 0).min_by_key(|it| it.given)?;
+        let Waiting { packet, came, bytes, cost } = flow.pop()?;
+        self.bytes -= bytes;
+        if self.has_codel && flow.codel.drops(self.free_at, self.free_at - came, flow.bytes) {
+            return Some((packet, None));
         }
+        (self.round, flow.given, self.free_at) =
+            (flow.given, flow.given + cost, self.free_at + cost);
+        Some((packet, Some(self.free_at)))
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::collections::VecDeque;
-
-    use rand::rngs::SmallRng;
-    use rand::{Rng, SeedableRng};
-
-    use super::*;
-    use crate::model::SECOND;
-
-    const COST: Nanos = MILLISECOND / 4;
-    const FLOWS: usize = 5;
-
-    /// Layers that double in rate, and come and go. All together are a fifth more than the wire carries.
-    fn arrivals(seed: u64) -> Vec<(Nanos, usize)> {
-        let (mut random, mut all) = (SmallRng::seed_from_u64(seed), Vec::new());
-        for flow in 0..FLOWS {
-            let gap = (COST * 16 / 10) << flow;
-            for second in (0..60).filter(|_| random.random_bool(0.7)) {
-                let times = (second * SECOND..(second + 1) * SECOND).step_by(gap as usize);
-                all.extend(times.map(|at| (at + 37 * flow as Nanos, flow)));
-            }
-        }
-        all.sort_unstable();
-        all
-    }
-
-    /// When each packet leaves a scheduler that holds them, and serves the flows in turn.
-    fn round_robin(arrivals: &[(Nanos, usize)]) -> Vec<Nanos> {
-        let mut queues: [VecDeque<usize>; FLOWS] = Default::default();
-        let (mut departures, mut now, mut next, mut turn) = (vec![0; arrivals.len()], 0, 0, 0);
-        loop {
-            while let Some((_, flow)) = arrivals.get(next).filter(|(at, _)| *at <= now) {
-                queues[*flow].push_back(next);
-                next += 1;
-            }
-            let served = (1..=FLOWS).find_map(|step| queues[(turn + step) % FLOWS].pop_front());
-            match (served, arrivals.get(next)) {
-                (Some(packet), _) => {
-                    now += COST;
-                    (departures[packet], turn) = (now, arrivals[packet].1);
-                }
-                (None, Some((at, _))) => now = *at,
-                (None, None) => return departures,
-            }
-        }
-    }
-
-    #[test]
-    fn each_flows_waits_are_within_a_quarter_of_a_true_schedulers() {
-        for seed in 0..4 {
-            let mut queue = FairQueue::new(false);
-            queue.resize(48e6, 200 * MILLISECOND);
-            let offer = |(at, flow): (_, usize)| {
-                Some(((at, flow), queue.offer(at, flow as u64, 1500, COST)?))
-            };
-            let (arrivals, departures): (Vec<_>, _) =
-                arrivals(seed).into_iter().filter_map(offer).unzip();
-            let both = [departures, round_robin(&arrivals)];
-            for (flow, percent) in (0..FLOWS).flat_map(|flow| [50, 90, 99].map(|it| (flow, it))) {
-                let [model, truth] = both.each_ref().map(|departures| {
-                    let own = arrivals.iter().zip(departures).filter(|((_, of), _)| *of == flow);
-                    let mut waits = Vec::from_iter(own.map(|((at, _), left)| left - at));
-                    waits.sort_unstable();
-                    waits[waits.len() * percent / 100]
-                });
-                let case = format!("seed {seed}, flow {flow}, p{percent}: {model} and {truth}");
-                assert!(model.abs_diff(truth) < MILLISECOND + truth / 4, "{case}");
-            }
-        }
+impl<P> Flow<P> {
+    fn pop(&mut self) -> Option<Waiting<P>> {
+        self.waiting.pop_front().inspect(|oldest| self.bytes -= oldest.bytes)
     }
 }

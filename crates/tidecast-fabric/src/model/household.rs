@@ -17,9 +17,9 @@ use crate::{Change, ChangeId, Line, LineCounters, LineKind, Topology};
 /// The fabric's model of a home's line. Offer it packets in the order of their times.
 ///
 /// The console counts as started from its first packet or join, and the rest of the home from 5 s before that.
-pub struct Household {
+pub struct Household<T = ()> {
     kind: LineKind,
-    downlink: Downlink,
+    downlink: Downlink<T>,
     uplink: Uplink,
     changes: Changes,
     gateway: Gateway,
@@ -35,6 +35,15 @@ pub struct Household {
 }
 
 impl Household {
+    /// When a UDP payload arrives, if it does, in a wired home with a plain queue.
+    pub fn down(&mut self, sent: Time, payload: usize, multicast: bool) -> Option<Time> {
+        let group = Addressee::Group(Ipv4Addr::UNSPECIFIED);
+        let to = if multicast { group } else { Addressee::Device { device: 0, flow: 0 } };
+        self.down_to(sent, payload, to, || panic!("this home holds packets, so it needs `down_to`"))
+    }
+}
+
+impl<T> Household<T> {
     /// A line whose losses and reordering follow from `seed`.
     pub fn new(seed: u64, rate_bps: u64, kind: &LineKind) -> Self {
         let (line_kinds, lines) = (vec![kind.clone()], vec![Line { link: 0, kind: 0, rate_bps }]);
@@ -118,20 +127,27 @@ impl Household {
         self.flows.iter().find(|carried| carried.flow == flow).map(|carried| carried.wanted)
     }
 
-    /// As [`Self::down_to`], where there is one group and one connection.
-    pub fn down(&mut self, sent: Time, payload: usize, multicast: bool) -> Option<Time> {
-        let group = Addressee::Group(Ipv4Addr::UNSPECIFIED);
-        self.down_to(
-            sent,
-            payload,
-            if multicast { group } else { Addressee::Device { device: 0, flow: 0 } },
-        )
+    /// When a UDP payload sent toward the home arrives, unless it is lost or held. A home with Wi-Fi or
+    /// with other than plain queuing holds every `packet`, and [`Self::poll`] gives back those that arrive.
+    pub fn down_to(
+        &mut self,
+        sent: Time,
+        payload: usize,
+        to: Addressee,
+        packet: impl FnOnce() -> T,
+    ) -> Option<Time> {
+        let sent = self.start(sent);
+        self.downlink.carry(Moment::on_time(sent), payload, to, packet).map(time)
     }
 
-    /// When a UDP payload sent toward the home arrives, if it does. It may overtake earlier ones.
-    pub fn down_to(&mut self, sent: Time, payload: usize, to: Addressee) -> Option<Time> {
-        let sent = self.start(sent);
-        self.downlink.carry(Moment::on_time(sent), payload, to).map(time)
+    /// The next held packet that has left its queues by `now`, and when it arrives. It may overtake earlier ones.
+    pub fn poll(&mut self, now: Time) -> Option<(Time, T)> {
+        self.downlink.poll(model_time(now)).map(|(arrives, packet)| (time(arrives), packet))
+    }
+
+    /// When [`Self::poll`] may next have a packet.
+    pub fn next_due(&self) -> Option<Time> {
+        self.downlink.next_due().map(|due| time(due.max(LEAD)))
     }
 
     /// When a UDP payload from the console reaches the link above, if it does.

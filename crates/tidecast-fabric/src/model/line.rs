@@ -1,5 +1,6 @@
 //! The two directions of a console's line.
 
+use std::collections::VecDeque;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
@@ -8,16 +9,16 @@ use rand::Rng;
 use super::loss::Stream;
 use super::pipe::Pipe;
 use super::queue::Queue;
-use super::traffic::{Bulk, Game, LEAD, Server, Source, Traffic, Video};
-use super::way_home::{Packet, WayHome};
-use super::{Moment, Nanos, SECOND, ip_bytes, nanos};
+use super::traffic::{Bulk, Game, LEAD, Sending, Server, Source, Traffic, Video};
+use super::way_home::{Header, WayHome};
+use super::{Fate, Moment, Nanos, SECOND, ip_bytes, nanos};
 use crate::change::Conditions;
 use crate::topology::DEFAULT_BUFFER;
 use crate::{LineCounters, LineKind, Rival, Topology};
 
 const UPLINK_SHARE: f64 = 0.1;
-/// The flows and devices of the rest of the home are numbered from here.
-const OTHERS: u64 = 1 << 40;
+/// The flow and device of a rival download. Those of a video and a game follow.
+const RIVAL: u64 = 1 << 40;
 
 /// Where a packet is going, which decides the queues that it waits in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,8 +47,7 @@ fn pipe(topology: &Topology, line: u32, queue: Queue, stream: Stream) -> Pipe {
 }
 
 #[derive(Debug)]
-pub(crate) struct Downlink {
-    pipe: Pipe,
+pub(crate) struct Downlink<T = ()> {
     rate_bps: f64,
     /// Multicast must fit through this as well, but is not delayed by it.
     multicast_limit: Option<Box<Queue>>,
@@ -55,7 +55,11 @@ pub(crate) struct Downlink {
     second_ends: Nanos,
     bytes_this_second: u64,
     buffer: Nanos,
-    way: WayHome,
+    way: WayHome<Owner<T>>,
+    /// How many of the caller's packets it holds.
+    held: usize,
+    /// Packets that were held, and when they arrive.
+    released: VecDeque<(Nanos, T)>,
     /// The rest of the home. Any rival download comes first.
     others: Option<Box<Traffic>>,
     /// The time at the line's rate of all that the rival has been delivered.
@@ -74,7 +78,13 @@ struct Totals {
     rival_time: Nanos,
 }
 
-impl Downlink {
+#[derive(Debug)]
+enum Owner<T> {
+    Caller(T),
+    Other(usize, Sending),
+}
+
+impl<T> Downlink<T> {
     pub fn new(topology: &Topology, index: u32) -> Self {
         let (line, kind) = topology.line(index);
         let multicast_limit = kind.multicast_rate_bps.map(|rate_bps| {
@@ -95,10 +105,12 @@ impl Downlink {
             kind.game_bps.map(|bps| Game::source(bps, delay, generator(Stream::Game))),
         ];
         let others = Vec::from_iter(others.into_iter().flatten());
+        let pipe = pipe(topology, index, queue, Stream::LineDown(index));
         let mut downlink = Self {
-            pipe: pipe(topology, index, queue, Stream::LineDown(index)),
+            held: 0,
+            released: VecDeque::new(),
             buffer: nanos(kind.buffer),
-            way: WayHome::new(kind, batch_phase, generator(Stream::Air)),
+            way: WayHome::new(kind, pipe, batch_phase, generator(Stream::Air)),
             others: (!others.is_empty()).then(|| Traffic::new(others).into()),
             rival_time: 0,
             is_watched: true,
@@ -115,20 +127,19 @@ impl Downlink {
     }
 
     pub fn set(&mut self, conditions: &Conditions) {
-        self.pipe.set(conditions, self.rate_bps, self.buffer);
-        self.way.resize(self.rate_bps * conditions.rate_factor, self.buffer);
+        self.way.set(conditions, self.rate_bps, self.buffer);
         self.is_watched = conditions.watched;
     }
 
     /// A console starts. Other traffic that has not been run lately starts afresh, as long before as it should.
     pub fn attach(&mut self, now: Nanos) {
         self.detach(now);
-        let began = now.saturating_sub(LEAD).max(self.way.clock(&self.pipe));
+        let began = now.saturating_sub(LEAD).max(self.way.clock());
         let last_run = self.others.as_ref().and_then(|others| others.clock());
         if last_run.is_none_or(|at| at + LEAD < now) {
             self.others.iter_mut().for_each(|others| others.start(began));
         }
-        self.run_others(now);
+        self.advance(now);
         if last_run.is_none() {
             self.others.iter_mut().for_each(|others| others.begin_measuring(now));
         }
@@ -137,7 +148,7 @@ impl Downlink {
 
     /// Starts the rival afresh, or ends it.
     pub fn set_rival(&mut self, now: Nanos, running: bool) {
-        self.run_others(now);
+        self.advance(now);
         let Some(others) = &mut self.others else { return };
         others.alter(|source| {
             if let Source::Bulk(rival) = source {
@@ -149,34 +160,75 @@ impl Downlink {
     /// The console has gone.
     pub fn detach(&mut self, now: Nanos) {
         if self.attached.is_some() {
-            self.run_others(now);
+            self.advance(now);
             self.measured = self.measured_until(now);
             self.attached = None;
         }
     }
 
-    /// Brings the rest of the home up to `now`. Call it before the conditions change.
+    /// Brings held packets and the rest of the home up to `now`. Call it before the conditions change.
     #[inline]
-    pub fn run_others(&mut self, now: Nanos) {
+    pub fn advance(&mut self, now: Nanos) {
+        loop {
+            let until = self.others.as_ref().map_or(now, |others| others.next_due().min(now));
+            if self.way.next_due().is_some_and(|due| due <= until) {
+                self.step();
+            } else {
+                self.run_others(until);
+                if until == now {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// The next held packet that is on its way by `now`, and when it arrives.
+    pub fn poll(&mut self, now: Nanos) -> Option<(Nanos, T)> {
+        if self.released.is_empty() && self.held > 0 {
+            self.advance(now);
+        }
+        self.released.pop_front()
+    }
+
+    /// When [`Self::poll`] may next have a packet.
+    pub fn next_due(&self) -> Option<Nanos> {
+        self.released.front().map(|_| 0).or(self.way.next_due().filter(|_| self.held > 0))
+    }
+
+    fn step(&mut self) {
+        match (self.way.step(), &mut self.others) {
+            (Some(((header, Owner::Caller(packet)), fate)), _) => {
+                self.held -= 1;
+                let arrives = self.count(header, fate);
+                self.released.extend(arrives.map(|arrives| (arrives, packet)));
+            }
+            (Some(((header, Owner::Other(source, sending)), fate)), Some(others)) => {
+                others.settle(source, sending, fate);
+                self.rival_time += rival_time(&self.way.pipe, header, fate);
+            }
+            _ => {}
+        }
+    }
+
+    fn run_others(&mut self, until: Nanos) {
         let Some(others) = &mut self.others else { return };
         let has_rival = matches!(others.sources(), [Source::Bulk(_), ..]);
-        self.pipe.uncounted(|pipe| {
-            others.run(now, |source, sent, bytes| {
-                let number = OTHERS + source as u64;
-                let packet = Packet { bytes, multicast: false, flow: number, device: number };
-                let arrives = self.way.send(pipe, Moment::on_time(sent), packet)?;
-                if has_rival && source == 0 {
-                    self.rival_time += pipe.queue.time_for(bytes);
-                }
-                Some(arrives)
-            })
+        others.run(until, |source, sending| {
+            let number = RIVAL + u64::from(!has_rival) + source as u64;
+            let header =
+                Header { bytes: sending.bytes, multicast: false, flow: number, device: number };
+            let fate = self
+                .way
+                .send(Moment::on_time(sending.at), header, || Owner::Other(source, sending))?;
+            self.rival_time += rival_time(&self.way.pipe, header, fate);
+            Some(fate)
         });
     }
 
     fn totals(&self, now: Nanos) -> Totals {
         Totals {
             time: now,
-            waiting: self.pipe.queue.waiting_until(now),
+            waiting: self.way.pipe.queue.waiting_until(now),
             rival_time: self.rival_time,
         }
     }
@@ -191,10 +243,16 @@ impl Downlink {
         }
     }
 
-    /// Returns when the packet reaches the console, if it does.
+    /// Returns when the packet reaches the console, unless it is lost or held. Held ones come out of [`Self::poll`].
     #[inline]
-    pub fn carry(&mut self, moment: Moment, payload: usize, to: Addressee) -> Option<Nanos> {
-        self.run_others(moment.at);
+    pub fn carry(
+        &mut self,
+        moment: Moment,
+        payload: usize,
+        to: Addressee,
+        packet: impl FnOnce() -> T,
+    ) -> Option<Nanos> {
+        self.advance(moment.at);
         let (multicast, flow, device) = match to {
             Addressee::Group(group) => (true, 1 << 32 | u64::from(group.to_bits()), 0),
             Addressee::Device { device, flow } => (false, flow.into(), device.into()),
@@ -209,8 +267,20 @@ impl Downlink {
             self.counters.queue_drops += 1;
             return None;
         }
-        let arrives =
-            self.way.send(&mut self.pipe, moment, Packet { bytes, multicast, flow, device })?;
+        let header = Header { bytes, multicast, flow, device };
+        let fate = self.way.send(moment, header, || Owner::Caller(packet()));
+        self.held += usize::from(fate.is_none());
+        self.count(header, fate?)
+    }
+
+    /// Counts one of the caller's packets, and returns when it arrives.
+    #[inline]
+    fn count(&mut self, Header { bytes, multicast, .. }: Header, fate: Fate) -> Option<Nanos> {
+        let Fate::Arrives(arrives) = fate else {
+            self.counters.queue_drops += u64::from(fate == Fate::Dropped);
+            self.counters.lost += u64::from(fate == Fate::Lost);
+            return None;
+        };
         if multicast && !self.is_watched {
             self.counters.unheard_bytes += bytes;
         }
@@ -229,8 +299,7 @@ impl Downlink {
     }
 
     pub fn counters(&self) -> LineCounters {
-        let queue_drops = self.counters.queue_drops + self.pipe.queue_drops;
-        let now = self.way.clock(&self.pipe);
+        let now = self.way.clock();
         let (measured, mut counters) = (self.measured_until(now), self.counters);
         for source in self.others.iter().flat_map(|others| others.sources()) {
             match source {
@@ -241,13 +310,17 @@ impl Downlink {
         }
         let time = measured.time.max(1) as f64;
         LineCounters {
-            queue_drops,
-            lost: self.pipe.lost,
             queue_delay: Duration::from_nanos((measured.waiting / time) as u64),
             rival_share: (measured.rival_time as f64 / time).min(1.0),
             ..counters
         }
     }
+}
+
+/// The line's time that a packet took, if it was the rival's and has arrived.
+fn rival_time(pipe: &Pipe, header: Header, fate: Fate) -> Nanos {
+    let counts = header.flow == RIVAL && matches!(fate, Fate::Arrives(_));
+    if counts { pipe.queue.time_for(header.bytes) } else { 0 }
 }
 
 #[derive(Debug)]

@@ -62,6 +62,15 @@ impl Moment {
     }
 }
 
+/// What becomes of a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fate {
+    Arrives(Nanos),
+    /// A queue had no room for it, or it did not cross the air.
+    Dropped,
+    Lost,
+}
+
 /// Turns this host's times into seconds of Unix time.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Calendar {

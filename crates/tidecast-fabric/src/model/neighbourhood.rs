@@ -8,8 +8,8 @@ use rand::{Rng, SeedableRng};
 
 use super::pipe::Pipe;
 use super::queue::Queue;
-use super::traffic::{Bulk, LEAD, Server, Source, Traffic, Video};
-use super::{MILLISECOND, Moment, Nanos, nanos};
+use super::traffic::{Bulk, LEAD, Sending, Server, Source, Traffic, Video};
+use super::{Fate, MILLISECOND, Moment, Nanos, nanos};
 use crate::topology::DEFAULT_BUFFER;
 use crate::{Activity, Neighbours, Rival};
 
@@ -81,7 +81,7 @@ impl Neighbourhood {
             self.first_use = now;
         }
         let mut offered = 0;
-        self.traffic.run(now, |source, sent, bytes| {
+        let mut carry = |source: usize, Sending { at: sent, bytes, .. }| {
             let counted = if sent >= self.first_use { bytes } else { 0 };
             offered += counted;
             let below = link.send(Moment::on_time(sent), bytes, false)?.arrives?;
@@ -89,6 +89,9 @@ impl Neighbourhood {
             let left = line.offer(Moment::on_time(below.at), bytes)?;
             self.bytes += if source < self.neighbours { counted } else { 0 };
             Some(left.at + *delay)
+        };
+        self.traffic.run(now, |source, sending| {
+            Some(carry(source, sending).map_or(Fate::Dropped, Fate::Arrives))
         });
         offered
     }

@@ -95,6 +95,11 @@ impl Pipe {
     }
 
     #[inline]
+    pub fn admits(&self, bytes: u64, multicast: bool) -> bool {
+        self.passes(multicast) && bytes <= self.mtu
+    }
+
+    #[inline]
     pub fn send(&mut self, moment: Moment, bytes: u64, multicast: bool) -> Option<Sent> {
         self.send_through(bytes, multicast, |queue| queue.offer(moment, bytes))
     }
@@ -115,7 +120,7 @@ impl Pipe {
         multicast: bool,
         queuing: impl FnOnce(&mut Queue) -> Option<Moment>,
     ) -> Option<Sent> {
-        if !self.passes(multicast) || bytes > self.mtu {
+        if !self.admits(bytes, multicast) {
             self.lost += 1;
             return None;
         }
@@ -123,15 +128,22 @@ impl Pipe {
             self.queue_drops += 1;
             return None;
         };
+        let arrives = self.cross(left.at).map(|at| Moment { at, ..left });
+        self.lost += u64::from(arrives.is_none());
+        Some(Sent { left: left.at, arrives })
+    }
+
+    /// When a packet that has `left` the queue comes off the far end, unless it is lost.
+    #[inline]
+    pub fn cross(&mut self, left: Nanos) -> Option<Nanos> {
         let is_lost = match &mut self.spells {
-            Some(spells) => spells.covers(left.at),
+            Some(spells) => spells.covers(left),
             None => self.loss.loses(&mut self.random),
         };
         if is_lost {
-            self.lost += 1;
-            return Some(Sent { left: left.at, arrives: None });
+            return None;
         }
-        let mut at = left.at + self.delay;
+        let mut at = left + self.delay;
         if self.jitter > 0 {
             at = self.last_arrival.max(at + self.random.random_range(0..=self.jitter));
             self.last_arrival = at;
@@ -139,6 +151,6 @@ impl Pipe {
         if self.reorder.happens(&mut self.random) {
             at += REORDER_DELAY;
         }
-        Some(Sent { left: left.at, arrives: Some(Moment { at, ..left }) })
+        Some(at)
     }
 }

@@ -40,7 +40,7 @@ fn downlink(kind: LineKind) -> Downlink {
 /// Offers `count` multicast packets, `gap` apart, and returns when each arrives.
 fn offer(line: &mut Downlink, count: u64, gap: Nanos) -> Vec<Option<Nanos>> {
     (0..count)
-        .map(|index| line.carry(Moment::on_time(SECOND + index * gap), PAYLOAD, GROUP))
+        .map(|index| line.carry(Moment::on_time(SECOND + index * gap), PAYLOAD, GROUP, || ()))
         .collect()
 }
 
@@ -69,7 +69,12 @@ fn a_slow_line_still_queues_sixteen_packets() {
 fn unicast_and_multicast_share_the_rate() {
     let mut line = downlink(LineKind::default());
     for index in 0..30_000 {
-        line.carry(Moment::on_time(index * MS / 3), PAYLOAD, [GROUP, DEVICE][index as usize % 2]);
+        line.carry(
+            Moment::on_time(index * MS / 3),
+            PAYLOAD,
+            [GROUP, DEVICE][index as usize % 2],
+            || (),
+        );
     }
     let counters = line.counters();
     assert_eq!((counters.multicast_bytes + counters.unicast_bytes) / 100_000, 100);
@@ -116,7 +121,12 @@ fn the_multicast_rate_limits_only_multicast() {
     let mut line =
         downlink(LineKind { multicast_rate_bps: Some(RATE / 10), ..LineKind::default() });
     for index in 0..10_000 {
-        line.carry(Moment::on_time(index * MS), PAYLOAD, [GROUP, DEVICE][index as usize % 2]);
+        line.carry(
+            Moment::on_time(index * MS),
+            PAYLOAD,
+            [GROUP, DEVICE][index as usize % 2],
+            || (),
+        );
     }
     assert!((1_000_000..1_020_000).contains(&line.counters().multicast_bytes));
     assert_eq!(line.counters().unicast_bytes, 5_000_000);
@@ -136,11 +146,12 @@ fn packets_that_a_host_held_up_are_delayed_and_not_dropped() {
     let route = link_tree.route([0].into_iter());
     for (at, _) in stamps {
         link_tree.down(&route, (0, Moment::on_time(at)), PAYLOAD, true, |_, moment| {
-            _ = line.carry(moment, PAYLOAD, GROUP)
+            _ = line.carry(moment, PAYLOAD, GROUP, || ())
         });
     }
     assert_eq!(line.counters().multicast_bytes, 9_000_000);
-    let burst = (0..100).filter_map(|_| line.carry(Moment::on_time(11 * SECOND), PAYLOAD, GROUP));
+    let burst =
+        (0..100).filter_map(|_| line.carry(Moment::on_time(11 * SECOND), PAYLOAD, GROUP, || ()));
     assert_eq!(burst.count(), 51, "the queue is back to its own size");
 }
 

@@ -73,10 +73,13 @@ struct Lines {
     all: Vec<Line>,
     /// Holds each line's `due`, among older entries that no longer match.
     due: BinaryHeap<Reverse<(Nanos, u32)>>,
+    /// The lines whose queues hold packets.
+    holding: FxHashSet<u32>,
 }
 
 struct Line {
-    downlink: Downlink,
+    /// It holds each packet as its batch and its place in that, unless the console does not want it.
+    downlink: Downlink<Option<(Held, u32)>>,
     delivery: DeliveryQueue,
     link: u32,
     address: SocketAddrV4,
@@ -105,7 +108,11 @@ impl Worker {
             address: fabric.directory().address(index, 0, 0),
         };
         Self {
-            lines: Lines { all: lines.iter().map(line).collect(), due: BinaryHeap::new() },
+            lines: Lines {
+                all: lines.iter().map(line).collect(),
+                due: BinaryHeap::new(),
+                holding: FxHashSet::default(),
+            },
             slots: lines.iter().copied().zip(0..).collect(),
             links: lines.iter().map(|&index| topology.line(index).0.link).collect(),
             members: FxHashMap::default(),
@@ -121,8 +128,11 @@ impl Worker {
     /// Runs until the switch hangs up.
     pub fn run(mut self, inbox: &Receiver<Work>) {
         loop {
-            let next_due =
-                [self.runs.peek().map(|run| run.next), self.lines.due.peek().map(|due| due.0.0)];
+            let next_due = [
+                self.runs.peek().map(|run| run.next),
+                self.lines.due.peek().map(|due| due.0.0),
+                (!self.lines.holding.is_empty()).then_some(0),
+            ];
             let idle = next_due
                 .into_iter()
                 .flatten()
@@ -138,6 +148,7 @@ impl Worker {
                 self.accept(work);
             }
             self.fan_out(started);
+            self.lines.release(started);
             self.hand_over(started);
             std::thread::sleep(Duration::from_nanos((started + TICK).saturating_sub(nanos_now())));
         }
@@ -189,7 +200,7 @@ impl Worker {
             Command::Address(address) => line.address = address,
             Command::Conditions(conditions) => {
                 if line.delivery.outlet.is_some() {
-                    line.downlink.run_others(at);
+                    line.downlink.advance(at);
                 }
                 line.downlink.set(&conditions);
             }
@@ -287,15 +298,36 @@ impl Lines {
     #[inline]
     fn carry(&mut self, member: Member, batch: &Held, arrival: &Arrival, len: u16, to: Addressee) {
         let line = &mut self.all[member.slot as usize];
-        let arrives = line.downlink.carry(arrival.moment, len.into(), to);
-        if let Some(arrives) = arrives.filter(|_| member.wanted && line.delivery.outlet.is_some()) {
-            let due = line.delivery.post(
-                arrives,
-                batch,
-                arrival.packet,
-                matches!(to, Addressee::Group(_)),
-            );
-            self.schedule(member.slot, due);
+        let arrives = line.downlink.carry(arrival.moment, len.into(), to, || {
+            self.holding.insert(member.slot);
+            member.wanted.then(|| (Rc::clone(batch), arrival.packet))
+        });
+        if let Some(arrives) = arrives.filter(|_| member.wanted) {
+            self.post(member.slot, arrives, batch, arrival.packet);
+        }
+    }
+
+    /// Posts the held packets that have left their queues by `now`.
+    fn release(&mut self, now: Nanos) {
+        let mut holding = std::mem::take(&mut self.holding);
+        holding.retain(|&slot| {
+            while let Some((arrives, packet)) = self.all[slot as usize].downlink.poll(now) {
+                packet
+                    .into_iter()
+                    .for_each(|(batch, packet)| self.post(slot, arrives, &batch, packet));
+            }
+            self.all[slot as usize].downlink.next_due().is_some()
+        });
+        self.holding = holding;
+    }
+
+    #[inline]
+    fn post(&mut self, slot: u32, arrives: Nanos, batch: &Held, packet: u32) {
+        let delivery = &mut self.all[slot as usize].delivery;
+        if delivery.outlet.is_some() {
+            let multicast = batch.packets[packet as usize].to.ip().is_multicast();
+            let due = delivery.post(arrives, batch, packet, multicast);
+            self.schedule(slot, due);
         }
     }
 

@@ -2,8 +2,12 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
 use clap::ValueEnum;
+use tidecast_fabric::DriveKind;
+
+use super::{Word, lab};
 
 /// A kind of home, crowd and shared link. Rates are real ones, before they are scaled.
 #[derive(Clone, Debug, PartialEq)]
@@ -21,63 +25,24 @@ pub struct Case {
     pub link_mbit: f64,
     /// `line=MBIT` or `line=LEAST-MOST`: the range from which each line's rate is drawn.
     pub lines_mbit: (f64, f64),
-}
-
-/// One feature of every home, or of the shared link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Word {
-    /// A shaped line that loses 0.05%, with its delay, bucket and queue drawn from the seed.
-    Calm,
-    /// The line has 100, 70, 50 or 30% of its rate, each for 10 to 300 s.
-    Steps,
-    /// The line's rate moves by up to a fifth every 10 s, between a third and all.
-    Wander,
-    /// The line falls to 2% for 1 to 5 s, about every 100 s.
-    Dips,
-    /// The application pauses four times, for 10 to 300 s.
-    Pauses,
-    /// Wi-Fi, which loses 2.5% in spells of 20 ms.
-    Wifi,
-    /// Wi-Fi that loses 0.5%.
-    GoodWifi,
-    /// Wi-Fi that loses 5%.
-    BadWifi,
-    /// The line loses 8% at random.
-    Lossy,
-    /// An old gateway, with 4 groups and leaves that take 2 s.
-    Old,
-    /// Leaves take 2 s.
-    SlowLeave,
-    /// A gateway that takes 16 multicast entries, of which a group and each of its sources take one.
-    FewEntries,
-    /// A gateway that loses 2% of joins and leaves.
-    LossyIgmp,
-    /// Multicast does not reach the home.
-    NoMulticast,
-    /// A policer, which has no queue.
-    Policed,
-    /// A queue of 10 ms.
-    Shallow,
-    /// A queue of 500 ms.
-    Bloated,
-    /// Multicast gets only a third of the line.
-    Capped,
-    /// A Cubic download comes and goes, for 10 to 300 s at a time.
-    Cubic,
-    /// A BBR download comes and goes.
-    Bbr,
-    /// A Reno download comes and goes.
-    Reno,
-    /// The other download stays throughout.
-    Stays,
-    /// Each of three or more edges in turn is dead for 20 s, about every 100 s.
-    Killed,
-    /// The shared link has 100, 85, 70 or 50% of its rate, each for 10 to 300 s.
-    Swing,
-    /// The same with 100, 60, 35 or 20%.
-    Deep,
-    /// The shared link falls to 2% for 20 s, about every 300 s.
-    Collapse,
+    /// `fastest=MBIT`: the fastest line on sale, which decides the layers.
+    pub fastest_mbit: Option<f64>,
+    /// `gb=GB`: the title's real length, if the case fixes that.
+    pub gb: Option<f64>,
+    /// `scale=N`: what bytes and rates are divided by, if the case fixes that.
+    pub scale: Option<f64>,
+    /// `queue=MS`: the line's and the access point's queue.
+    pub queue: Option<Duration>,
+    /// `basic=MBIT`: the access point's basic rate.
+    pub basic_mbit: Option<f64>,
+    /// `skew=MS`: how much later every second group arrives.
+    pub skew: Duration,
+    /// `disk=KIND` or `disk=mixed`: the drives that consoles have, in turn.
+    pub drives: Vec<DriveKind>,
+    /// `lab=NAME`: a scenario of the lab, which decides all of the above.
+    pub lab: Option<Box<tidecast_report::Scenario>>,
+    /// `sample=N`: a run has one in so many of that scenario's access links.
+    pub sample: usize,
 }
 
 impl Case {
@@ -90,11 +55,21 @@ impl Case {
         let count = || value.parse().ok().filter(|count| *count > 0);
         let rate =
             |text: &str| text.parse().ok().filter(|mbit: &f64| mbit.is_normal() && *mbit > 0.0);
+        let time = || value.parse::<u16>().ok().map(|millis| Duration::from_millis(millis.into()));
         match key {
             "consoles" => self.consoles = count()?,
             "edges" => self.edges = count()?,
             "titles" => self.titles = count()?,
             "link" => self.link_mbit = rate(value)?,
+            "fastest" => self.fastest_mbit = Some(rate(value)?),
+            "gb" => self.gb = Some(rate(value)?),
+            "scale" => self.scale = Some(rate(value).filter(|scale| *scale >= 1.0)?),
+            "queue" => self.queue = Some(time()?),
+            "basic" => self.basic_mbit = Some(rate(value)?),
+            "skew" => self.skew = time()?,
+            "sample" => self.sample = count()?,
+            "disk" if value == "mixed" => self.drives = DriveKind::ALL.into(),
+            "disk" => self.drives = vec![DriveKind::ALL.into_iter().find(|it| it.name() == value)?],
             "line" => {
                 let (least, most) = value.split_once('-').unwrap_or((value, value));
                 self.lines_mbit = (rate(least)?, rate(most)?);
@@ -117,12 +92,33 @@ impl FromStr for Case {
             titles: 1,
             link_mbit: 100_000.0,
             lines_mbit: (100.0, 1000.0),
+            fastest_mbit: None,
+            gb: None,
+            scale: None,
+            queue: None,
+            basic_mbit: None,
+            skew: Duration::ZERO,
+            drives: Vec::new(),
+            lab: None,
+            sample: 1,
         };
         for part in name.split('+') {
             match part.split_once('=') {
+                Some(("lab", name)) => {
+                    case.lab = Some(lab::load(name).map_err(|why| format!("{name}: {why}"))?.into())
+                }
                 Some((key, value)) => case.set(key, value).ok_or(format!("bad setting: {part}"))?,
                 None => case.words.push(Word::from_str(part, false)?),
             }
+        }
+        let suits_lab =
+            |part: &str| ["lab=", "sample=", "lower-effort"].iter().any(|it| part.starts_with(it));
+        if case.lab.is_some() && !name.split('+').all(suits_lab)
+            || case.lab.is_none() && case.sample > 1
+        {
+            return Err(
+                "`lab` goes only with `sample` and `lower-effort`, and `sample` needs `lab`".into(),
+            );
         }
         if case.has(Word::Killed) {
             case.edges = case.edges.max(3);

@@ -7,8 +7,9 @@ use rand::rngs::SmallRng;
 use tidecast_fabric::{Change, LineKind, Rival};
 use tidecast_wire::catalogue::Provider;
 
-use super::{Case, Word};
-use crate::scenario::pick;
+use super::sharing::Sharing;
+use super::{Case, Word, lab};
+use crate::scenario::{between, pick};
 use crate::{Customer, Disk, Fault, Mode, Scenario, Trouble};
 
 /// The slowest and fastest lines on sale, in Mbit/s.
@@ -17,6 +18,12 @@ const ON_SALE: (f64, f64) = (25.0, 1000.0);
 const SPELL: (f64, f64) = (10.0, 300.0);
 /// A run is cut off after this many times what its slowest line needs, and this many seconds more.
 const PATIENCE: (f64, f64) = (6.0, 1500.0);
+/// Runs also wait as long as if a slow drive or Wi-Fi's basic rate made the line this slow, in Mbit/s.
+const SLOWED: (f64, f64) = (100.0, 5.0);
+/// How long a console stops for, in seconds.
+const STOP: f64 = 400.0;
+/// A router forgets a silent member 260 s after its last report, and asks for one every 125 s (RFC 3376, section 8).
+const FORGETTING: std::ops::Range<f64> = 135.0..260.0;
 
 /// How much is downloaded.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +36,11 @@ pub struct Size {
     pub decode_rate: f64,
 }
 
+impl Size {
+    /// The main job's title, at a tenth of its bytes.
+    pub const USUAL: Self = Self { bytes: 48e9, scale: 10.0, decode_rate: 2e9 };
+}
+
 struct Draw<'a> {
     case: &'a Case,
     rng: SmallRng,
@@ -38,13 +50,22 @@ struct Draw<'a> {
 }
 
 pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
+    if let Some(lab) = &case.lab {
+        let mut scenario =
+            lab::scenario(lab, case.sample, seed).expect("it was tried as it was loaded");
+        scenario.links.iter_mut().for_each(|link| link.lower_effort |= case.has(Word::LowerEffort));
+        return scenario;
+    }
+    let (bytes, scale) =
+        (case.gb.map_or(size.bytes, |gb| gb * 1e9), case.scale.unwrap_or(size.scale));
+    let size = Size { bytes, scale, ..size };
     let bps = |mbit: f64| (mbit * 1e6 / size.scale) as u64;
     let mut scenario = Scenario {
         seed,
         length: (size.bytes / size.scale) as u64,
         provider: Provider {
             slowest_line_bps: bps(ON_SALE.0.min(case.lines_mbit.0)),
-            fastest_line_bps: bps(ON_SALE.1.max(case.lines_mbit.1)),
+            fastest_line_bps: bps(case.fastest_mbit.unwrap_or(ON_SALE.1).max(case.lines_mbit.1)),
             backbone_bps: bps(case.link_mbit),
             narrowest_link_bps: bps(case.link_mbit),
         },
@@ -54,7 +75,13 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
         ..Scenario::steady(case.edges, 0)
     };
     let need = |mbit: f64| 8.0 * size.bytes / (mbit * 1e6);
-    let until = PATIENCE.0 * need(case.lines_mbit.0.min(case.link_mbit)) + PATIENCE.1;
+    let has_air = [Word::PlainAir, Word::FairAir, Word::AnyAir].iter().any(|word| case.has(*word));
+    let slowed = [(!case.drives.is_empty()).then_some(SLOWED.0), has_air.then_some(SLOWED.1)];
+    let slowest =
+        slowed.into_iter().flatten().fold(case.lines_mbit.0.min(case.link_mbit), f64::min);
+    let until = PATIENCE.0 * need(slowest) + PATIENCE.1;
+    let mut sharing = Sharing { case, scale, rng: scenario.generator("neighbours") };
+    scenario.links.extend(sharing.link());
     let mut draw = Draw { case, rng: scenario.generator("link"), until, faults: Vec::new() };
     draw.link();
     draw.fleet();
@@ -66,12 +93,28 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
         let place = ((seed % (1 << 20) + console as u64) as f64 * 0.618_033_988_749_895).fract();
         let mbit = between(case.lines_mbit, 1.0 - place);
         let arrives = 6.0 + spread * draw.rng.random::<f64>();
+        sharing.rng = scenario.generator(&format!("sharing {console}"));
+        let mut customer =
+            Customer::new(Duration::from_secs_f64(arrives), bps(mbit), draw.line(bps(mbit)));
+        sharing.home(&mut customer.line, mbit);
+        if case.has(Word::Housemates) && console % 2 == 1 {
+            customer = Customer {
+                housemate: Some(console - 1),
+                ..scenario.customers[console - 1].clone()
+            };
+            let need = 8.0 * scenario.length as f64 / customer.rate_bps as f64;
+            customer.arrives += Duration::from_secs_f64(need * draw.rng.random_range(0.0..0.5));
+        } else {
+            draw.home(console, arrives, need(mbit));
+        }
+        draw.stop(console, customer.arrives.as_secs_f64(), need(mbit));
         scenario.customers.push(Customer {
             title: console % case.titles,
+            drive: sharing.drive(console),
+            multicast: !case.has(Word::UnicastOnly),
             handover: Some(Duration::from_millis(20)),
-            ..Customer::new(Duration::from_secs_f64(arrives), bps(mbit), draw.line(bps(mbit)))
+            ..customer
         });
-        draw.home(console, arrives, need(mbit));
     }
     let mode = Mode::Measured { until: Duration::from_secs_f64(until) };
     Scenario { faults: draw.faults, mode, ..scenario }
@@ -88,6 +131,9 @@ impl Draw<'_> {
             loss: 0.0005,
             ..LineKind::default()
         };
+        if self.case.has(Word::Bare) {
+            line = LineKind { delay: millis(10), ..LineKind::default() };
+        }
         let wifi = |line: &mut LineKind, loss| {
             (line.loss, line.burst_time) = (loss, Some(millis(20)));
             (line.batch, line.jitter, line.join_delay) = (millis(4), millis(3), millis(100));
@@ -158,6 +204,17 @@ impl Draw<'_> {
         }
     }
 
+    fn stop(&mut self, console: usize, arrives: f64, need: f64) {
+        if console % 2 == 1 && (self.case.has(Word::Stopped) || self.case.has(Word::Asleep)) {
+            let stops = arrives + need * self.rng.random_range(0.1..0.3);
+            self.add(stops, STOP, Trouble::FreezeConsole(console));
+            if self.case.has(Word::Asleep) {
+                let forgotten = stops + self.rng.random_range(FORGETTING);
+                self.add(forgotten, 1.0, Trouble::ExpireGroups(console));
+            }
+        }
+    }
+
     fn link(&mut self) {
         let rate = |factor| Trouble::Backbone(Change::Rate { factor });
         if self.case.has(Word::Swing) {
@@ -208,9 +265,4 @@ impl Draw<'_> {
         let [at, lasts] = [at, lasts].map(|s| Duration::from_millis((s * 1000.0).round() as u64));
         self.faults.push(Fault { at, lasts, trouble });
     }
-}
-
-/// The value that is `place` of the way from `least` to `most`, on a logarithmic scale.
-fn between((least, most): (f64, f64), place: f64) -> f64 {
-    least * (most / least).powf(place)
 }

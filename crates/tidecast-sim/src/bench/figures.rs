@@ -1,8 +1,13 @@
 //! Sums runs up as a row of a table.
 
+use std::time::Duration;
+
+use tidecast_fabric::{DriveKind, GameCounters, VideoCounters};
+
+use super::statistics::{mean, percentile};
 use super::supply::Supply;
-use super::{Case, Size};
-use crate::{Breach, Cause, Outcome, Scenario, Second};
+use super::{Case, best, neighbours};
+use crate::{Breach, Cause, Outcome, Scenario, Second, Trouble};
 
 /// The heading for [`row`].
 pub const HEADING: &str = "\
@@ -25,8 +30,12 @@ pub struct Figures {
     pub silence: f64,
     /// What was offered to the shared link in the second at the 95th percentile, before scaling.
     pub link_gbit: f64,
-    /// The percentage of packets that the link dropped.
+    /// The percentage of packets that links dropped, of those offered to the links that homes hang from.
     pub drop_percent: f64,
+    /// How many refusals consoles reported.
+    pub refusals: usize,
+    /// What the links' neighbours got, over what they are owed.
+    pub neighbours_keep: Option<f64>,
     /// How many decodes lacked rows.
     pub short_decodes: usize,
     /// The first breach of each kind.
@@ -40,7 +49,13 @@ pub struct Download {
     pub line_mbit: f64,
     /// The seconds until it had a verified copy, or until the run was cut off.
     pub seconds: f64,
-    /// What line and link would have carried in that time, over the title's length.
+    /// Whether it had one.
+    pub is_finished: bool,
+    /// That time over what its own line needs for the bare bytes. Slower Wi-Fi counts as the line.
+    pub line_stretch: f64,
+    /// The same in a fluid model that wastes nothing.
+    pub best_stretch: f64,
+    /// What line and link would have carried in its time, over the title's length.
     pub stretch: f64,
     /// The same up to its last packet.
     pub wire_stretch: f64,
@@ -52,11 +67,34 @@ pub struct Download {
     pub rival_percent: Option<f64>,
     /// The mean wait in its line's queue.
     pub queue_ms: f64,
+    /// What its line delivered, over the length of all that its home downloads.
+    pub carried: f64,
+    /// The most whole seconds in a row, up to its last packet, in which it ran and got nothing that it needed.
+    pub longest_wait: f64,
+    /// The seconds from its last packet to its verified copy.
+    pub last_wait: f64,
+    /// The seconds of its line that channels took while it was stopped.
+    pub unheard_seconds: f64,
+    /// How its home's game fared.
+    pub game: Option<GameCounters>,
+    /// How its home's video did.
+    pub video: Option<VideoCounters>,
+    /// Its kind of drive.
+    pub drive: Option<DriveKind>,
+    /// What that wrote, over the title's length.
+    pub written: f64,
 }
 
 impl Figures {
-    pub(super) fn new(scenario: &Scenario, size: Size, outcome: &Outcome) -> Self {
-        let length = scenario.length as f64;
+    pub(super) fn new(scenario: &Scenario, outcome: &Outcome) -> Self {
+        let consoles = || 0..scenario.customers.len();
+        let length_of =
+            |console: usize| scenario.length_of(scenario.customers[console].title) as f64;
+        let home_of = |console: usize| scenario.customers[console].housemate.unwrap_or(console);
+        let neighbours = neighbours::rates(scenario, outcome);
+        let owed = Vec::from_iter(neighbours.iter().map(|it| it.owed));
+        let (line_times, best) = (best::line_times(scenario), best::stretches(scenario, &owed));
+        let owed = Some(owed.iter().sum::<f64>()).filter(|owed| *owed > 0.0);
         let download = |console: usize| {
             let (customer, line) = (&scenario.customers[console], &outcome.lines[console]);
             let verified = outcome.took[console].unwrap_or(outcome.lasted - customer.arrives);
@@ -64,8 +102,23 @@ impl Figures {
             let [wire, whole] = [received, verified]
                 .map(|took| Supply::new(scenario, console, customer.arrives + took));
             let rival_part = wire.rival_seconds / received.as_secs_f64();
+            let length = length_of(console);
+            let in_home: f64 =
+                consoles().filter(|it| home_of(*it) == home_of(console)).map(length_of).sum();
+            let (longest_wait, last_wait) = waits(scenario, outcome, console, verified);
             Download {
-                line_mbit: customer.rate_bps as f64 * size.scale / 1e6,
+                is_finished: outcome.took[console].is_some(),
+                line_stretch: verified.as_secs_f64() / line_times[console],
+                best_stretch: best[console],
+                carried: (line.multicast_bytes + line.unicast_bytes) as f64 / in_home,
+                longest_wait,
+                last_wait,
+                unheard_seconds: 8.0 * line.unheard_bytes as f64 / customer.rate_bps as f64,
+                game: line.game,
+                video: line.video,
+                drive: customer.drive.map(|drive| drive.kind),
+                written: outcome.drives[console].written as f64 / scenario.scale / length,
+                line_mbit: customer.rate_bps as f64 * scenario.scale / 1e6,
                 seconds: verified.as_secs_f64(),
                 stretch: whole.bits / 8.0 / length,
                 wire_stretch: wire.bits / 8.0 / length,
@@ -79,20 +132,55 @@ impl Figures {
         let offered = || outcome.traffic.iter().flat_map(|second| &second.down);
         let unicast: u64 =
             offered().filter(|(c, _)| **c != Cause::Channel).map(|(_, n)| n.bytes).sum();
-        let packets: u64 = offered().map(|(_, count)| count.packets).sum();
-        let dropped: u64 = outcome.traffic.iter().map(|second| second.dropped).sum();
         let bytes = |second: &Second| second.down.values().map(|count| count.bytes as f64).sum();
         Self {
             seed: scenario.seed,
-            downloads: (0..scenario.customers.len()).map(download).collect(),
-            unicast_percent: 100.0 * unicast as f64 / length / scenario.customers.len() as f64,
+            downloads: consoles().map(download).collect(),
+            unicast_percent: 100.0 * unicast as f64 / consoles().map(length_of).sum::<f64>(),
             silence: outcome.longest_silence.as_secs_f64(),
-            link_gbit: 8e-9 * size.scale * percentile(outcome.traffic.iter().map(bytes), 95),
-            drop_percent: 100.0 * dropped as f64 / packets as f64,
+            link_gbit: 8e-9 * scenario.scale * percentile(outcome.traffic.iter().map(bytes), 95),
+            drop_percent: 100.0 * dropped_share(scenario, outcome),
+            refusals: outcome.refusals,
+            neighbours_keep: owed
+                .map(|owed| neighbours.iter().map(|it| it.got).sum::<f64>() / owed),
             short_decodes: outcome.failed_decodes.0,
             breaches: outcome.breaches.clone(),
         }
     }
+}
+
+/// A console's longest wait for a packet, and its wait from the last until it `ended`, in seconds.
+fn waits(scenario: &Scenario, outcome: &Outcome, console: usize, ended: Duration) -> (f64, f64) {
+    let (customer, intake) = (&scenario.customers[console], &outcome.intake[console]);
+    let stops = Vec::from_iter(scenario.faults.iter().filter(|fault| {
+        matches!(fault.trouble, Trouble::PauseDownload(it) | Trouble::FreezeConsole(it) | Trouble::KillConsole(it) if it == console)
+    }));
+    let mut left: u64 = intake.iter().map(|second| second.needed_bytes).sum();
+    // A decode that lacks a row or two fetches them long after the rest, if the drive is slow.
+    let stragglers = customer.drive.map_or(0, |_| left / 1000);
+    let (mut second, mut wait, mut longest) = (customer.arrives.as_secs(), 0, 0);
+    while left > stragglers {
+        let (bytes, at) = (intake[second as usize].needed_bytes, Duration::from_secs(second));
+        let runs = at >= customer.arrives
+            && !stops.iter().any(|it| (it.at..it.at + it.lasts).contains(&at));
+        wait = if runs && bytes == 0 { wait + 1 } else { 0 };
+        (left, second, longest) = (left - bytes, second + 1, longest.max(wait));
+    }
+    let last = (customer.arrives + ended).saturating_sub(Duration::from_secs(second));
+    (f64::from(longest), last.as_secs_f64())
+}
+
+fn dropped_share(scenario: &Scenario, outcome: &Outcome) -> f64 {
+    let (dropped, packets): (u64, u64) = if scenario.links.is_empty() {
+        let offered = outcome.traffic.iter().flat_map(|second| second.down.values());
+        (outcome.traffic.iter().map(|it| it.dropped).sum(), offered.map(|it| it.packets).sum())
+    } else {
+        let has_homes = |link: &usize| scenario.customers.iter().any(|it| it.link == *link);
+        let offered =
+            (0..scenario.links.len()).filter(has_homes).map(|it| outcome.links[it].packets);
+        (outcome.links.iter().map(|it| it.queue_drops).sum(), offered.sum())
+    };
+    dropped as f64 / packets as f64
 }
 
 /// One line for all the runs of a case. Stretch and changes are medians over all consoles, and
@@ -131,15 +219,4 @@ pub fn row(case: &Case, runs: &[Figures]) -> String {
         ),
     ];
     format!("| {} |", cells.join(" | "))
-}
-
-fn mean(values: impl Iterator<Item = f64>) -> f64 {
-    let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
-    sum / count
-}
-
-fn percentile(values: impl Iterator<Item = f64>, rank: usize) -> f64 {
-    let mut values: Vec<_> = values.collect();
-    values.sort_by(f64::total_cmp);
-    values.get((values.len() * rank).div_ceil(100).saturating_sub(1)).copied().unwrap_or_default()
 }

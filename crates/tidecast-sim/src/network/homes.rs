@@ -6,6 +6,8 @@ use std::net::Ipv4Addr;
 use tidecast_fabric::{Household, LineCounters};
 use tidecast_wire::time::Time;
 
+use super::Sent;
+
 /// A source and a group.
 pub(super) type Flow = (Ipv4Addr, Ipv4Addr);
 
@@ -19,16 +21,16 @@ pub(crate) struct Homes {
 }
 
 pub(super) struct Home {
-    pub household: Household,
+    pub household: Household<Sent>,
     pub consoles: Vec<usize>,
-    link: usize,
+    pub link: usize,
     /// As `carriers` knows them.
     flows: Vec<Flow>,
 }
 
 impl Homes {
     /// Gives the next console a home of its own.
-    pub(super) fn add(&mut self, household: Household, link: usize) {
+    pub(super) fn add(&mut self, household: Household<Sent>, link: usize) {
         let consoles = vec![self.places.len()];
         self.places.push(self.all.len());
         self.all.push(Home { household, consoles, link, flows: Vec::new() });
@@ -40,12 +42,12 @@ impl Homes {
         self.places.push(self.places[housemate]);
     }
 
-    pub fn of(&mut self, console: usize) -> &mut Household {
-        &mut self.all[self.places[console]].household
+    pub fn of(&mut self, console: usize) -> &mut Household<Sent> {
+        &mut self.home_of(console).household
     }
 
-    pub(super) fn link_of(&self, console: usize) -> usize {
-        self.all[self.places[console]].link
+    pub(super) fn home_of(&mut self, console: usize) -> &mut Home {
+        &mut self.all[self.places[console]]
     }
 
     /// What each console's line has carried.

@@ -66,18 +66,19 @@ pub(crate) struct Network {
     rng: SmallRng,
 }
 
-enum Sent {
+#[derive(Clone)]
+pub(crate) enum Sent {
     /// A packet, with its source and group.
     ToGroup(Ipv4Addr, Ipv4Addr, Rc<[u8]>),
     /// A datagram, with its edge and where it is to.
-    ToConsole(usize, SocketAddr, Vec<u8>),
+    ToConsole(usize, SocketAddr, Rc<[u8]>),
 }
 
 pub(crate) enum Arrival {
     /// A packet, and when it came off the line.
     Channel(Time, Rc<[u8]>),
     /// A datagram, where it is from, and where it is to.
-    Unicast(SocketAddr, SocketAddr, Vec<u8>),
+    Unicast(SocketAddr, SocketAddr, Rc<[u8]>),
 }
 
 impl Network {
@@ -189,6 +190,11 @@ impl Network {
                 Sent::ToConsole(edge, to, bytes) => self.carry_unicast(at, edge, to, bytes),
             }
         }
+        for home in &mut self.homes.all {
+            while let Some((arrives, sent)) = home.household.poll(now) {
+                deliver(&mut self.at_consoles, &self.handovers, home, arrives, &sent);
+            }
+        }
     }
 
     /// Each kind keeps its own order.
@@ -203,43 +209,38 @@ impl Network {
     }
 
     fn carry_multicast(&mut self, now: Time, flow @ (source, group): Flow, packet: Rc<[u8]>) {
-        let carriers = &self.homes.carriers[&flow];
+        let (carriers, sent) =
+            (&self.homes.carriers[&flow], Sent::ToGroup(source, group, packet.clone()));
         let (to, mut reached) = ((Destination::Flow(flow), carriers.keys().copied()), 0);
         self.links.down(to, (now, packet.len()), |link, below| {
             reached += 1;
             for place in &carriers[&link] {
-                let Home { household, consoles, .. } = &mut self.homes.all[*place];
-                let Some(arrives) = household.down_to(below, packet.len(), Addressee::Group(group))
-                else {
-                    continue;
-                };
+                let (home, to) = (&mut self.homes.all[*place], Addressee::Group(group));
                 self.reach[edge_of(source)][1] += 1;
-                for &console in
-                    consoles.iter().filter(|it| household.is_joined(**it, source, group))
+                if let Some(arrives) =
+                    home.household.down_to(below, packet.len(), to, || sent.clone())
                 {
-                    let period = self.handovers[console];
-                    let handed = Time(period * arrives.0.div_duration_f64(period).ceil() as u32);
-                    self.at_consoles[console]
-                        .put(handed, Arrival::Channel(arrives, packet.clone()));
+                    deliver(&mut self.at_consoles, &self.handovers, home, arrives, &sent);
                 }
             }
         });
         self.count(now, Cause::Channel, &packet, reached == carriers.len());
     }
 
-    fn carry_unicast(&mut self, now: Time, edge: usize, to: SocketAddr, packet: Vec<u8>) {
+    fn carry_unicast(&mut self, now: Time, edge: usize, to: SocketAddr, packet: Rc<[u8]>) {
         let (console, mut below) = (console_at(to), None);
-        let link = self.homes.link_of(console);
+        let link = self.homes.home_of(console).link;
         let route = (Destination::Link(link), [link].into_iter());
         self.links.down(route, (now, packet.len()), |_, at| below = Some(at));
         self.count(now, Cause::of_unicast(&packet), &packet, below.is_some());
         let flow = (console * self.at_edges.len() + edge) as u32;
         let device = Addressee::Device { device: console as u32, flow };
+        let (payload, sent) = (packet.len(), Sent::ToConsole(edge, to, packet));
+        let home = self.homes.home_of(console);
         if let Some(arrives) =
-            below.and_then(|at| self.homes.of(console).down_to(at, packet.len(), device))
+            below.and_then(|at| home.household.down_to(at, payload, device, || sent.clone()))
         {
-            let arrival = Arrival::Unicast(edge_address(edge), to, packet);
-            self.at_consoles[console].put(arrives, arrival);
+            deliver(&mut self.at_consoles, &self.handovers, home, arrives, &sent);
         }
     }
 
@@ -250,7 +251,8 @@ impl Network {
         self.traffic.up(now, packet);
         // The shared link takes packets in order, so it goes first.
         if !self.stranded.contains(&edge)
-            && let Some(crossed) = self.links.up(self.homes.link_of(console), now, packet.len())
+            && let Some(crossed) =
+                self.links.up(self.homes.home_of(console).link, now, packet.len())
             && let Some(arrives) = self.homes.of(console).up(crossed, packet.len())
             && self.throttle.is_none_or(|rate| {
                 self.ports[edge].try_spend(now, Duration::from_secs(1) / rate, PORT_BURST)
@@ -276,6 +278,29 @@ impl Network {
     /// Whether two edges reach each other both ways.
     pub fn links(&self, one: usize, other: usize) -> bool {
         !self.severed.contains(&(one, other)) && !self.severed.contains(&(other, one))
+    }
+}
+
+/// Puts a packet that has reached a home in the sockets that it is for.
+fn deliver(
+    sockets: &mut [Mailbox<Arrival>],
+    handovers: &[Duration],
+    home: &Home,
+    arrives: Time,
+    sent: &Sent,
+) {
+    match sent {
+        Sent::ToGroup(source, group, packet) => {
+            for &console in
+                home.consoles.iter().filter(|it| home.household.is_joined(**it, *source, *group))
+            {
+                let period = handovers[console];
+                let handed = Time(period * arrives.0.div_duration_f64(period).ceil() as u32);
+                sockets[console].put(handed, Arrival::Channel(arrives, packet.clone()));
+            }
+        }
+        Sent::ToConsole(edge, to, packet) => sockets[console_at(*to)]
+            .put(arrives, Arrival::Unicast(edge_address(*edge), *to, packet.clone())),
     }
 }
 

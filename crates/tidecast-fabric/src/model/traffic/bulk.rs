@@ -3,9 +3,9 @@
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::Source;
 use super::tcp::{Download, Server};
-use crate::model::Nanos;
+use super::{Sending, Source, Wire};
+use crate::model::{Fate, Nanos};
 
 #[derive(Debug)]
 pub(in crate::model) struct Bulk {
@@ -68,15 +68,19 @@ impl Bulk {
         self.download = is_on.then(|| self.server.serve(at, bytes));
     }
 
+    pub(super) fn settle(&mut self, sending: Sending, fate: Fate) {
+        self.download.iter_mut().for_each(|download| download.settle(sending, fate));
+    }
+
     pub(super) fn next_event(&self) -> Nanos {
         self.download.as_ref().map_or(Nanos::MAX, Download::next_event).min(self.switches)
     }
 
-    pub(super) fn step(&mut self, now: Nanos, mut line: impl FnMut(Nanos, u64) -> Option<Nanos>) {
+    pub(super) fn step(&mut self, now: Nanos, line: impl Wire) {
         if now >= self.switches {
             self.switch(now, self.download.is_none());
         } else if let Some(download) = &mut self.download {
-            download.run(now, |sent| line(sent, self.server.packet_bytes));
+            download.run(now, line);
         }
     }
 }

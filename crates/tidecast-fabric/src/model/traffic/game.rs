@@ -5,9 +5,9 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use super::Source;
+use super::{Sending, Source, Wire};
 use crate::GameCounters;
-use crate::model::{MILLISECOND, Nanos, SECOND};
+use crate::model::{Fate, MILLISECOND, Nanos, SECOND};
 
 /// It sends this many packets a second, or more if they would be too large.
 const TICKS: u64 = 60;
@@ -57,14 +57,19 @@ impl Game {
         self.next
     }
 
-    pub(super) fn step(&mut self, mut line: impl FnMut(Nanos, u64) -> Option<Nanos>) {
-        let (sent, tally) = (self.next, &mut self.tally);
+    pub(super) fn step(&mut self, mut line: impl Wire) {
+        let sending = Sending { at: self.next, bytes: self.bytes, number: 0 };
         // Uneven gaps keep it from locking onto the phase of a channel.
         self.next += self.random.random_range(self.gap / 2..=self.gap * 3 / 2);
-        if tally.seconds == 0 || tally.second.0 != sent / SECOND {
+        line(sending).into_iter().for_each(|fate| self.settle(sending, fate));
+    }
+
+    pub(super) fn settle(&mut self, sending: Sending, fate: Fate) {
+        let (sent, tally) = (sending.at, &mut self.tally);
+        if tally.seconds == 0 || tally.second.0 < sent / SECOND {
             (tally.second, tally.seconds) = ((sent / SECOND, false), tally.seconds + 1);
         }
-        let Some(arrives) = line(sent, self.bytes) else { return tally.lost += 1 };
+        let Fate::Arrives(arrives) = fate else { return tally.lost += 1 };
         let lag = arrives.saturating_sub(sent + self.delay);
         let millis = (lag / MILLISECOND).min(LONGEST_LAG_MS) as usize;
         tally.lags.resize(tally.lags.len().max(millis + 1), 0);

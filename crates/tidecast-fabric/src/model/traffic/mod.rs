@@ -12,7 +12,7 @@ pub(super) use self::bulk::Bulk;
 pub(super) use self::game::Game;
 pub(super) use self::tcp::Server;
 pub(super) use self::video::Video;
-use super::{Nanos, SECOND};
+use super::{Fate, Nanos, SECOND};
 
 /// How long other traffic has been running when a console starts.
 pub(super) const LEAD: Nanos = 5 * SECOND;
@@ -32,6 +32,19 @@ pub(super) enum Source {
     Video(Box<Video>),
     Game(Game),
 }
+
+/// One packet of a source.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sending {
+    pub at: Nanos,
+    pub bytes: u64,
+    /// How many its connection had sent with it.
+    number: u64,
+}
+
+/// Takes a packet, and returns its fate unless that is to be told later.
+trait Wire: FnMut(Sending) -> Option<Fate> {}
+impl<F: FnMut(Sending) -> Option<Fate>> Wire for F {}
 
 impl Traffic {
     pub fn new(sources: Vec<Source>) -> Self {
@@ -67,15 +80,33 @@ impl Traffic {
 
     pub fn alter(&mut self, change: impl FnMut(&mut Source)) {
         self.sources.iter_mut().for_each(change);
-        self.due = self.sources.iter().map(Source::next_event).zip(0..).map(Reverse).collect();
+        self.reschedule();
     }
 
-    /// Runs up to `until`. `line` takes a source's number, a time and a packet's bytes, and says when
-    /// that packet arrives, if it does.
-    pub fn run(&mut self, until: Nanos, mut line: impl FnMut(usize, Nanos, u64) -> Option<Nanos>) {
+    /// Tells a source the fate of a packet that was held.
+    pub fn settle(&mut self, source: usize, sending: Sending, fate: Fate) {
+        match &mut self.sources[source] {
+            Source::Bulk(bulk) => bulk.settle(sending, fate),
+            Source::Video(video) => video.settle(sending, fate),
+            Source::Game(game) => game.settle(sending, fate),
+        }
+        self.reschedule();
+    }
+
+    fn reschedule(&mut self) {
+        self.due.clear();
+        self.due.extend(self.sources.iter().map(Source::next_event).zip(0..).map(Reverse));
+    }
+
+    pub fn next_due(&self) -> Nanos {
+        self.due.peek().map_or(Nanos::MAX, |first| first.0.0)
+    }
+
+    /// Runs up to `until`. `line` takes a source's number and a packet, and returns its fate unless that is to be told later.
+    pub fn run(&mut self, until: Nanos, mut line: impl FnMut(usize, Sending) -> Option<Fate>) {
         while let Some(mut first) = self.due.peek_mut().filter(|first| first.0.0 <= until) {
             let Reverse((at, index)) = *first;
-            let line = |sent, bytes| line(index, sent, bytes);
+            let line = |sending| line(index, sending);
             match &mut self.sources[index] {
                 Source::Bulk(bulk) => bulk.step(at, line),
                 Source::Video(video) => video.step(at, line),

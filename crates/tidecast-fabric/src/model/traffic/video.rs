@@ -1,14 +1,14 @@
 //! An adaptive video. The player fetches a segment by TCP whenever its buffer has room for one, at the best quality
-//! that its last few segments' speed allows. Each segment starts slowly, as TCP does after a rest.
+//! that its last few segments' speed allows. All come on one connection.
 
 use std::time::Duration;
 
 use rand::Rng;
 
-use super::Source;
 use super::tcp::{Download, Server};
+use super::{Sending, Source, Wire};
 use crate::VideoCounters;
-use crate::model::{Nanos, SECOND};
+use crate::model::{Fate, Nanos, SECOND};
 
 const SEGMENT: Nanos = 4 * SECOND;
 const BUFFER: Nanos = 5 * SEGMENT;
@@ -24,8 +24,9 @@ pub(in crate::model) struct Video {
     quality: f64,
     /// The seconds that each of the last segments took for a bit.
     paces: [f64; 3],
-    /// The segment on its way, and when it was asked for.
-    segment: Option<(Download, Nanos)>,
+    connection: Download,
+    /// When it asked for the segment that is on its way.
+    asked: Option<Nanos>,
     /// When the player will have shown all that it has.
     runs_dry: Nanos,
     tally: Tally,
@@ -44,13 +45,14 @@ struct Tally {
 }
 
 impl Video {
-    pub fn source(server: Server, best_bps: u64) -> Source {
+    pub fn source(mut server: Server, best_bps: u64) -> Source {
         Source::Video(Box::new(Self {
+            connection: server.serve(0, Some(0)),
             server,
             best_bps: best_bps as f64,
             quality: 1.0,
             paces: [0.0; 3],
-            segment: None,
+            asked: None,
             runs_dry: Nanos::MAX,
             tally: Tally::default(),
         }))
@@ -59,7 +61,8 @@ impl Video {
     /// It has been playing for some time, so its buffer is full.
     pub(super) fn start(&mut self, at: Nanos) {
         self.runs_dry = at + BUFFER - self.server.random.random_range(0..SEGMENT);
-        (self.segment, self.tally.until) = (None, at);
+        (self.connection, self.asked, self.tally.until) =
+            (self.server.serve(at, Some(0)), None, at);
     }
 
     pub(super) fn begin_measuring(&mut self, now: Nanos) {
@@ -68,24 +71,24 @@ impl Video {
 
     pub(super) fn next_event(&self) -> Nanos {
         let has_room = self.runs_dry.saturating_sub(BUFFER - SEGMENT).max(self.tally.until);
-        self.segment.as_ref().map_or(has_room, |(download, _)| download.next_event())
+        self.asked.map_or(has_room, |_| self.connection.next_event())
     }
 
-    pub(super) fn step(&mut self, now: Nanos, mut line: impl FnMut(Nanos, u64) -> Option<Nanos>) {
+    pub(super) fn step(&mut self, now: Nanos, mut line: impl Wire) {
         self.tally = self.tally_until(now);
-        let Some((download, asked)) = &mut self.segment else { return self.ask(now) };
-        download.run(now, |sent| {
-            let arrives = line(sent, self.server.packet_bytes);
-            self.tally.packets += 1;
-            self.tally.lost += u64::from(arrives.is_none());
-            arrives
-        });
-        if download.is_done() {
-            let seconds = (now - *asked) as f64 / SECOND as f64;
+        let Some(asked) = self.asked else { return self.ask(now) };
+        self.connection.run(now, |sending| line(sending).inspect(|fate| self.tally.count(*fate)));
+        if self.connection.is_done() {
+            let seconds = (now - asked) as f64 / SECOND as f64;
             self.paces.rotate_left(1);
             self.paces[2] = seconds / self.segment_bits();
-            (self.segment, self.runs_dry) = (None, self.runs_dry.max(now) + SEGMENT);
+            (self.asked, self.runs_dry) = (None, self.runs_dry.max(now) + SEGMENT);
         }
+    }
+
+    pub(super) fn settle(&mut self, sending: Sending, fate: Fate) {
+        self.tally.count(fate);
+        self.connection.settle(sending, fate);
     }
 
     fn ask(&mut self, now: Nanos) {
@@ -93,7 +96,8 @@ impl Video {
         let fits = |quality: &f64| quality * self.best_bps * pace <= CAUTION;
         self.quality = LADDER.into_iter().find(fits).unwrap_or(LADDER[LADDER.len() - 1]);
         let bytes = (self.segment_bits() / 8.0).ceil() as u64;
-        self.segment = Some((self.server.serve(now, Some(bytes)), now));
+        self.connection.fetch_more(now, bytes);
+        self.asked = Some(now);
     }
 
     fn segment_bits(&self) -> f64 {
@@ -102,13 +106,12 @@ impl Video {
 
     fn tally_until(&self, now: Nanos) -> Tally {
         let (before, now) = (self.tally, now.max(self.tally.until));
-        let asked = self.segment.as_ref().map_or(now, |(_, asked)| *asked);
         Tally {
             until: now,
             time: before.time + (now - before.until),
             quality: before.quality + self.quality * (now - before.until) as f64,
             stalled: before.stalled + now.saturating_sub(self.runs_dry.max(before.until)),
-            slowest: before.slowest.max(now - asked),
+            slowest: before.slowest.max(now - self.asked.unwrap_or(now)),
             ..before
         }
     }
@@ -121,5 +124,12 @@ impl Video {
             slowest_segment: Duration::from_nanos(tally.slowest),
             loss: tally.lost as f64 / tally.packets.max(1) as f64,
         }
+    }
+}
+
+impl Tally {
+    fn count(&mut self, fate: Fate) {
+        self.packets += 1;
+        self.lost += u64::from(!matches!(fate, Fate::Arrives(_)));
     }
 }

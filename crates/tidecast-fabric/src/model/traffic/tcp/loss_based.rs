@@ -147,6 +147,13 @@ impl Controller for LossBased {
         self.window = 1.0;
     }
 
+    /// RFC 2861: it starts slowly again, up to most of the window that it had.
+    fn on_rest(&mut self) {
+        (self.threshold, self.window) =
+            (self.threshold.max(0.75 * self.window), self.window.min(INITIAL_WINDOW as f64));
+        self.cubic.iter_mut().for_each(|cubic| cubic.epoch = None);
+    }
+
     fn on_send(&mut self, packets: u64) {
         self.reduction.2 += packets;
     }

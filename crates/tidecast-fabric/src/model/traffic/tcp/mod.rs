@@ -1,8 +1,8 @@
 //! A TCP download, packet by packet.
 //!
 //! The sender is Linux's: selective acknowledgements, a loss found when a later packet is acknowledged (RFC 8985),
-//! delivery rate samples, and bursts of about a millisecond. A packet's fate is known as soon as it is offered to the
-//! line, so the receiver needs no state of its own, and the download is run only when the line is next used.
+//! delivery rate samples, and bursts of about a millisecond. The line tells it each packet's fate, so the
+//! receiver needs next to no state of its own.
 
 mod bbr;
 mod loss_based;
@@ -16,8 +16,9 @@ use rand::{Rng, SeedableRng};
 
 use self::bbr::Bbr;
 use self::loss_based::LossBased;
+use super::{Sending, Wire};
 use crate::Rival;
-use crate::model::{MILLISECOND, Nanos, SECOND};
+use crate::model::{Fate, MILLISECOND, Nanos, SECOND};
 
 /// Packets that may be unacknowledged, which is what Linux's largest default send buffer of 4 MiB holds.
 const SEND_BUFFER: u64 = 2896;
@@ -46,7 +47,7 @@ impl Server {
     /// Begins a download of so many bytes, or an endless one.
     pub(super) fn serve(&mut self, now: Nanos, bytes: Option<u64>) -> Download {
         let packets = bytes.map_or(u64::MAX, |bytes| bytes.div_ceil(self.packet_bytes - HEADERS));
-        Download::new(self.control, self.delay, now, packets, SmallRng::from_rng(&mut self.random))
+        Download::new(self, now, packets)
     }
 }
 
@@ -54,6 +55,7 @@ impl Server {
 pub(super) struct Download {
     /// How many it has to deliver.
     packets: u64,
+    packet_bytes: u64,
     controller: Box<dyn Controller>,
     random: SmallRng,
     /// From the receiver back to the sender.
@@ -65,7 +67,8 @@ pub(super) struct Download {
     acks: VecDeque<(Nanos, u64)>,
     /// Whether the receiver holds the last of `acks` back for a second packet.
     ack_is_delayed: bool,
-    last_was_lost: bool,
+    /// The number of the last packet that arrived.
+    received: u64,
     sent: u64,
     next_sequence: u64,
     highest_acked: u64,
@@ -136,6 +139,8 @@ trait Controller: std::fmt::Debug + Send {
     fn on_ack(&mut self, ack: &Ack, path: &Path, random: &mut SmallRng);
     fn on_timeout(&mut self, path: &Path);
     fn on_send(&mut self, _packets: u64) {}
+    /// It has had nothing to send for longer than its timeout.
+    fn on_rest(&mut self) {}
     /// In packets.
     fn window(&self) -> u64;
     /// In packets a second, if it paces.
@@ -152,22 +157,24 @@ fn seconds(span: Nanos) -> f64 {
 }
 
 impl Download {
-    fn new(rival: Rival, delay: Nanos, now: Nanos, packets: u64, random: SmallRng) -> Self {
+    fn new(server: &mut Server, now: Nanos, packets: u64) -> Self {
+        let Server { control, delay, packet_bytes, .. } = *server;
         let rtt = 2 * delay + HOST_NOISE;
         Self {
             packets,
-            controller: match rival {
+            packet_bytes,
+            controller: match control {
                 Rival::Bbr => Box::new(Bbr::new(now, rtt)),
                 Rival::Cubic => Box::new(LossBased::cubic()),
                 Rival::Reno => Box::new(LossBased::reno()),
             },
-            random,
+            random: SmallRng::from_rng(&mut server.random),
             return_delay: delay,
             now,
             in_flight: VecDeque::new(),
             acks: VecDeque::new(),
             ack_is_delayed: false,
-            last_was_lost: false,
+            received: 0,
             sent: 0,
             next_sequence: 0,
             highest_acked: 0,
@@ -190,6 +197,15 @@ impl Download {
         }
     }
 
+    /// Fetches so many bytes more on the same connection, once it is done.
+    pub fn fetch_more(&mut self, now: Nanos, bytes: u64) {
+        if now > self.now + self.timeout() {
+            self.controller.on_rest();
+        }
+        self.packets += bytes.div_ceil(self.packet_bytes - HEADERS);
+        (self.now, self.timer_started) = (now, now);
+    }
+
     pub fn is_done(&self) -> bool {
         self.next_sequence == self.packets && self.in_flight.is_empty() && self.holes.is_empty()
     }
@@ -208,8 +224,8 @@ impl Download {
         (burst, [send, ack, timeout])
     }
 
-    /// Runs up to `until`. `line` takes a packet sent at some time, and says when it arrives, if it does.
-    pub fn run(&mut self, until: Nanos, mut line: impl FnMut(Nanos) -> Option<Nanos>) {
+    /// Runs up to `until`.
+    pub fn run(&mut self, until: Nanos, mut line: impl Wire) {
         loop {
             let (burst, [send, ack, timeout]) = self.events();
             let next = send.min(ack).min(timeout);
@@ -249,7 +265,7 @@ impl Download {
         if waits && self.path.in_flight > 0 { 0 } else { room.min(burst) }
     }
 
-    fn send(&mut self, packets: u64, line: &mut impl FnMut(Nanos) -> Option<Nanos>) {
+    fn send(&mut self, packets: u64, line: &mut impl Wire) {
         if self.in_flight.is_empty() {
             (self.delivery.acked_at, self.delivery.sent_at) = (self.now, self.now);
             self.timer_started = self.now;
@@ -257,19 +273,11 @@ impl Download {
         for _ in 0..packets {
             let sequence = self.to_resend.pop_first().unwrap_or(self.next_sequence);
             self.next_sequence = self.next_sequence.max(sequence + 1);
-            let arrival = line(self.now);
             let (sent_at, delivery) = (self.now, self.delivery);
-            self.in_flight.push_back(Packet {
-                sequence,
-                sent_at,
-                arrives: arrival.is_some(),
-                delivery,
-            });
+            self.in_flight.push_back(Packet { sequence, sent_at, arrives: false, delivery });
             self.sent += 1;
-            if let Some(at) = arrival {
-                self.receive(at);
-            }
-            self.last_was_lost = arrival.is_none();
+            let sending = Sending { at: sent_at, bytes: self.packet_bytes, number: self.sent };
+            line(sending).into_iter().for_each(|fate| self.settle(sending, fate));
         }
         self.path.in_flight += packets;
         self.controller.on_send(packets);
@@ -278,18 +286,30 @@ impl Download {
         }
     }
 
+    /// It ignores a packet that a timeout has given up, or that an earlier download sent.
+    pub fn settle(&mut self, sending: Sending, fate: Fate) {
+        let later = self.sent.wrapping_sub(sending.number) as usize;
+        if let (Some(packet), Fate::Arrives(at)) = (self.in_flight.iter_mut().nth_back(later), fate)
+            && packet.sent_at == sending.at
+        {
+            packet.arrives = true;
+            self.receive(sending.number, at);
+        }
+    }
+
     /// The receiver acknowledges every second packet, and every packet while some are missing.
-    fn receive(&mut self, arrives: Nanos) {
+    fn receive(&mut self, number: u64, arrives: Nanos) {
         let at = arrives + self.return_delay + self.random.random_range(1..=HOST_NOISE);
         let is_second = self.ack_is_delayed && self.acks.back().is_some_and(|&(due, _)| at <= due);
         if is_second {
             self.acks.pop_back();
         }
-        let in_order = !self.last_was_lost && self.path.phase == Phase::Open;
+        let in_order = std::mem::replace(&mut self.received, number) + 1 == number
+            && self.path.phase == Phase::Open;
         self.ack_is_delayed = in_order && !is_second;
         let at = at + if self.ack_is_delayed { DELAYED_ACK } else { 0 };
         let previous = self.acks.back().map_or(0, |&(due, _)| due);
-        self.acks.push_back((at.max(previous), self.sent));
+        self.acks.push_back((at.max(previous), number));
     }
 
     fn take_ack(&mut self) {
