@@ -6,6 +6,7 @@
 #![warn(clippy::print_stderr)]
 
 mod archive;
+mod builds;
 mod certificates;
 mod check;
 mod children;
@@ -62,9 +63,9 @@ enum Command {
     Demo(demo::Demo),
     /// Run a fleet and a simulated network on this machine, until Ctrl-C
     Up(up::Up),
-    /// Put a file, a URL or standard input on the fleet under a name
+    /// Put a folder, a file, a URL or standard input on the fleet under a name
     Publish(titles::Publish),
-    /// Download a title, or resume a download
+    /// Download a file, or install, update or repair a folder
     Get(get::Get),
     /// List the unfinished downloads on this machine, and the room that they take
     Paused(paused::Paused),
@@ -140,7 +141,7 @@ enum Command {
 pub fn main() -> ExitCode {
     let command = Command::try_parse().unwrap_or_else(|error| secrets::without_urls(error).exit());
     command.run().unwrap_or_else(|error| {
-        if let Some(admin::Error::InForce | admin::Error::Waiting) = error.downcast_ref() {
+        if error.downcast_ref().is_some_and(admin::Error::is_unconfirmed) {
             note!("The fleet has the change: {}", error.root_cause());
             return ExitCode::from(NOT_YET_CONFIRMED);
         }
