@@ -1,5 +1,6 @@
 //! A release's life: `publish`, `reschedule`, `list` and `withdraw`.
 
+use std::path::Path;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
@@ -10,12 +11,12 @@ use tidecast_edge::admin::{
     self, Client, PublishOptions, Published, Stage, TimeOfDay, TitleStatus,
 };
 use tidecast_trust::units::Span;
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{Name, ObjectId};
 
 use crate::meter::Meter;
 use crate::output::counted;
 use crate::source::Source;
-use crate::{FleetOption, note, print_json, print_table, say};
+use crate::{FleetOption, builds, note, print_json, print_table, say};
 
 /// A release time further back than this is taken for a slip, such as last year's date.
 const LONG_AGO: SignedDuration = SignedDuration::from_mins(10);
@@ -37,6 +38,8 @@ pub struct Publish {
     /// Print the title as JSON
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    folder: builds::FolderOptions,
 }
 
 #[derive(Args)]
@@ -79,10 +82,17 @@ pub struct Withdraw {
 
 impl Publish {
     pub fn run(self) -> Result<()> {
+        if self.folder.applies_to(&self.source)? {
+            return self.fleet.change(|client| {
+                let (fleet, source, name, options) =
+                    (&self.fleet, &self.source, &self.name, self.options(client)?);
+                let put =
+                    &|path: &Path, name: &Name, options| put(client, (path, None), name, options);
+                builds::Publisher { fleet, source, name, options, put }.run(&self.folder, self.json)
+            });
+        }
         let published = self.fleet.change(|client| {
-            let release_at = self.release.time(client, &self.name)?;
-            let published =
-                self.publish(client, PublishOptions { channels: self.channels, release_at });
+            let published = self.publish(client, self.options(client)?);
             published.with_context(|| format!("can't publish {}", self.source))
         })?;
         if self.json {
@@ -103,6 +113,13 @@ impl Publish {
         Ok(say!("{}  {}", title.object, title.name)?)
     }
 
+    fn options(&self, client: &Client) -> Result<PublishOptions> {
+        Ok(PublishOptions {
+            channels: self.channels,
+            release_at: self.release.time(client, &self.name)?,
+        })
+    }
+
     fn publish(&self, client: &Client, options: PublishOptions) -> Result<Published> {
         let (name, expected) = (self.name.clone(), self.source.expect_hash);
         // A fleet that is down, or a name that is taken, should not cost a download to find out.
@@ -113,25 +130,32 @@ impl Publish {
             return Err(admin::Error::NameTaken { name, object: title.object }.into());
         }
         let local = self.source.open(&mut Meter::new())?;
-        let mut meter = Meter::new();
-        let outcome =
-            client.publish_expecting(&local.path(), expected, name, options, &mut |step| {
-                let stage = match step.stage {
-                    Stage::Hashing => "hashing",
-                    Stage::Storing => "storing on the edges",
-                    Stage::Precoding => "precoding on the edges",
-                    Stage::Listing => return,
-                };
-                meter.show(step.done_bytes, step.total_bytes, stage.into());
-            });
-        if matches!(
-            outcome,
-            Ok(_) | Err(admin::Error::UnexpectedHash { .. } | admin::Error::Waiting)
-        ) {
+        let outcome = put(recording, (&local.path(), expected), &name, options);
+        let error = outcome.as_ref().err().map(|error| error.downcast_ref());
+        if matches!(error, None | Some(Some(admin::Error::UnexpectedHash { .. }))) {
             local.discard();
         }
-        Ok(outcome?)
+        outcome
     }
+}
+
+fn put(
+    client: &Client,
+    (path, expected): (&Path, Option<ObjectId>),
+    name: &Name,
+    options: PublishOptions,
+) -> Result<Published> {
+    let mut meter = Meter::new();
+    let outcome = client.publish_expecting(path, expected, name.clone(), options, &mut |step| {
+        let stage = match step.stage {
+            Stage::Hashing => "hashing",
+            Stage::Storing => "storing on the edges",
+            Stage::Precoding => "precoding on the edges",
+            Stage::Listing => return,
+        };
+        meter.show(step.done_bytes, step.total_bytes, stage.into());
+    });
+    Ok(outcome?)
 }
 
 impl Reschedule {
@@ -139,7 +163,7 @@ impl Reschedule {
         let name = &self.name;
         let title = self.fleet.change(|client| {
             let time = self.release.time(client, name)?.expect("one of the two is required");
-            Ok(client.reschedule(name.clone(), time)?)
+            with_parts(client, name, |name| client.reschedule(name, time))
         })?;
         Ok(say!("{name} is {}", state(&title, now(&self.fleet.client()?)))?)
     }
@@ -185,9 +209,26 @@ impl List {
 
 impl Withdraw {
     pub fn run(self) -> Result<()> {
-        self.fleet.change(|client| Ok(client.withdraw(self.name.clone())?))?;
+        self.fleet.change(|client| with_parts(client, &self.name, |name| client.withdraw(name)))?;
         Ok(say!("Withdrew {}", self.name)?)
     }
+}
+
+/// Changes a title, and then any parts that it has as a build, even if the archive is down.
+fn with_parts<T>(
+    client: &Client,
+    name: &Name,
+    change: impl Fn(Name) -> Result<T, admin::Error>,
+) -> Result<T> {
+    let taken = |name| match change(name) {
+        Err(error) if !error.is_unconfirmed() => Err(error),
+        outcome => Ok(outcome),
+    };
+    let mut outcome = taken(name.clone())?;
+    for part in builds::parts_of(client, name)? {
+        outcome = taken(part)?.and(outcome);
+    }
+    Ok(outcome?)
 }
 
 pub fn print_titles(titles: &[TitleStatus], client: &Client) -> Result<()> {

@@ -127,6 +127,13 @@ pub enum Error {
     },
 }
 
+impl Error {
+    /// Whether the fleet has taken the change, and only its archive has not.
+    pub fn is_unconfirmed(&self) -> bool {
+        matches!(self, Self::InForce | Self::Waiting)
+    }
+}
+
 /// The fewest of `edges` that are more than half.
 fn majority(edges: usize) -> usize {
     edges / 2 + 1
