@@ -274,11 +274,6 @@ impl Network {
             }
         }
     }
-
-    /// Whether two edges reach each other both ways.
-    pub fn links(&self, one: usize, other: usize) -> bool {
-        !self.severed.contains(&(one, other)) && !self.severed.contains(&(other, one))
-    }
 }
 
 /// Puts a packet that has reached a home in the sockets that it is for.
