@@ -45,6 +45,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Hotfixes](hotfixes.md) | How do an old version's blocks and rows count towards a new one? |
 | [Ranges and pace](gateway-ranges.md) | When does the gateway use channels, and how does it see a client's pause or limit? |
 | [Several titles](several-titles.md) | How do a console's own downloads share its line? |
+| [Misses](gateway-misses.md) | What does a request get when its title has no room in the gateway's store? |
 | [HTTP gateway](http-gateway.md) | How is a file served in order, when its blocks come in any order? |
 | [C library](c-library.md) | What shape does it have, and why did it crash under Valgrind? |
 | [Console CPU](console-cpu.md) | Where does a console's CPU time go? |
