@@ -19,7 +19,7 @@ It wants 1 MiB ahead of its client, and drops each block once it is sent. The sa
 A response that missed on a full disk stays in memory, since each new try would first prove all that the disk has of its title.
 Two caches that alternate in a store with room for one title now evict each other's titles. That costs unicast, and was not measured.
 
-Unlike the changes to tokens and to paused downloads, this one adds about as much code as it deletes.
+Unlike the changes to tokens and to paused downloads, this one adds more source than it deletes: 337 lines against 293.
 
 ## What a miss costs
 

@@ -121,6 +121,22 @@ fn a_titles_own_rows_make_way_for_its_reservation_only_if_it_then_fits() {
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "its rows have gone in vain")]
+fn a_titles_rows_stay_if_it_is_another_disk_that_is_full() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("game", 8 << 20);
+    let mut have_stayed = false;
+    with_rows_of(download_of(&work, "game").look_up(&mut drop).unwrap(), || {
+        let file = File::options().write(true).open("/dev/full").unwrap();
+        let mut storage = Storage { file, length: 0, takes_room: TakesRoom::WithEachWrite };
+        download_of(&work, "game").run(&mut storage, &mut drop).unwrap_err();
+        have_stayed = !paused(scratch_folder()).unwrap().is_empty();
+    });
+    assert!(have_stayed, "its rows have gone in vain");
+}
+
 #[test]
 fn the_commands_list_and_discard_a_paused_download_and_nothing_else() {
     let (work, _up) = Workdir::with_fleet();
