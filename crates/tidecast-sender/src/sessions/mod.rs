@@ -23,6 +23,7 @@ mod silence;
 mod strain;
 mod table;
 mod ticket_table;
+mod turn;
 mod turns;
 mod waiter;
 

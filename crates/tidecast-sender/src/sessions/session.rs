@@ -19,13 +19,14 @@ use tidecast_wire::time::{Time, TimeOfDay};
 
 use super::admission::{edges, released, standing};
 use super::connections::{Connections, SessionId, Tell};
-use super::fetches::{Fetches, PaidBits, wire_bits};
+use super::fetches::{Fetches, wire_bits};
 use super::grants::Grants;
 use super::identity::Identity;
 use super::keyring::Keyring;
 use super::progress::Progress;
 use super::relay_session::NearRelays;
 use super::silence::{Contact, hold_off};
+use super::turn::Turn;
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
@@ -63,32 +64,6 @@ pub(super) struct Session {
     /// When it was invited to another edge.
     invited: Option<Time>,
     joins: Pacer,
-}
-
-/// A session's next turn of unicast.
-#[derive(Default)]
-struct Turn {
-    /// The bytes that its links have been booked for.
-    bytes: usize,
-    paid: PaidBits,
-    /// How many it had acknowledged at the last look, and how many of its turns' it still had not.
-    acknowledged_bits: u64,
-    owed_bits: u64,
-    /// When it was last served, or began to wait.
-    since: Time,
-    /// Whether the present data stream has carried anything.
-    has_sent: bool,
-}
-
-impl Turn {
-    /// The bits of its turns that have been acknowledged since the last call.
-    fn take_delivered(&mut self, acknowledged_bits: u64) -> u64 {
-        let new =
-            acknowledged_bits - std::mem::replace(&mut self.acknowledged_bits, acknowledged_bits);
-        let delivered = new.min(self.owed_bits);
-        self.owed_bits -= delivered;
-        delivered
-    }
 }
 
 /// What a session acts on, besides its own state.
