@@ -137,6 +137,7 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
             self.server.handle_timeout(moment, &mut self.disk, host);
             while let Some(transmit) = self.server.poll_transmit(now(), &mut buffer) {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
+                self.server.limit_window(socket.send_window(transmit.to));
             }
             let connections = self.stats.connections.get();
             self.server.set_strain(load.strain(now(), connections, cpu_time));

@@ -96,6 +96,11 @@ impl Socket {
         self.transport.send(to, packets, segment_size)
     }
 
+    /// The most bytes that should be in flight to an address, if the way there is one that knows.
+    pub fn send_window(&self, to: SocketAddr) -> Option<u64> {
+        self.transport.send_window(to)
+    }
+
     /// Makes a sender's sends fail after `deadline`, even one that its thread was frozen in the middle of.
     pub fn set_send_deadline(&mut self, deadline: Time) -> io::Result<()> {
         if let Some(timer) = &self.deadline {

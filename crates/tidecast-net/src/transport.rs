@@ -37,6 +37,10 @@ pub trait Transport: Send {
     fn sending_descriptor(&self) -> Option<BorrowedFd<'_>> {
         None
     }
+    /// See [`Socket::send_window`].
+    fn send_window(&self, _to: SocketAddr) -> Option<u64> {
+        None
+    }
     /// See [`Socket::is_queueing`].
     fn is_queueing(&self) -> bool {
         false

@@ -43,6 +43,8 @@ const SWAMPED_RETRANSMIT: Duration = Duration::from_secs(30);
 pub struct Connection {
     pub(crate) handle: ConnectionHandle,
     pub(crate) quic: quinn_proto::Connection,
+    /// A limit on its congestion window, for a path whose queue QUIC can't see.
+    pub max_window: Option<u64>,
     /// Whether anything has come in or been queued since the last transmit.
     pub(crate) dirty: bool,
     /// The connection's next timer, as of that transmit.
@@ -88,6 +90,7 @@ impl Connection {
             handle,
             path: (quic.remote_address(), false),
             quic,
+            max_window: None,
             dirty: true,
             deadline: None,
             acknowledged: false,

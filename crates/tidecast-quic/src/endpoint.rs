@@ -245,6 +245,7 @@ impl Endpoint {
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
         self.side_channel.set_now(now, connection.ack_wait.allowance(now));
+        self.side_channel.limit_window(connection.max_window);
         if !connection.has_bare_path()
             && connection.deadline.take_if(|deadline| *deadline <= now).is_some()
         {

@@ -1,5 +1,6 @@
 //! An HTTPS server, for an edge's tunnels and a relay's blocks.
 
+mod send_queue;
 pub(crate) mod tunnels;
 
 use std::collections::HashMap;

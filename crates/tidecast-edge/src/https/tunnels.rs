@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -23,9 +24,12 @@ use tidecast_sender::shard_of;
 use tidecast_wire::https::{TUNNEL, put_datagram, take_datagram};
 use tidecast_wire::time::Time;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
+use tokio_rustls::server::TlsStream;
 
+use super::send_queue::{FIRST_WINDOW, SendQueue, TcpCounters};
 use super::{HttpsLimits, HttpsServer, Peer, lock};
 
 /// Datagrams that may wait for each shard, and batches of them for each tunnel. More are lost.
@@ -40,7 +44,14 @@ pub(crate) const MARGIN: u64 = 256;
 const REFUSAL: (Range<u64>, Duration) = (3..9, Duration::from_secs(2));
 
 type Arrival = (Time, SocketAddr, Vec<u8>);
-type Outlets = Arc<Mutex<HashMap<SocketAddr, mpsc::Sender<Vec<u8>>>>>;
+type Outlets = Arc<Mutex<HashMap<SocketAddr, Outlet>>>;
+
+/// The way into one tunnel.
+struct Outlet {
+    batches: mpsc::Sender<Vec<u8>>,
+    /// The most bytes that QUIC may have in flight there.
+    window: Arc<AtomicU64>,
+}
 
 struct Tunnels {
     opened: AtomicU32,
@@ -90,7 +101,10 @@ impl Tunnels {
 
     async fn carry(self: Arc<Self>, request: Request<Incoming>, peer: Arc<Peer>) {
         let Ok(stream) = hyper::upgrade::on(request).await else { return };
-        let (mut reader, mut writer) = tokio::io::split(TokioIo::new(stream));
+        let parts = stream.downcast::<TokioIo<TlsStream<TcpStream>>>().expect("the server made it");
+        let socket = parts.io.inner().as_raw_fd();
+        let (reader, mut writer) = tokio::io::split(parts.io.into_inner());
+        let mut reader = AsyncReadExt::chain(&parts.read_buf[..], reader);
         if peer.is_refused {
             let (mut bytes, wait) =
                 (Vec::new(), Duration::from_secs(rand::random_range(REFUSAL.0)));
@@ -110,7 +124,8 @@ impl Tunnels {
         };
         let address = SocketAddrV6::new(ip, peer.address.port(), number, 0).into();
         let (outlet, mut batches) = mpsc::channel(WAITING.1);
-        lock(&self.outlets).insert(address, outlet);
+        let window = Arc::new(AtomicU64::new(FIRST_WINDOW));
+        lock(&self.outlets).insert(address, Outlet { batches: outlet, window: window.clone() });
 
         let up = async {
             let mut bytes = Vec::with_capacity(READ_BYTES);
@@ -132,10 +147,13 @@ impl Tunnels {
             }
         };
         let down = async {
+            let mut queue = SendQueue::default();
             while let Some(batch) = batches.recv().await
                 && writer.write_all(&batch).await.is_ok()
                 && writer.flush().await.is_ok()
-            {}
+            {
+                window.store(queue.window(now(), TcpCounters::of(socket)), Relaxed);
+            }
         };
         tokio::select! { () = up => {}, () = down => {} }
         lock(&self.outlets).remove(&address);
@@ -144,13 +162,17 @@ impl Tunnels {
 
 impl Transport for Tunnelled {
     fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
-        if !matches!(to, SocketAddr::V6(to) if to.flowinfo() != 0) {
+        if !is_tunnel(to) {
             return self.udp.send(to, packets, segment_size);
         }
         let mut batch =
             Vec::with_capacity(packets.len() + 2 * packets.len().div_ceil(segment_size));
         packets.chunks(segment_size).for_each(|packet| put_datagram(&mut batch, packet));
-        lock(&self.outlets).get(&to).map(|outlet| outlet.try_send(batch));
+        lock(&self.outlets).get(&to).map(|outlet| outlet.batches.try_send(batch));
+    }
+
+    fn send_window(&self, to: SocketAddr) -> Option<u64> {
+        is_tunnel(to).then(|| Some(lock(&self.outlets).get(&to)?.window.load(Relaxed)))?
     }
 
     fn receive(
@@ -177,4 +199,8 @@ impl Transport for Tunnelled {
     fn counters(&self) -> SocketCounters {
         self.udp.counters()
     }
+}
+
+fn is_tunnel(address: SocketAddr) -> bool {
+    matches!(address, SocketAddr::V6(address) if address.flowinfo() != 0)
 }

@@ -40,6 +40,8 @@ pub(crate) struct SideChannel {
     next_extra: AtomicU64,
     /// The window at `now`, or zero. quinn asks for it twice for each packet.
     window: AtomicU64,
+    /// The limit on it, or zero.
+    max_window: AtomicU64,
     /// Bytes since they were last taken.
     acknowledged: AtomicU64,
     lost: AtomicU64,
@@ -52,6 +54,10 @@ impl SideChannel {
         self.now.store(now.0.as_nanos() as u64, Relaxed);
         self.next_extra.store(0, Relaxed);
         self.window.store(0, Relaxed);
+    }
+
+    pub fn limit_window(&self, bytes: Option<u64>) {
+        self.max_window.store(bytes.unwrap_or(0), Relaxed);
     }
 
     /// The bytes that have been acknowledged for the first time since the last call, and those found lost.
@@ -158,7 +164,10 @@ impl congestion::Controller for Controller {
         let has_no_data = next > now && self.in_flight + self.mtu < usual;
         let next = if has_no_data { next.max(now + PING_SPACING) } else { next };
         self.side_channel.next_extra.store(next.0.as_nanos() as u64, Relaxed);
-        let window = usual + extra * self.mtu;
+        let window = match self.side_channel.max_window.load(Relaxed) {
+            0 => usual + extra * self.mtu,
+            most => (usual + extra * self.mtu).min(most.max(LEAST_PACKETS * self.mtu + 1)),
+        };
         self.side_channel.window.store(window, Relaxed);
         window
     }

@@ -24,6 +24,8 @@ const FEWEST_BYTES: usize = 2560;
 /// A request can't be taken back or slowed, so no more is asked for than came in about this long,
 /// or than these bytes.
 const WINDOW: (Duration, usize) = (Duration::from_millis(300), 32 << 10);
+/// Those bytes would fill a very slow line for seconds. So the window grows to them from this many.
+const FIRST_WINDOW: usize = 4 << 10;
 /// Requests that may be unanswered. They fit in any socket's buffer.
 const MAX_PIPELINED: usize = 32;
 /// A ticket's rate is a share of a link, so it must cover the packets' headers too.
@@ -166,7 +168,8 @@ impl BlockRequests {
     }
 
     fn window(&self) -> usize {
-        WINDOW.1.max(self.recent.0 as usize)
+        let recent = self.recent.0 as usize;
+        (FIRST_WINDOW + recent).min(WINDOW.1).max(recent)
     }
 
     fn ask(&mut self, chunk: Chunk, bytes: Range<usize>, streams: &mut Streams) {
@@ -256,6 +259,16 @@ mod tests {
             assert!(got == expected, "{cut}");
             assert!((700..830).contains(&(now - start).as_millis()), "{:?}", now - start);
         }
+    }
+
+    #[test]
+    fn a_line_of_unknown_rate_is_first_asked_for_little() {
+        let (mut requests, mut streams, _) = dial();
+        requests.take(Request::Allow(u64::MAX));
+        requests.take(Request::Fetch(vec![0, 1, 2, 3]));
+        (1..10).for_each(|second| requests.send(Time(Duration::from_secs(second)), &mut streams));
+        let asked: usize = requests.asked.iter().map(|(_, bytes)| bytes.len()).sum();
+        assert!((4000..8000).contains(&asked), "{asked}");
     }
 
     #[test]

@@ -215,6 +215,15 @@ impl<S: Service> Server<S> {
         self.endpoint.poll_transmit(buffer)
     }
 
+    /// Limits the bytes in flight on the connection that the last transmit came from, or lifts its limit.
+    pub fn limit_window(&mut self, bytes: Option<u64>) {
+        if let Some(entry) =
+            self.connections.peek_unsent().and_then(|id| self.connections.get_mut(id))
+        {
+            entry.connection.max_window = bytes;
+        }
+    }
+
     /// When [`Self::handle_timeout`] is due if nothing arrives first.
     pub fn poll_timeout(&self) -> Time {
         let unread = self.connections.has_unread().then(Time::default);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use tidecast_testing::{system, with_private_mounts};
 
-use crate::bridge::{Bridge, SENT};
+use crate::bridge::{Bridge, RECEIVED, SENT};
 use crate::gateway::Gateway;
 use crate::harness::{Running, Workdir, wait_for};
 use crate::relays::{OBJECT, RELAYS, edge_unicast, start_fleet, start_relay, wait_to_hold};
@@ -282,4 +282,26 @@ fn start_cache(bridge: &Bridge, work: &Workdir, patience: u32) -> Running {
     bridge.on_new_host(CACHE, || {
         work.spawn(nginx.args(["-e", "stderr", "-p", &root, "-c", "main.conf"]))
     })
+}
+
+#[test]
+fn a_tunnel_to_a_slow_home_holds_only_a_few_seconds_of_data() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, edge) = start_fleet(bridge, "1GB");
+        work.publish("patch", OBJECT as usize);
+        let homes = [11, 12, 13, 14, 15, 16];
+        let start = |host| (block_udp(), get(&work, host, "")).1;
+        let _consoles =
+            homes.map(|host| bridge.on_new_console("hub", host, "64kbit", || start(host)));
+        let mut most = 0;
+        wait_for("each home to get 20 s of its line", || {
+            let sockets = fs::read_to_string(format!("/proc/{}/net/tcp", edge.pid())).unwrap();
+            let held = |socket: &str| {
+                u64::from_str_radix(socket.split_whitespace().nth(4)?.split_once(':')?.0, 16).ok()
+            };
+            most = sockets.lines().filter_map(held).fold(most, u64::max);
+            homes.iter().all(|host| bridge.bytes(*host, RECEIVED) > 20 * 8000)
+        });
+        assert!((1..6 * 8000).contains(&most), "TCP held {most} bytes");
+    });
 }

@@ -204,6 +204,10 @@ impl Running {
         assert!(self.printed().contains(text), "{}", self.printed());
     }
 
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn is_running(&mut self) -> bool {
         self.child.try_wait().unwrap().is_none()
     }
