@@ -230,6 +230,7 @@ fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
         missed_percent: 0,
         unheard: false,
         uptime: None,
+        max_revoked: None,
     });
     heartbeat::encode(&items)
 }

@@ -13,6 +13,7 @@ mod https;
 mod key_log;
 mod link_metrics;
 mod load;
+pub mod memory;
 pub mod metrics;
 mod relay_metrics;
 mod run;

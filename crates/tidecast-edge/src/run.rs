@@ -100,6 +100,7 @@ async fn serve(
     let store = Store::open(config)?;
     let (fleet, inbox) = Fleet::start(config).await?;
     let stats = Arc::new(Stats::default());
+    stats.set_max_revoked(config.id, crate::memory::max_revoked(config.threads));
     traffic::load(&config.data_dir, &stats);
     tokio::spawn(traffic::keep_saved(config.data_dir.as_path().into(), stats.clone()));
     let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
+use tidecast_wire::ids::EdgeId;
 use tidecast_wire::refusal::Refusal;
 
 pub use crate::base::admissions::Admissions;
@@ -33,6 +34,8 @@ macro_rules! stats {
             pub admissions: Admissions,
             /// The consoles that are being served each title, by its number.
             downloads: Mutex<BTreeMap<u32, u64>>,
+            /// For each edge whose memory is limited, as it last said.
+            max_revoked: Mutex<BTreeMap<EdgeId, Option<u64>>>,
             outcomes: Mutex<OutcomeCounter>,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,
             /// How its consoles' links fare.
@@ -141,6 +144,16 @@ impl Stats {
     /// Says how downloads ended before the edge last started.
     pub fn set_earlier_outcomes(&self, outcomes: Outcomes) {
         self.outcome_counter().earlier = outcomes;
+    }
+
+    /// How many revoked consoles fit in an edge's memory, if that is known to be limited.
+    pub fn max_revoked(&self, edge: EdgeId) -> Option<u64> {
+        *lock(&self.max_revoked).get(&edge)?
+    }
+
+    /// Notes that limit. An edge's heartbeats tell the others its own.
+    pub fn set_max_revoked(&self, edge: EdgeId, most: Option<u64>) {
+        lock(&self.max_revoked).insert(edge, most);
     }
 
     pub(crate) fn outcome_counter(&self) -> MutexGuard<'_, OutcomeCounter> {

@@ -1,17 +1,13 @@
 //! Fits a process into a limit on its memory, such as `ulimit -v`. Call this before any thread starts.
 
-use std::thread;
-
 use anyhow::{Result, ensure};
 use indicatif::BinaryBytes;
-use rustix::process::{Resource, getrlimit};
+use tidecast_edge::memory;
 
 /// The program, the blocks that may wait for a slow disk, and a decode of rows that are on it.
 const LEAST: u64 = 144 << 20;
 /// With channels, rows also gather in memory before they are written.
 pub const FOR_CHANNELS: u64 = 256 << 20;
-/// An edge with few consoles takes this much, and the second for each core, mostly to precode.
-const FOR_EDGE: (u64, u64) = (256 << 20, 40 << 20);
 /// The C library would reserve 64 MiB of addresses for each thread's heap, and leave none for a
 /// generation. It gets one heap for so much of the limit.
 const FOR_A_HEAP: u64 = 1 << 30;
@@ -21,18 +17,13 @@ pub fn fit_download() -> Result<bool> {
     Ok(fit("a download", LEAST)? >= FOR_CHANNELS)
 }
 
-/// Each of its serving `threads` counts as a core.
 pub fn fit_edge(threads: Option<usize>) -> Result<()> {
-    let cores = thread::available_parallelism().map_or(1, |cores| cores.get());
-    let cores = cores.max(threads.unwrap_or(0)) as u64;
-    fit("an edge with these cores", cores.saturating_mul(FOR_EDGE.1).saturating_add(FOR_EDGE.0))
-        .map(drop)
+    fit("an edge with these cores", memory::least(threads)).map(drop)
 }
 
 /// Returns the limit, unless that is under the `least` that this `user` needs.
 fn fit(user: &str, least: u64) -> Result<u64> {
-    let limits = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
-    let Some(limit) = limits.into_iter().flatten().min() else { return Ok(u64::MAX) };
+    let Some(limit) = memory::limit() else { return Ok(u64::MAX) };
     ensure!(
         limit >= least,
         "this process may use {} of memory, and {user} needs {}",

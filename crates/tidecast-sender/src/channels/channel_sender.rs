@@ -140,7 +140,9 @@ impl ChannelSender {
                 missed_percent,
                 unheard,
                 uptime,
+                max_revoked,
             } => {
+                self.shared.stats.set_max_revoked(from, max_revoked);
                 let (hears_me, standing) =
                     (hears.contains(&self.me), Standing { impaired, missed_percent, unheard });
                 self.shared.stats.relays.hear_edge(now, from, uptime);
@@ -239,6 +241,7 @@ impl ChannelSender {
                 missed_percent,
                 unheard,
                 uptime: Some(now - *self.started.get_or_insert(now)),
+                max_revoked: self.shared.stats.max_revoked(self.me),
             });
             demand_items.append(&mut self.answers);
             let links = self.links.run(moment, self.peers.is_certain());

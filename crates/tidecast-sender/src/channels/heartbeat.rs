@@ -53,6 +53,9 @@ pub enum Item {
         /// How long it has been running.
         #[n(8)]
         uptime: Option<Duration>,
+        /// How many revoked consoles fit in its memory, if that is limited.
+        #[n(9)]
+        max_revoked: Option<u64>,
     },
     /// Its consoles below a link.
     #[n(1)]

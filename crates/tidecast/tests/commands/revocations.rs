@@ -1,4 +1,8 @@
 use std::fs;
+use std::process::Command;
+
+use rustix::process::{Signal, kill_process};
+use tidecast_trust::EdgeConfig;
 
 use crate::harness::Workdir;
 
@@ -36,4 +40,23 @@ fn commands_do_their_work_when_their_remarks_go_to_a_full_disk() {
         assert!(work.command(command).stderr(full).output().unwrap().status.success(), "{command}");
     }
     assert_eq!(work.run("revocations --fleet fleet"), "thief\n");
+}
+
+#[test]
+fn a_list_that_would_abort_any_edge_under_its_limit_on_memory_is_refused() {
+    let (work, up) = Workdir::with_fleet();
+    kill_process(up.children()[3], Signal::KILL).unwrap();
+    let config = "fleet/edge-2/edge.toml";
+    let least = tidecast_edge::memory::least(EdgeConfig::load(work.path(config)).unwrap().threads);
+    let mut limited = Command::new("prlimit");
+    limited.arg(format!("--as={least}")).arg(env!("CARGO_BIN_EXE_tidecast"));
+    let mut limited =
+        work.spawn(limited.args(["edge", "--config", config]).current_dir(work.path("")));
+    limited.wait_to_print("ready, with every title");
+
+    let list = String::from_iter((0..100_000).map(|number| format!("console-{number:06}\n")));
+    fs::write(work.path("list"), list).unwrap();
+    work.refuse("revoke --fleet fleet --file list", "the limit on edge 2's memory");
+    work.run("revoke --fleet fleet thief");
+    assert!(limited.is_running());
 }

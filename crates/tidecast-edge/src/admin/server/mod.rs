@@ -175,6 +175,13 @@ impl Server {
                 let (earliest, latest) = fleet.wall_clock().into_inner();
                 reply(send, Ok(TimeOfDay { earliest, latest })).await
             }
+            Request::Revoke { ref consoles, .. }
+                if let catalogue = { fleet.catalogue().borrow().clone() }
+                    && let Err(why) =
+                        crate::memory::check_room(consoles, &catalogue, &self.stats) =>
+            {
+                reply::<()>(send, Err(Failure::Refused(why))).await
+            }
             Request::Titles {} => reply(send, Ok(Titles { titles: self.titles() })).await,
             Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
             Request::SetNetwork { stamp, map } => {
