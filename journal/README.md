@@ -56,6 +56,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [C library](c-library.md) | What shape does it have, and why did it crash under Valgrind? |
 | [Console CPU](console-cpu.md) | Where does a console's CPU time go? |
 | [Own files](own-files.md) | Whose progress goes when its disk is full? |
+| [Live connections](live-connections.md) | On which connections must an edge answer, and what happens on the others? |
 
 ## Shared links
 

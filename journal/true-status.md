@@ -54,3 +54,16 @@ Linux grants a lease on FUSE without asking the file system's server, and a gran
 ## A channel that paused
 
 A dead edge's members counted for 8 s. But a console whose channel flows looks for another edge only when it needs a key, so its channel stopped first, for 1.5 to 2.3 s. They now count for the 24 s that their keys can last.
+
+That ended the pauses at the sender, as a capture showed, yet the lab still measured 1.4 to 1.8 s in about half of its runs. The lab counts only packets that some member is joined for. Consoles' logs showed the cause in three runs of three:
+a title's sender and standby were the two dead edges, and so were the edges of both its consoles. Nobody could tell them of the third edge, and they found it only by noticing the silence.
+
+The first guess was that they waited too long, by allowing for a slow join. Trying the reserves after 0.6 s changed nothing, and was taken out. At 550 kbit/s the wait for three missing packets, and for a late read, takes the rest of the time.
+A console whose own edge is the sender or the standby now joins for a third source, so no two deaths need a message. That takes a fourth entry for each group in its gateway, which a small gateway would pay for in speed.
+So it is done only on channels of under 500 packets a second. On faster ones the packets are close together, and the old rule stands.
+
+## Revocations under a `ulimit`
+
+Every edge holds the whole list, so a check by the edge that takes the call would not protect the others. Each edge's heartbeat says how many revoked consoles its limit leaves room for, and any edge refuses a batch that would pass the least.
+It allows 2 kB for each. Under a limit of 1,000 MiB on two cores, an edge took 360,448 identities of 128 bytes, refused the next batch, and peaked at 512 MiB.
+An edge that is started under a new limit, with a list that is already too long, is not covered.

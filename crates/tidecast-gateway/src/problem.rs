@@ -121,7 +121,13 @@ impl Problem {
 
     /// Whether the bytes are only late.
     pub fn is_delay(&self) -> bool {
-        matches!(self, Self::Opening | Self::NoFirstBlock | Self::Refused(Refusal::Busy))
+        matches!(
+            self,
+            Self::Opening
+                | Self::NoFirstBlock
+                | Self::Refused(Refusal::Busy)
+                | Self::Unreachable(Wait::SlowLink | Wait::NoReply)
+        )
     }
 
     /// Whether it may hold for every name. A token's other faults need not, as each title may have its own.

@@ -7,6 +7,7 @@
 mod dispatch;
 mod offers;
 mod relays;
+mod silence;
 mod tokens;
 mod waiting;
 
@@ -98,7 +99,7 @@ pub struct DownloadState {
     stall: StallTimer,
     /// When its edge last said that it is congested, which is no reason to try another.
     congested_at: Time,
-    /// What the application was last told of its wait, and when it last had a block or a refusal then.
+    /// What the application was last told of its wait, and when.
     told: Option<(Wait, Time)>,
     dropped_packets: u64,
 }
@@ -182,6 +183,13 @@ impl DownloadState {
         if !std::mem::replace(&mut self.finished, true) {
             self.outbox.push(Output::Finished(result));
         }
+    }
+
+    /// As [`Self::connected`], and tells the application.
+    pub(crate) fn connected_to(&mut self, now: Time, edge: SocketAddr) {
+        self.connected(now);
+        self.outbox.edge = Some(edge.ip());
+        self.outbox.event(Event::Connected(edge));
     }
 
     pub(crate) fn tell_application(&mut self, event: Event) {
@@ -450,16 +458,6 @@ impl DownloadState {
     /// How many channel packets have arrived, and how many were lost.
     pub(crate) fn channel_packets(&self) -> (u64, u64) {
         self.transfer.as_ref().map_or((0, 0), |t| (t.account.channel_packets, t.account.lost))
-    }
-
-    /// Tells the application why it waits, if it does, and has not been told since its last news.
-    pub(crate) fn note_wait(&mut self, now: Time, wait: Option<Wait>) {
-        let news = self.last_news();
-        if let Some(wait) = wait.filter(|_| now - news >= WORTH_TELLING)
-            && self.told.replace((wait, news)) != Some((wait, news))
-        {
-            self.outbox.event(Event::Waiting(wait));
-        }
     }
 
     /// When the application last had a block, woke, or came to the end of a refusal's retry time.

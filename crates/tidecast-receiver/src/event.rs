@@ -33,8 +33,8 @@ pub enum Event {
         /// How long from now that is, by the fleet's clock.
         left: Duration,
     },
-    /// No block has come for a few seconds, for this reason. It holds until the next event of this
-    /// kind, the next refusal or the next progress.
+    /// No block has come for a few seconds, for this reason. It holds until the next refusal or
+    /// progress, and is repeated at least every 5 s until then.
     Waiting(Wait),
     /// The token is about to expire, so the application should renew it. It comes once for each
     /// token, a minute ahead. After a renewal with a shorter life, it waits 15 s or half that life.
@@ -106,6 +106,12 @@ pub enum Wait {
     /// The console is looking for another edge.
     #[error("the edge answers, but sends no blocks")]
     NoBlocks,
+    /// The edge is heard, but neither a whole block nor a refusal gets through.
+    #[error("the connection is too slow, or loses too many packets, to bring a block in time")]
+    SlowLink,
+    /// The console keeps its connection, as its edge has told it to hold off or to ask again later.
+    #[error("nothing comes from the edge: the way to it is jammed or down")]
+    NoReply,
     /// Another title has the line. Wanted ranges still come meanwhile.
     #[error("another title is being downloaded first")]
     Turn,

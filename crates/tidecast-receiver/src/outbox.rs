@@ -85,6 +85,8 @@ pub(crate) struct Outbox {
     waiting: Vec<ToEdge<'static>>,
     pub flush_at: Option<Time>,
     pub connected: bool,
+    /// The last edge that it connected to.
+    pub edge: Option<IpAddr>,
     pub reveal_channel_keys: bool,
 }
 

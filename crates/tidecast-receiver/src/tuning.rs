@@ -88,6 +88,9 @@ pub const SLOW_LEAVE: Duration = millis(2100);
 /// A layer that brings nothing for this long has failed. It outlasts a failover and a brief cut,
 /// after which a whole crowd would otherwise join again at once.
 pub const SILENCE: Duration = millis(600);
+/// A channel whose layers add up to fewer packets a second is sparse. Its members read their packets
+/// so seldom that they take over a second to notice its silence.
+pub const SPARSE_PACKETS: u64 = 500;
 /// Once unicast has stood in for this long, layers that still bring nothing are given up but for the
 /// lowest. They may be dropped only after they have crossed the line, as by the console's own firewall.
 pub const UNHEARD: Duration = millis(3000);

@@ -311,6 +311,7 @@ impl Console {
                 }
                 checks.silence.answered(index, now + wait);
             }
+            Output::Event(Event::Waiting(_)) => checks.silence.explained(index),
             Output::Event(Event::TokenExpiring { .. }) => self.application.ask_for_token(now),
             Output::Event(Event::EdgeMisbehaved(why)) => checks.record(misunderstood(why)),
             Output::Event(Event::Key { .. }) => {

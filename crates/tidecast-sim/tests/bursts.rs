@@ -60,3 +60,17 @@ fn a_lone_edge_that_returns_is_found_in_time_through_bursts() {
         assert_eq!(run(&scenario, false).err().map(|breach| breach.to_string()), None, "{seed}");
     }
 }
+
+/// A known issue: a console asks each of 24 edges only once in 4 s.
+#[test]
+#[should_panic(expected = "no block and no refusal")]
+fn the_one_edge_of_24_that_returns_is_found_in_time_through_loss() {
+    let kill = |lasts, edges| {
+        let trouble = Trouble::KillEdges(Vec::from_iter(edges), Disk::Kept);
+        Fault { at: Duration::from_secs(6), lasts: Duration::from_secs(lasts), trouble }
+    };
+    let mut scenario =
+        Scenario { faults: vec![kill(20, 0..1), kill(40, 1..24)], ..Scenario::steady(24, 40) };
+    scenario.customers.iter_mut().for_each(|customer| customer.line.loss = 0.15);
+    run(&scenario, false).unwrap_or_else(|breach| panic!("{breach}"));
+}

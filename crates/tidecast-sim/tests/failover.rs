@@ -27,6 +27,24 @@ fn the_death_of_any_two_edges_costs_no_console_much_more_than_a_second() {
     assert_eq!(takeovers, 4);
 }
 
+/// Its consoles would take over a second to notice that they are joined for two dead edges.
+#[test]
+fn the_death_of_any_two_edges_leaves_no_member_of_a_sparse_channel_a_second_without_it() {
+    let mut calm = Scenario { length: 1 << 20, symmetric: true, ..Scenario::steady(5, 10) };
+    (calm.provider.slowest_line_bps, calm.provider.fastest_line_bps) = (300_000, 300_000);
+    for customer in &mut calm.customers {
+        (customer.rate_bps, customer.line.join_delay) = (300_000, Duration::from_millis(700));
+    }
+    for pair in (0..5).flat_map(|one| (0..one).map(move |other| vec![one, other])) {
+        let (at, lasts) = (Duration::from_secs(15), Duration::from_secs(60));
+        let faults =
+            vec![Fault { at, lasts, trouble: Trouble::KillEdges(pair.clone(), Disk::Kept) }];
+        for seconds in run(&Scenario { faults, ..calm.clone() }, false).unwrap().intake {
+            assert!(seconds[14..26].iter().all(|it| it.channel_bytes > 0), "when {pair:?} died");
+        }
+    }
+}
+
 /// The lines of `fleet-2m.toml`, whose uplinks take a third of a second for a handshake's packet.
 #[test]
 fn a_dead_edges_members_get_their_next_key_in_time_whenever_it_dies() {

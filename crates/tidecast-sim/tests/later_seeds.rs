@@ -29,6 +29,11 @@ fn a_console_whose_breaker_is_open_finds_its_edge_again_after_a_restart() {
     assert_eq!(Trial::Waits.run(9300266, false).err(), None);
 }
 
+#[test]
+fn a_queued_console_on_a_lossy_line_finds_its_lone_edge_again_in_time() {
+    assert_eq!(Trial::Faults.run(169850906, false).err(), None);
+}
+
 /// Fails once all the seeds of a known issue pass, or if any has another kind of breach.
 fn assert_still_fails(trial: Trial, seeds: &[u64], is_known: fn(&Breach) -> bool) {
     let breaches = Vec::from_iter(seeds.iter().filter_map(|seed| trial.run(*seed, false).err()));

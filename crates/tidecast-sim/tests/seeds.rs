@@ -115,9 +115,10 @@ fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
     assert_eq!(failures.concat(), [""; 0]);
 }
 
-/// A known issue: every probe to the one live edge is lost. This fails once that is mended.
+/// Every probe to the one live edge is lost, on a line that loses too much to be live. The checker
+/// would name an application that was told nothing first.
 #[test]
-fn heavy_loss_just_as_edges_die_still_breaks_promise_3() {
+fn heavy_loss_just_as_edges_die_silences_the_edges_but_not_the_library() {
     let breach = Trial::Recovery.run(2126, false).unwrap_err();
     assert!(matches!(breach, Breach::Silence { .. }), "{breach}");
 }

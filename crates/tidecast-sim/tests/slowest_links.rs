@@ -1,4 +1,5 @@
-//! Links and lines that are slower than the trials draw.
+//! Links and lines that are slower than the trials draw. On those that are too slow to be live, no
+//! edge need be heard, but the application must be told so.
 
 use std::time::Duration;
 
@@ -8,10 +9,9 @@ use tidecast_sim::{Breach, Cause, Fault, Mode, Scenario, Trouble, in_parallel, r
 /// Of the first 60 seeds of `collapse`. Their links keep 12 to 48 kbit/s, and at least 1 kbit/s for each console.
 const SEEDS: [u64; 11] = [13, 24, 28, 31, 35, 43, 45, 50, 52, 57, 58];
 
-/// A known issue: full packets queue for seconds ahead of the refusals. This fails once that is
-/// mended, or if any other promise breaks.
+/// Full packets queue for seconds ahead of the refusals.
 #[test]
-fn a_link_that_falls_under_60_kbits_still_breaks_promise_3() {
+fn applications_are_told_when_a_link_under_60_kbits_silences_their_edges() {
     let play = |&seed: &u64| run(&Scenario::collapse_with_floor(seed, 0), false).unwrap().breaches;
     let mut breaches = in_parallel(&SEEDS, 2, play).concat();
     // A run ends before its downloads do.
@@ -20,9 +20,16 @@ fn a_link_that_falls_under_60_kbits_still_breaks_promise_3() {
     assert!(breaches.iter().all(|breach| matches!(breach, Breach::Silence { .. })), "{breaches:?}");
 }
 
+/// The longest time with no word from an edge, in a run that left no application untold.
+fn explained_silence(scenario: &Scenario) -> Duration {
+    let outcome = run(scenario, false).unwrap();
+    assert_eq!(outcome.breaches.iter().find(|it| matches!(it, Breach::Untold { .. })), None);
+    outcome.longest_silence
+}
+
 fn longest_silence(scenario: Scenario) -> Duration {
     let mode = Mode::Measured { until: Duration::from_secs(35) };
-    run(&Scenario { mode, symmetric: true, ..scenario }, false).unwrap().longest_silence
+    explained_silence(&Scenario { mode, symmetric: true, ..scenario })
 }
 
 /// Each seed's longest silence of five consoles on unicast, which are too few to show a jam.
@@ -36,7 +43,7 @@ fn silences_of_a_few(left_bps: f64) -> [Duration; 5] {
         let [at, lasts] = [6, 300].map(Duration::from_secs);
         let trouble = Trouble::Backbone(Change::Rate { factor });
         scenario.faults.push(Fault { at, lasts, trouble });
-        run(&scenario, false).unwrap().longest_silence
+        explained_silence(&scenario)
     })
 }
 
@@ -46,16 +53,16 @@ fn a_few_consoles_are_answered_through_their_own_flood_of_unicast() {
     assert!(silences.iter().all(|it| *it < Duration::from_secs(10)), "{silences:?}");
 }
 
-/// A known issue: their data keeps 3 s of queue full, and drops nearly all the answers.
+/// Their data keeps 3 s of queue full, and drops nearly all the answers.
 #[test]
-fn a_link_that_collapses_can_still_break_promise_3_at_60_kbits_or_more() {
+fn a_few_consoles_that_share_60_kbits_tell_their_applications() {
     let silences = silences_of_a_few(60e3);
     assert!(silences.iter().any(|it| *it > Duration::from_secs(10)), "{silences:?}");
 }
 
-/// A known issue: the crowd's own probes and complaints leave no room for the refusals.
+/// The crowd's own probes and complaints leave no room for the refusals.
 #[test]
-fn a_link_with_under_1_kbit_for_each_console_still_breaks_promise_3() {
+fn consoles_with_under_1_kbit_each_tell_their_applications() {
     let mut scenario = Scenario::steady(3, 300);
     let factor = 300.0 * 250.0 / scenario.provider.backbone_bps as f64;
     let [at, lasts] = [10, 25].map(Duration::from_secs);
@@ -64,10 +71,10 @@ fn a_link_with_under_1_kbit_for_each_console_still_breaks_promise_3() {
     assert!(longest_silence(scenario) > Duration::from_secs(10));
 }
 
-/// A known issue: repeats of the first packet fill the uplink, which is a tenth as fast as the line,
+/// Repeats of the first packet fill the uplink, which is a tenth as fast as the line,
 /// for longer than an edge waits for a hello.
 #[test]
-fn a_newcomer_with_an_uplink_of_4_kbits_still_gets_no_answer() {
+fn a_newcomer_with_an_uplink_of_4_kbits_tells_its_application() {
     let silence = |rate_bps| {
         let mut scenario = Scenario::steady(3, 1);
         scenario.customers[0].rate_bps = rate_bps;

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Homes block UDP, and have 60 kbit/s with a queue of 1 s. A new console tries its relay before it knows how slow its
-line is. The relay's bytes hold up the edge's, so it hears nothing for over 10 s. CONTROL=1 has no relay.
+"""Homes block UDP, and have 64 kbit/s with a queue of 0.1 s. A new console tries its relay before it knows how slow its
+line is. The relay's bytes hold up the edge's, so it can hear nothing for just over 10 s. That is a matter of chance.
+CONTROL=1 has no relay.
 
 Usage, as root: first-relay-silences-slow-home.py TIDECAST"""
 
@@ -17,7 +18,7 @@ if not lib.CONTROL:
     lib.serves("relay")
 homes = [lib.host(f"home{n}", 200 + n) for n in range(6)]
 for home in homes:
-    lib.sh(f"tc qdisc add dev p-{home} root tbf rate 60kbit burst 4kb latency 1s")
+    lib.sh(f"tc qdisc add dev p-{home} root tbf rate 64kbit burst 4kb latency 100ms")
 lib.block_udp_upstream()
 gets = [lib.Get(home, "game") for home in homes]
 time.sleep(16)

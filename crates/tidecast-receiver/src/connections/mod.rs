@@ -445,8 +445,7 @@ impl Connections {
                     if !self.is_served {
                         self.retries.reached(now);
                     }
-                    download.connected(now);
-                    download.tell_application(Event::Connected(edge));
+                    download.connected_to(now, edge);
                     self.current = Some(Current {
                         least_round_trip: attempt.round_trip(),
                         connection: attempt,

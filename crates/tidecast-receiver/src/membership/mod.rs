@@ -11,7 +11,7 @@ mod sources;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::Plan;
+use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan};
 use tidecast_wire::frame::{self, ChannelState, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::layout::Layout;
@@ -23,6 +23,7 @@ use self::keyring::Keyring;
 use self::read_delay::ReadDelay;
 use self::sources::Sources;
 use crate::outbox::Outbox;
+use crate::tuning::SPARSE_PACKETS;
 
 /// A channel whose key has no successor is left this long before the key ends, and earlier by as
 /// much as the console has lately been woken late.
@@ -115,7 +116,7 @@ impl Membership {
         if self.asked == Some(index) {
             // A fleet that was restored may have published the title again, under other IDs.
             self.channel.iter_mut().for_each(|old| old.leave_all(Time::default(), false, outbox));
-            let sources = Sources::new(announce.source, standbys);
+            let sources = self.sources(announce.source, standbys, outbox);
             self.channel = Some(Channel::new(self.layout, &self.plan, index, announce, sources));
         }
         false
@@ -129,8 +130,15 @@ impl Membership {
         standbys: &[IpAddr],
         outbox: &mut Outbox,
     ) -> bool {
+        let sources = self.sources(sender, standbys, outbox);
         let channel = self.channel_at(index);
-        channel.is_some_and(|channel| channel.set_sources(Sources::new(sender, standbys), outbox))
+        channel.is_some_and(|channel| channel.set_sources(sources, outbox))
+    }
+
+    fn sources(&self, sender: IpAddr, standbys: &[IpAddr], outbox: &Outbox) -> Sources {
+        let packets: u32 = self.plan.layers.iter().sum();
+        let is_sparse = u64::from(packets) < SPARSE_PACKETS * EPOCH_LENGTH.as_secs();
+        Sources::new(sender, standbys).outlasting(outbox.edge.filter(|_| is_sparse))
     }
 
     pub fn channel_at(&mut self, index: ChannelIndex) -> Option<&mut Channel> {

@@ -46,6 +46,8 @@ pub enum Breach {
     UnknownKey,
     #[error("promise 3: console {console} had no block and no refusal for 10 s, up to {at:?}")]
     Silence { console: usize, at: Duration },
+    #[error("promise 3: console {console} told its application nothing for 10 s, up to {at:?}")]
+    Untold { console: usize, at: Duration },
     #[error("promise 3: console {console} did not complete once the faults had healed")]
     Incomplete { console: usize },
     #[error(

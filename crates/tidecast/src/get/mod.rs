@@ -222,8 +222,9 @@ impl Get {
             let latest =
                 (received_bytes, proven_bytes, progress.unicast_bytes + progress.hash_bytes);
             if latest != bytes || on_disk || is_decoding {
-                (bytes, advanced) = (latest, Instant::now());
-                (refusal, wait) = (None, None);
+                // Pieces of a block still trickle in on a slow link.
+                wait.take_if(|why| *why != Wait::SlowLink || latest.0 != bytes.0);
+                (bytes, advanced, refusal) = (latest, Instant::now(), None);
             }
             let has_fetched = progress.multicast_bytes + progress.unicast_bytes > 0;
             let state = match (on_disk, is_decoding) {

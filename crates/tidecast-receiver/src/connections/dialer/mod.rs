@@ -223,7 +223,7 @@ impl Dialer {
         let is_late = search.began_pressed && (search.probes as usize) < count;
         let longest = if self.persists { 2 * HURRIED_GAP } else { ROUND };
         let gap = match pace {
-            _ if self.is_queueing && self.silence >= LONGEST_SILENCE => ROUND / count as u32,
+            _ if self.is_queueing && self.silence >= LONGEST_SILENCE => ROUND / count.max(3) as u32,
             _ if self.is_queueing => until_hurry.mul_f32(0.6).clamp(HURRIED_GAP, QUEUE_GAP),
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
             Pace::Hurried => HURRIED_GAP,
