@@ -2,6 +2,8 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -12,7 +14,10 @@ use tidecast_wire::ids::EdgeId;
 use tokio::net::TcpListener;
 
 use crate::logging::LogOptions;
-use crate::{FleetOption, say};
+use crate::{FleetOption, note, say};
+
+/// Every edge tries an archive that was down again within this time.
+const EDGES_NOTICE: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct Serve {
@@ -99,6 +104,16 @@ impl SeedArchive {
         say!("The archive at {new} has the history up to entry {entries}.")?;
         if new != old {
             say!("Install each edge-N on its host again, and restart the edges.")?;
+            return Ok(());
+        }
+        // Until the leader has tried the archive again, it would leave the next change unconfirmed.
+        let (client, began) = (Client::new(&fleet)?, Instant::now());
+        while let Some(fault) = client.status().archive_fault {
+            if began.elapsed() > EDGES_NOTICE {
+                note!("Warning: {fault}");
+                break;
+            }
+            sleep(EDGES_NOTICE / 100);
         }
         Ok(())
     }
