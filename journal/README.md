@@ -106,6 +106,9 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Log format](log-format.md) | How can the stored log gain fields? |
 | [Old disks](old-disks.md) | How does an edge rejoin when its disk may be out of date? |
 | [Restoring](restoring.md), [Holding](holding.md) | How does a restored fleet keep revoked consoles out? |
+| [History in an archive](history-in-an-archive.md) | How does a fleet tell a rollback from a power cut, and why is its Raft its own? |
+| [Simulating the fleet](simulating-the-fleet.md) | What did the seeds find, and what became of the old fault tests? |
+| [Waking with stopped clocks](waking-with-stopped-clocks.md) | How long can a paused machine use an old key? |
 | [Archive stores](archive-stores.md) | Where is a fleet's history kept, and what do the commands do about it? |
 | [Migrating to the archive](migrating-to-the-archive.md) | How do fleets of 0.1 to 0.4 keep their titles and bans? |
 | [Old faults, new design](old-faults-new-design.md) | Which test now plays each fault that `restore` was tested with? |

@@ -1,6 +1,6 @@
 //! Seeds that have failed, and that lie past the ranges which `seeds.rs` sweeps.
 
-use tidecast_sim::{Breach, Trial};
+use tidecast_sim::{Breach, Scenario, Trial, run};
 
 #[test]
 fn a_crowd_is_kept_told_on_a_collapsed_link_where_it_once_was_not() {
@@ -56,5 +56,9 @@ fn hostile_members_can_still_slow_a_short_download_by_a_third() {
 
 #[test]
 fn a_late_forgery_can_still_pass_in_a_trickle_of_multicast() {
-    assert_still_fails(Trial::Mixed, &[9301761], |it| matches!(it, Breach::WrongRow { .. }));
+    // It is rare, so the one such home of this scenario gets 30 twins.
+    let mut scenario = Scenario::calm(9301761).with_faults().with_other_faults();
+    scenario.customers.extend(vec![scenario.customers[1].clone(); 30]);
+    let breach = |seed| run(&Scenario { seed, ..scenario.clone() }, false).err();
+    assert!((32..300).any(|seed| matches!(breach(seed), Some(Breach::WrongRow { .. }))));
 }

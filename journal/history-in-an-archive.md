@@ -1,0 +1,47 @@
+# History in an archive
+
+## The problem
+
+At 44384a4e, restoring the machines and the fleet's folder from one backup served a revoked console while every command exited 0, and a power cut held the fleet until an operator came. From inside, the two look the same.
+Surveys, fences, witnesses, receipts, holds, ledgers and records each refined a guess about which had happened, and 64 of this journal's first 250 bugs were in them. The fleet needed to be told: by one store, outside the edges,
+in which each slot can be created only once. [The manual](../docs/internals/recovery.md) has the rules. This entry has the choices.
+
+## The archive, or more disks
+
+| Option | Why not |
+|---|---|
+| An archive beside Raft on disk | Votes stay on disks that can be rolled back, so surveys and fences stay, and there are two histories to reconcile |
+| Three or five keepers, or etcd | Their disks can be rolled back too, and nothing would notice |
+| **An archive, with Raft only in memory** | Chosen. Its price is that a cold start needs the archive |
+
+## Our own Raft, and not openraft
+
+A trial had shown that openraft works with members that keep nothing. It was still dropped, for reasons that were argued and not measured against each other:
+
+- A rollback with memory is the fault that matters most here, and simulating it means copying a running node. openraft's state is spread over tasks and channels. A state machine with no I/O is copied by `clone`.
+- With no runtime in the way, a seed of 70 s of faults takes about 50 ms of one core, which is what makes 100,000 seeds practical.
+- The chain already is a log, and its entries are named by hash. What is left to agree on is one small value, so there is no log to match, truncate, compact or send as a snapshot.
+  Elections, replication and joint consensus took 833 lines. The store, network and election rules around openraft had taken more.
+
+The cost is that the consensus has only our tests behind it. One proposal is in flight at a time, so edits share entries: 2,000 revocations made at once take under 100.
+
+## Choices within the design
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What a copy holds | Only committed entries | With accepted entries too, two copies of one group could differ, and a cold start would need Raft's terms on disk |
+| Who can make an edge drop entries | Only the archive | A leader could, if it could prove that its chain won. That is the archive's word at second hand |
+| What an entry holds | The leader's verdict, with the title as it was listed | Edits that each edge judges make every rule part of the format for ever, as 0.4's three generations of rules were. Replay also took time in the square of the titles |
+| Two catalogues | The confirmed one, with each later restriction applied | Intersecting two whole catalogues needs a rule for every field, and a pass over a million revocations |
+| Bans that lose their slot | Synced to a second file before the copy is cut | In memory only, a restart at the wrong moment loses them |
+| The archive's ID | Beside the chain | As an entry, seeding would take a slot from a running group, and so end it |
+| The wait of 2.5 s after a start | Only if some edge did not take part | Always waiting costs every restart of a small fleet 2.5 s, although each edge has dropped its keys before it pledges. Clones are a stated limit either way |
+| Checkpoints | None. An edge replays its copy, and reads only the archive's last 32 entries and any new ones | They would help only a fleet that has lost every disk |
+| Unknown fields | An edge stops at such an entry | 0.4's leader asked every edge first. With one format there is nothing to ask. The build that adds a second must do so |
+| A new map | Waits for the archive, like a grant | A map can admit one relay and drop another, and half a map is not valid |
+
+## Wrong guesses
+
+- The design expected about 1,500 new lines in place of 5,400. The crate went from 10,190 lines to 7,739, both without its `tests` folders, and lost openraft and redb.
+- The boot witness also carried the settled time of day through a restart. Deleting it made two restarted edges with different clocks refuse good tokens, so that one number is now kept in `settled-time`.
+- Sending each edit to the leader by itself overran the transport's limit on streams, and 2,000 revocations at once timed out. Edits within 10 ms now share a message.

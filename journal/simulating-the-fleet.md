@@ -1,0 +1,46 @@
+# Simulating the fleet
+
+Until 0.5 the real log had never run on seeds. The simulation had a model of it, which elected in 0.6 s and never lost a disk, and the fleet's own tests used real sockets and time.
+`tidecast-fleet-sim` now drives the same `Node` that an edge runs, and `tidecast-sim` runs its downloads on that.
+
+## What the seeds found
+
+| Sweep | Failed | Cause, and fix |
+|---|---|---|
+| First 1,000 | 337 | A ban's command returned when every edge had the ban, but before each knew that it was confirmed. It now waits for both |
+| Next 15,000 | 28 | A leader that was rolled back with its memory gave seats to new members in the 100 ms before it noticed, which revived a dead group and **lost a confirmed change**. A member is now seated only after 200 ms |
+| | | A leader took the time from edges that had been paused with it, and then gave it back to them. It now takes only a time that has lasted |
+| | | A displaced leader with slow disks kept looking at a slot of its own, and so never saw its clone. It now looks past its whole chain |
+| | | A new era skipped ahead, so `revoke` returned while an edge that was cut off began an old epoch. Each new era now waits as a cold start does |
+| | | No leader could be elected while the only edge that reached a quorum was behind it. A voter that refuses now passes on what it has accepted |
+| 8,000 | 4 | Edges that could not win kept putting off the campaign of the one that could. An edge now gives way only once |
+| 8,000, twice | 3 and 2 | A leader with a stopped clock passed its time to an edge that had just started, since it waited for two edges to be ahead. It now checks each answer to its heartbeats. It also took the time from one edge when all the others had dropped theirs |
+
+Some failures were the checker's. An edge that follows a leader in the 100 ms before that notices its pause gets the leader's 2 s. A fleet whose archive is lost before any edge has read it has nothing to seed from.
+Where copies conflict, the simulated operator now picks one, as the manual asks.
+
+## Planted breaches
+
+`Rule` lists 18 rules, and a node breaks one if its host says so. With every fault drawn in every run, 13 were caught within 4,000 seeds, some only after 2,000. Two changes helped: most seeds now draw from only a few kinds of fault,
+and the rate of faults varies 32-fold, since a repeated epoch needs 15 s of calm to come into use. Twelve rules are now caught by seeds of chosen faults. The other six need three or four events in order, and have scripts:
+a small group, a change of voters, a replaced archive, a conflicting `Start`, idle clones, and a machine that wakes cut off. So the sweeps say less about those six.
+
+## The old tests
+
+The tests of certificates, connections, wall clocks and late commands still run on real sockets. `nothing_confirmed_is_lost` now harms any disks, and not only a minority. The others are in `tidecast-fleet-sim/tests/faults`.
+
+| Old file | Its faults are now played in | The promise |
+|---|---|---|
+| `disks`, `holds`, `contradictions`, `histories` | `disks`: all 250 mixes of running, restarted, old, empty and damaged edges, cut-off empty disks, edges left out, a losing tail. `clocks`: jumps and rollbacks with memory | Stricter: the fleet must serve with the ban and no command, where it had only to stop |
+| `epoch_numbers` | The same mixes, and `clocks` | The same. Numbers no longer depend on wall clocks |
+| `elections`, `outages`, `currency` | `leaders`, `commands`, and `keys_and_elections_need_no_disk` | The same, but that [a lease ends sooner](waking-with-stopped-clocks.md) with no quorum |
+| `members` | `members` | The same. Old backups need no command |
+| `clocks`, on pauses | `clocks` | The same, and 2 s where it was 25 s |
+| `undoing`, `stamps` | `commands`, and `old_commands` on real sockets | A late revocation is now refused whole, and its command asks again |
+| `restores`, and the tests of marks, receipts, advice and snapshots | Nothing is left for them to drive. Their histories of lost disks are what the seeds draw | No confirmed change is lost, so none needs restoring |
+| `log`, `upgrades` | `tidecast-migrate`'s tests, `history/tests.rs`, and every flipped byte of a copy | The leader no longer asks whether each edge can read a change |
+
+`an_edge_speaks_only_for_itself_and_its_own_fleet` is gone, since no message names its sender any more: the certificate does.
+
+In `tidecast-sim`, five tests that pin a seed changed their results when the first epoch moved by a fraction of a second. The first epoch is now fixed where the model had it, which brought four back unchanged.
+The fifth asserts that a late forgery can still pass. Its seed no longer shows that, nor did 400 others with the same scenario, so it now gives the capped home 30 twins, with which about one seed in 30 does.
