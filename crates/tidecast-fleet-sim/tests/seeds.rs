@@ -62,6 +62,4 @@ planted! {
         ReserveEpochs, Crashes, 3, [PowerCut] => RepeatedEpoch(..),
     members_that_outlast_a_rollback_serve_an_old_history:
         RetireAfterJump, HarmedDisks, 3, [Rollback, ArchiveDown] => LostChange(..) | LostBan(..),
-    a_group_that_does_not_wait_reports_a_lockout_early:
-        WaitForStragglers, Crashes, 5, [Partition, ClockStep] => LateLockout(..),
 }

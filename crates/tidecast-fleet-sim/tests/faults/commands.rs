@@ -110,3 +110,17 @@ fn a_lockout_is_reported_once_the_last_epoch_that_the_console_can_know_is_in_use
     assert!(fleet.run_until(s(15.0), |it| it.node(1).timing().has_locked_out(position, it.now)));
     assert!((0..3).all(|index| fleet.epoch(index) + 1 == position.next_epoch));
 }
+
+#[test]
+fn an_edge_that_a_cold_start_left_behind_has_stopped_when_the_first_ban_returns() {
+    let admits_thief = |broken| {
+        let mut fleet = fleet(3);
+        fleet.broken = broken;
+        fleet.isolate(&[2]);
+        fleet.machines[2].reaches_archive = false;
+        (0..2).for_each(|index| fleet.restart(index));
+        fleet.confirm(revoke("thief"));
+        fleet.serves(2)
+    };
+    assert!(!admits_thief(None) && admits_thief(Some(Rule::WaitForStragglers)));
+}

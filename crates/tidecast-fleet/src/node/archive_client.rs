@@ -4,12 +4,9 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidecast_wire::time::Time;
-
-use super::Node;
-use super::calls::CALL_TIMEOUT;
 use super::host::{Host, Rule, within};
+use super::state::Node;
+use super::state::archive_client::Purpose;
 use crate::archive::{ArchiveError, ArchiveRequest, Found, Job};
 use crate::history::entry::{ArchiveId, Place};
 
@@ -17,76 +14,10 @@ use crate::history::entry::{ArchiveId, Place};
 const READ_EVERY: Duration = Duration::from_secs(1);
 /// How often a follower checks that it could, so that a missing mount shows before a power cut does.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
-/// For how long a read shows that the archive answers.
-const READ_LASTS: Duration = Duration::from_secs(3);
 /// The pause after a request has failed.
 const RETRY: Duration = Duration::from_millis(500);
 /// The same after a bad entry was found, which takes many reads and seldom mends itself.
 const RETRY_BAD_ENTRY: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Default)]
-pub struct ArchiveClient {
-    pending: Option<Purpose>,
-    asked_at: Time,
-    retry_at: Time,
-    /// Since when requests have failed, and why the last one did.
-    fault: Option<(Time, ArchiveError)>,
-    /// A slot from which the archive must be read before anything else is asked of it.
-    suspect: Option<u64>,
-    /// When it was last found to agree with the chain, and how many slots it then had with no gap.
-    agreed: Option<(Time, u64)>,
-}
-
-#[derive(Clone)]
-pub enum Purpose {
-    Read {
-        is_whole: bool,
-    },
-    Look {
-        may_be_empty: bool,
-    },
-    /// A group's entries up to a slot.
-    Store(Place, u64),
-    /// A group's epoch.
-    Mark(Place, u64),
-    /// This `Start`.
-    Start(Bytes),
-    /// It was asked before the machine may have been rolled back.
-    Forgotten,
-}
-
-impl ArchiveClient {
-    pub fn fault(&self) -> Option<&ArchiveError> {
-        self.fault.as_ref().map(|(_, error)| error)
-    }
-
-    pub fn is_down(&self, now: Time) -> bool {
-        self.fault.as_ref().is_some_and(|(since, _)| now - *since > CALL_TIMEOUT)
-    }
-
-    /// How many slots it has with no gap, if it has just been read and the chain has all that it holds.
-    pub fn unbroken(&self, now: Time) -> Option<u64> {
-        let (at, slots) = self.agreed.filter(|_| self.fault.is_none())?;
-        (now - at < READ_LASTS).then_some(slots)
-    }
-
-    pub fn suspect(&mut self, slot: u64) {
-        self.suspect = Some(self.suspect.map_or(slot, |earlier| earlier.min(slot)));
-    }
-
-    pub fn is_suspect(&self) -> bool {
-        self.suspect.is_some()
-    }
-
-    pub fn is_writing_start(&self) -> bool {
-        matches!(self.pending, Some(Purpose::Start(_)))
-    }
-
-    pub fn forget(&mut self) {
-        self.agreed = None;
-        self.pending = self.pending.take().map(|_| Purpose::Forgotten);
-    }
-}
 
 impl Node {
     pub(super) fn use_archive(&mut self, host: &mut dyn Host) {

@@ -2,46 +2,13 @@
 
 use std::time::Duration;
 
-use tidecast_wire::time::Time;
-
-use super::Node;
-use super::archive_client::Purpose;
 use super::host::{Host, Rule};
+use super::state::Node;
+use super::state::archive_client::Purpose;
 use crate::archive::Job;
 
 /// Every other look is at the next slot, so that is read each second.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-
-#[derive(Clone, Default)]
-pub struct Archiver {
-    /// How far the archive is believed to reach.
-    reaches: u64,
-    /// The last slot that this leader found in the archive after most voters had synced it.
-    confirmed: u64,
-    /// The last epoch that it has marked.
-    pub marked: u64,
-    looks: u64,
-    look_at: Time,
-}
-
-impl Archiver {
-    pub fn new(reaches: u64) -> Self {
-        Self { reaches, ..Self::default() }
-    }
-
-    pub fn confirmed(&self) -> u64 {
-        self.confirmed
-    }
-
-    pub fn note_stored(&mut self, slot: u64) {
-        (self.reaches, self.confirmed) = (slot, self.confirmed.max(slot));
-    }
-
-    /// An archive that was rolled back is filled again from where it breaks off.
-    pub fn note_unbroken(&mut self, slots: u64) {
-        self.reaches = self.reaches.min(slots);
-    }
-}
 
 impl Node {
     pub(super) fn next_archive_duty(&mut self, host: &dyn Host) -> Option<(Purpose, Job)> {

@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidecast_wire::ids::EdgeId;
 
-use super::Node;
 use super::host::{Host, Rule, within};
 use super::message::Message;
+use super::state::Node;
 use crate::archive::Tail;
 use crate::history::chain::BadEntry;
 use crate::history::entry::{Place, Stamp};

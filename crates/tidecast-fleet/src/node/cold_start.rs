@@ -12,14 +12,15 @@ use rand::Rng;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-use super::Node;
-use super::archive_client::Purpose;
 use super::epochs::FIRST_RESERVATION;
 use super::host::{Host, Rule, within};
 use super::message::{Message, Report, Stance};
+use super::state::Node;
+use super::state::archive_client::Purpose;
+use super::state::cold_start::{ColdStart, Founding, Pledge};
 use crate::archive::Job;
 use crate::history::chain::Summary;
-use crate::history::entry::{Body, Incarnation, Place, Start};
+use crate::history::entry::{Body, Incarnation, Start};
 use crate::history::roster::Voters;
 
 const ASK_EVERY: Duration = Duration::from_millis(150);
@@ -35,82 +36,8 @@ const PLEDGE_LASTS: Duration = Duration::from_millis(1200);
 const PLEDGE_AT_MOST: Duration = Duration::from_secs(5);
 /// How long a group whose quorum is in reach gets to elect a leader.
 const REVIVAL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Setbacks that are closer together than this make an edge wait before it founds again, for twice as long each time.
-const SETBACKS_COUNT_FOR: Duration = Duration::from_secs(60);
-const LONGEST_BACK_OFF_S: u64 = 16;
 /// An archive may be seeded from a copy that lacks reservations, so its first group skips at least so many numbers.
 const LEAP: u64 = 1 << 22;
-
-#[derive(Clone, Default)]
-pub struct ColdStart {
-    reports: BTreeMap<EdgeId, (Time, Report)>,
-    /// For each edge, a head of this chain and a head of its own which does not follow from that.
-    forks: BTreeMap<EdgeId, (Place, Place)>,
-    asked_at: Option<Time>,
-    revivable_since: Option<Time>,
-    founder_since: Option<Time>,
-    pledge: Option<Pledge>,
-    founding: Option<Founding>,
-    setbacks: Option<(Time, u32)>,
-    /// The voters that the operator has said are off.
-    pub given_up: BTreeSet<EdgeId>,
-}
-
-#[derive(Clone, Copy)]
-struct Pledge {
-    founder: EdgeId,
-    attempt: u64,
-    incarnation: Incarnation,
-    invited: Time,
-}
-
-#[derive(Clone)]
-struct Founding {
-    attempt: u64,
-    began: Time,
-    invited: BTreeSet<EdgeId>,
-    pledges: BTreeMap<EdgeId, (Incarnation, Summary)>,
-    is_written: bool,
-}
-
-impl ColdStart {
-    pub fn is_pledged(&self) -> bool {
-        self.pledge.is_some()
-    }
-
-    /// Uses up the pledge, if it is for this seat.
-    pub fn redeem(&mut self, seat: Incarnation) -> bool {
-        let is_pledged = self.pledge.is_some_and(|pledge| pledge.incarnation == seat);
-        if is_pledged {
-            self.forget();
-        }
-        is_pledged
-    }
-
-    pub fn forget(&mut self) {
-        *self = Self { setbacks: self.setbacks, ..Self::default() };
-    }
-
-    pub fn back_off(&mut self, now: Time) {
-        let recent = self.setbacks.filter(|(at, _)| now - *at < SETBACKS_COUNT_FOR);
-        self.setbacks = Some((now, recent.map_or(0, |(_, earlier)| earlier + 1)));
-    }
-
-    pub fn note_fork(&mut self, edge: EdgeId, own: Place, theirs: Place) {
-        self.forks.insert(edge, (own, theirs));
-    }
-
-    pub fn report(&self, edge: EdgeId) -> Option<&Report> {
-        self.reports.get(&edge).map(|(_, report)| report)
-    }
-
-    fn is_backing_off(&self, now: Time) -> bool {
-        self.setbacks.is_some_and(|(at, earlier)| {
-            now - at
-                < Duration::from_secs((2u64.saturating_pow(earlier) - 1).min(LONGEST_BACK_OFF_S))
-        })
-    }
-}
 
 impl Node {
     pub(super) fn consider_cold_start(&mut self, host: &mut dyn Host) {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use tidecast_wire::ids::EdgeId;
 
-use super::Node;
 use super::host::{Host, jitter, within};
 use super::message::{Ballot, Canvass, GroupMessage, Message};
+use super::state::Node;
+use super::state::member::Campaign;
 use crate::history::entry::Incarnation;
 
 /// How long after it last heard its leader a follower campaigns.
@@ -17,12 +18,6 @@ pub const LEADER_TIMEOUT_MS: Range<u64> = 900..1200;
 pub const BALLOT_TIMEOUT_MS: Range<u64> = 350..700;
 /// How long an edge that has heard its leader votes for no other.
 const LOYALTY: Duration = Duration::from_millis(600);
-
-#[derive(Clone)]
-pub struct Campaign {
-    canvass: Canvass,
-    votes: BTreeMap<EdgeId, Incarnation>,
-}
 
 impl Node {
     pub(super) fn campaign_if_due(&mut self, host: &mut dyn Host) {

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use rand::Rng;
 use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch};
-use tidecast_wire::ids::EdgeId;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::{FleetTime, Time};
 
-use super::Node;
-use super::group::Agreed;
+use super::agreed::Agreed;
 use super::host::{Host, Rule};
 use super::reads::{NOTICE_JUMP, STOPPED_AFTER};
+use super::state::Node;
+use super::state::leader::{Search, Timekeeping};
 use crate::clock::{Era, TimedReading};
 use crate::history::entry::Body;
 
@@ -36,31 +36,6 @@ const BANS_FIRST: Duration = Duration::from_millis(400);
 const BANS_AT_MOST: Duration = Duration::from_secs(2);
 /// How long a leader that has lost the time waits for an edge that has told it once.
 const SEARCH_AT_MOST: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Default)]
-pub struct Timekeeping {
-    search: Option<Search>,
-    due_since: Option<Time>,
-}
-
-/// A leader's search for the time.
-#[derive(Clone)]
-struct Search {
-    began: Time,
-    first_round: u64,
-    /// Each edge's latest reading, and since when it has given them.
-    readings: BTreeMap<EdgeId, (Time, TimedReading)>,
-}
-
-impl Timekeeping {
-    pub fn hear(&mut self, edge: EdgeId, round: u64, timed: Option<TimedReading>) {
-        let Some(search) = self.search.as_mut().filter(|it| round >= it.first_round) else {
-            return;
-        };
-        let since = search.readings.remove(&edge).map(|(since, _)| since);
-        search.readings.extend(timed.map(|it| (edge, (since.unwrap_or(it.answered), it))));
-    }
-}
 
 impl Node {
     /// The group's value with its next epoch, if that is due.

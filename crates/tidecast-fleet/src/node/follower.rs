@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use tidecast_wire::ids::EdgeId;
 
-use super::Node;
+use super::agreed::{Agreed, Proposal};
 use super::election::LEADER_TIMEOUT_MS;
-use super::group::{Agreed, Following, Member, Proposal};
 use super::host::{Host, jitter};
 use super::message::{Ack, Append, GroupMessage, Holds, Message};
+use super::state::Node;
+use super::state::member::{Following, Member};
 
 impl Node {
     pub(super) fn hear_append(&mut self, from: EdgeId, append: Append, host: &mut dyn Host) {

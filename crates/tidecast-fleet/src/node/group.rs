@@ -1,69 +1,18 @@
-//! One edge's membership of a group.
-//!
-//! A group runs Raft with no log. All that it agrees on is one small value, [`Agreed`], which the leader replaces as a
-//! whole, one proposal at a time. So a member holds only the last value that it accepted and the last that it knows
-//! to be committed, and one message brings it up to date. The value names the chain's head by its hash.
+//! Entering and leaving a group.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rand::Rng;
-use serde::{Deserialize, Serialize};
-use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::time::{FleetTime, Time};
 
-use super::Node;
-use super::election::{Campaign, LEADER_TIMEOUT_MS};
+use super::agreed::{Agreed, Proposal, Seats};
+use super::election::LEADER_TIMEOUT_MS;
 use super::host::{Host, Rule, jitter};
-use super::message::{GroupMessage, Holds, Message, Progress};
-use super::reads::Reads;
-use crate::clock::Era;
+use super::message::{GroupMessage, Message, Progress};
+use super::state::Node;
+use super::state::member::{Member, Reads};
 use crate::history::entry::{Incarnation, Place};
 use crate::history::roster::Voters;
-
-/// Orders proposals as Raft orders entries.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Version {
-    pub term: u64,
-    pub index: u64,
-}
-
-/// Each voter, with the incarnation that casts its vote, if it has one.
-pub type Seats = BTreeMap<EdgeId, Option<Incarnation>>;
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Agreed {
-    pub version: Version,
-    /// A quorum is most of each set. There are several while seats change hands, as in Raft's joint consensus.
-    pub seats: Vec<Seats>,
-    pub head: Place,
-    /// The last slot that the archive and most voters' copies have.
-    pub confirmed: u64,
-    pub era: Era,
-    pub epochs: Vec<Epoch>,
-    /// By when the keys of every earlier group and era have run out.
-    pub stragglers_until: FleetTime,
-}
-
-impl Agreed {
-    /// The highest value that a quorum has reached.
-    pub fn quorum_value(&self, value: impl Fn(EdgeId, Incarnation) -> u64) -> u64 {
-        let of = |seats: &Seats| {
-            majority_value(seats.iter().map(|(edge, seat)| seat.map_or(0, |it| value(*edge, it))))
-        };
-        self.seats.iter().map(of).min().unwrap_or(0)
-    }
-
-    pub fn is_quorum(&self, counts: impl Fn(EdgeId, Incarnation) -> bool) -> bool {
-        self.quorum_value(|edge, incarnation| counts(edge, incarnation).into()) > 0
-    }
-
-    pub fn seats(&self, edge: EdgeId, incarnation: Incarnation) -> bool {
-        self.seats.iter().any(|seats| seats.get(&edge) == Some(&Some(incarnation)))
-    }
-}
 
 /// A seat for each voter. Those of the absent count too, or a group could go on with too few to meet a cold start's.
 pub fn seating(
@@ -78,68 +27,6 @@ pub fn seating(
         .sets()
         .map(|set| set.iter().map(|it| (*it, holder(*it))).filter(is_listed).collect())
         .collect()
-}
-
-/// The highest of some values that most of them reach.
-pub fn majority_value(values: impl Iterator<Item = u64>) -> u64 {
-    let mut values = Vec::from_iter(values);
-    values.sort_unstable();
-    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0)
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Proposal {
-    pub agreed: Arc<Agreed>,
-    /// The entry at its head, if that is new. It enters a chain only once it is committed.
-    pub entry: Option<Bytes>,
-}
-
-#[derive(Clone)]
-pub struct Member {
-    pub group: Place,
-    pub incarnation: Incarnation,
-    pub entered: Time,
-    pub term: u64,
-    pub voted_for: Option<Incarnation>,
-    pub accepted: Proposal,
-    pub applied: Arc<Agreed>,
-    /// A proposal and a committed value that wait for the chain to reach them.
-    pub offered: Option<Proposal>,
-    pub announced: Option<Arc<Agreed>>,
-    /// The edge that has the entries for them.
-    pub source: Option<EdgeId>,
-    pub following: Option<Following>,
-    pub progress: Progress,
-    pub campaign: Option<Campaign>,
-    pub campaign_at: Time,
-    /// Whether it has put its campaign off for another's since it last heard a leader.
-    pub has_given_way: bool,
-    pub reads: Reads,
-}
-
-impl Member {
-    pub fn note(
-        &mut self,
-        source: EdgeId,
-        proposal: Option<Proposal>,
-        committed: Option<Arc<Agreed>>,
-    ) {
-        self.source = Some(source);
-        self.offered =
-            self.offered.take().into_iter().chain(proposal).max_by_key(|it| it.agreed.version);
-        self.announced =
-            self.announced.take().into_iter().chain(committed).max_by_key(|it| it.version);
-    }
-}
-
-/// The last heartbeat of this term's leader.
-#[derive(Clone, Copy)]
-pub struct Following {
-    pub leader: EdgeId,
-    pub round: u64,
-    pub heard: Time,
-    /// What the leader has been told since.
-    pub told: Option<Holds>,
 }
 
 impl Node {

@@ -7,7 +7,7 @@ use rand::{Rng, RngCore};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
-use super::calls::{Answer, Call};
+use super::call::{Answer, Call};
 use super::message::Message;
 use crate::archive::{ArchiveError, ArchiveReply, ArchiveRequest};
 use crate::clock::Era;

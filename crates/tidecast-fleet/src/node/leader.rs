@@ -1,20 +1,18 @@
 //! Leading a group: heartbeats, commits and quorum reads.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-use super::Node;
-use super::archiver::Archiver;
+use super::agreed::{Agreed, Proposal, Version, majority_value};
 use super::election::BALLOT_TIMEOUT_MS;
-use super::epochs::Timekeeping;
-use super::group::{Agreed, Proposal, Version, majority_value};
 use super::host::{Host, Rule, jitter, within};
-use super::message::{Ack, Append, GroupMessage, Holds, Message, Progress, ReadReply, Request};
+use super::message::{Ack, Append, GroupMessage, Holds, Message, Progress, ReadReply};
 use super::reads::STOPPED_AFTER;
+use super::state::Node;
+use super::state::leader::{Archiver, Leader, WaitingRead};
 use crate::clock::TimedReading;
 use crate::history::entry::Incarnation;
 
@@ -30,70 +28,6 @@ const GIVE_WAY: Duration = Duration::from_secs(3);
 const SLOWEST_BYTE: Duration = Duration::from_micros(4);
 /// The most rounds and reads that are remembered.
 const MAX_WAITING: usize = 1024;
-
-#[derive(Clone, Default)]
-pub struct Leader {
-    pub elected: Time,
-    pub followers: BTreeMap<EdgeId, Follower>,
-    pub queue: VecDeque<Request>,
-    pub archiver: Archiver,
-    pub timekeeping: Timekeeping,
-    /// The last round that was sent, and the last that a quorum has answered.
-    pub round: u64,
-    pub answered: u64,
-    answered_at: Time,
-    /// When the latest rounds were sent, newest first.
-    sent: VecDeque<Time>,
-    has_news: bool,
-    proposed_at: Time,
-    reads: VecDeque<WaitingRead>,
-    /// The group is dissolved if a quorum answers this round. Otherwise this edge was only deposed.
-    doubt: Option<(u64, &'static str)>,
-}
-
-#[derive(Clone, Default)]
-pub struct Follower {
-    pub ack: Option<Ack>,
-    /// When its present incarnation was first heard, and last.
-    pub first_heard: Time,
-    pub heard: Option<Time>,
-    offered: Option<(Version, Time)>,
-    read_at: Option<Time>,
-}
-
-#[derive(Clone)]
-struct WaitingRead {
-    from: EdgeId,
-    asker: Incarnation,
-    asked: Time,
-    arrived: Time,
-    /// The first round that began after it arrived.
-    round: u64,
-}
-
-impl Leader {
-    pub fn doubt(&mut self, why: &'static str) {
-        self.doubt.get_or_insert((self.round + 1, why));
-    }
-
-    /// An edge's last answer, if that came within `span`.
-    pub fn recent(&self, edge: EdgeId, span: Duration, now: Time) -> Option<&Ack> {
-        self.followers.get(&edge).filter(|it| within(it.heard, span, now))?.ack.as_ref()
-    }
-
-    /// For how long this leader has not heard an edge.
-    pub fn silence(&self, edge: EdgeId, now: Time) -> Duration {
-        now - self.followers.get(&edge).and_then(|it| it.heard).unwrap_or(self.elected)
-    }
-
-    fn ack(&self, edge: EdgeId) -> Option<&Ack> {
-        self.followers.get(&edge)?.ack.as_ref()
-    }
-
-    fn seated(&self, edge: EdgeId, seat: Incarnation) -> Option<&Ack> {
-        self.ack(edge).filter(|ack| ack.incarnation == seat)
-    }
-}
 
 impl Node {
     /// A leader first commits what it has accepted, under its own term.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::time::Time;
 
-use super::group::{Agreed, Proposal, Version};
+use super::agreed::{Agreed, Proposal, Version};
 use crate::clock::Reading;
 use crate::history::chain::Summary;
 use crate::history::edit::Edit;

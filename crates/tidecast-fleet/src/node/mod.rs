@@ -6,9 +6,11 @@
 //! - A node is a member of no group but its chain's last, and under an incarnation that no earlier member had.
 //! - No vote, term or epoch is ever stored, so nothing that comes back from a disk can be out of date but the chain.
 
+mod agreed;
+mod answers;
 mod archive_client;
 mod archiver;
-mod calls;
+mod call;
 mod catch_up;
 mod cold_start;
 mod election;
@@ -20,9 +22,8 @@ mod leader;
 mod message;
 mod proposals;
 mod reads;
-mod saver;
 mod seats;
-mod served;
+mod state;
 mod view;
 
 use std::time::Duration;
@@ -31,56 +32,28 @@ use tidecast_trust::ArchiveKey;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-use self::archive_client::ArchiveClient;
-use self::calls::Calls;
-pub use self::calls::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
-use self::cold_start::ColdStart;
-use self::group::Member;
+pub use self::call::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
 use self::host::within;
 pub use self::host::{Host, Input, Rule};
-use self::leader::Leader;
 use self::message::GroupMessage;
 pub use self::message::Message;
-use self::saver::Saver;
-use self::served::Served;
+pub use self::state::Node;
+use self::state::archive_client::ArchiveClient;
+use self::state::calls::Calls;
+use self::state::cold_start::ColdStart;
+use self::state::saver::Saver;
+use self::state::served::Served;
 pub use self::view::Timing;
 pub use crate::archive::{ArchiveReply, ArchiveRequest};
 use crate::clock::Clock;
 pub use crate::clock::Era;
 pub use crate::copy::{CopyBytes, CopyWrite};
-use crate::history::chain::{BadEntry, Chain};
-use crate::history::entry::Place;
 use crate::history::roster::Edge;
 
 /// How often a node must be given [`Input::Tick`].
 pub const TICK: Duration = Duration::from_millis(50);
 /// An edge that has had no leader for this long, which is more than an election takes, looks into a cold start.
 const LEADERLESS_AFTER: Duration = Duration::from_millis(1500);
-
-/// All of an edge's state in the fleet. A clone of it is what a snapshot of the machine's memory would hold.
-#[derive(Clone)]
-pub struct Node {
-    id: EdgeId,
-    chain: Chain,
-    saver: Saver,
-    archive: ArchiveClient,
-    served: Served,
-    clock: Clock,
-    /// Readings of the time that were asked for before this may have missed a pause.
-    trusts_others_from: Time,
-    member: Option<Member>,
-    leader: Option<Leader>,
-    /// When it last heard its leader, or as the leader, a quorum.
-    led_at: Option<Time>,
-    /// A group that it will not enter again.
-    dissolved: Option<Place>,
-    cold_start: ColdStart,
-    calls: Calls,
-    fetched_at: Option<Time>,
-    /// The last entry that another edge sent, if the chain would not take it.
-    unreadable: Option<BadEntry>,
-    is_stopping: bool,
-}
 
 impl Node {
     /// A node that starts from what its local copy holds, however old that is.

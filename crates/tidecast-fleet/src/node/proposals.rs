@@ -3,10 +3,10 @@
 use rand::Rng;
 use tidecast_wire::time::Time;
 
-use super::Node;
-use super::group::Agreed;
+use super::agreed::Agreed;
 use super::host::{Host, Rule};
 use super::message::Request;
+use super::state::Node;
 use crate::error::Rejection;
 use crate::history::edit::Edit;
 use crate::history::entry::{Body, Place, Verdict};

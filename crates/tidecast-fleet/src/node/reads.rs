@@ -4,15 +4,15 @@
 //! else shows it: a heartbeat may come from a deposed leader, or have lain in a socket through a pause. That bounds
 //! how long an edge which misses a change goes on as before, whatever keeps the change from it.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
-use super::Node;
 use super::host::{Host, Rule};
 use super::message::{GroupMessage, ReadReply};
+use super::state::Node;
+use super::state::member::Reads;
 use crate::clock::{Era, TimedReading};
 
 /// It outlasts an election, so that replacing a leader stops no download.
@@ -33,25 +33,6 @@ const MAX_UNAPPLIED: usize = 8;
 const ROLLBACK: Duration = Duration::from_secs(10);
 /// Edges that were paused along with this one have noticed within this long, and dropped their time too.
 pub const NOTICE_JUMP: Duration = Duration::from_millis(200);
-
-#[derive(Clone, Default)]
-pub struct Reads {
-    pub due: Time,
-    /// The term whose leader was last asked.
-    term: u64,
-    /// How much longer than `QUICK` a first round trip may be. It grows until the network can meet it.
-    tolerance: Duration,
-    unapplied: VecDeque<ReadReply>,
-    /// When this edge asked for the last read that it has applied.
-    pub current_at: Option<Time>,
-    has_caught_up: bool,
-}
-
-impl Reads {
-    pub fn has_caught_up(&self) -> bool {
-        self.has_caught_up
-    }
-}
 
 impl Node {
     pub(super) fn read_if_due(&mut self, host: &mut dyn Host) {

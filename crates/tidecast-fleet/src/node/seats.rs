@@ -10,11 +10,12 @@ use std::time::Duration;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-use super::Node;
-use super::group::{Seats, seating};
+use super::agreed::Seats;
+use super::group::seating;
 use super::host::{Host, Rule};
 use super::message::Ack;
 use super::reads::NOTICE_JUMP;
+use super::state::Node;
 use crate::history::entry::Body;
 use crate::history::roster::{Members, Voters};
 

@@ -7,12 +7,13 @@ use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
-use super::Node;
-use super::calls::Position;
+use super::call::Position;
 use super::reads::CURRENT_FOR;
+use super::state::Node;
 use crate::clock::{Anchor, Era};
 use crate::error::edge_list;
 use crate::history::chain::Chain;
+use crate::history::roster::MAX_VOTERS;
 use crate::history::state::State;
 use crate::status::FleetStatus;
 
@@ -89,7 +90,7 @@ impl Node {
                 && seats.all(|seat| *seat == Some(member.incarnation))
         });
         let needs_no_seat = !members.voters.contains(self.id)
-            && members.voters.new.len() >= crate::MAX_VOTERS
+            && members.voters.new.len() >= MAX_VOTERS
             && self.confirmed().members.settled().any(|edge| edge.peer.id == self.id);
         let epoch = timing.fleet_time(now).and_then(|time| self.catalogue().epoch_at(time));
         FleetStatus {

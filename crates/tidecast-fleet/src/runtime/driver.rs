@@ -10,26 +10,12 @@ use tidecast_wire::ids::EdgeId;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{MissedTickBehavior, interval};
 
+use super::handle::{Event, View};
 use super::machine::Machine;
 use crate::error::Error;
-use crate::history::state::State;
-use crate::node::{Answer, Call, Input, Node, TICK};
-use crate::status::FleetStatus;
+use crate::node::{Answer, Input, Node, TICK};
 use crate::transport::listener::{Arrival, Incoming};
 use crate::transport::mesh::Mesh;
-
-pub enum Event {
-    Input(Input),
-    Call(Call, oneshot::Sender<Result<Answer, Error>>),
-    Inspect(Box<dyn FnOnce(&Node) + Send>),
-}
-
-/// What the node showed after its last event.
-pub struct View {
-    pub status: FleetStatus,
-    pub committed: State,
-    pub confirmed: State,
-}
 
 pub struct Driver {
     node: Node,
@@ -39,13 +25,6 @@ pub struct Driver {
     calls_made: u64,
     pub catalogue: watch::Sender<Arc<Catalogue>>,
     pub view: watch::Sender<View>,
-}
-
-impl View {
-    fn of(node: &Node) -> Self {
-        let (committed, confirmed) = (node.chain().state().clone(), node.confirmed().clone());
-        Self { status: node.status(tidecast_net::now()), committed, confirmed }
-    }
 }
 
 impl Driver {

@@ -9,7 +9,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
-use super::driver::Event;
+use super::handle::Event;
 use crate::archive::{Archive, ArchiveRequest};
 use crate::copy::{CopyWrite, LocalCopy};
 use crate::error::Error;

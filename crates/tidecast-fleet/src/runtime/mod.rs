@@ -1,7 +1,8 @@
 //! Running a [`Node`](crate::node::Node) on a real machine.
 
 pub mod deadlines;
-pub mod driver;
+mod driver;
+pub mod handle;
 mod machine;
 mod pause_watch;
 pub mod thread;

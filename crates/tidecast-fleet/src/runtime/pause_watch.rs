@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
-use super::driver::Event;
+use super::handle::Event;
 use crate::node::Input;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);

@@ -4,19 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_trust::EdgeConfig;
-use tidecast_wire::catalogue::Catalogue;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
 use super::deadlines::with_deadlines;
-use super::driver::{Driver, Event, View};
+use super::driver::Driver;
+use super::handle::{Event, Running, View};
 use super::machine::Machine;
 use super::{pause_watch, upkeep};
 use crate::archive::Archive;
 use crate::copy::LocalCopy;
 use crate::error::Error;
-use crate::node::{Answer, Call, Input, Node};
+use crate::node::{Input, Node};
 use crate::transport::certificates;
 use crate::transport::datagram::Clocks;
 use crate::transport::listener::{Inbox, listen};
@@ -26,31 +26,6 @@ use crate::transport::mesh::Mesh;
 const EVENT_QUEUE: usize = 1024;
 /// How long a leader that stops waits for its successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(700);
-
-/// The ways to a running node.
-#[derive(Clone)]
-pub struct Running {
-    pub events: mpsc::Sender<Event>,
-    pub catalogue: watch::Receiver<Arc<Catalogue>>,
-    pub view: watch::Receiver<View>,
-    pub mesh: Arc<Mesh>,
-}
-
-impl Running {
-    pub async fn call(&self, call: Call) -> Result<Answer, Error> {
-        self.ask(|reply| Event::Call(call, reply)).await?
-    }
-
-    /// A node that has stopped reaches no quorum.
-    pub async fn ask<T>(
-        &self,
-        event: impl FnOnce(oneshot::Sender<T>) -> Event,
-    ) -> Result<T, Error> {
-        let (reply, answer) = oneshot::channel();
-        self.events.send(event(reply)).await.ok();
-        answer.await.map_err(|_| Error::NoQuorum)
-    }
-}
 
 /// Runs a node on a new thread until `stop` is true or has no sender left. The thread drops its
 /// receiver once the socket is closed.

@@ -7,8 +7,7 @@ use tidecast_trust::{EdgeConfig, Peer};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::driver::View;
-use super::thread::Running;
+use super::handle::{Running, View};
 use crate::history::edit::Edit;
 use crate::history::entry::{Place, Stamp};
 use crate::node::Call;

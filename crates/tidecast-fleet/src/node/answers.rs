@@ -2,26 +2,21 @@
 //!
 //! An edge sends an edit to each leader in turn until its own chain shows a verdict, and gives up when the call does.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
-use tidecast_wire::time::{FleetTime, Time};
+use tidecast_wire::time::Time;
 
-use super::Node;
+use super::call::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
 use super::host::{Host, within};
 use super::message::{GroupMessage, Request};
 use super::reads::STOPPED_AFTER;
+use super::state::Node;
+use super::state::calls::{Sent, Shown, Waiting};
 use crate::error::{Error, Rejection, edge_list};
 use crate::history::edit::Edit;
-use crate::history::entry::{ArchiveId, Stamp};
-use crate::history::state::State;
+use crate::history::entry::Stamp;
 
-/// How long a call waits for a leader or the archive. It outlasts an election, and leaves time to ask another edge.
-pub const CALL_TIMEOUT: Duration = Duration::from_secs(4);
-/// How often an edit is sent to the same leader.
-const SEND_EVERY: Duration = Duration::from_millis(700);
 /// Edits that follow each other more closely share a message.
 const BATCH_FOR: Duration = Duration::from_millis(10);
 /// The orphans that are sent at a time.
@@ -30,104 +25,6 @@ const ORPHANS_AT_ONCE: usize = 64;
 const LISTEN_FOR_GIVEN_UP: Duration = Duration::from_secs(1);
 /// How long the rest then get to start a group.
 const GO_ON_TIMEOUT: Duration = Duration::from_secs(8);
-
-/// What the application can ask of a node.
-#[derive(Clone, Debug)]
-pub enum Call {
-    /// Makes an edit.
-    Edit(Stamp, Box<Edit>),
-    /// Ends once the catalogue shows every change that was in force before the call.
-    CatchUp,
-    /// Ends once the edge has synced that it must use no archive below this one.
-    LeaveArchive(ArchiveId),
-    /// Starts a group without these voters, which the operator has turned off.
-    ContinueWithout(BTreeSet<EdgeId>),
-}
-
-/// An edit's outcome. Other calls have none.
-pub type Answer = Option<Outcome>;
-
-/// What has become of an edit that the fleet took.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outcome {
-    /// How safe it is.
-    pub standing: Standing,
-    /// Where it fell.
-    pub position: Position,
-}
-
-/// How far an edit has got. Most voters have synced it in any case.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Standing {
-    /// It grants access, so it has no effect until the archive has it.
-    Waiting,
-    /// It has taken effect and outlasts a power cut, but the archive lacks it.
-    InForce,
-    /// The archive has it too, so it outlasts the loss of every edge's disk.
-    Confirmed,
-}
-
-/// Where a change fell in the history, and among the epochs.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Position {
-    /// Its entry.
-    pub slot: u64,
-    /// Every epoch with this number or a higher one is committed after it.
-    pub next_epoch: u64,
-    /// When the epoch before that one starts.
-    pub last_epoch_start: FleetTime,
-}
-
-#[derive(Clone, Default)]
-pub struct Calls {
-    waiting: BTreeMap<u64, Waiting>,
-    orphans_sent: Sent,
-    sent_at: Option<Time>,
-}
-
-#[derive(Clone)]
-struct Waiting {
-    call: Call,
-    began: Time,
-    sent: Sent,
-    shown: Option<Shown>,
-}
-
-/// In which term something was last sent to the leader, and when.
-#[derive(Clone, Copy, Default)]
-struct Sent(Option<(u64, Time)>);
-
-/// When an edit's present standing first showed on this edge.
-#[derive(Clone, Copy)]
-struct Shown {
-    at: Time,
-    index: u64,
-    standing: Standing,
-    position: Position,
-}
-
-impl Sent {
-    fn renew(&mut self, term: u64, now: Time) -> bool {
-        let is_due = self.0.is_none_or(|(then, at)| then != term || now - at >= SEND_EVERY);
-        self.0 = if is_due { Some((term, now)) } else { self.0 };
-        is_due
-    }
-}
-
-impl Calls {
-    pub fn has_bans(&self, state: &State) -> bool {
-        self.waiting.values().any(|waiting| match &waiting.call {
-            Call::Edit(stamp, edit) => edit.is_ban() && state.decided.get(&stamp.id).is_none(),
-            _ => false,
-        })
-    }
-
-    /// Terms and indexes mean nothing in another group.
-    pub fn forget_progress(&mut self) {
-        self.orphans_sent = Sent::default();
-        self.waiting.values_mut().for_each(|it| (it.sent, it.shown) = (Sent::default(), None));
-    }
-}
 
 impl Node {
     pub(super) fn begin_call(&mut self, number: u64, call: Call, now: Time) {

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::time::FleetTime;
 
-use super::group::Agreed;
-use super::host::{Host, Rule};
 use crate::history::chain::Chain;
 use crate::history::state::State;
+use crate::node::agreed::Agreed;
+use crate::node::host::{Host, Rule};
 
 #[derive(Clone, Default)]
 pub struct Served {

@@ -5,12 +5,12 @@ use std::time::Duration;
 use rand::Rng;
 use tidecast_wire::time::Time;
 
-use super::calls::CALL_TIMEOUT;
-use super::host::Host;
 use crate::copy::{CopyWrite, Notes};
 use crate::history::chain::Chain;
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Stamp};
+use crate::node::call::CALL_TIMEOUT;
+use crate::node::host::Host;
 
 const RETRY: Duration = Duration::from_millis(500);
 

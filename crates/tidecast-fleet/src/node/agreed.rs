@@ -1,0 +1,73 @@
+//! What a group agrees on.
+//!
+//! A group runs Raft with no log. All that it agrees on is one small value, [`Agreed`], which the leader replaces as a
+//! whole, one proposal at a time. So a member holds only the last value that it accepted and the last that it knows
+//! to be committed, and one message brings it up to date. The value names the chain's head by its hash.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidecast_wire::catalogue::Epoch;
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::FleetTime;
+
+use crate::clock::Era;
+use crate::history::entry::{Incarnation, Place};
+
+/// Orders proposals as Raft orders entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// Each voter, with the incarnation that casts its vote, if it has one.
+pub type Seats = BTreeMap<EdgeId, Option<Incarnation>>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Agreed {
+    pub version: Version,
+    /// A quorum is most of each set. There are several while seats change hands, as in Raft's joint consensus.
+    pub seats: Vec<Seats>,
+    pub head: Place,
+    /// The last slot that the archive and most voters' copies have.
+    pub confirmed: u64,
+    pub era: Era,
+    pub epochs: Vec<Epoch>,
+    /// By when the keys of every earlier group and era have run out.
+    pub stragglers_until: FleetTime,
+}
+
+impl Agreed {
+    /// The highest value that a quorum has reached.
+    pub fn quorum_value(&self, value: impl Fn(EdgeId, Incarnation) -> u64) -> u64 {
+        let of = |seats: &Seats| {
+            majority_value(seats.iter().map(|(edge, seat)| seat.map_or(0, |it| value(*edge, it))))
+        };
+        self.seats.iter().map(of).min().unwrap_or(0)
+    }
+
+    pub fn is_quorum(&self, counts: impl Fn(EdgeId, Incarnation) -> bool) -> bool {
+        self.quorum_value(|edge, incarnation| counts(edge, incarnation).into()) > 0
+    }
+
+    pub fn seats(&self, edge: EdgeId, incarnation: Incarnation) -> bool {
+        self.seats.iter().any(|seats| seats.get(&edge) == Some(&Some(incarnation)))
+    }
+}
+
+/// The highest of some values that most of them reach.
+pub fn majority_value(values: impl Iterator<Item = u64>) -> u64 {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Proposal {
+    pub agreed: Arc<Agreed>,
+    /// The entry at its head, if that is new. It enters a chain only once it is committed.
+    pub entry: Option<Bytes>,
+}

@@ -1,0 +1,77 @@
+//! What a node has asked of the archive, and what it last found.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidecast_wire::time::Time;
+
+use crate::archive::ArchiveError;
+use crate::history::entry::Place;
+use crate::node::call::CALL_TIMEOUT;
+
+/// For how long a read shows that the archive answers.
+pub const READ_LASTS: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Default)]
+pub struct ArchiveClient {
+    pub pending: Option<Purpose>,
+    pub asked_at: Time,
+    pub retry_at: Time,
+    /// Since when requests have failed, and why the last one did.
+    pub fault: Option<(Time, ArchiveError)>,
+    /// A slot from which the archive must be read before anything else is asked of it.
+    pub suspect: Option<u64>,
+    /// When it was last found to agree with the chain, and how many slots it then had with no gap.
+    pub agreed: Option<(Time, u64)>,
+}
+
+#[derive(Clone)]
+pub enum Purpose {
+    Read {
+        is_whole: bool,
+    },
+    Look {
+        may_be_empty: bool,
+    },
+    /// A group's entries up to a slot.
+    Store(Place, u64),
+    /// A group's epoch.
+    Mark(Place, u64),
+    /// This `Start`.
+    Start(Bytes),
+    /// It was asked before the machine may have been rolled back.
+    Forgotten,
+}
+
+impl ArchiveClient {
+    pub fn fault(&self) -> Option<&ArchiveError> {
+        self.fault.as_ref().map(|(_, error)| error)
+    }
+
+    pub fn is_down(&self, now: Time) -> bool {
+        self.fault.as_ref().is_some_and(|(since, _)| now - *since > CALL_TIMEOUT)
+    }
+
+    /// How many slots it has with no gap, if it has just been read and the chain has all that it holds.
+    pub fn unbroken(&self, now: Time) -> Option<u64> {
+        let (at, slots) = self.agreed.filter(|_| self.fault.is_none())?;
+        (now - at < READ_LASTS).then_some(slots)
+    }
+
+    pub fn suspect(&mut self, slot: u64) {
+        self.suspect = Some(self.suspect.map_or(slot, |earlier| earlier.min(slot)));
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.suspect.is_some()
+    }
+
+    pub fn is_writing_start(&self) -> bool {
+        matches!(self.pending, Some(Purpose::Start(_)))
+    }
+
+    pub fn forget(&mut self) {
+        self.agreed = None;
+        self.pending = self.pending.take().map(|_| Purpose::Forgotten);
+    }
+}

@@ -1,0 +1,133 @@
+//! What only the leader holds. It starts afresh in each term.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+
+use crate::clock::TimedReading;
+use crate::history::entry::Incarnation;
+use crate::node::agreed::Version;
+use crate::node::host::within;
+use crate::node::message::{Ack, Request};
+
+#[derive(Clone, Default)]
+pub struct Leader {
+    pub elected: Time,
+    pub followers: BTreeMap<EdgeId, Follower>,
+    pub queue: VecDeque<Request>,
+    pub archiver: Archiver,
+    pub timekeeping: Timekeeping,
+    /// The last round that was sent, and the last that a quorum has answered.
+    pub round: u64,
+    pub answered: u64,
+    pub answered_at: Time,
+    /// When the latest rounds were sent, newest first.
+    pub sent: VecDeque<Time>,
+    pub has_news: bool,
+    pub proposed_at: Time,
+    pub reads: VecDeque<WaitingRead>,
+    /// The group is dissolved if a quorum answers this round. Otherwise this edge was only deposed.
+    pub doubt: Option<(u64, &'static str)>,
+}
+
+#[derive(Clone, Default)]
+pub struct Follower {
+    pub ack: Option<Ack>,
+    /// When its present incarnation was first heard, and last.
+    pub first_heard: Time,
+    pub heard: Option<Time>,
+    pub offered: Option<(Version, Time)>,
+    pub read_at: Option<Time>,
+}
+
+#[derive(Clone)]
+pub struct WaitingRead {
+    pub from: EdgeId,
+    pub asker: Incarnation,
+    pub asked: Time,
+    pub arrived: Time,
+    /// The first round that began after it arrived.
+    pub round: u64,
+}
+
+impl Leader {
+    pub fn doubt(&mut self, why: &'static str) {
+        self.doubt.get_or_insert((self.round + 1, why));
+    }
+
+    /// An edge's last answer, if that came within `span`.
+    pub fn recent(&self, edge: EdgeId, span: Duration, now: Time) -> Option<&Ack> {
+        self.followers.get(&edge).filter(|it| within(it.heard, span, now))?.ack.as_ref()
+    }
+
+    /// For how long this leader has not heard an edge.
+    pub fn silence(&self, edge: EdgeId, now: Time) -> Duration {
+        now - self.followers.get(&edge).and_then(|it| it.heard).unwrap_or(self.elected)
+    }
+
+    pub fn ack(&self, edge: EdgeId) -> Option<&Ack> {
+        self.followers.get(&edge)?.ack.as_ref()
+    }
+
+    pub fn seated(&self, edge: EdgeId, seat: Incarnation) -> Option<&Ack> {
+        self.ack(edge).filter(|ack| ack.incarnation == seat)
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Archiver {
+    /// How far the archive is believed to reach.
+    pub reaches: u64,
+    /// The last slot that this leader found in the archive after most voters had synced it.
+    pub confirmed: u64,
+    /// The last epoch that it has marked.
+    pub marked: u64,
+    pub looks: u64,
+    pub look_at: Time,
+}
+
+impl Archiver {
+    pub fn new(reaches: u64) -> Self {
+        Self { reaches, ..Self::default() }
+    }
+
+    pub fn confirmed(&self) -> u64 {
+        self.confirmed
+    }
+
+    pub fn note_stored(&mut self, slot: u64) {
+        (self.reaches, self.confirmed) = (slot, self.confirmed.max(slot));
+    }
+
+    /// An archive that was rolled back is filled again from where it breaks off.
+    pub fn note_unbroken(&mut self, slots: u64) {
+        self.reaches = self.reaches.min(slots);
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Timekeeping {
+    pub search: Option<Search>,
+    pub due_since: Option<Time>,
+}
+
+/// A leader's search for the time.
+#[derive(Clone)]
+pub struct Search {
+    pub began: Time,
+    pub first_round: u64,
+    /// Each edge's latest reading, and since when it has given them.
+    pub readings: BTreeMap<EdgeId, (Time, TimedReading)>,
+}
+
+impl Timekeeping {
+    pub fn hear(&mut self, edge: EdgeId, round: u64, timed: Option<TimedReading>) {
+        let Some(search) = self.search.as_mut().filter(|it| round >= it.first_round) else {
+            return;
+        };
+        let since = search.readings.remove(&edge).map(|(since, _)| since);
+        search.readings.extend(timed.map(|it| (edge, (since.unwrap_or(it.answered), it))));
+    }
+}
