@@ -77,9 +77,14 @@ struct Interval {
 impl Breaker {
     /// Counts a channel packet that came so many seconds after it was due.
     pub fn note_packet(&mut self, lateness: f64) {
+        self.note_packets(lateness, 1);
+    }
+
+    pub fn note_packets(&mut self, lateness: f64, count: u32) {
         self.queues.0 = lateness - self.base.unwrap_or(lateness);
         let Interval { came, least_lateness: least, .. } = &mut self.interval;
-        (*came, *least) = (*came + 1.0, Some(least.map_or(lateness, |it| it.min(lateness))));
+        (*came, *least) =
+            (*came + f64::from(count), Some(least.map_or(lateness, |it| it.min(lateness))));
     }
 
     /// Takes in whether the edge says that one of the console's links is jammed.

@@ -1,5 +1,8 @@
 //! The whole console, QUIC included, as a state machine.
 
+#[cfg(feature = "summaries")]
+mod summary;
+
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;

@@ -7,6 +7,8 @@
 mod dispatch;
 mod offers;
 mod relays;
+#[cfg(feature = "summaries")]
+mod summary;
 mod tokens;
 mod waiting;
 

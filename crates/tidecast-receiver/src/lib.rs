@@ -21,6 +21,8 @@ mod relay_link;
 mod release;
 mod reporter;
 mod stall;
+#[cfg(feature = "summaries")]
+pub mod summary;
 mod token;
 mod transfer;
 mod tuning;

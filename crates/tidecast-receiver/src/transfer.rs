@@ -1,5 +1,8 @@
 //! A download once its object is known. At each turn it measures, decides, and acts.
 
+#[cfg(feature = "summaries")]
+mod summary;
+
 use std::time::Duration;
 
 use tidecast_wire::catalogue::Plan;

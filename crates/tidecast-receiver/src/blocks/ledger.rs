@@ -1,5 +1,9 @@
 //! Counts what the application holds of each generation, and says when one can be decoded.
 
+#[cfg(feature = "summaries")]
+mod summary;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use tidecast_wire::block_set::BlockSet;
@@ -36,6 +40,14 @@ pub(crate) struct Ledger {
     /// Sums over all generations.
     needed_rows: u64,
     received_bytes: u64,
+    /// What [`Self::needed_from`] has answered since a count last changed.
+    answers: Vec<(Range<Generation>, (u64, usize))>,
+    /// Blocks that differ from the version of some of their generation's symbols.
+    changed: BTreeMap<Generation, Vec<BlockIndex>>,
+    /// Generations whose rest channels are no longer expected to bring.
+    left_to_unicast: BTreeSet<Generation>,
+    #[cfg(feature = "summaries")]
+    pub uncounted: Vec<crate::summary::PacketRun>,
 }
 
 #[derive(Clone, Default)]
@@ -44,12 +56,9 @@ struct Count {
     missing: u32,
     /// Symbols past those that each column should have.
     surplus: u32,
-    symbols: [u32; 16],
-    /// Blocks that differ from the version of some of those symbols.
-    changed: Vec<BlockIndex>,
+    /// By column. They stop at the most that fits, which is twenty times what a decode needs.
+    symbols: [u16; 16],
     is_decoding: bool,
-    /// Whether channels are no longer expected to bring the rest.
-    is_left_to_unicast: bool,
     /// Rows that its emptiest column lacks, and the bytes that it has to show.
     needed: u32,
     received: u64,
@@ -61,7 +70,7 @@ impl Ledger {
         let count = |generation: Generation| Count {
             missing: coding.rows(generation),
             surplus: coding.surplus(generation),
-            symbols: holdings.symbols.get(generation as usize).copied().unwrap_or_default(),
+            symbols: holdings.symbols.get(generation as usize).map(narrow).unwrap_or_default(),
             ..Count::default()
         };
         let mut generations: Vec<_> = (0..coding.generations()).map(count).collect();
@@ -79,6 +88,11 @@ impl Ledger {
             obsolete,
             needed_rows,
             received_bytes,
+            answers: Vec::new(),
+            changed: BTreeMap::new(),
+            left_to_unicast: BTreeSet::new(),
+            #[cfg(feature = "summaries")]
+            uncounted: Vec::new(),
         };
         (0..coding.generations()).for_each(|generation| ledger.review(generation));
         ledger
@@ -104,23 +118,26 @@ impl Ledger {
     }
 
     /// The bytes that a channel over these generations is to bring, and how many of them need any.
-    pub fn needed_from(&self, generations: &Range<Generation>) -> (u64, usize) {
-        let counts = &self.generations[generations.start as usize..generations.end as usize];
-        let needy = counts.iter().filter(|count| count.needed > 0 && !count.is_left_to_unicast);
-        needy.fold((0, 0), |(bytes, count), it| {
-            (bytes + u64::from(it.needed) * ROW_BYTES as u64, count + 1)
-        })
+    pub fn needed_from(&mut self, generations: &Range<Generation>) -> (u64, usize) {
+        if let Some((_, answer)) = self.answers.iter().find(|(asked, _)| asked == generations) {
+            return *answer;
+        }
+        let by_channel = generations.clone().filter(|it| !self.left_to_unicast.contains(it));
+        let answer = by_channel.map(|it| self.needed(it)).fold((0, 0), |(bytes, count), rows| {
+            (bytes + u64::from(rows) * ROW_BYTES as u64, count + usize::from(rows > 0))
+        });
+        self.answers.push((generations.clone(), answer));
+        answer
     }
 
     pub fn leave_to_unicast(&mut self, generations: &Range<Generation>) {
-        for count in &mut self.generations[generations.start as usize..generations.end as usize] {
-            count.is_left_to_unicast |= count.needed > 0;
-        }
+        let is_needy = |generation: &Generation| self.generations[*generation as usize].needed > 0;
+        self.left_to_unicast.extend(generations.clone().filter(is_needy));
+        self.answers.clear();
     }
 
     pub fn left_to_unicast(&self) -> impl Iterator<Item = Generation> {
-        let counts = (0..).zip(&self.generations);
-        counts.filter(|(_, count)| count.is_left_to_unicast).map(|(generation, _)| generation)
+        self.left_to_unicast.iter().copied()
     }
 
     pub fn proven_bytes(&self) -> u64 {
@@ -139,7 +156,8 @@ impl Ledger {
         let count = &mut self.generations[row.generation as usize];
         let (enough, columns) = (count.missing + count.surplus, 0..self.layout.columns());
         let columns = columns.filter(|column| row.columns >> column & 1 == 1);
-        let is_needed = count.needed > 0 && columns.clone().any(|at| count.symbols[at] < enough);
+        let is_needed =
+            count.needed > 0 && columns.clone().any(|at| u32::from(count.symbols[at]) < enough);
         if is_needed {
             columns.for_each(|at| count.symbols[at] = count.symbols[at].saturating_add(1));
             self.review(row.generation);
@@ -150,20 +168,21 @@ impl Ledger {
     /// Takes the application's own count of its symbols, and the blocks that they say nothing of.
     pub fn set_rows(&mut self, symbols: &[[u32; 16]], changed: Vec<BlockIndex>) {
         for (generation, symbols) in (0..self.coding.generations()).zip(symbols) {
-            self.generations[generation as usize].symbols = *symbols;
+            self.generations[generation as usize].symbols = narrow(symbols);
             self.review(generation);
         }
-        self.generations.iter_mut().for_each(|count| count.changed.clear());
+        self.changed.clear();
         for block in changed.into_iter().filter(|block| *block < self.layout.blocks()) {
-            self.generations[self.coding.generation_of(block) as usize].changed.push(block);
+            self.changed.entry(self.coding.generation_of(block)).or_default().push(block);
         }
     }
 
     /// The needed blocks that rows of a previous version can't stand in for.
     pub fn changed(&self, generation: Generation) -> impl Iterator<Item = BlockIndex> {
-        self.generations[generation as usize]
-            .changed
-            .iter()
+        self.changed
+            .get(&generation)
+            .into_iter()
+            .flatten()
             .copied()
             .filter(|block| self.needs(*block))
     }
@@ -193,13 +212,14 @@ impl Ledger {
             }
             Decoded::Short(rows) => {
                 // It is not known which columns are short, so each is taken to be.
-                let held = count.missing.saturating_sub(rows.max(1));
+                let held = count.missing.saturating_sub(rows.max(1)) as u16;
                 count.symbols.iter_mut().for_each(|symbols| *symbols = held.min(*symbols));
-                count.is_left_to_unicast = rows <= FEW_ROWS;
+                self.left_to_unicast.extend((rows <= FEW_ROWS).then_some(generation));
             }
             Decoded::Spoiled => {
                 // Whoever spoiled it once could do so again.
-                (count.symbols, count.is_left_to_unicast) = (Default::default(), true);
+                count.symbols = Default::default();
+                self.left_to_unicast.insert(generation);
             }
         }
         self.review(generation);
@@ -208,7 +228,7 @@ impl Ledger {
 
     fn review(&mut self, generation: Generation) {
         let count = &mut self.generations[generation as usize];
-        let symbols = &count.symbols[..self.layout.columns()];
+        let symbols = &count.symbols.map(u32::from)[..self.layout.columns()];
         let enough = count.missing + count.surplus;
         let least = symbols.iter().copied().min().unwrap_or(0);
         let held: u64 = symbols.iter().map(|symbols| u64::from(enough.min(*symbols))).sum();
@@ -225,11 +245,18 @@ impl Ledger {
             count.symbols = Default::default();
             self.obsolete.push(generation);
         }
-        count.is_left_to_unicast &= needed > 0;
+        if needed == 0 {
+            self.left_to_unicast.remove(&generation);
+        }
+        self.answers.clear();
         self.needed_rows = self.needed_rows + u64::from(needed) - u64::from(count.needed);
         self.received_bytes = self.received_bytes + received - count.received;
         (count.needed, count.received) = (needed, received);
     }
+}
+
+fn narrow(symbols: &[u32; 16]) -> [u16; 16] {
+    symbols.map(|count| count.try_into().unwrap_or(u16::MAX))
 }
 
 #[cfg(test)]

@@ -1,5 +1,8 @@
 //! A channel that an edge has announced: its keys, its sources, and the layers that are joined.
 
+#[cfg(feature = "summaries")]
+mod summary;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 

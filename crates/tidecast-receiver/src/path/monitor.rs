@@ -3,6 +3,9 @@
 //! A packet's number says when it was due, so its lateness is the path's fixed delay, the offset
 //! between two clocks, and the time that it spent in queues. Only the last of those varies quickly.
 
+#[cfg(feature = "summaries")]
+mod summary;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
@@ -37,34 +40,24 @@ pub(crate) struct Monitor {
     arrivals: VecDeque<Time>,
     /// Seconds of queue that the latest packet met.
     pub last_queue: f64,
+    #[cfg(feature = "summaries")]
+    told_train_speed: Option<f64>,
 }
 
 impl Monitor {
     pub fn note(&mut self, Arrival { at, lateness, advance }: Arrival) {
-        // After a pause another sender may have taken over, by a slightly longer path, or the
-        // fleet's clock may have jumped. Anything in between is a queue, if the pause was no longer
-        // than that explains.
-        let (queue, pause) = (lateness - self.base.unwrap_or(lateness), at - self.last_arrival);
-        let is_shift = queue > SHIFT.end || (queue < SHIFT.start && self.is_dense());
-        if (pause > SILENCE / 2 && is_shift) || pause.as_secs_f64() > 2.0 * queue.abs() + SHIFT.end
-        {
-            self.forget();
-        }
-        self.last_queue = queue;
+        self.note_delay(at, lateness);
         self.arrivals.push_back(at);
         if self.arrivals.len() > PACKETS as usize {
             self.arrivals.pop_front();
         }
         self.last_arrival = self.last_arrival.max(at);
-        let is_full = |open: &mut Sample| {
-            let age = at - open.began;
-            age >= SAMPLE.0 && (open.received >= SAMPLE.1 || age >= SILENCE)
-        };
         // The packets that were lost before this one count with the time in which they were missed.
         let lost = u32::try_from(advance.saturating_sub(1)).unwrap_or(u32::MAX);
         self.open.iter_mut().for_each(|open| open.sent = open.sent.saturating_add(lost));
-        if let Some(sample) = self.open.take_if(is_full) {
+        if let Some(sample) = self.open.take_if(|open| is_full(open, at)) {
             self.close(sample);
+            self.expire();
         }
         let open =
             self.open.get_or_insert(Sample { began: at, at, lateness, sent: 0, received: 0 });
@@ -93,6 +86,10 @@ impl Monitor {
     /// The packets a second that a busy bottleneck carries for all its flows, if that shows. Packets that
     /// stood together in its queue come just so fast, and so many short trains have one speed.
     pub fn train_speed(&self) -> Option<f64> {
+        #[cfg(feature = "summaries")]
+        if self.arrivals.is_empty() {
+            return self.told_train_speed;
+        }
         let elapsed = *self.arrivals.back()? - *self.arrivals.front()?;
         let gaps = 1 + (TRAIN * PACKETS).div_duration_f64(elapsed.max(TRAIN)) as usize;
         let trains = self.arrivals.iter().zip(self.arrivals.iter().skip(gaps));
@@ -111,6 +108,19 @@ impl Monitor {
         self.samples.last().zip(self.base).map_or(0.0, |(last, base)| last.lateness - base)
     }
 
+    fn note_delay(&mut self, at: Time, lateness: f64) {
+        // After a pause another sender may have taken over, by a slightly longer path, or the
+        // fleet's clock may have jumped. Anything in between is a queue, if the pause was no longer
+        // than that explains.
+        let (queue, pause) = (lateness - self.base.unwrap_or(lateness), at - self.last_arrival);
+        let is_shift = queue > SHIFT.end || (queue < SHIFT.start && self.is_dense());
+        if (pause > SILENCE / 2 && is_shift) || pause.as_secs_f64() > 2.0 * queue.abs() + SHIFT.end
+        {
+            self.forget();
+        }
+        self.last_queue = queue;
+    }
+
     /// Whether packets have been coming so often that a pause in them means something.
     fn is_dense(&self) -> bool {
         let mut latest = self.samples.iter().rev();
@@ -121,7 +131,16 @@ impl Monitor {
         let elapsed = self.samples.last().map_or(Duration::ZERO, |last| sample.began - last.began);
         let drifted = self.base.map(|base| base + CLOCK_DRIFT * elapsed.as_secs_f64());
         self.base = Some(drifted.map_or(sample.lateness, |base| base.min(sample.lateness)));
-        self.samples.retain(|kept| sample.began - kept.began <= BASE_MEMORY);
         self.samples.push(sample);
     }
+
+    fn expire(&mut self) {
+        let Some(&Sample { began, .. }) = self.samples.last() else { return };
+        self.samples.drain(..self.samples.partition_point(|kept| began - kept.began > BASE_MEMORY));
+    }
+}
+
+fn is_full(open: &Sample, now: Time) -> bool {
+    let age = now - open.began;
+    age >= SAMPLE.0 && (open.received >= SAMPLE.1 || age >= SILENCE)
 }

@@ -1,0 +1,30 @@
+//! Passes [summaries](crate::summary) to the transfer.
+
+use tidecast_wire::time::Time;
+
+use super::{DownloadState, HASHES_WITHIN};
+use crate::summary::Summary;
+
+impl DownloadState {
+    pub(crate) fn hear_summary(&mut self, summary: &mut Summary) {
+        if let (Some(transfer), Some(last)) = (&mut self.transfer, summary.slices.last()) {
+            // A console that got the packets would have read the earlier ones long ago.
+            self.batch_began = Some(last.during.start);
+            let counted = transfer.hear_summary(summary, &mut self.outbox);
+            self.dropped_packets += u64::from(counted.is_none());
+        }
+    }
+
+    /// `None` while it is on no channel.
+    pub(crate) fn next_summary(&mut self, now: Time) -> Option<Time> {
+        let due = self.transfer.as_mut()?.next_summary(now)?;
+        Some(self.outbox.flush_at.filter(|at| *at > now).map_or(due, |at| at.min(due)))
+    }
+
+    pub(crate) fn assume_hashes(&mut self) {
+        let progress = self.progress();
+        if progress.received_bytes as f64 >= HASHES_WITHIN * progress.total_bytes as f64 {
+            self.transfer.iter_mut().for_each(|transfer| transfer.fetches.assume_hashes());
+        }
+    }
+}

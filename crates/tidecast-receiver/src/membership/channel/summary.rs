@@ -1,0 +1,108 @@
+//! Does for a [summary](crate::summary) what `Channel::hear` does for a packet.
+
+use tidecast_wire::ids::split_layer_id;
+use tidecast_wire::packet::channel_id_of;
+
+use super::Channel;
+use crate::summary::{PacketRun, Summary};
+
+/// A witness dates a summary only roughly. Runs that are less than this part of an epoch apart are one.
+const SLACK: u64 = 20;
+
+impl Channel {
+    /// Adds its layers' packets to `runs`, if one of its keys opens the witness.
+    pub fn hear_summary(&mut self, summary: &mut Summary, runs: &mut Vec<PacketRun>) -> Option<()> {
+        let (_, index) = split_layer_id(channel_id_of(&summary.witness)?);
+        let layer = self.layers.get_mut(usize::from(index))?.as_mut()?;
+        let number = layer.opener.open(&mut summary.witness).ok()?.number;
+        let (sequence, elapsed) = (layer.schedule.sequence(number), layer.schedule.due(number));
+        for layer in self.layers.iter_mut().flatten().filter(|layer| layer.left.is_none()) {
+            let count = summary.groups.iter().find(|count| count.group == layer.group.ip());
+            let Some(count) = count else { continue };
+            let first = layer.heard.map_or(count.during.start, |(first, _)| first);
+            layer.heard = Some((first, count.during.end));
+            self.silent_since = self.silent_since.max(count.during.end);
+
+            let (schedule, lost) = (layer.schedule, u64::from(count.lost));
+            let (sent, end) =
+                (u64::from(count.received) + lost, schedule.first_due(sequence, elapsed));
+            layer.authenticated.highest = end.checked_sub(1);
+            let start = end.saturating_sub(sent);
+            match runs.iter_mut().rfind(|run| run.schedule == schedule) {
+                Some(run) if run.numbers.end.abs_diff(start) <= 1 + schedule.packets() / SLACK => {
+                    (run.numbers.end, run.lost) = (run.numbers.end + sent, run.lost + lost);
+                }
+                _ => {
+                    let generations = self.plan.channels[usize::from(self.index)].clone();
+                    runs.push(PacketRun {
+                        schedule,
+                        generations,
+                        numbers: start..start + sent,
+                        lost,
+                    });
+                }
+            }
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+    use std::time::Duration;
+
+    use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan};
+    use tidecast_wire::frame;
+    use tidecast_wire::ids::{ChannelId, ObjectId};
+    use tidecast_wire::keys::{CHANNEL_SUITE, ChannelKey, HeaderKey, PacketKey};
+    use tidecast_wire::layout::Layout;
+    use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT};
+    use tidecast_wire::secret::Secret;
+    use tidecast_wire::time::Time;
+
+    use super::*;
+    use crate::membership::{keyring::Epoch, sources::Sources};
+    use crate::outbox::Outbox;
+    use crate::summary::GroupCount;
+
+    #[test]
+    fn a_summary_counts_only_if_the_consoles_key_opens_its_witness() {
+        let (now, outbox) = (Time::default(), &mut Outbox::default());
+        let (id, group) = (ChannelId([0; 8]), "232.0.0.0:4434".parse::<SocketAddr>().unwrap());
+        let layout = Layout::new(ObjectId([0; 32]), 1 << 20, 14).unwrap();
+        let plan = Plan::for_lines(&layout, 1_000_000..=1_000_000, None);
+        let announce = frame::Announce {
+            channel: id,
+            source: group.ip(),
+            group,
+            cipher_suite: CHANNEL_SUITE.tls_number(),
+            header_secret: Secret::new([1; 32]),
+            max_rate_kibps: 0,
+            max_authentication_delay: Duration::ZERO,
+        };
+        let mut channel = Channel::new(layout, &plan, 0, announce, Sources::new(group.ip(), &[]));
+        let secret = Secret::new([2; 32]);
+        let epoch = Epoch { start: Default::default(), starts: now, ends: now + EPOCH_LENGTH };
+        channel.add_key(
+            frame::Key { channel: id, sequence: 0, from_packet_number: 0, secret },
+            epoch,
+            outbox,
+        );
+        channel.join(now, 0, outbox);
+
+        let counted = [3, 2].map(|secret| {
+            let key = ChannelKey { secret: Secret::new([secret; 32]), ..channel.keys[0].0.clone() };
+            let key = key.for_layer(&plan, 0);
+            let mut witness = [&[0x43][..], &key.channel.0, &[0, 0, 0, 50], &[0; 64]].concat();
+            PacketKey::new(CHANNEL_SUITE, &key.secret).seal(50, &mut witness, HEADER_LEN);
+            HeaderKey::new(CHANNEL_SUITE, &key.header_secret).protect(&mut witness, NUMBER_AT);
+            let groups =
+                vec![GroupCount { group: group.ip(), during: now..now, received: 9, lost: 1 }];
+            let mut runs = Vec::new();
+            channel.hear_summary(&mut Summary { slices: Vec::new(), groups, witness }, &mut runs);
+            (channel.delivering(), runs.pop().map(|run| run.numbers))
+        });
+        assert_eq!(counted, [(0, None), (1, Some(40..50))]);
+    }
+}
