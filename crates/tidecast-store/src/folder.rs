@@ -6,14 +6,15 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::fs::StatVfs;
-use tidecast_wire::code::Coding;
+use tidecast_wire::code::{Coding, ROW_BYTES};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 
 use crate::files::{BlockFiles, Files, proof_offset, prove, reserve, stored_bytes, uncache};
-use crate::precoded_file::{NotPrecoded, PrecodedFile};
+use crate::precoded_file::{NotPrecoded, PrecodedFile, precoded_len};
 use crate::{Error, index};
 
 /// The format's version is in the path, where a flipped bit in a file can't reach it.
@@ -31,6 +32,7 @@ const IMPORT_WRITEBACK: u64 = 2 << 20;
 /// Puts an object into a store's folder, precoded, with no fleet involved, and returns its layout.
 ///
 /// `read` fills a buffer from an offset, and is called from several threads, once for each block.
+/// Blocks of zeros, and generations that have no others, are left as holes that take no room.
 /// The folder is an edge's `shared_objects`; `block_log2` is what the plan for the title will have.
 pub fn import(
     folder: &Path,
@@ -44,9 +46,18 @@ pub fn import(
     let scratch = tempfile::Builder::new().prefix("import").tempdir_in(&folder.path);
     let scratch = scratch.map_err(&failed)?;
     let Files { source: files, precoded } =
-        allocate(scratch.path(), &shape, true).map_err(&failed)?;
+        open_files(scratch.path(), &shape, true).map_err(&failed)?;
+    files.data.set_len(length).map_err(&failed)?;
+    precoded.file.set_len(precoded_len(&shape)).map_err(&failed)?;
+    let coding = Coding::new(&shape);
+    let has_bytes = Vec::from_iter((0..coding.generations()).map(|_| AtomicBool::new(false)));
     let copy = |offset: u64, bytes: &mut [u8]| {
         read(offset, bytes)?;
+        if bytes.chunks(ROW_BYTES).all(|row| *row == [0; ROW_BYTES][..row.len()]) {
+            return Ok(());
+        }
+        has_bytes[coding.generation_of((offset >> block_log2) as u32) as usize]
+            .store(true, Relaxed);
         files.data.write_all_at(bytes, offset)?;
         let end = offset + bytes.len() as u64;
         if end > 0 && end.is_multiple_of(IMPORT_WRITEBACK) {
@@ -60,12 +71,15 @@ pub fn import(
         (BlockFiles { layout, ..files }, PrecodedFile::new(&layout, precoded.file));
     let read = |block, buffer| prove(&layout, block, || files.read_block(block, buffer));
     let precode = |generation| {
+        if !has_bytes[generation as usize].load(Relaxed) {
+            return precoded.precode_zeros(generation);
+        }
         precoded.precode(generation, read).map_err(|error| match error {
             NotPrecoded::Source(error) => io::Error::other(error),
             NotPrecoded::Disk(cause) => cause,
         })
     };
-    index::in_parallel(Coding::new(&layout).generations(), precode).map_err(&failed)?;
+    index::in_parallel(coding.generations(), precode).map_err(&failed)?;
     precoded.seal().and_then(|()| folder.commit(scratch.path(), &files)).map_err(&failed)?;
     Ok(layout)
 }

@@ -152,6 +152,17 @@ impl PrecodedFile {
         self.write(generation, &rows, &checks).map_err(NotPrecoded::Disk)
     }
 
+    /// Precodes a generation of zeros in a new file, where its rows are zeros already.
+    pub fn precode_zeros(&self, generation: Generation) -> io::Result<()> {
+        let check =
+            |place| RowCheck::of(self.layout.object(), generation, place as u16, &[0; ROW_BYTES]);
+        self.write(
+            generation,
+            &[],
+            &Vec::from_iter((0..self.coding.precoded_rows(generation)).map(check)),
+        )
+    }
+
     fn write(&self, generation: Generation, rows: &[Row], checks: &[RowCheck]) -> io::Result<()> {
         let start = precoded_offset(&self.layout, generation);
         let checks: Vec<_> = checks.iter().flat_map(|check| check.0.to_le_bytes()).collect();
