@@ -26,9 +26,13 @@ pub(crate) struct Directory {
 }
 
 impl Directory {
-    /// `hosts` are those with consoles, each with its weight.
-    pub fn new(topology: &Topology, hosts: impl Iterator<Item = (u16, NonZeroU16)>) -> Self {
-        let mut hosts = host_of_each(topology.lines.len(), &Vec::from_iter(hosts)).into_iter();
+    /// `hosts` are those for plain lines and those for summarised ones, each with its weight.
+    pub fn new(topology: &Topology, hosts: [Vec<(u16, NonZeroU16)>; 2]) -> Self {
+        let class = |line| usize::from(topology.is_summarised(line));
+        let mut hosts = [0, 1].map(|of| {
+            let lines = (0..topology.lines.len() as u32).filter(|&line| class(line) == of);
+            host_of_each(lines.count(), &hosts[of]).into_iter()
+        });
         let mut under = vec![Vec::new(); topology.links.len()];
         (0u32..)
             .zip(&topology.lines)
@@ -46,7 +50,8 @@ impl Directory {
         for link in largest_first {
             let first = lines.len();
             for &line in &under[link] {
-                places[line as usize] = (lines.len() as u32, hosts.next().unwrap_or_default());
+                places[line as usize] =
+                    (lines.len() as u32, hosts[class(line)].next().unwrap_or_default());
                 lines.push(line);
             }
             lines.resize(first + under[link].len().next_power_of_two(), NO_LINE);
@@ -118,7 +123,10 @@ mod tests {
             |line: u32| [1, 2, 2, 3, 3, 3, 3, 3, 4, 4][line as usize % 10] + u32::from(line == 9);
         topology.lines =
             (0..1000).map(|line| Line { link: link_of(line), ..topology.lines[0] }).collect();
-        let directory = Directory::new(&topology, (3..13).map(|host| (host, NonZeroU16::MIN)));
+        let directory = Directory::new(
+            &topology,
+            [(3..13).map(|host| (host, NonZeroU16::MIN)).collect(), Vec::new()],
+        );
         assert_eq!(directory.prefix(0), None);
         for (line, moves) in (0..1000).flat_map(|line| [(line, 0), (line, 1)]) {
             let address = *directory.address(line, moves, 1).ip();
@@ -146,7 +154,7 @@ mod tests {
         let mut topology = Topology::simple(1, 1_000_000);
         topology.lines = vec![topology.lines[0]; 1001];
         let weights = [100, 50, 250].map(|weight| NonZeroU16::new(weight).unwrap());
-        let directory = Directory::new(&topology, (1..).zip(weights));
+        let directory = Directory::new(&topology, [(1..).zip(weights).collect(), Vec::new()]);
         assert_eq!([0, 1, 2, 3].map(|host| directory.lines_on(host).count()), [0, 251, 125, 625]);
     }
 }

@@ -11,9 +11,8 @@ use tidecast_net::{Attachment, Network};
 use crate::directory::Directory;
 use crate::{Error, Topology, require};
 
-/// A host's list of the hosts that it forwards to must fit in a frame.
 const MAX_HOSTS: usize = 4096;
-/// So must one packet's times on every link, when there are several hosts.
+/// One packet's times on every link must fit in a frame, when there are several hosts.
 const MAX_LINKS_ACROSS_HOSTS: usize = 2048;
 
 /// Everything that a node needs to know.
@@ -39,6 +38,8 @@ pub struct Placement {
     pub edge_hosts: Range<usize>,
     /// The hosts with consoles. They also model the lines.
     pub console_hosts: Range<usize>,
+    /// The hosts with summarised lines.
+    pub summary_hosts: Range<usize>,
     /// By host. Those with consoles take lines in these proportions.
     pub weights: Vec<NonZeroU16>,
 }
@@ -57,7 +58,13 @@ impl Fabric {
         Self {
             id: topology.seed as u32,
             topology,
-            placement: Placement { hosts, edge_hosts, console_hosts, weights },
+            placement: Placement {
+                hosts,
+                edge_hosts,
+                summary_hosts: console_hosts.clone(),
+                console_hosts,
+                weights,
+            },
             directory: OnceLock::new(),
         }
     }
@@ -79,9 +86,10 @@ impl Fabric {
     }
 
     pub(crate) fn directory(&self) -> &Directory {
-        let Placement { console_hosts, weights, .. } = &self.placement;
+        let Placement { console_hosts, summary_hosts, weights, .. } = &self.placement;
         self.directory.get_or_init(|| {
-            let hosts = console_hosts.clone().map(|host| (host as u16, weights[host]));
+            let hosts = [console_hosts, summary_hosts]
+                .map(|hosts| hosts.clone().map(|host| (host as u16, weights[host])).collect());
             let mut directory = Directory::new(&self.topology, hosts);
             // What a relay sends crosses shared links, which only the edges' hosts model.
             let Topology { edges, relays, relay_uplinks, .. } = &self.topology;
@@ -122,7 +130,8 @@ impl Fabric {
 
     pub(crate) fn check(&self, host: usize) -> Result<(), Error> {
         self.topology.check()?;
-        let Placement { hosts, edge_hosts, console_hosts, weights } = &self.placement;
+        let Placement { hosts, edge_hosts, console_hosts, summary_hosts, weights } =
+            &self.placement;
         require(weights.len() == hosts.len(), || "every host needs a weight".into())?;
         require(hosts.len() <= MAX_HOSTS, || format!("there can be at most {MAX_HOSTS} hosts"))?;
         let fits = hosts.len() == 1 || self.topology.links.len() <= MAX_LINKS_ACROSS_HOSTS;
@@ -131,7 +140,7 @@ impl Fabric {
         require(hosts.iter().all(SocketAddr::is_ipv4), || "hosts must have IPv4 addresses".into())?;
         let reachable = hosts.len() == 1 || hosts.iter().all(|host| host.port() != 0);
         require(reachable, || "every host needs a port when there are several".into())?;
-        let placed = [edge_hosts, console_hosts]
+        let placed = [edge_hosts, console_hosts, summary_hosts]
             .iter()
             .all(|range| !range.is_empty() && range.end <= hosts.len());
         require(placed, || "edges and consoles must each have hosts".into())

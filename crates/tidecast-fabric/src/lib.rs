@@ -14,6 +14,7 @@ mod model;
 mod node;
 mod sharing;
 mod socket;
+mod summary;
 mod tap;
 mod topology;
 
@@ -37,6 +38,7 @@ pub use node::message::recode_peer_message;
 pub use node::{Node, Options};
 pub use sharing::{Activity, Neighbours, Queuing, Rival, Wifi};
 pub use socket::FabricSockets;
+pub use summary::{Arrived, PacketCount, SummaryLines};
 pub use tap::{ChannelPacket, Tap};
 pub use topology::{Line, LineKind, Link, Topology};
 

@@ -1,5 +1,6 @@
 //! The network being simulated: a tree of shared links below the edges, and a line for each console.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ pub struct Topology {
     pub seed: u64,
     /// How many edges sit above the backbone.
     pub edges: usize,
+    /// By edge, the time from it to the top of the backbone, each way. An edge past the end has none.
+    pub edge_delays: Vec<Duration>,
     /// The port that each edge's channels and unicast share, if it has a limit.
     pub port_bps: Option<u64>,
     /// The line of each relay. A relay fills itself through that line as a console would. It also serves, at the line's
@@ -37,6 +40,8 @@ pub struct Topology {
     pub line_kinds: Vec<LineKind>,
     /// One for each console.
     pub lines: Vec<Line>,
+    /// Those that are [`SummaryLines`](crate::SummaryLines), and have no socket.
+    pub summarised: Vec<Range<u32>>,
 }
 
 /// A shared link. Each setting applies each way.
@@ -172,6 +177,8 @@ impl Default for Topology {
         Self {
             seed: 0,
             edges: 1,
+            edge_delays: Vec::new(),
+            summarised: Vec::new(),
             port_bps: None,
             relays,
             relay_uplinks,
@@ -262,6 +269,15 @@ impl Topology {
             require(line.rate_bps > 0, || format!("line {index} has no rate"))?;
         }
         Ok(())
+    }
+
+    /// Whether this line is told of multicast in summaries.
+    pub fn is_summarised(&self, line: u32) -> bool {
+        self.summarised.iter().any(|lines| lines.contains(&line))
+    }
+
+    pub(crate) fn edge_delay(&self, edge: usize) -> u64 {
+        self.edge_delays.get(edge).map_or(0, |delay| MAX_SPAN.min(*delay).as_nanos() as u64)
     }
 
     /// How many edges and relays there are.

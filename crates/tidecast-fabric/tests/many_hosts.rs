@@ -55,32 +55,22 @@ fn everyone_below_a_link_loses_the_same_packets_whatever_their_host() {
 }
 
 #[test]
-fn a_lost_relay_spoils_only_its_own_consoles() {
+fn a_lost_host_costs_the_consoles_of_other_hosts_no_packet() {
     let (fabric, mut nodes) = start_hosts(topology(1, 20), 21, 1);
     let mut by_host = Vec::from_iter(0..20);
     by_host.sort_by_key(|&line| fabric.host_of_line(line));
     let mut consoles: Vec<_> = by_host.into_iter().map(|line| member(&fabric, line)).collect();
     let mut sender = sender(&fabric, 0);
     await_flow(&mut sender, &mut consoles);
-    // Branches have three hosts, so half of all hosts includes relays.
     nodes.truncate(11);
     consoles.truncate(10);
     nodes.remove(2);
     consoles.remove(1);
-    for mark in 1..=3 {
-        let mut heard = vec![false; consoles.len()];
-        until("the tree to mend", || {
-            send(&mut sender, GROUP, [mark]);
-            for (console, heard) in consoles.iter_mut().zip(&mut heard) {
-                *heard |= marks(&poll(console)).contains(&mark);
-            }
-            !heard.contains(&false)
-        });
+    send(&mut sender, GROUP, 1..=3);
+    for console in &mut consoles {
+        assert_eq!(marks(&receive_through(console, 3)), [1, 2, 3]);
     }
-    assert!(
-        stop(nodes).health.unplanned_drops > 0,
-        "what the lost relay did not pass on is counted"
-    );
+    assert_eq!(stop(nodes).health.unplanned_drops, 0);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::error::{At, Error};
 const SHARED_PORTS: u16 = 2;
 const USUAL_WEIGHT: NonZeroU16 = NonZeroU16::new(100).unwrap();
 
-/// A host list file. Hosts are numbered from 0, those in `edges` first.
+/// A host list file. Hosts are numbered from 0, in the order of these fields.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HostList {
@@ -26,6 +26,9 @@ pub struct HostList {
     /// Those that run consoles. With none, the edges' hosts do.
     #[serde(default)]
     pub consoles: Vec<String>,
+    /// Those that run summary consoles, and no others. With none, the hosts of consoles run both kinds.
+    #[serde(default)]
+    pub summaries: Vec<String>,
     /// By host, its consoles as a percentage of what a host that is not named here takes.
     #[serde(default)]
     pub weights: BTreeMap<String, NonZeroU16>,
@@ -48,6 +51,8 @@ pub(crate) struct Hosts {
     pub ips: Vec<IpAddr>,
     pub weights: Vec<NonZeroU16>,
     pub edge_hosts: usize,
+    /// How many of the last hosts are for summary consoles alone.
+    pub summary_hosts: usize,
     pub me: usize,
     port: u16,
     _claims: Option<FreePorts>,
@@ -55,11 +60,14 @@ pub(crate) struct Hosts {
 
 impl Hosts {
     pub fn resolve(list: &HostList, me: usize, edges: u16) -> Result<Self, Error> {
-        let names = list.edges.iter().chain(&list.consoles);
+        let names = list.edges.iter().chain(&list.consoles).chain(&list.summaries);
         let ips = names.clone().map(|name| look_up(name)).collect::<Result<Vec<_>, _>>()?;
         let repeated = ips.iter().enumerate().find(|&(index, ip)| ips[..index].contains(ip));
         let with_consoles = if list.consoles.is_empty() { &list.edges } else { &list.consoles };
-        let stranger = list.weights.keys().find(|name| !with_consoles.contains(name));
+        let stranger = list
+            .weights
+            .keys()
+            .find(|name| !with_consoles.contains(name) && !list.summaries.contains(name));
         let problem = if list.edges.is_empty() {
             "`edges` is empty".to_owned()
         } else if me >= ips.len() {
@@ -71,10 +79,11 @@ impl Hosts {
         } else if list.port == 0 || last_port(list.port, edges).is_none() {
             format!("`port` = {} leaves no room for {edges} edges", list.port)
         } else {
-            let (edge_hosts, port) = (list.edges.len(), list.port);
+            let (edge_hosts, summary_hosts, port) =
+                (list.edges.len(), list.summaries.len(), list.port);
             let weights =
                 names.map(|name| *list.weights.get(name).unwrap_or(&USUAL_WEIGHT)).collect();
-            return Ok(Self { ips, weights, edge_hosts, me, port, _claims: None });
+            return Ok(Self { ips, weights, edge_hosts, summary_hosts, me, port, _claims: None });
         };
         Err(Error::Setup(format!("in the host list, {problem}")))
     }
@@ -83,7 +92,15 @@ impl Hosts {
     pub fn alone(edges: u16) -> Result<Self, Error> {
         let ports = FreePorts::claim(edges.saturating_add(SHARED_PORTS)).to("find free ports")?;
         let (ips, weights) = (vec![Ipv4Addr::LOCALHOST.into()], vec![USUAL_WEIGHT]);
-        Ok(Self { ips, weights, edge_hosts: 1, me: 0, port: ports.first, _claims: Some(ports) })
+        Ok(Self {
+            ips,
+            weights,
+            edge_hosts: 1,
+            summary_hosts: 0,
+            me: 0,
+            port: ports.first,
+            _claims: Some(ports),
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -127,7 +144,7 @@ mod tests {
         let problem = |port, edges: &[&str], me| {
             let edges = edges.iter().map(|&name| name.to_owned()).collect();
             let (consoles, weights) = (vec!["127.0.0.2".to_owned()], BTreeMap::new());
-            let list = HostList { port, edges, consoles, weights };
+            let list = HostList { port, edges, consoles, summaries: Vec::new(), weights };
             Hosts::resolve(&list, me, 3).unwrap_err().to_string()
         };
         assert!(problem(7400, &[], 0).contains("`edges` is empty"));

@@ -1,7 +1,7 @@
 //! Plays a scenario on real processes, on one host or many.
 //!
 //! Every host calls [`run`], which starts that host's share of the fabric, the edges and the
-//! consoles, each as a process of its own. They are this same program, which must hand their
+//! whole consoles, each as a process of its own. They are this same program, which must hand their
 //! arguments to [`child_main`]. One machine is simply a list of one host.
 
 mod bundle;
@@ -18,6 +18,7 @@ mod objects;
 mod operator;
 mod play;
 mod precoded;
+mod progress;
 mod relays;
 mod run;
 mod usage;
@@ -28,4 +29,5 @@ pub use error::Error;
 #[cfg(any(fuzzing, test))]
 pub use exchange::fuzzing::tally_facts;
 pub use hosts::HostList;
-pub use run::{Place, Progress, RunOptions, report, run};
+pub use progress::Progress;
+pub use run::{Place, RunOptions, report, run};

@@ -60,7 +60,8 @@ pub(crate) fn import(
         };
         let layout = tidecast_store::import(folder, size, plan::block_log2(size, provider), &read);
         let layout = layout.map_err(cannot("store an object"))?;
-        let copy = PrecodedCopy { layout, path: tidecast_store::precoded_path(folder, &layout) };
+        let path = tidecast_store::precoded_path(folder, &layout);
+        let copy = PrecodedCopy { layout, path, filled: scenario.objects[index].filled };
         copy.check(&bytes).at(&copy.path).map(|()| copy)
     };
     (0..scenario.objects.len()).map(import).collect()

@@ -21,6 +21,8 @@ use crate::usage::cores;
 pub(crate) struct PrecodedCopy {
     pub layout: Layout,
     pub path: PathBuf,
+    /// The share of its generations that are not all zeros.
+    pub filled: f64,
 }
 
 /// The copy, mapped so that all processes share its pages.
@@ -28,6 +30,7 @@ pub(crate) struct PrecodedRows {
     layout: Layout,
     precoder: Precoder,
     file: Mmap,
+    filled: f64,
 }
 
 impl PrecodedCopy {
@@ -37,7 +40,12 @@ impl PrecodedCopy {
         // it. An edge that shares it writes only the bytes that are there already.
         #[allow(unsafe_code)]
         let file = unsafe { Mmap::map(&file)? };
-        Ok(PrecodedRows { layout: self.layout, precoder: Precoder::new(&self.layout), file })
+        Ok(PrecodedRows {
+            layout: self.layout,
+            precoder: Precoder::new(&self.layout),
+            file,
+            filled: self.filled,
+        })
     }
 
     /// Fails unless the source rows that the copy makes are the published bytes.
@@ -57,7 +65,8 @@ impl PrecodedCopy {
         };
         thread::scope(|scope| {
             let start = |first| {
-                let mut share = (first..coding.generations()).step_by(cores());
+                let share = (first..coding.generations()).step_by(cores());
+                let mut share = share.filter(|&it| ObjectBytes::fills(self.filled, it));
                 scope.spawn(move || share.try_for_each(check_generation))
             };
             let threads = Vec::from_iter((0..coding.generations()).take(cores()).map(start));
@@ -68,6 +77,10 @@ impl PrecodedCopy {
 
 impl PublishedRows for PrecodedRows {
     fn make(&self, generation: Generation, id: RowId, row: &mut Row) {
+        // Mapping a hole would take memory for it.
+        if !ObjectBytes::fills(self.filled, generation) {
+            return row.fill(0);
+        }
         let start = precoded_offset(&self.layout, generation) as usize;
         let precoded: &[Row] = self.file[start..].as_chunks().0;
         let terms = self.precoder.equations(generation).terms(id);
@@ -102,7 +115,14 @@ pub(crate) mod tests {
         let bytes = ObjectBytes::seeded(1, "test", 300_000);
         let read = |offset, buffer: &mut [u8]| bytes.fill(offset, buffer);
         let layout = tidecast_store::import(folder, bytes.size(), 14, &read).unwrap();
-        (bytes, PrecodedCopy { layout, path: tidecast_store::precoded_path(folder, &layout) })
+        (
+            bytes,
+            PrecodedCopy {
+                layout,
+                path: tidecast_store::precoded_path(folder, &layout),
+                filled: 1.0,
+            },
+        )
     }
 
     #[test]

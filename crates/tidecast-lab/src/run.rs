@@ -4,7 +4,6 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
 
 use tempfile::TempDir;
 use tidecast_report::{Population, Record, Report, Scenario};
@@ -21,6 +20,7 @@ use crate::log::Log;
 use crate::objects::Source;
 use crate::operator::Operator;
 use crate::play::{Host, Input};
+use crate::progress::Progress;
 use crate::relays::Relays;
 use crate::{bundle, objects};
 
@@ -81,27 +81,6 @@ pub struct Place {
     pub bundle: PathBuf,
 }
 
-/// How this host's consoles are doing.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Progress {
-    /// From time 0.
-    pub elapsed: Duration,
-    /// How many there are to be.
-    pub consoles: usize,
-    /// Those that have arrived.
-    pub started: usize,
-    /// Those that are on a channel now.
-    pub members: usize,
-    /// Those that have their copy.
-    pub complete: usize,
-    /// What all of them want.
-    pub wanted_bytes: u64,
-    /// What they have received of it, decoded or not.
-    pub delivered_bytes: u64,
-    /// What has gone down the backbone.
-    pub backbone_bytes: u64,
-}
-
 /// Plays this host's part of a scenario, stops all that it started, and saves its record in `out`.
 ///
 /// `progress` is called four times a second from time 0. SIGINT and SIGTERM end the run early.
@@ -132,6 +111,7 @@ pub fn run(
         .collect();
     let own_consoles: Vec<_> = (0..population.consoles.len() as u32)
         .filter(|&line| fabric.host_of_line(line as usize) == hosts.me)
+        .filter(|&line| population.consoles[line as usize].is_whole)
         .collect();
     let log_bytes =
         if hosts.count() == 1 { LOG_BYTES } else { HOST_LOG_BYTES / (own_edges.len() + 2) };
@@ -155,7 +135,10 @@ pub fn run(
     let exchange = Exchange::start(runtime.handle(), &hosts, &fleet, digest, sender.clone())?;
 
     let store = scratch.path().join("shared");
-    let precoded = objects::import(&scenario, &provider, &store, &interrupted)?;
+    let precoded = match own_edges.is_empty() && own_consoles.is_empty() {
+        true => Vec::new(),
+        false => objects::import(&scenario, &provider, &store, &interrupted)?,
+    };
     let shared_objects = (!objects::events_touch_disks(&scenario)).then_some(store);
     let mut sources = Vec::new();
     // A capture can be checked only against the objects.
@@ -173,6 +156,7 @@ pub fn run(
         precoded: precoded.clone(),
         fabric: fabric.clone(),
         host: hosts.me,
+        fleet: fleet.path().to_owned(),
         key_logs: own_edges.iter().map(|&edge| edges::key_log(&fleet, edge)).collect(),
         capture: options.capture.then(|| out.clone()),
     };
@@ -182,7 +166,7 @@ pub fn run(
         fleet: &fleet,
         fabric: &fabric,
         own: &own_edges,
-        has_consoles: !own_consoles.is_empty(),
+        has_consoles: (0..population.consoles.len()).any(|it| fabric.host_of_line(it) == hosts.me),
         shared_objects: shared_objects.as_deref(),
         logs: &logs,
         log_bytes,

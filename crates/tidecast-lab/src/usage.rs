@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity};
+use tidecast_report::record::STEAL_WINDOW;
 
 /// A host's load is averaged over this long.
 const LOAD_WINDOW: Duration = Duration::from_secs(10);
@@ -47,10 +48,18 @@ pub(crate) fn cpu_time(pid: Pid) -> io::Result<Duration> {
     Ok(Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
 }
 
-/// How busy the cores that this process may use have been. Time that a hypervisor took is busy.
+/// How the cores that this process may use have spent their time.
 #[derive(Default)]
 pub(crate) struct HostLoad {
-    /// The last window's readings: when, the idle ticks so far, and all ticks so far.
+    /// Time that a hypervisor took is busy too.
+    pub busy: PeakShare,
+    pub stolen: PeakShare,
+}
+
+/// The largest share of all ticks that one kind of tick had, over a window of time.
+#[derive(Default)]
+pub(crate) struct PeakShare {
+    /// The last window's readings: when, the ticks of that kind so far, and all ticks so far.
     readings: VecDeque<(Duration, [u64; 2])>,
     peak: Option<f64>,
 }
@@ -62,15 +71,22 @@ impl HostLoad {
         Ok(())
     }
 
-    fn add(&mut self, now: Duration, ticks: [u64; 2]) {
+    fn add(&mut self, now: Duration, [idle, stolen, all]: [u64; 3]) {
+        self.busy.add(now, LOAD_WINDOW, [all - idle, all]);
+        self.stolen.add(now, STEAL_WINDOW, [stolen, all]);
+    }
+}
+
+impl PeakShare {
+    fn add(&mut self, now: Duration, window: Duration, ticks: [u64; 2]) {
         self.readings.push_back((now, ticks));
-        while self.readings.front().is_some_and(|&(at, _)| at + LOAD_WINDOW <= now) {
+        while self.readings.front().is_some_and(|&(at, _)| at + window <= now) {
             self.peak = Some(self.peak.unwrap_or(0.0).max(self.latest()));
             self.readings.pop_front();
         }
     }
 
-    /// The busy share of the busiest window, or of all the time if that was shorter.
+    /// The share in the worst window, or over all the time if that was shorter.
     pub fn peak(&self) -> f64 {
         self.peak.unwrap_or_else(|| self.latest())
     }
@@ -79,21 +95,22 @@ impl HostLoad {
         let Some(((_, first), (_, last))) = self.readings.front().zip(self.readings.back()) else {
             return 0.0;
         };
-        let [idle, all] = [0, 1].map(|kind| last[kind].saturating_sub(first[kind]));
-        all.saturating_sub(idle) as f64 / all.max(1) as f64
+        let [some, all] = [0, 1].map(|kind| last[kind].saturating_sub(first[kind]));
+        some as f64 / all.max(1) as f64
     }
 }
 
-/// The idle ticks and all ticks of some cores, from the text of /proc/stat.
-fn ticks(stat: &str, cores: &CpuSet) -> [u64; 2] {
+/// The idle ticks, the stolen ticks and all ticks of some cores, from the text of /proc/stat.
+fn ticks(stat: &str, cores: &CpuSet) -> [u64; 3] {
     let of_core = |line: &str| {
         let mut fields = line.strip_prefix("cpu")?.split(' ');
         fields.next()?.parse().ok().filter(|&core| core < CpuSet::MAX_CPU && cores.is_set(core))?;
         // User, nice, system, idle, I/O wait, two kinds of interrupt, and stolen.
         let times: Vec<u64> = fields.take(8).map_while(|field| field.parse().ok()).collect();
-        Some([times.get(3..5)?.iter().sum(), times.iter().sum::<u64>()])
+        Some([times.get(3..5)?.iter().sum(), *times.get(7)?, times.iter().sum::<u64>()])
     };
-    stat.lines().filter_map(of_core).fold([0; 2], |sum, core| [sum[0] + core[0], sum[1] + core[1]])
+    let cores = stat.lines().filter_map(of_core);
+    cores.fold([0; 3], |sum, core| std::array::from_fn(|kind| sum[kind] + core[kind]))
 }
 
 /// The cores that this process may use.
@@ -118,6 +135,6 @@ mod tests {
             );
             load.add(Duration::from_secs(second), ticks(&stat, &cores));
         }
-        assert_eq!(load.peak(), 0.5);
+        assert_eq!((load.busy.peak(), load.stolen.peak()), (0.5, 1.0));
     }
 }

@@ -146,6 +146,19 @@ impl Observations {
         }
     }
 
+    /// For a console that is never paused. It keeps the times of only a few long gaps, and an
+    /// upper bound in whole `unit`s on the rest.
+    pub(crate) fn rounded_up(mut self, unit: Duration) -> Self {
+        for gaps in [&mut self.silences, &mut self.waits] {
+            let long = gaps.kept_ms.partition_point(|&(length, _)| length >= LONG_GAP_MS);
+            let next = gaps.kept_ms.drain(long.min(ALWAYS_KEPT)..).next().unwrap_or_default();
+            gaps.longest_other_ms =
+                gaps.longest_other_ms.max(next.0).next_multiple_of(millis(unit));
+        }
+        self.keyless_switches_not_kept += self.keyless_switches_ms.drain(..).len() as u32;
+        self
+    }
+
     /// The longest silence in seconds, where `excused` gives the seconds to leave out of a span.
     pub fn longest_silence(&self, excused: impl Fn(Range<f64>) -> f64) -> f64 {
         self.silences.longest(excused)

@@ -5,6 +5,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use tidecast_wire::code::{Coding, Generation};
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::{BLOCK_LOG2, Layout};
+
 use crate::scenario::Scenario;
 use crate::seeded::Seeded;
 
@@ -21,6 +25,8 @@ pub struct ObjectBytes {
 #[derive(Debug)]
 enum Source {
     Seeded(Seeded),
+    /// Seeded in this share of its generations.
+    Sparse(Seeded, Coding, f64),
     File(File),
 }
 
@@ -30,13 +36,30 @@ impl ObjectBytes {
         let object = &scenario.objects[object];
         match &object.file {
             Some(path) => Self::file(path),
-            None => Ok(Self::seeded(scenario.seed, object.name.as_str(), object.size)),
+            None => Ok(Self::seeded(scenario.seed, object.name.as_str(), object.size)
+                .filled(object.filled)),
         }
     }
 
     /// Incompressible bytes that depend only on `seed`, `name` and their offset.
     pub fn seeded(seed: u64, name: &str, size: u64) -> Self {
         Self { size, source: Source::Seeded(Seeded::new(seed, "object bytes", name)) }
+    }
+
+    /// Keeps seeded bytes in this share of the generations, and has zeros in the rest. Those precode
+    /// to zeros too, and so need no room on a disk.
+    pub fn filled(self, share: f64) -> Self {
+        match (&self.source, coding_of(self.size)) {
+            (&Source::Seeded(words), Some(coding)) if share < 1.0 => {
+                Self { source: Source::Sparse(words, coding, share), ..self }
+            }
+            _ => self,
+        }
+    }
+
+    /// Whether an object that is [`filled`](Self::filled) to `share` has seeded bytes in this generation.
+    pub fn fills(share: f64, generation: Generation) -> bool {
+        (f64::from(generation + 1) * share).ceil() > (f64::from(generation) * share).ceil()
     }
 
     /// The bytes of a file.
@@ -57,6 +80,19 @@ impl ObjectBytes {
         }
         match &self.source {
             Source::Seeded(words) => generate(*words, offset, out),
+            Source::Sparse(words, coding, share) => {
+                let (mut at, mut rest) = (offset, out);
+                while !rest.is_empty() {
+                    let block = (at >> BLOCK_LOG2.end()) as u32;
+                    let length = (coding.span_range(coding.span_of(block)).end - at) as usize;
+                    let (piece, later) = rest.split_at_mut(length.min(rest.len()));
+                    match Self::fills(*share, coding.generation_of(block)) {
+                        true => generate(*words, at, piece),
+                        false => piece.fill(0),
+                    }
+                    (at, rest) = (at + piece.len() as u64, later);
+                }
+            }
             Source::File(file) => file.read_exact_at(out, offset)?,
         }
         Ok(())
@@ -91,6 +127,11 @@ impl ObjectBytes {
         }
         Ok(())
     }
+}
+
+/// The spans and generations of an object of this size, with the largest blocks.
+pub(crate) fn coding_of(size: u64) -> Option<Coding> {
+    Some(Coding::new(&Layout::new(ObjectId::of_nothing(), size, *BLOCK_LOG2.end()).ok()?))
 }
 
 fn byte_at(words: Seeded, offset: u64) -> u8 {

@@ -4,8 +4,10 @@ use std::iter;
 use std::ops::Range;
 use std::time::Duration;
 
+use tidecast_wire::code::Coding;
 use tidecast_wire::ids::ConsoleId;
 
+use crate::object_bytes::coding_of;
 use crate::scenario::{Crowd, LinkCopy, Scenario, Shape, share_of};
 use crate::seeded::Seeded;
 
@@ -34,13 +36,17 @@ pub struct Console {
     pub line_bps: u64,
     /// When it starts, from time 0.
     pub arrives: Duration,
+    /// The last bytes of its object, which it lacks then.
+    pub lacks: u64,
+    /// If not, it is fed summaries.
+    pub is_whole: bool,
 }
 
 impl Population {
     /// Draws the consoles. Each crowd has its own streams, so editing one changes no other.
     pub fn new(scenario: &Scenario) -> Self {
         let crowds = scenario.crowds.iter().enumerate();
-        Self { consoles: crowds.flat_map(|(i, crowd)| draw(scenario.seed, i, crowd)).collect() }
+        Self { consoles: crowds.flat_map(|(i, crowd)| draw(scenario, i, crowd)).collect() }
     }
 
     /// The numbers of one crowd's consoles.
@@ -79,8 +85,9 @@ pub fn pick(scenario: &Scenario, event: usize, share: f64, mut downloading: Vec<
     downloading
 }
 
-fn draw(seed: u64, index: usize, crowd: &Crowd) -> impl Iterator<Item = Console> {
-    let stream = |purpose| Seeded::new(seed, purpose, crowd.name.as_str());
+/// The whole consoles come first. Each has a twin among the next, so that the two kinds can be compared.
+fn draw(scenario: &Scenario, index: usize, crowd: &Crowd) -> Vec<Console> {
+    let stream = |purpose| Seeded::new(scenario.seed, purpose, crowd.name.as_str());
     let wants = crowd.wants.iter();
     let mut objects: Vec<_> =
         wants.flat_map(|&(object, count)| iter::repeat_n(object, count as usize)).collect();
@@ -88,7 +95,15 @@ fn draw(seed: u64, index: usize, crowd: &Crowd) -> impl Iterator<Item = Console>
     let lines = strata(stream("line order"), stream("lines"), crowd.consoles);
     let arrivals = strata(stream("arrival order"), stream("arrivals"), crowd.consoles);
     let spread = crowd.line_max_bps as f64 / crowd.line_min_bps as f64;
-    (0..).zip(objects).zip(lines.zip(arrivals)).map(move |((place, object), (line, arrival))| {
+    // One that starts part-way holds as much of each generation, as it would after an hour on a channel.
+    let round = |coding: Coding| u64::from(coding.generations()) * coding.span_len(0) as u64;
+    let rounds =
+        Vec::from_iter(scenario.objects.iter().map(|it| coding_of(it.size).map_or(1, round)));
+    let console = |((place, object), (line, arrival)): ((u32, usize), (f64, f64))| {
+        let line_bps = (crowd.line_min_bps as f64 * spread.powf(line)).round() as u64;
+        let size = scenario.objects[object].size;
+        let left =
+            crowd.time_left.map_or(size, |it| (it.as_secs_f64() * line_bps as f64 / 8.0) as u64);
         let arrival = crowd.arrive_shape.time_of(arrival);
         let after = Duration::from_micros((crowd.arrive_over.as_micros() as f64 * arrival) as u64);
         Console {
@@ -96,10 +111,18 @@ fn draw(seed: u64, index: usize, crowd: &Crowd) -> impl Iterator<Item = Console>
             place,
             under: crowd.under.spread(place),
             object,
-            line_bps: (crowd.line_min_bps as f64 * spread.powf(line)).round() as u64,
+            line_bps,
             arrives: crowd.arrive_from.saturating_add(after),
+            lacks: size - size.saturating_sub(left.max(1)) / rounds[object] * rounds[object],
+            is_whole: place < crowd.whole,
         }
-    })
+    };
+    let mut consoles = Vec::from_iter((0..).zip(objects).zip(lines.zip(arrivals)).map(console));
+    let (whole, rest) = consoles.split_at_mut(crowd.whole as usize);
+    for (whole, twin) in whole.iter().zip(rest) {
+        *twin = Console { place: twin.place, is_whole: false, ..*whole };
+    }
+    consoles
 }
 
 /// One fraction from each of `count` equal slices of 0 to 1, in a random order. Unlike independent

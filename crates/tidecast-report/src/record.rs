@@ -1,6 +1,9 @@
 //! What one host saw of a run. Times are measured from time 0, and a list "by second" has an entry
 //! for each whole or partial second from then on.
 
+mod console;
+mod summary_records;
+
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -10,13 +13,17 @@ use std::{fs, io};
 use miniz_oxide::{deflate, inflate};
 use serde::{Deserialize, Serialize};
 
+pub use self::console::{ConsoleRecord, Outcome, Revocation};
+pub use self::summary_records::SummaryRecords;
 use crate::checker::Findings;
-use crate::monitor::Observations;
 use crate::scenario::{LinkCopy, Scenario};
 
 const MAGIC: &[u8] = b"tidecast record\n";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const MAX_UNPACKED_BYTES: usize = 1 << 30;
+
+/// [`Record::peak_stolen`] is a mean over this long.
+pub const STEAL_WINDOW: Duration = Duration::from_secs(5);
 
 /// One host's part of a run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,8 +36,10 @@ pub struct Record {
     pub time_zero: u64,
     /// When this host stopped playing the scenario.
     pub ended: Duration,
-    /// The consoles that it started.
+    /// The whole consoles that it started.
     pub consoles: Vec<ConsoleRecord>,
+    /// The summary consoles that it started.
+    pub summary_consoles: SummaryRecords,
     /// The edges that it ran.
     pub edges: Vec<EdgeRecord>,
     /// The relays that it ran.
@@ -39,6 +48,8 @@ pub struct Record {
     pub edge_unicast_bytes: u64,
     /// The share of its processors that was busy, or taken by a hypervisor, in its busiest 10 s.
     pub peak_load: f64,
+    /// The share that a hypervisor took, in its worst [`STEAL_WINDOW`].
+    pub peak_stolen: f64,
     /// The events that it played, or played its part of.
     pub events: Vec<EventRecord>,
     /// Its links. Hosts' counts are added, so each byte must be counted by one host only.
@@ -72,86 +83,6 @@ pub struct Run {
     pub unicast_only: bool,
     /// How many hosts took part.
     pub hosts: u32,
-}
-
-/// One console, over all of its processes.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ConsoleRecord {
-    /// Its number in the population.
-    pub console: u32,
-    /// When its process was first started.
-    pub start: Duration,
-    /// When it ended, or the run did.
-    pub end: Duration,
-    /// How. `Unfinished` is reported as `Refused` if its last answer was a refusal.
-    pub outcome: Outcome,
-    /// Verified bytes handed to the application, each offset counted once.
-    pub delivered_bytes: u64,
-    /// Bytes handed over that differ from the published object.
-    pub wrong_bytes: u64,
-    /// Rows that its library took as authentic, and that were not the format's.
-    pub bad_rows: u64,
-    /// What its line delivered by multicast, as the fabric counted.
-    pub multicast_bytes: u64,
-    /// What its line delivered by unicast, as the fabric counted.
-    pub unicast_bytes: u64,
-    /// Packets that it sent.
-    pub upstream_packets: u64,
-    /// Those of them that it sent before its object's release.
-    pub waiting_packets: u64,
-    /// The second at which it connected to each edge in turn, and that edge's number.
-    pub connections: Vec<(f32, u16)>,
-    /// Its joins and leaves.
-    pub membership_changes: u64,
-    /// The mean time that a small packet would have waited in its line's queue.
-    pub queue_delay: Duration,
-    /// The share of its line that a rival download got.
-    pub rival_share: f64,
-    /// Its private memory at its peak.
-    pub peak_private_bytes: u64,
-    /// User and kernel time.
-    pub cpu: Duration,
-    /// From [`ConsoleMonitor::observations`](crate::ConsoleMonitor::observations), at the end of the download. A
-    /// revoked console's download ends when it is told so.
-    pub observations: Observations,
-    /// If it was revoked.
-    pub revocation: Option<Revocation>,
-    /// Where its time went, in seconds by cause, as its library tells it.
-    pub time_spent: BTreeMap<String, f32>,
-}
-
-/// How a console ended.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Outcome {
-    /// Every offset was handed over, and the hash verified.
-    Complete,
-    /// Its last answer was a refusal.
-    Refused,
-    /// The operator removed it.
-    Revoked,
-    /// The scenario killed it for good.
-    Killed,
-    /// None of those.
-    #[default]
-    Unfinished,
-}
-
-/// What a removed console could still read.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Revocation {
-    /// When the operator asked.
-    pub asked: Duration,
-    /// The first epoch that locks it out, if the fleet confirmed the removal.
-    pub locked_out_from: Option<u64>,
-    /// The last time that a channel packet opened under a key it held.
-    pub last_decrypt: Option<Duration>,
-    /// The last time that one did not.
-    pub last_locked_out: Option<Duration>,
-    /// The last time that it got a block that it needed, from any source.
-    pub last_block: Option<Duration>,
-    /// Packets that it opened after the operator asked, by key sequence number.
-    pub opened: BTreeMap<u64, u64>,
 }
 
 /// One edge, over all of its processes.
@@ -282,10 +213,12 @@ impl Record {
             time_zero: 0,
             ended: Duration::ZERO,
             consoles: Vec::new(),
+            summary_consoles: SummaryRecords::default(),
             edges: Vec::new(),
             relays: Vec::new(),
             edge_unicast_bytes: 0,
             peak_load: 0.0,
+            peak_stolen: 0.0,
             events: Vec::new(),
             links: Vec::new(),
             channels: Vec::new(),

@@ -152,7 +152,7 @@ impl Run {
         let _ = say!(
             "Host {} ran {} consoles and {} edges.",
             record.host,
-            record.consoles.len(),
+            record.consoles.len() + record.summary_consoles.count(),
             record.edges.len()
         );
         Ok(if record.void.is_empty() { 0 } else { VOID })

@@ -6,39 +6,27 @@ use crate::frame::{MAX_PAYLOAD, Malformed};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::subscribers::Form;
 use crate::Fabric;
 use crate::address::{Flow, edge_of};
 use crate::model::link_tree::Demand;
 use crate::model::{Moment, Nanos};
+use crate::summary::FlowTallies;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
-    /// Packets that have crossed the shared links on host `origin`, for the first of `hosts`, who relays to the rest.
-    Down { origin: u16, hosts: Vec<Destination>, packets: Vec<Downstream> },
+    /// Packets that have crossed the shared links. `sequence` counts those sent before, either way.
+    Down { sequence: u64, packets: Vec<Downstream> },
+    /// The same in tallies.
+    Tallies { sequence: u64, flows: Vec<FlowTallies> },
     /// Packets that have come up their lines, for an edge on the receiving host.
     Up { sequence: u64, packets: Vec<Upstream> },
     /// Lines on the sending host need these flows under these links, or no longer do.
-    Interest { wanted: bool, flows: Vec<(Flow, u32)> },
-    /// The sending host is running, and this many of its consoles hear each edge. A slow one has lately been short of CPU.
-    Alive { reach: Vec<u32>, slowness: u8 },
+    Interest { form: Form, wanted: bool, flows: Vec<(Flow, u32)> },
+    /// The sending host is running, and this many of its consoles hear each edge.
+    Alive { reach: Vec<u32> },
     /// What is offered to the sending host's shards of the links.
     Demand(Demand),
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Destination {
-    pub host: u16,
-    pub fitness: Fitness,
-    /// How many packets the origin sent it before, so that losses are counted end to end.
-    pub sequence: u64,
-}
-
-/// How well a host would forward multicast to others, as far as the origin knows. The best is first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Fitness {
-    Quick,
-    Slow(u8),
-    Silent,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,7 +41,7 @@ pub(super) struct Downstream {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Upstream {
+pub(crate) struct Upstream {
     pub from: SocketAddrV4,
     pub edge: usize,
     /// The link that it goes up next, or `None` once it is at the edge.
@@ -80,19 +68,14 @@ impl Message {
     /// Reads a message for `host`. Every index in what it returns is in range.
     pub fn decode(body: &[u8], fabric: &Fabric, host: usize) -> Result<Self, Malformed> {
         let message = postcard::from_bytes(body).map_err(|_| Malformed::Length)?;
-        let is_host = |host: u16| usize::from(host) < fabric.placement.hosts.len();
         let is_link = |link: u32| (link as usize) < fabric.topology.links.len();
         let is_here = |edge: usize| fabric.find_edge(edge) == Some(host);
         let valid = match &message {
-            Self::Down { origin, hosts, packets } => {
-                is_host(*origin)
-                    && hosts.first().is_some_and(|first| usize::from(first.host) == host)
-                    && hosts.iter().all(|destination| is_host(destination.host))
-                    && packets.iter().all(|packet| {
-                        packet.payload.len() <= MAX_PAYLOAD
-                            && packet.arrivals.iter().all(|&(link, _)| is_link(link))
-                    })
-            }
+            Self::Down { packets, .. } => packets.iter().all(|packet| {
+                packet.payload.len() <= MAX_PAYLOAD
+                    && packet.arrivals.iter().all(|&(link, _)| is_link(link))
+            }),
+            Self::Tallies { flows, .. } => flows.iter().all(|it| it.witness.len() <= MAX_PAYLOAD),
             Self::Up { packets, .. } => packets.iter().all(|packet| {
                 packet.payload.len() <= MAX_PAYLOAD
                     && is_here(packet.edge)
@@ -122,6 +105,9 @@ impl Message {
             }
             Self::Up { packets, .. } => {
                 packets.iter_mut().for_each(|packet| rebase(&mut packet.moment))
+            }
+            Self::Tallies { flows, .. } => {
+                flows.iter_mut().for_each(|flow| flow.stamp = convert(flow.stamp))
             }
             Self::Interest { .. } | Self::Alive { .. } | Self::Demand(_) => {}
         }

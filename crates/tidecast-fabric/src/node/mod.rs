@@ -8,7 +8,9 @@ pub(crate) mod message;
 mod peers;
 mod port;
 mod subscribers;
+mod summarised;
 mod switch;
+mod tallies;
 mod worker;
 
 use std::io;
@@ -27,12 +29,14 @@ use self::consoles::Consoles;
 use self::edges::Edges;
 use self::peers::Peers;
 use self::port::Port;
+use self::summarised::Summarised;
 use self::switch::{Outputs, Switch};
 use self::worker::{Work, Worker};
 use crate::address::{edge_address_v4, edge_of};
 use crate::model::{Calendar, MILLISECOND, Nanos, nanos};
+use crate::summary::LineEvent;
 use crate::tap::TapFeed;
-use crate::{Change, ChangeId, Counters, Error, Fabric, Tap, Target};
+use crate::{Change, ChangeId, Counters, Error, Fabric, SummaryLines, Tap, Target};
 
 /// The shortest time from one of the switch's rounds to the next.
 const TICK: Nanos = MILLISECOND;
@@ -62,6 +66,7 @@ pub struct Node {
     fabric: Arc<Fabric>,
     shared: Arc<Shared>,
     changes: AtomicU64,
+    host: usize,
     switch_thread: Option<JoinHandle<()>>,
     workers: Vec<JoinHandle<()>>,
 }
@@ -114,12 +119,23 @@ impl Node {
         });
         let running = Arc::clone(&shared);
         let switch_thread = Some(spawn("fabric-switch", move || running.run(&sockets))?);
-        Ok((Self { fabric, shared, changes: AtomicU64::new(0), switch_thread, workers }, taps))
+        Ok((
+            Self { fabric, shared, changes: AtomicU64::new(0), host, switch_thread, workers },
+            taps,
+        ))
     }
 
     /// The fabric, with the port that this node took if it was given none.
     pub fn fabric(&self) -> &Fabric {
         &self.fabric
+    }
+
+    /// Deals this host's summarised lines to at most so many threads. Call it once, before any change.
+    pub fn summary_lines(&self, threads: usize) -> Vec<SummaryLines> {
+        let (summarised, lines) =
+            Summarised::new(&self.fabric, (self.host, threads), &self.shared.waker);
+        self.shared.lock().summarised = summarised;
+        lines
     }
 
     /// Makes a change, which lasts until it is undone.
@@ -130,7 +146,10 @@ impl Node {
                 links.into_iter().for_each(|link| switch.link_tree.apply(link, id, change))
             }
             Target::Lines(lines) => {
-                lines.into_iter().for_each(|line| switch.consoles.apply(line, id, change, now))
+                for line in lines {
+                    switch.consoles.apply(line, id, change, now);
+                    switch.summarised.tell(line, LineEvent::Apply(id, change));
+                }
             }
             Target::Edges(edges) => {
                 edges.into_iter().for_each(|edge| switch.edges.apply(edge, id, change))
@@ -144,6 +163,7 @@ impl Node {
         self.edit(|switch, now| {
             switch.link_tree.undo(id);
             switch.edges.undo(id);
+            switch.summarised.undo(id);
             switch.consoles.undo(id, now);
         });
     }
@@ -151,14 +171,20 @@ impl Node {
     /// Makes these lines' gateways forget their groups, silently. Only a new join brings a group back.
     pub fn expire_memberships(&self, lines: &[usize]) {
         self.edit(|switch, now| {
-            lines.iter().for_each(|&line| switch.consoles.expire_memberships(line, now))
+            for &line in lines {
+                switch.consoles.expire_memberships(line, now);
+                switch.summarised.tell(line, LineEvent::ExpireMemberships);
+            }
         });
     }
 
     /// Gives these lines' consoles a new IP address and port, silently. Packets to the old one are lost.
     pub fn change_address(&self, lines: &[usize]) {
         self.edit(|switch, now| {
-            lines.iter().for_each(|&line| switch.consoles.change_address(line, now))
+            for &line in lines {
+                switch.consoles.change_address(line, now);
+                switch.summarised.tell(line, LineEvent::ChangeAddress);
+            }
         });
     }
 
@@ -180,7 +206,7 @@ impl Node {
     /// Only the first host with edges answers for the whole fabric.
     pub fn reach(&self) -> Vec<u32> {
         let (switch, now) = (self.shared.lock(), nanos_now());
-        let mut reach = switch.consoles.reach(now);
+        let mut reach = switch.reach(now);
         switch.peers.add_reach(&mut reach, now);
         reach
     }
@@ -213,6 +239,7 @@ impl Node {
         counters.links = switch.link_tree.counters();
         counters.unicast_sent = switch.egresses.iter().map(|port| port.unicast.clone()).collect();
         counters.groups = switch.consoles.group_stats.counters();
+        counters.health.merge(&switch.summarised.health());
         for health in
             [&switch.health, switch.edges.health(), &switch.consoles.health, &switch.peers.health()]
         {
@@ -305,7 +332,8 @@ fn listen(fabric: &mut Fabric, host: usize) -> io::Result<Vec<UdpSocket>> {
 
 /// Gives each worker a like mix of this host's lines, under as few links as can be.
 fn share_lines(fabric: &Fabric, host: usize, workers: Option<usize>) -> Vec<Vec<u32>> {
-    let here = Vec::from_iter(fabric.directory().lines_on(host));
+    let here = fabric.directory().lines_on(host);
+    let here = Vec::from_iter(here.filter(|&line| !fabric.topology.is_summarised(line)));
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let workers = workers.unwrap_or((here.len() / LINES_PER_WORKER).clamp(cores / 3, cores));
     here.chunks(here.len().div_ceil(workers.max(1)).max(1)).map(<[u32]>::to_vec).collect()

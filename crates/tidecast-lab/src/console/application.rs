@@ -43,7 +43,9 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
     let mut head_start = niceness.min(HEAD_START);
     rustix::process::nice(niceness - head_start).to("lower a console's priority")?;
     let expected = match setup.expected {
-        ExpectedBytes::Seeded { seed, size } => ObjectBytes::seeded(seed, object.as_str(), size),
+        ExpectedBytes::Seeded { seed, size, filled } => {
+            ObjectBytes::seeded(seed, object.as_str(), size).filled(filled)
+        }
         ExpectedBytes::File(file) => ObjectBytes::file(&file).at(&file)?,
     };
     let open = |copy: &Path| File::options().write(true).create(true).truncate(false).open(copy);
@@ -67,7 +69,8 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
         stall: Stall(setup.stall_file),
         held: Mutex::default(),
     });
-    let mut sink = CheckingSink { path, checker, precoded, slots: setup.decode_slots };
+    let mut sink =
+        CheckingSink { path, checker, precoded, slots: setup.decode_slots, lacks: setup.lacks };
     let result = download.run(&mut sink, &mut |event| {
         if recorder.hear(&event) && head_start > 0 {
             rustix::process::nice(mem::take(&mut head_start)).expect("any process may be nicer");
@@ -140,6 +143,7 @@ struct CheckingSink<'a> {
     path: &'a Path,
     checker: Arc<Checker>,
     precoded: PrecodedCopy,
+    lacks: u64,
     slots: DecodeSlots,
 }
 
@@ -150,6 +154,8 @@ impl Sink for CheckingSink<'_> {
             self.checker.recorder.note(&LogEntry::WrongBytes(wrong_length));
         }
         let mut held = BlockSet::empty(layout.blocks());
+        let at_start = layout.length().saturating_sub(self.lacks) >> layout.block_log2();
+        (0..at_start as u32).for_each(|block| _ = held.insert(block));
         event_log::read(self.path, 0, |_, note| {
             if let LogEntry::Block { index, .. } = note {
                 held.insert(index);

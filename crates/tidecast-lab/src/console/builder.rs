@@ -52,6 +52,11 @@ impl RecordBuilder {
         self.record.waiting_packets = packets;
     }
 
+    /// For a console that tells of no single blocks.
+    pub fn delivered(&mut self, bytes: u64) {
+        self.record.delivered_bytes = bytes;
+    }
+
     /// What it has, decoded or not.
     pub fn received_bytes(&self) -> u64 {
         self.received_bytes.max(self.record.delivered_bytes)

@@ -1,4 +1,4 @@
-//! This host's consoles: when they start, what events do to them, and how they end.
+//! This host's whole consoles: when they start, what events do to them, and how they end.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use tidecast_report::record::ConsoleRecord;
 use tidecast_report::scenario::{Action, Event};
 
+use super::EAVESDROPPING;
 use super::builder::RecordBuilder;
 use super::event_log::{self, EventLog, LogEntry};
 use super::launcher::{LaunchSetup, Launched, Launcher};
@@ -17,11 +18,8 @@ use crate::child::Process;
 use crate::clock::Clock;
 use crate::error::{At, Error};
 use crate::play::Input;
-use crate::run::Progress;
+use crate::progress::Progress;
 use crate::usage::Memory;
-
-/// How long a revoked console stays joined.
-const EAVESDROPPING: Duration = Duration::from_secs(60);
 
 /// Asking whether a console has ended takes a system call, and the lab makes one this often.
 const REAP_SPACING: Duration = Duration::from_micros(250);
@@ -145,8 +143,10 @@ impl Crowd {
     /// Applies, or undoes, what an event does to consoles' processes.
     pub fn hit(&mut self, numbers: &[u32], event: &Event, undo: bool) -> Result<(), Error> {
         let now = self.clock.elapsed();
+        let numbers =
+            Vec::from_iter(numbers.iter().copied().filter(|it| self.arrived.contains_key(it)));
         let step = |count: &mut u32| *count = if undo { *count - 1 } else { *count + 1 };
-        for &number in numbers {
+        for &number in &numbers {
             let stall_file = self.launch.stall_file(number);
             let console = self.console(number);
             match event.action {
@@ -190,7 +190,9 @@ impl Crowd {
     }
 
     pub fn removal_confirmed(&mut self, number: u32, locked_out_from: u64) {
-        self.console(number).locked_out_from = Some(locked_out_from);
+        if let Some(console) = self.arrived.get_mut(&number) {
+            console.locked_out_from = Some(locked_out_from);
+        }
     }
 
     /// Brings a console's process into line with the events in force.

@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidecast_console::TimeSpent;
+use tidecast_console::{Event, TimeSpent};
+use tidecast_fabric::edge_of;
 use tidecast_trust::ConsoleProfile;
 use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::keys::ChannelKey;
@@ -69,12 +70,31 @@ pub(super) enum LogEntry {
     LockedOut,
 }
 
+impl LogEntry {
+    /// The entry for an event that tells of a connection, a join or a key.
+    pub fn of_membership(event: Event) -> Option<Self> {
+        Some(match event {
+            Event::Connected(SocketAddr::V4(edge)) => Self::Connected(edge_of(*edge.ip()) as u16),
+            Event::Joined { channel, group, sources } => {
+                Self::Joined(Join { channel: channel.0, group, sources })
+            }
+            Event::Left { channel, for_want_of_key } => {
+                Self::Left { channel: channel.0, for_want_of_key }
+            }
+            Event::Key { key, starts, ends } => Self::Key { key, starts, ends },
+            _ => return None,
+        })
+    }
+}
+
 /// All that a console is told.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct ConsoleSetup {
     pub profile: ConsoleProfile,
     pub token: String,
     pub object: Name,
+    /// The last bytes of the object, which it does not start with.
+    pub lacks: u64,
     pub multicast: bool,
     pub niceness: i32,
     pub decoding_threads: NonZero<usize>,
@@ -89,7 +109,7 @@ pub(super) struct ConsoleSetup {
 /// What the application compares its bytes with.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum ExpectedBytes {
-    Seeded { seed: u64, size: u64 },
+    Seeded { seed: u64, size: u64, filled: f64 },
     File(PathBuf),
 }
 

@@ -6,7 +6,6 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use nix::sys::personality::{self, Persona};
 use tidecast_fabric::Fabric;
@@ -14,6 +13,7 @@ use tidecast_report::scenario::Action;
 use tidecast_report::{Population, Scenario};
 use tidecast_trust::{ConsoleProfile, TokenIssuer};
 
+use super::TOKEN_LIFE;
 use super::decode_slots::DecodeSlots;
 use super::event_log::{ConsoleSetup, EventLog, ExpectedBytes, LogEntry};
 use crate::child::{self, Part, Process};
@@ -29,8 +29,6 @@ const CONSOLE_CORES: usize = 4;
 const ONE: NonZero<usize> = NonZero::<usize>::MIN;
 /// A crowd together weighs with the scheduler as this many ordinary processes on each core.
 const CROWD_WEIGHT: f64 = 8.0;
-/// Tokens outlive any run, and any clock that an event skews.
-const TOKEN_LIFE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// What it takes to start any console of this host.
 pub(crate) struct LaunchSetup {
@@ -40,7 +38,7 @@ pub(crate) struct LaunchSetup {
     pub profile: ConsoleProfile,
     pub tokens: TokenIssuer,
     pub multicast: bool,
-    /// This host's consoles.
+    /// This host's whole consoles.
     pub own: Vec<u32>,
     /// By object.
     pub precoded: Vec<PrecodedCopy>,
@@ -144,6 +142,7 @@ impl LaunchSetup {
             profile,
             token: self.tokens.issue(&name, TOKEN_LIFE),
             object: object.name.clone(),
+            lacks: console.lacks,
             multicast: self.multicast,
             niceness,
             // In a large crowd, more threads would only wait for each other.
@@ -156,7 +155,11 @@ impl LaunchSetup {
             precoded: self.precoded[console.object].clone(),
             expected: match &object.file {
                 Some(file) => ExpectedBytes::File(std::path::absolute(file)?),
-                None => ExpectedBytes::Seeded { seed: self.scenario.seed, size: object.size },
+                None => ExpectedBytes::Seeded {
+                    seed: self.scenario.seed,
+                    size: object.size,
+                    filled: object.filled,
+                },
             },
             copy: self.copies.as_ref().map(|folder| folder.join(name.as_str())),
             stall_file: stalls.then(|| self.stall_file(number)),

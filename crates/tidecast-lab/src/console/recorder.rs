@@ -2,17 +2,15 @@
 
 use std::io;
 use std::mem;
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use nix::sys::resource::{UsageWho, getrusage};
 use tidecast_console::{Event, Progress};
-use tidecast_fabric::edge_of;
 use tidecast_net::now;
 use tidecast_wire::time::Time;
 
-use super::event_log::{EventLog, Join, LogEntry};
+use super::event_log::{EventLog, LogEntry};
 use crate::usage::Memory;
 
 const MEMORY_INTERVAL: Duration = Duration::from_secs(2);
@@ -71,19 +69,7 @@ impl Recorder {
 
     /// Takes connections, joins and keys as the library makes them, however far behind its application is.
     pub fn observe(&self, event: &Event) {
-        self.note(&match event.clone() {
-            Event::Connected(SocketAddr::V4(edge)) => {
-                LogEntry::Connected(edge_of(*edge.ip()) as u16)
-            }
-            Event::Joined { channel, group, sources } => {
-                LogEntry::Joined(Join { channel: channel.0, group, sources })
-            }
-            Event::Left { channel, for_want_of_key } => {
-                LogEntry::Left { channel: channel.0, for_want_of_key }
-            }
-            Event::Key { key, starts, ends } => LogEntry::Key { key, starts, ends },
-            _ => return,
-        });
+        LogEntry::of_membership(event.clone()).iter().for_each(|entry| self.note(entry));
     }
 
     /// Takes the answers that end a silence, as the application gets them. It is true for progress.

@@ -1,5 +1,6 @@
 //! This host's edges: their configs, their processes and what events do to them.
 
+mod confine;
 pub(crate) mod disk;
 mod relay;
 
@@ -64,8 +65,9 @@ struct Edge {
     log: Log,
     config: PathBuf,
     data: PathBuf,
-    /// To each other edge, if the scenario ever isolates one.
+    /// To each other edge, if that is in another site or the scenario ever isolates one.
     relays: BTreeMap<u16, Relay>,
+    is_confined: bool,
     record: EdgeRecord,
     cpu_of_ended: Duration,
     cpu_recorded: Duration,
@@ -157,6 +159,16 @@ impl Edges {
             } else if edge.process.is_none() {
                 edge.spawn()?;
             }
+            let cores = on(id).find_map(|event| match event.action {
+                Action::Confine { cores } => Some(usize::from(cores)),
+                _ => None,
+            });
+            let was_confined = std::mem::replace(&mut edge.is_confined, cores.is_some());
+            if let Some(process) = edge.process.as_ref().filter(|_| was_confined || cores.is_some())
+            {
+                confine::confine(process.pid(), cores.unwrap_or(usize::MAX))
+                    .to("confine an edge")?;
+            }
             let paused = on(id).any(|event| event.action == Action::Pause);
             edge.signal(if paused { Signal::STOP } else { Signal::CONT });
         }
@@ -236,9 +248,12 @@ impl Edge {
             config.threads = Some(usage::cores().div_ceil(shares));
         }
         let mut relays = BTreeMap::new();
-        if scenario.events.iter().any(|event| event.action == Action::Isolate) {
-            for peer in config.peers.iter_mut().filter(|peer| peer.id.0 != id) {
-                let relay = Relay::start(setup.runtime, config.peer_listen.ip(), peer.peer_address);
+        let isolates = scenario.events.iter().any(|event| event.action == Action::Isolate);
+        for peer in config.peers.iter_mut().filter(|peer| peer.id.0 != id) {
+            let delay = scenario.delay_between(id, peer.id.0);
+            if isolates || !delay.is_zero() {
+                let relay =
+                    Relay::start(setup.runtime, config.peer_listen.ip(), peer.peer_address, delay);
                 let relay = relay.to("start a relay between edges")?;
                 peer.peer_address = relay.address;
                 relays.insert(peer.id.0, relay);
@@ -251,6 +266,7 @@ impl Edge {
             config: path,
             data: config.data_dir,
             relays,
+            is_confined: false,
             record: EdgeRecord { edge: id, ..EdgeRecord::default() },
             cpu_of_ended: Duration::ZERO,
             cpu_recorded: Duration::ZERO,

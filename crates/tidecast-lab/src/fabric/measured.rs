@@ -1,29 +1,26 @@
 //! What the fabric counted, in a record's terms.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 use tidecast_fabric::{Counters, Health, Series};
 use tidecast_report::checker::Findings;
-use tidecast_report::record::{ChannelRecord, LinkRecord, RelayRecord, Traffic};
+use tidecast_report::record::{ChannelRecord, LinkRecord, RelayRecord, SummaryRecords, Traffic};
 use tidecast_report::{Record, Scenario};
 
 use super::topology::all_copies;
 use crate::clock::Clock;
 
-/// A fabric that falls further behind drops nothing, but may break promises by itself.
-const MAX_LAG: Duration = Duration::from_secs(5);
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Measured {
     pub(super) counters: Counters,
     pub(super) findings: Findings,
+    pub(super) summary_consoles: SummaryRecords,
 }
 
 impl Measured {
     /// The record must have its consoles, in order, and its end.
     pub fn add_to(self, record: &mut Record, scenario: &Scenario, clock: Clock) {
-        let Self { counters, findings } = self;
+        let Self { counters, findings, summary_consoles } = self;
+        record.summary_consoles = summary_consoles;
         let last_second = clock.unix_second + record.ended.as_secs();
         let seconds = || clock.unix_second..=last_second;
         let at = |series: &Series, second: u64| {
@@ -53,13 +50,7 @@ impl Measured {
             if let Ok(place) =
                 record.consoles.binary_search_by_key(&line.line, |console| console.console)
             {
-                let console = &mut record.consoles[place];
-                console.multicast_bytes = line.multicast_bytes;
-                console.unicast_bytes = line.unicast_bytes;
-                console.upstream_packets = line.upstream_packets;
-                console.membership_changes = line.membership_changes;
-                console.queue_delay = line.queue_delay;
-                console.rival_share = line.rival_share;
+                record.consoles[place].add_line(line);
             }
         }
         let (edges, relays) = counters.unicast_sent.split_at(scenario.fleet.edges.into());
@@ -83,15 +74,12 @@ impl Measured {
         record.worst_lag = counters.health.worst_lag;
         record.packets = findings;
         let Health { late_packets, packets, worst_lag, .. } = counters.health;
-        let lag = format!(
-            "the fabric on host {} fell {worst_lag:.1?} behind, and was late with {late_packets} of \
-             {packets} packets",
-            record.host
-        );
-        if worst_lag > MAX_LAG {
-            record.void.push(lag);
-        } else if late_packets > packets / 1000 {
-            tracing::warn!("{lag}");
+        if late_packets > packets / 1000 {
+            tracing::warn!(
+                "the fabric on host {} fell {worst_lag:.1?} behind, and was late with {late_packets} \
+                 of {packets} packets",
+                record.host
+            );
         }
     }
 }

@@ -8,14 +8,16 @@ mod topology;
 
 use std::fs;
 use std::io::{self, BufRead, BufReader, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, ChildStdout, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidecast_fabric::Fabric;
-use tidecast_report::record::Run;
+use tidecast_report::record::{EventRecord, Run};
 use tidecast_wire::time::Time;
 
 use crate::child::{self, Part, Process};
@@ -23,6 +25,7 @@ use crate::clock::Clock;
 use crate::error::{At, Error};
 use crate::log::Log;
 use crate::precoded::PrecodedCopy;
+use crate::progress::Progress;
 pub(crate) use map::{network_map, with_relays};
 pub(crate) use measured::Measured;
 pub(crate) use node::main;
@@ -35,6 +38,8 @@ pub(crate) struct NodeSetup {
     pub precoded: Vec<PrecodedCopy>,
     pub fabric: Arc<Fabric>,
     pub host: usize,
+    /// The fleet's folder, from which summary consoles get their profile and tokens.
+    pub fleet: PathBuf,
     /// Those of this host's edges.
     pub key_logs: Vec<PathBuf>,
     pub capture: Option<PathBuf>,
@@ -44,12 +49,14 @@ pub(crate) struct NodeSetup {
 #[derive(Serialize, Deserialize)]
 enum Request {
     Check,
+    Start { time_zero: Time },
+    Downloading(Range<u32>),
     Begin { event: usize, edges: Vec<u16>, consoles: Vec<u32> },
     End { event: usize },
     BusiestSource,
     BackboneBytes,
     PacketsSent,
-    Finish { time_zero: Time },
+    Finish { time_zero: Time, end: Duration, events: Vec<EventRecord> },
 }
 
 pub(crate) struct FabricNode {
@@ -83,8 +90,18 @@ impl FabricNode {
         Ok(node)
     }
 
-    pub fn check(&mut self) -> Result<(), Error> {
+    /// How its summary consoles are doing, and whether all have ended.
+    pub fn check(&mut self) -> Result<(Progress, bool), Error> {
         self.ask(&Request::Check)
+    }
+
+    pub fn start_consoles(&mut self, clock: Clock) -> Result<(), Error> {
+        self.ask(&Request::Start { time_zero: clock.zero })
+    }
+
+    /// Its summary consoles among `numbers` that are downloading now.
+    pub fn downloading(&mut self, numbers: Range<u32>) -> Result<Vec<u32>, Error> {
+        self.ask(&Request::Downloading(numbers))
     }
 
     /// Does the network's part of an event on a link, or on these edges or consoles.
@@ -111,8 +128,13 @@ impl FabricNode {
     }
 
     /// Stops all traffic, and waits for the checker to see the last of it.
-    pub fn finish(mut self, clock: Clock) -> Result<Measured, Error> {
-        self.ask(&Request::Finish { time_zero: clock.zero })
+    pub fn finish(
+        mut self,
+        clock: Clock,
+        end: Duration,
+        events: Vec<EventRecord>,
+    ) -> Result<Measured, Error> {
+        self.ask(&Request::Finish { time_zero: clock.zero, end, events })
     }
 
     fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> Result<T, Error> {

@@ -1,4 +1,5 @@
-//! The fabric node's process. The packet checker and the forger run on its taps.
+//! The fabric node's process. The packet checker and the forger run on its taps, and summary
+//! consoles on its summarised lines.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -9,13 +10,16 @@ use std::thread;
 
 use tidecast_fabric::{Change, Node, Options, Tap};
 use tidecast_report::checker::Published;
+use tidecast_report::record::SummaryRecords;
 use tidecast_report::scenario::{Action, Target};
 use tidecast_report::{Checker, Scenario};
+use tidecast_trust::FleetDir;
 use tidecast_wire::time::Time;
 
 use super::forger::{Forger, Forgeries};
 use super::topology::indices_of;
 use super::{Measured, NodeSetup, Request, receive, send};
+use crate::console::SummaryCrowd;
 use crate::error::{At, Error, cannot};
 use crate::usage::cores;
 
@@ -57,7 +61,14 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
     };
     let taps: Vec<_> = taps.into_iter().map(start_tap).collect();
 
-    let time_zero = serve(&node, &scenario, &forgeries).to("talk to the lab")?;
+    let crowd = SummaryCrowd::new(
+        &node,
+        &scenario,
+        &FleetDir::open(&setup.fleet)?,
+        !setup.run.unicast_only,
+    )?;
+    let (time_zero, summary_consoles) =
+        serve(&node, &scenario, &forgeries, crowd).to("talk to the lab")?;
     // A tap holds the node only while it injects a packet.
     let counters = loop {
         match Arc::try_unwrap(node) {
@@ -68,17 +79,28 @@ pub(crate) fn main(file: &Path) -> Result<(), Error> {
     taps.into_iter().for_each(|tap| tap.join().expect("a tap does not panic"));
     let findings = checker.finish(time_zero, counters.health.untapped).to("finish the checks")?;
     tracing::info!(health = ?counters.health, "the fabric has stopped");
-    send(&mut io::stdout(), &Measured { counters, findings }).to("talk to the lab")
+    send(&mut io::stdout(), &Measured { counters, findings, summary_consoles })
+        .to("talk to the lab")
 }
 
-/// Answers the lab until it says to finish, and gives time 0.
-fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<Time> {
+/// Answers the lab until it says to finish, and gives time 0 and the summary consoles' records.
+fn serve(
+    node: &Node,
+    scenario: &Scenario,
+    forgeries: &Forgeries,
+    mut crowd: SummaryCrowd,
+) -> io::Result<(Time, SummaryRecords)> {
     let (mut requests, out) = (io::stdin().lock(), &mut io::stdout());
     let mut changes = BTreeMap::new();
     loop {
         match receive(&mut requests)? {
-            Request::Check => send(out, &())?,
+            Request::Check => send(out, &crowd.progress())?,
+            Request::Start { time_zero } => send(out, &crowd.start(time_zero))?,
+            Request::Downloading(numbers) => send(out, &crowd.downloading(numbers))?,
             Request::Begin { event, edges, consoles } => {
+                if scenario.events[event].action == Action::Revoke {
+                    crowd.revoke(consoles.clone());
+                }
                 let lines: Vec<_> = consoles.into_iter().map(|console| console as usize).collect();
                 let links = match &scenario.events[event].target {
                     Target::Link(copies) => indices_of(scenario, copies),
@@ -113,7 +135,9 @@ fn serve(node: &Node, scenario: &Scenario, forgeries: &Forgeries) -> io::Result<
                 let lines = node.counters().lines.into_iter();
                 send(out, &Vec::from_iter(lines.map(|line| (line.line, line.upstream_packets))))?;
             }
-            Request::Finish { time_zero } => return Ok(time_zero),
+            Request::Finish { time_zero, end, events } => {
+                return Ok((time_zero, crowd.finish(end, &events)));
+            }
         }
     }
 }

@@ -33,9 +33,15 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
     });
     let port = LineKind { delay: Duration::ZERO, max_groups: usize::MAX, ..LineKind::default() };
     let kinds = scenario.crowds.iter().map(|crowd| crowd.line_kind.clone());
+    let summarised = scenario.crowds.iter().enumerate().map(|(index, crowd)| {
+        let numbers = population.crowd(index);
+        numbers.start + crowd.whole..numbers.end
+    });
     let topology = Topology {
         seed: scenario.seed,
         edges: scenario.fleet.edges.into(),
+        edge_delays: (0..scenario.fleet.edges).map(|edge| scenario.delay_of_edge(edge)).collect(),
+        summarised: summarised.filter(|numbers| !numbers.is_empty()).collect(),
         port_bps: scenario.fleet.port_rate.map(|rate| rate.0),
         relays: (population.consoles.len() as u32..).take(relays.len()).collect(),
         relay_uplinks: (population.consoles.len() as u32..)
@@ -48,6 +54,12 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         lines: lines.chain(relays.clone()).chain(relays).collect(),
     };
     let mut fabric = Fabric::across(topology, hosts.fabric_addresses(), hosts.edge_hosts);
+    if hosts.summary_hosts > 0 {
+        let first = hosts.count() - hosts.summary_hosts;
+        fabric.placement.summary_hosts = first..hosts.count();
+        fabric.placement.console_hosts =
+            if hosts.edge_hosts < first { hosts.edge_hosts } else { 0 }..first;
+    }
     fabric.placement.weights.clone_from(&hosts.weights);
     fabric
 }

@@ -26,7 +26,9 @@ impl Player {
             Target::Edge(EdgeChoice::Leader) if is_first => self.host.operator.find_leader(event),
             Target::Edge(_) => {}
             Target::Crowd { crowd, .. } => {
-                let downloading = self.crowd.downloading(self.host.population.crowd(crowd));
+                let numbers = self.host.population.crowd(crowd);
+                let mut downloading = self.crowd.downloading(numbers.clone());
+                downloading.extend(self.host.node.downloading(numbers)?);
                 self.host
                     .exchange
                     .tell(Fact::Downloading { event, count: downloading.len() as u32 });

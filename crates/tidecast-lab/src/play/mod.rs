@@ -19,8 +19,8 @@ use crate::exchange::{Exchange, Fact};
 use crate::fabric::FabricNode;
 use crate::objects::Source;
 use crate::operator::Operator;
+use crate::progress::Progress;
 use crate::relays::Relays;
-use crate::run::Progress;
 use crate::usage::HostLoad;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -108,6 +108,7 @@ impl Host {
                     .schedule_release(object.name.clone(), clock.unix_second + at.as_secs());
             }
         }
+        self.node.start_consoles(clock)?;
         std::thread::sleep(clock.zero - tidecast_net::now());
         self.edges.measure(None);
         self.relays.start_rest()?;
@@ -224,10 +225,10 @@ impl Player {
             }
             Timer::Release(object) => self.crowd.released(object, &self.host.node.packets_sent()?),
             Timer::Check => {
-                self.check(due)?;
+                let summarised = self.check(due)?;
                 if let Some(progress) = progress {
                     let backbone_bytes = self.host.node.backbone_bytes()?;
-                    progress(Progress { backbone_bytes, ..self.crowd.progress() });
+                    progress(Progress { backbone_bytes, ..self.crowd.progress() + summarised });
                 }
                 let checks = self.clock.elapsed().div_duration_f64(CHECK_INTERVAL) as u32;
                 self.timers.insert((CHECK_INTERVAL * (checks + 1), Timer::Check));
@@ -260,19 +261,20 @@ impl Player {
         Ok(())
     }
 
-    fn check(&mut self, due: Duration) -> Result<(), Error> {
+    /// Returns how the summary consoles are doing.
+    fn check(&mut self, due: Duration) -> Result<Progress, Error> {
         self.host.edges.measure(Some(due.saturating_sub(CHECK_INTERVAL).as_secs() as usize));
         for crash in self.host.find_crashes()? {
             self.void(crash);
         }
-        self.host.node.check()?;
+        let (summarised, have_ended) = self.host.node.check()?;
         self.load.measure(due).to("read the processors' load")?;
         self.crowd.reap_if_due();
-        if !self.told_finished && self.crowd.have_all_ended() {
+        if !self.told_finished && have_ended && self.crowd.have_all_ended() {
             self.told_finished = true;
             self.host.exchange.tell(Fact::Finished);
         }
-        Ok(())
+        Ok(summarised)
     }
 
     fn void(&mut self, reason: String) {
@@ -295,12 +297,13 @@ impl Player {
             crowd.released(object, &host.node.packets_sent()?);
         }
         let mut record = host.record;
-        (record.ended, record.peak_load) = (clock.elapsed(), load.peak());
+        record.ended = clock.elapsed();
+        (record.peak_load, record.peak_stolen) = (load.busy.peak(), load.stolen.peak());
         crowd.kill_all();
         host.exchange.tell(Fact::Over);
         drop(host.operator);
         host.edges.measure(Some(record.ended.as_secs() as usize));
-        let measured = host.node.finish(clock);
+        let measured = host.node.finish(clock, record.ended, record.events.clone());
         record.edges = host.edges.finish();
         // A console whose start was under way is killed with its message.
         drop(host.inputs);

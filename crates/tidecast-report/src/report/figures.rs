@@ -1,5 +1,8 @@
 //! The numbers in `report.json`.
 
+mod kinds;
+
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::Serialize;
@@ -7,8 +10,12 @@ use serde_json::Value;
 use tidecast_wire::ids::Name;
 
 use super::breakdown::Breakdown;
+use super::hosts::Host;
 use super::merged::Merged;
-use super::row::{INCOMPLETE_STRETCH, Row, rank, seconds, to_micros};
+use super::row::{ConsoleKind, INCOMPLETE_STRETCH, Row, rank, seconds, to_micros};
+use super::sums::{
+    count, longest, median, peak_at_once, per_second, ratio, sum, timed, unicast_share,
+};
 use crate::record::{EdgeRecord, Outcome, RelayRecord, Traffic};
 use crate::scenario::{LinkCopy, Scenario};
 
@@ -45,7 +52,10 @@ tables! {
         promises: Promises,
         fabric: Fabric,
         lost_edge: LostEdge,
-        healthy_hosts: HealthyHosts,
+        healthy_hosts: SomeHosts,
+        set_aside: SomeHosts,
+        kinds: Kinds,
+        calibration: Calibration,
         breakdown: Breakdown,
     }
     /// All consoles.
@@ -53,7 +63,7 @@ tables! {
         total: u64, complete: u64, refused: u64, revoked: u64, killed: u64, unfinished: u64,
         refusals: u64, longest_wait_s: f64, peak_private_bytes: u64, cpu_s: f64, cpu_s_per_gb: f64,
         upstream_pps: f64, waiting_pps: f64, start_delay_s: Percentiles, finish_s: Percentiles,
-        bad_rows: u64,
+        bad_rows: u64, peak_at_once: u64,
     }
     /// Nearest-rank percentiles, over consoles not revoked or killed for good.
     Percentiles { p50: f64, p99: f64, max: f64 }
@@ -82,13 +92,22 @@ tables! {
     Relays { served_bytes: u64, fill_multicast_bytes: u64, fill_unicast_bytes: u64, cpu_s: f64 }
     /// The consoles whose edge was killed, and the rest.
     LostEdge { consoles: u64, stretch: Percentiles, stretch_of_others: Percentiles }
-    /// The consoles of the hosts that had CPU to spare.
-    HealthyHosts {
+    /// Each kind of console by itself.
+    Kinds { whole: Kind, summary: Kind }
+    /// The consoles of one kind.
+    Kind {
+        consoles: u64, complete: u64, stretch: Percentiles, unicast_share: f64, evictions: u64,
+        longest_silence_s: f64, longest_lockout_s: f64, cores_each: f64, private_bytes: u64,
+    }
+    /// How far summary consoles' stretch is from that of their whole twins.
+    Calibration { pairs: u64, bias: f64, worst_crowd: f64, gap: Percentiles }
+    /// The consoles of some hosts.
+    SomeHosts {
         hosts: u64, consoles: u64, complete: u64, incomplete: u64, stretch: Percentiles,
         longest_silence_s: f64, longest_lockout_s: f64, members_without_key_at_switch: u64,
     }
     /// All channels.
-    Channels { peak_members: u64, longest_gap_s: f64, epochs: u64, evictions: u64 }
+    Channels { peak_members: u64, longest_gap_s: f64, epochs: u64, evictions: u64, evicted_share: f64 }
     /// What consoles and the fabric saw of the promises.
     Promises {
         wrong_bytes: u64, nonce_reuses: u64, offset_conflicts: u64, longest_silence_s: f64,
@@ -123,9 +142,11 @@ impl Figures {
             .collect();
         let backbone = &links[&scenario.links[0].name];
         let delivered_bytes = sum(&all, |row| row.delivered_bytes);
+        let healthy = merged.machines.of_consoles().filter(|host| !host.is_starved());
+        let evicted = timed(&all).filter(|row| row.evictions > 0).count();
         Self {
             duration_s: seconds(merged.ended),
-            consoles: Consoles::new(&all, delivered_bytes),
+            consoles: Consoles::new(&all),
             stretch: Percentiles::of_stretch(&all),
             crowds,
             delivered_bytes,
@@ -140,7 +161,8 @@ impl Figures {
                 peak_members: merged.members.values().flatten().max().map_or(0, |&n| n.into()),
                 longest_gap_s: seconds(merged.longest_gap),
                 epochs: merged.packets.epochs.len().saturating_sub(1) as u64,
-                evictions: sum(&all, |row| row.evictions.into()),
+                evictions: timed(&all).map(|row| u64::from(row.evictions)).sum(),
+                evicted_share: ratio(evicted as u64, timed(&all).count() as u64),
             },
             promises: Promises::new(merged, &all),
             fabric: Fabric {
@@ -153,7 +175,10 @@ impl Figures {
                 missing_hosts: u64::from(merged.hosts) - merged.hosts_heard.len() as u64,
             },
             lost_edge: LostEdge::new(rows),
-            healthy_hosts: HealthyHosts::new(merged, rows),
+            healthy_hosts: SomeHosts::new(merged, healthy, rows),
+            set_aside: SomeHosts::new(merged, merged.machines.set_aside(), rows),
+            kinds: Kinds::new(merged, rows),
+            calibration: Calibration::new(scenario, rows),
             breakdown: Breakdown::new(rows),
         }
     }
@@ -183,7 +208,9 @@ impl Figures {
 }
 
 impl Consoles {
-    fn new(rows: &[&Row], delivered_bytes: u64) -> Self {
+    fn new(rows: &[&Row]) -> Self {
+        let whole = rows.iter().filter(|row| row.kind == ConsoleKind::Whole);
+        let delivered_bytes = whole.map(|row| row.delivered_bytes).sum();
         let cpu_s = to_micros(rows.iter().fold(0.0, |sum, row| sum + row.cpu_s));
         let waited: f64 = rows.iter().filter(|row| row.recorded).map(|row| row.early_s).sum();
         let waiting_packets = sum(rows, |row| row.waiting_packets) as f64;
@@ -195,12 +222,13 @@ impl Consoles {
             killed: count(rows, Outcome::Killed),
             unfinished: count(rows, Outcome::Unfinished),
             refusals: sum(rows, |row| row.refusals.into()),
-            longest_wait_s: longest(rows.iter().map(|row| row.longest_wait_s)),
+            longest_wait_s: longest(timed(rows).map(|row| row.longest_wait_s)),
             peak_private_bytes: rows.iter().map(|row| row.peak_private_bytes).max().unwrap_or(0),
             cpu_s,
             cpu_s_per_gb: cpu_s * ratio(1_000_000_000, delivered_bytes),
             upstream_pps: per_second(rows, |row| row.upstream_packets),
             bad_rows: sum(rows, |row| row.bad_rows),
+            peak_at_once: peak_at_once(rows),
             waiting_pps: if waited > 0.0 { waiting_packets / waited } else { 0.0 },
             start_delay_s: Percentiles::of_times(rows, |row| row.start_delay_s),
             finish_s: Percentiles::of_times(rows, |row| {
@@ -211,17 +239,17 @@ impl Consoles {
 }
 
 impl Percentiles {
-    fn of_stretch(rows: &[&Row]) -> Self {
-        Self::new(rows.iter().filter_map(|row| row.stretch))
+    pub(super) fn of_stretch(rows: &[&Row]) -> Self {
+        Self::new(timed(rows).filter_map(|row| row.stretch))
     }
 
     /// A time that never came counts as an incomplete console's stretch does.
     fn of_times(rows: &[&Row], time: fn(&Row) -> Option<f64>) -> Self {
-        let counted = rows.iter().filter(|row| row.stretch.is_some());
+        let counted = timed(rows).filter(|row| row.stretch.is_some());
         Self::new(counted.map(|row| time(row).unwrap_or(INCOMPLETE_STRETCH)))
     }
 
-    fn new(values: impl Iterator<Item = f64>) -> Self {
+    pub(super) fn new(values: impl Iterator<Item = f64>) -> Self {
         let mut sorted: Vec<f64> = values.collect();
         sorted.sort_by(f64::total_cmp);
         let at = |percent| sorted.get(rank(percent, sorted.len())).copied().unwrap_or(0.0);
@@ -237,7 +265,7 @@ impl Crowd {
             complete: count(rows, Outcome::Complete),
             refusals: sum(rows, |row| row.refusals.into()),
             unicast_share: unicast_share(rows),
-            longest_wait_s: longest(rows.iter().map(|row| row.longest_wait_s)),
+            longest_wait_s: longest(timed(rows).map(|row| row.longest_wait_s)),
             queue_delay_s: median(rows, |row| row.queue_delay_s),
             rival_share: median(rows, |row| row.rival_share),
             membership_changes_per_s: per_second(rows, |row| row.membership_changes),
@@ -289,7 +317,7 @@ impl CopyOfLink {
             consoles: rows.len() as u64,
             stretch: Percentiles::of_stretch(rows),
             unicast_share: unicast_share(rows),
-            longest_wait_s: longest(rows.iter().map(|row| row.longest_wait_s)),
+            longest_wait_s: longest(timed(rows).map(|row| row.longest_wait_s)),
         }
     }
 }
@@ -341,13 +369,19 @@ impl LostEdge {
     }
 }
 
-impl HealthyHosts {
-    fn new(merged: &Merged, population: &[Row]) -> Self {
-        let numbers = merged.healthy.values().flatten();
-        let rows: Vec<_> = numbers.map(|&number| &population[number as usize]).collect();
+impl SomeHosts {
+    fn new<'a>(merged: &Merged, hosts: impl Iterator<Item = &'a Host>, population: &[Row]) -> Self {
+        let hosts = Vec::from_iter(hosts);
+        let numbers = hosts.iter().flat_map(|host| &host.consoles);
+        let counted = |&number: &u32| match &population[number as usize] {
+            row if row.set_aside => Cow::Owned(Row { set_aside: false, ..row.clone() }),
+            row => Cow::Borrowed(row),
+        };
+        let rows = Vec::from_iter(numbers.map(counted));
+        let rows = Vec::from_iter(rows.iter().map(Cow::as_ref));
         let promises = Promises::new(merged, &rows);
         Self {
-            hosts: merged.healthy.len() as u64,
+            hosts: hosts.len() as u64,
             consoles: rows.len() as u64,
             complete: count(&rows, Outcome::Complete),
             incomplete: count(&rows, Outcome::Refused) + count(&rows, Outcome::Unfinished),
@@ -360,50 +394,16 @@ impl HealthyHosts {
 }
 
 impl Promises {
-    fn new(merged: &Merged, rows: &[&Row]) -> Self {
-        let lockouts = rows.iter().filter_map(|row| Some(row.last_served_s()? - row.revoked_s?));
+    pub(super) fn new(merged: &Merged, rows: &[&Row]) -> Self {
+        let lockouts = timed(rows).filter_map(|row| Some(row.last_served_s()? - row.revoked_s?));
         Self {
             wrong_bytes: sum(rows, |row| row.wrong_bytes),
             nonce_reuses: merged.packets.nonce_reuses,
             offset_conflicts: merged.packets.offset_conflicts,
-            longest_silence_s: longest(rows.iter().map(|row| row.longest_silence_s)),
+            longest_silence_s: longest(timed(rows).map(|row| row.longest_silence_s)),
             longest_lockout_s: to_micros(longest(lockouts)),
             opened_after_lockout: sum(rows, |row| row.opened_after_lockout),
-            members_without_key_at_switch: sum(rows, |row| row.switches_without_key),
+            members_without_key_at_switch: timed(rows).map(|row| row.switches_without_key).sum(),
         }
     }
-}
-
-fn unicast_share(rows: &[&Row]) -> f64 {
-    ratio(sum(rows, |row| row.unicast_bytes), sum(rows, |row| row.delivered_bytes))
-}
-
-/// Over the consoles that have a record.
-fn median(rows: &[&Row], of: fn(&Row) -> f64) -> f64 {
-    let mut sorted: Vec<f64> = rows.iter().filter(|row| row.recorded).map(|row| of(row)).collect();
-    sorted.sort_by(f64::total_cmp);
-    sorted.get(rank(50, sorted.len())).copied().unwrap_or(0.0)
-}
-
-/// A count, over the sum of the download times of the consoles that have a record.
-fn per_second(rows: &[&Row], of: fn(&Row) -> u64) -> f64 {
-    let time: f64 = rows.iter().filter(|row| row.recorded).map(|row| row.end_s - row.start_s).sum();
-    if time > 0.0 { sum(rows, of) as f64 / time } else { 0.0 }
-}
-
-/// Stays a number, as JSON needs, when there is nothing to divide by.
-fn ratio(over: u64, under: u64) -> f64 {
-    over as f64 / under.max(1) as f64
-}
-
-fn sum(rows: &[&Row], of: fn(&Row) -> u64) -> u64 {
-    rows.iter().map(|row| of(row)).sum()
-}
-
-fn count(rows: &[&Row], outcome: Outcome) -> u64 {
-    rows.iter().filter(|row| row.outcome == outcome).count() as u64
-}
-
-fn longest(values: impl Iterator<Item = f64>) -> f64 {
-    values.fold(0.0, f64::max)
 }

@@ -5,18 +5,15 @@ use std::net::IpAddr;
 use std::ops::AddAssign;
 use std::time::Duration;
 
+use super::hosts::{Host, Hosts};
 use super::played::PlayedEvents;
 use crate::checker::Findings;
+use crate::population::Population;
 use crate::record::{ConsoleRecord, EdgeRecord, Record, RelayRecord, Traffic};
 use crate::scenario::{LinkCopy, Scenario, ScenarioError};
 
 /// The most that all of one host's counts come to. Eight times that of 8,000 hosts fits 64 bits.
 const MAX_COUNTED: u64 = 1 << 48;
-/// The most members of one channel on one host.
-const MAX_MEMBERS: u32 = 1 << 19;
-
-/// A host whose processors were ever busier than this, over 10 s, had no CPU to spare.
-const HEALTHY_LOAD: f64 = 0.9;
 
 /// Why records don't make a report.
 #[derive(Debug, thiserror::Error)]
@@ -52,11 +49,10 @@ pub(super) struct Merged {
     pub edges: BTreeMap<u16, EdgeRecord>,
     pub relays: BTreeMap<u16, RelayRecord>,
     pub edge_unicast_bytes: u64,
-    /// The hosts with consoles that had CPU to spare, each with the numbers of its consoles.
-    pub healthy: BTreeMap<u32, Vec<u32>>,
-    /// The hosts that had none, with consoles or without. Each can delay every other's packets.
-    pub starved: BTreeSet<u32>,
-    pub console_hosts: u32,
+    pub machines: Hosts,
+    /// What the summary consoles took, over all hosts.
+    pub summary_cpu: Duration,
+    pub summary_bytes: u64,
     pub played: PlayedEvents,
     pub links: BTreeMap<LinkCopy, Vec<Traffic>>,
     pub members: BTreeMap<IpAddr, Vec<u32>>,
@@ -70,7 +66,7 @@ pub(super) struct Merged {
 }
 
 impl Merged {
-    pub fn new(records: Vec<Record>) -> Result<(Scenario, Self), MergeError> {
+    pub fn new(records: Vec<Record>) -> Result<(Scenario, Population, Self), MergeError> {
         let first = records.first().ok_or(MergeError::Empty)?;
         let (run, time_zero) = (&first.run, first.time_zero);
         if let Some(other) = records.iter().find(|it| (&it.run, it.time_zero) != (run, time_zero)) {
@@ -84,13 +80,19 @@ impl Merged {
         let mut merged =
             Self { unicast_only: run.unicast_only, hosts: run.hosts, time_zero, ..Self::default() };
         merged.packets = Findings::merge(records.iter().map(|record| &record.packets));
+        let population = Population::new(&scenario);
         for record in records {
-            merged.add(&scenario, record)?;
+            merged.add(&scenario, &population, record)?;
         }
-        Ok((scenario, merged))
+        Ok((scenario, population, merged))
     }
 
-    fn add(&mut self, scenario: &Scenario, record: Record) -> Result<(), MergeError> {
+    fn add(
+        &mut self,
+        scenario: &Scenario,
+        population: &Population,
+        record: Record,
+    ) -> Result<(), MergeError> {
         let host = record.host;
         let belongs =
             |holds: bool, what| holds.then_some(()).ok_or(MergeError::Foreign(host, what));
@@ -98,17 +100,23 @@ impl Merged {
         if !self.hosts_heard.insert(host) {
             return Err(MergeError::Twice(host));
         }
-        let population: u32 = scenario.crowds.iter().map(|crowd| crowd.consoles).sum();
-        if record.peak_load > HEALTHY_LOAD {
-            self.starved.insert(host);
-        }
-        if !record.consoles.is_empty() {
-            self.console_hosts += 1;
-            if !self.starved.contains(&host) {
-                self.healthy.insert(host, record.consoles.iter().map(|it| it.console).collect());
-            }
-        }
-        for console in record.consoles {
+        self.summary_cpu = self.summary_cpu.saturating_add(record.summary_consoles.cpu);
+        self.summary_bytes =
+            self.summary_bytes.saturating_add(record.summary_consoles.peak_private_bytes);
+        let unpacked = record.summary_consoles.unpack(population);
+        let mut consoles = unpacked.ok_or(MergeError::Foreign(host, "a summary console"))?;
+        consoles.extend(record.consoles);
+        self.machines.0.push(Host {
+            number: host,
+            consoles: consoles.iter().map(|it| it.console).collect(),
+            peak_load: record.peak_load,
+            peak_stolen: record.peak_stolen,
+            packets: record.fabric_packets,
+            unplanned_drops: record.unplanned_drops,
+            worst_lag: record.worst_lag,
+        });
+        let population = population.consoles.len() as u32;
+        for console in consoles {
             let number = console.console;
             belongs(
                 number < population && self.consoles.insert(number, console).is_none(),
@@ -198,7 +206,9 @@ fn is_in_range(record: &Record) -> bool {
     let fabric = [record.fabric_packets, record.unplanned_drops, record.late_packets];
     let counts = traffic.chain(consoles).chain(edges).chain(findings).chain(fabric);
     let mut members = record.channels.iter().flat_map(|channel| &channel.members);
-    counts.fold(0, u64::saturating_add) <= MAX_COUNTED && members.all(|&count| count <= MAX_MEMBERS)
+    let most_members = u32::MAX / record.run.hosts.max(1);
+    counts.fold(0, u64::saturating_add) <= MAX_COUNTED
+        && members.all(|&count| count <= most_members)
 }
 
 pub(super) fn add_by_second<T: AddAssign + Copy + Default>(sums: &mut Vec<T>, more: &[T]) {

@@ -23,8 +23,8 @@ pub struct Report {
 impl Report {
     /// Merges the records of one run. The consoles of a host with no record count as unfinished.
     pub fn merge(records: Vec<Record>) -> Result<Self, MergeError> {
-        let (scenario, mut merged) = Merged::new(records)?;
-        let rows = row::rows(&scenario, &mut merged);
+        let (scenario, population, mut merged) = Merged::new(records)?;
+        let rows = row::rows(&scenario, &population, &mut merged);
         let figures = Figures::new(&scenario, &merged, &rows);
         let verdict = Verdict::new(&scenario, &merged, &figures, &rows);
         Ok(Self { scenario, rows, figures, verdict, merged })

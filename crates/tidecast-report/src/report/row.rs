@@ -23,6 +23,8 @@ pub struct Row {
     pub console: ConsoleId,
     /// Its crowd.
     pub crowd: Name,
+    /// Whether it got packets or summaries.
+    pub kind: ConsoleKind,
     /// What it wanted.
     pub object: Name,
     /// The link that its line hangs from, such as `metro.2`.
@@ -96,10 +98,22 @@ pub struct Row {
     pub time_s: BTreeMap<String, f32>,
     /// False if it never started, or its host's record is missing.
     pub recorded: bool,
+    /// Whether its host was set aside, so that it counts in no figure of time.
+    pub set_aside: bool,
+}
+
+/// How much of a console is real.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ConsoleKind {
+    /// A process that opens every packet and verifies every byte.
+    Whole,
+    /// A real client with a real connection, which is told of its channel in summaries.
+    Summary,
 }
 
 /// Takes the consoles' records out of `merged`.
-pub(super) fn rows(scenario: &Scenario, merged: &mut Merged) -> Vec<Row> {
+pub(super) fn rows(scenario: &Scenario, population: &Population, merged: &mut Merged) -> Vec<Row> {
     let fleet_down = merged.played.fleet_down(scenario);
     let mut records = mem::take(&mut merged.consoles);
     let row = |(number, console): (u32, &Console)| {
@@ -113,7 +127,11 @@ pub(super) fn rows(scenario: &Scenario, merged: &mut Merged) -> Vec<Row> {
         let lost_edge = merged.played.killed_its_edge(scenario, &record);
         Row { recorded, lost_edge, ..Row::new(scenario, console, record, &effects) }
     };
-    (0..).zip(&Population::new(scenario).consoles).map(row).collect()
+    let mut rows = Vec::from_iter((0..).zip(&population.consoles).map(row));
+    for &number in merged.machines.set_aside().flat_map(|host| &host.consoles) {
+        rows[number as usize].set_aside = true;
+    }
+    rows
 }
 
 impl Row {
@@ -132,7 +150,7 @@ impl Row {
         let (start_s, end_s) = (seconds(record.start), seconds(record.end));
         let from_s = start_s.max(object.release_at.map_or(0.0, seconds));
         let ideal_s =
-            effects.line_needs(from_s, 8.0 * object.size as f64 / console.line_bps as f64);
+            effects.line_needs(from_s, 8.0 * console.lacks as f64 / console.line_bps as f64);
         let seen = &record.observations;
         let outcome = match record.outcome {
             Outcome::Unfinished if seen.last_answer_was_refusal => Outcome::Refused,
@@ -142,6 +160,7 @@ impl Row {
         Self {
             console: console.name(scenario),
             crowd: scenario.crowds[console.crowd].name.clone(),
+            kind: if console.is_whole { ConsoleKind::Whole } else { ConsoleKind::Summary },
             object: object.name.clone(),
             link: scenario.name_of(console.under),
             under: console.under,
@@ -182,6 +201,7 @@ impl Row {
             time_s: record.time_spent,
             lost_edge: false,
             recorded: true,
+            set_aside: false,
         }
     }
 }

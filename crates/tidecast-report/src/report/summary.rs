@@ -1,5 +1,6 @@
 //! A report in a few lines of text.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use super::results::Report;
@@ -50,8 +51,8 @@ impl fmt::Display for Report {
                 fabric.worst_lag_s
             )?;
         }
-        if let Some(healthy) = self.about_healthy_hosts() {
-            writeln!(f, "  hosts      {healthy}")?;
+        for (label, remark) in self.remarks() {
+            writeln!(f, "  {label:<10} {remark}")?;
         }
         for reason in &verdict.void {
             writeln!(f, "  void       {reason}")?;
@@ -67,22 +68,32 @@ impl fmt::Display for Report {
 }
 
 impl Report {
-    /// How the consoles fared on the hosts that had CPU to spare, if some host had none.
-    pub(super) fn about_healthy_hosts(&self) -> Option<String> {
-        let (healthy, hosts) = (&self.figures.healthy_hosts, self.merged.console_hosts);
-        match healthy.hosts {
-            all if all == u64::from(hosts) => None,
-            0 => Some("No host of consoles had CPU to spare, so times may be too long.".to_owned()),
-            some => Some(format!(
-                "{some} of {hosts} hosts of consoles had CPU to spare. On those, {} consoles \
-                 completed and {} did not, p99 stretch was {}, the longest silence was {:.1} s, \
-                 and {} members lacked a key at a switch.",
-                grouped(healthy.complete),
-                grouped(healthy.incomplete),
-                stretch(healthy.stretch.p99),
-                healthy.longest_silence_s,
-                grouped(healthy.members_without_key_at_switch),
-            )),
+    /// What a reader should know of the kinds of consoles and of the hosts, each with a label.
+    pub(super) fn remarks(&self) -> Vec<(&'static str, String)> {
+        let (mut remarks, hosts) = (self.about_kinds(), &self.merged.machines);
+        let (busy, starved, aside) =
+            (hosts.busy(), hosts.starved_past_limit(), &self.figures.set_aside);
+        if !busy.is_empty() {
+            remarks
+                .push(("hosts", format!("{busy:?} had no CPU to spare, which excuses nothing.")));
         }
+        if !starved.is_empty() {
+            remarks.push((
+                "hosts",
+                format!("{starved:?} had time stolen, and are too many to set aside."),
+            ));
+        }
+        if aside.hosts > 0 {
+            let text = format!(
+                "{:?} had time stolen, so their {} consoles are set aside from figures of time. \
+                 Their p99 stretch was {}, and their longest silence {:.1} s.",
+                BTreeSet::from_iter(hosts.set_aside().map(|host| host.number)),
+                grouped(aside.consoles),
+                stretch(aside.stretch.p99),
+                aside.longest_silence_s,
+            );
+            remarks.push(("hosts", text));
+        }
+        remarks
     }
 }

@@ -4,11 +4,9 @@ use serde::Serialize;
 
 use super::figures::Figures;
 use super::merged::Merged;
-use super::row::Row;
+use super::row::{ConsoleKind, Row};
 use crate::scenario::{Bounds, EdgeChoice, Scenario, Target};
 
-/// Past this share of unplanned drops, a run measures its hosts and not the product.
-const MAX_UNPLANNED_DROPS: f64 = 0.001;
 const MAX_LOCKOUT_S: f64 = 30.0;
 
 /// A limit on one of the report's `promises`.
@@ -29,7 +27,9 @@ pub(super) const PROMISES: [Promise; 7] = [
         words: "Wrong bytes handed to an application",
         limit: 0.0,
         host_can_break: false,
-        tested: |figures, _| figures.delivered_bytes > 0,
+        tested: |_, rows| {
+            rows.iter().any(|it| it.kind == ConsoleKind::Whole && it.delivered_bytes > 0)
+        },
     },
     Promise {
         path: "promises.nonce_reuses",
@@ -129,9 +129,9 @@ impl Verdict {
 
         let mut void = why_void(scenario, merged);
         let is_late = |(check, promise): (&Check, Promise)| !check.held && promise.host_can_break;
-        if !merged.starved.is_empty() && promises.iter().zip(PROMISES).any(is_late) {
-            let hosts = &merged.starved;
-            void.push(format!("a promise was missed while hosts {hosts:?} were short of CPU"));
+        let hosts = merged.machines.starved_past_limit();
+        if !hosts.is_empty() && promises.iter().zip(PROMISES).any(is_late) {
+            void.push(format!("a promise was missed while time was stolen from hosts {hosts:?}"));
         }
         let broke = |(check, promise): (&Check, Promise)| {
             !check.held && (void.is_empty() || !promise.host_can_break)
@@ -170,10 +170,7 @@ fn shows_lockout(row: &Row) -> bool {
 
 fn why_void(scenario: &Scenario, merged: &Merged) -> Vec<String> {
     let mut void = merged.void.clone();
-    let (drops, packets) = (merged.unplanned_drops, merged.fabric_packets);
-    if drops as f64 > MAX_UNPLANNED_DROPS * packets as f64 {
-        void.push(format!("overloaded hosts dropped {drops} of {packets} packets, over 0.1%"));
-    }
+    void.extend(merged.machines.why_void());
     for (why, count) in &merged.packets.unchecked {
         void.push(format!("{count} channel packets could not be checked: {why}"));
     }

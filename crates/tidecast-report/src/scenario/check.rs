@@ -5,11 +5,13 @@ use std::fmt::Display;
 use super::crowd::Crowd;
 use super::error::ScenarioError;
 use super::link::{Copies, Link};
+use super::site::Site;
 
 /// What has been defined so far.
 pub(super) struct Names<'a> {
     pub edges: u16,
     pub relays: u16,
+    pub sites: &'a [Site],
     pub links: &'a [Link],
     pub crowds: &'a [Crowd],
 }

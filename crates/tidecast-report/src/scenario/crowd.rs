@@ -17,6 +17,10 @@ pub struct Crowd {
     pub under: Copies,
     /// How many.
     pub consoles: u32,
+    /// How many of them are whole. The rest are fed summaries.
+    pub whole: u32,
+    /// A console whose line needs longer for its object starts part-way, with this long to go.
+    pub time_left: Option<Duration>,
     /// An index into the scenario's objects, and how many consoles want that object.
     pub wants: Vec<(usize, u32)>,
     /// The first arrival.

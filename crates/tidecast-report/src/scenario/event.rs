@@ -88,6 +88,11 @@ pub enum Action {
         /// The most that it takes.
         packets_per_second: f64,
     },
+    /// Has the edges of each host share a few of its cores.
+    Confine {
+        /// How many.
+        cores: u16,
+    },
     /// Shifts an edge's wall clock.
     Skew {
         /// Seconds, forward if positive.
@@ -135,6 +140,7 @@ impl Action {
             Self::Pause => "pause",
             Self::Isolate => "isolate",
             Self::Throttle { .. } => "throttle",
+            Self::Confine { .. } => "confine",
             Self::Skew { .. } => "skew",
             Self::Corrupt { .. } => "corrupt",
             Self::Revoke => "revoke",
@@ -152,6 +158,7 @@ impl Action {
             Self::Kill { .. } | Self::Pause => &["edge", "crowd", "relay"],
             Self::Corrupt { .. } => &["edge", "relay"],
             Self::Isolate | Self::Throttle { .. } | Self::Skew { .. } => &["edge"],
+            Self::Confine { .. } => &["edge"],
             Self::Revoke | Self::StallReader => &["crowd"],
             Self::ChangeAddress | Self::ExpireMembership => &["crowd"],
         }

@@ -19,6 +19,8 @@ pub(super) struct File {
     pub seed: Option<u64>,
     pub time_limit: Span,
     pub fleet: Fleet,
+    #[serde(default)]
+    pub site: Vec<SiteTable>,
     pub object: Vec<ObjectTable>,
     pub link: Vec<LinkTable>,
     pub crowd: Vec<CrowdTable>,
@@ -32,10 +34,19 @@ pub(super) struct File {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+pub(super) struct SiteTable {
+    pub name: Name,
+    pub edges: u16,
+    pub delay: Span,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct ObjectTable {
     pub name: Name,
     pub size: Option<Size>,
     pub file: Option<PathBuf>,
+    pub filled: Option<f64>,
     pub publish_at: Option<Span>,
     pub release_at: Option<Span>,
     pub channels: Option<u32>,
@@ -68,6 +79,8 @@ pub(super) struct CrowdTable {
     pub name: Name,
     pub under: String,
     pub consoles: u32,
+    pub whole: Option<u32>,
+    pub time_left: Option<Span>,
     pub wants: BTreeMap<String, f64>,
     pub arrive: ArriveTable,
     pub line: LineTable,
@@ -117,6 +130,7 @@ pub(super) struct EventTable {
     pub lasts: Option<Span>,
     pub link: Option<String>,
     pub edge: Option<Indices>,
+    pub site: Option<String>,
     pub relay: Option<Indices>,
     pub crowd: Option<String>,
     pub share: Option<f64>,
@@ -125,6 +139,7 @@ pub(super) struct EventTable {
     pub factor: Option<f64>,
     pub disk: Option<Disk>,
     pub by: Option<Shift>,
+    pub cores: Option<u16>,
     pub packets_per_second: Option<f64>,
 }
 
@@ -141,6 +156,7 @@ pub(super) enum Verb {
     Pause,
     Isolate,
     Throttle,
+    Confine,
     Skew,
     Corrupt,
     Revoke,

@@ -10,6 +10,8 @@ mod model;
 mod relay;
 pub(crate) mod resolve;
 mod resolve_event;
+mod resolve_sites;
+mod site;
 
 pub use crowd::{Crowd, Shape};
 pub use error::ScenarioError;
@@ -17,3 +19,4 @@ pub use event::{Action, Disk, EdgeChoice, Event, Target};
 pub use link::{Copies, Link, LinkCopy};
 pub use model::{Bounds, Fleet, Object, Scenario, share_of};
 pub use relay::Relay;
+pub use site::Site;

@@ -13,6 +13,7 @@ use super::crowd::Crowd;
 use super::event::Event;
 use super::link::{Link, LinkCopy};
 use super::relay::Relay;
+use super::site::Site;
 
 /// A network, a fleet, a crowd of consoles and what goes wrong.
 #[derive(Clone, Debug, PartialEq)]
@@ -25,6 +26,8 @@ pub struct Scenario {
     pub time_limit: Duration,
     /// The edges.
     pub fleet: Fleet,
+    /// None, or those that hold all the edges.
+    pub sites: Vec<Site>,
     /// One or more.
     pub objects: Vec<Object>,
     /// The backbone first, and every link after its parent.
@@ -68,6 +71,8 @@ pub struct Object {
     pub size: u64,
     /// Where its bytes come from, if not from the seed.
     pub file: Option<PathBuf>,
+    /// The share of its generations that have seeded bytes. The rest are zeros.
+    pub filled: f64,
     /// When it is published, if not before time 0.
     pub publish_at: Option<Duration>,
     /// When its embargo ends, if it has one. It is a whole number of seconds.
@@ -100,6 +105,23 @@ impl Scenario {
             backbone_bps: self.links[0].rate_bps,
             narrowest_link_bps: self.links.iter().map(|link| link.rate_bps).min().unwrap_or(0),
         }
+    }
+
+    /// From an edge to the top of the backbone, one way.
+    pub fn delay_of_edge(&self, edge: u16) -> Duration {
+        self.site_of(edge).map_or(Duration::ZERO, |site| site.delay)
+    }
+
+    /// From one edge to another. Between sites, the way is by the top of the backbone.
+    pub fn delay_between(&self, from: u16, to: u16) -> Duration {
+        match self.site_of(from) == self.site_of(to) {
+            true => Duration::ZERO,
+            false => self.delay_of_edge(from) + self.delay_of_edge(to),
+        }
+    }
+
+    fn site_of(&self, edge: u16) -> Option<&Site> {
+        self.sites.iter().find(|site| site.edges.contains(&edge))
     }
 
     /// `metro.2`, or plain `metro` if that link has one copy.

@@ -16,7 +16,7 @@ use super::file::{CrowdTable, File, LinkTable, ObjectTable, RelayTable};
 use super::link::{Copies, Link, LinkCopy};
 use super::model::{Fleet, Object, Scenario, share_of};
 use super::relay::Relay;
-use super::resolve_event;
+use super::{resolve_event, resolve_sites};
 
 const MAX_EDGES: u16 = 250;
 const MAX_RELAYS: usize = 1000;
@@ -44,6 +44,11 @@ pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
     check_names(file.link.iter().map(|table| &table.name)).map_err(at("[[link]]"))?;
     check_names(file.crowd.iter().map(|table| &table.name)).map_err(at("[[crowd]]"))?;
 
+    let mut sites = Vec::new();
+    if !file.site.is_empty() {
+        check_names(file.site.iter().map(|table| &table.name)).map_err(at("[[site]]"))?;
+        sites = resolve_sites::resolve(&file.site, file.fleet.edges).map_err(at("[[site]]"))?;
+    }
     let mut objects = Vec::new();
     for (index, table) in file.object.iter().enumerate() {
         let found = table.file.as_ref().map(|path| find_file(index, path)).transpose()?;
@@ -51,7 +56,8 @@ pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
     }
     let links = tree(&file.link)?;
 
-    let mut names = Names { edges: file.fleet.edges, relays: 0, links: &links, crowds: &[] };
+    let mut names =
+        Names { edges: file.fleet.edges, relays: 0, sites: &sites, links: &links, crowds: &[] };
     let crowds = file.crowd.iter().map(|table| {
         crowd(table, &names, &objects).map_err(at(format!("crowd \"{}\"", table.name)))
     });
@@ -79,6 +85,7 @@ pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
         seed: file.seed.unwrap_or(1),
         time_limit,
         fleet: file.fleet,
+        sites,
         objects,
         links,
         crowds,
@@ -121,6 +128,9 @@ fn object(table: &ObjectTable, file: Option<(u64, PathBuf)>) -> Result<Object, S
         (1..=MAX_OBJECT_BYTES).contains(&size),
         format_args!("it has {size} bytes, and must have 1 to {MAX_OBJECT_BYTES}"),
     )?;
+    let filled = share("filled", table.filled.unwrap_or(1.0))?;
+    ensure(filled > 0.0, "`filled` must be above 0")?;
+    ensure(table.filled.is_none() || file.is_none(), "`filled` goes with `size`, not `file`")?;
     ensure(table.channels != Some(0), "`channels` is 1 at least")?;
     ensure(
         table.publish_at.is_none() || table.release_at.is_none(),
@@ -136,6 +146,7 @@ fn object(table: &ObjectTable, file: Option<(u64, PathBuf)>) -> Result<Object, S
         name: table.name.clone(),
         size,
         file,
+        filled,
         publish_at: table.publish_at.map(|span| span.0),
         release_at: table.release_at.map(round_up),
         channels: table.channels,
@@ -170,7 +181,7 @@ fn tree(tables: &[LinkTable]) -> Result<Vec<Link>, ScenarioError> {
     let mut waiting: Vec<_> = tables.iter().collect();
     let mut links = Vec::new();
     while !waiting.is_empty() {
-        let names = Names { edges: 0, relays: 0, links: &links, crowds: &[] };
+        let names = Names { edges: 0, relays: 0, sites: &[], links: &links, crowds: &[] };
         let parent = |table: &LinkTable| table.parent.as_ref().map(|name| names.copies(name));
         let ready = waiting.iter().position(|table| !matches!(parent(table), Some(Err(_))));
         let table = waiting.remove(ready.unwrap_or(0));
@@ -235,7 +246,17 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
             format_args!("`{key}` is {MAX_LINE_TIME:?} at most"),
         )?;
     }
+    let whole = table.whole.unwrap_or(table.consoles);
+    ensure(whole <= table.consoles, "`whole` is more than `consoles`")?;
+    ensure(
+        whole == table.consoles || line_kind(table)?.can_be_summarised(),
+        "summary consoles take only `delay`, `loss`, `burst`, `multicast`, `bucket`, `buffer` and the \
+         settings of joins and leaves: put other homes in a crowd without `whole`",
+    )?;
+    ensure(table.time_left.is_none_or(|span| !span.0.is_zero()), "`time_left` must be above 0")?;
     Ok(Crowd {
+        whole,
+        time_left: table.time_left.map(|span| span.0),
         name: table.name.clone(),
         under: names.copies(&table.under)?,
         consoles: table.consoles,

@@ -10,6 +10,14 @@ use super::file::{EventTable, Indices, Verb};
 pub(super) fn resolve(mut table: EventTable, names: &Names<'_>) -> Result<Event, String> {
     let action = take_action(&mut table)?;
     let target = take_target(&mut table, action, names)?;
+    if let (
+        Target::Crowd { crowd, .. },
+        Action::Kill { .. } | Action::Pause | Action::StallReader,
+    ) = (&target, action)
+    {
+        let (crowd, verb) = (&names.crowds[*crowd], action.name());
+        ensure(crowd.whole == crowd.consoles, format_args!("`{verb}` can't hit summary consoles"))?;
+    }
     let lasts = table.lasts.take_if(|_| action.can_be_undone()).map(|span| span.0);
     ensure(lasts != Some(Duration::ZERO), "`for` must be above 0")?;
     ensure(action != Action::StallReader || lasts.is_some(), "`stall-reader` needs `for`")?;
@@ -20,6 +28,7 @@ pub(super) fn resolve(mut table: EventTable, names: &Names<'_>) -> Result<Event,
         ("burst", table.burst.is_some()),
         ("factor", table.factor.is_some()),
         ("disk", table.disk.is_some()),
+        ("cores", table.cores.is_some()),
         ("by", table.by.is_some()),
         ("packets_per_second", table.packets_per_second.is_some()),
     ];
@@ -57,6 +66,11 @@ fn take_action(table: &mut EventTable) -> Result<Action, String> {
             ensure(rate >= 0.0 && rate.is_finite(), "`packets_per_second` must be 0 or more")?;
             Action::Throttle { packets_per_second: rate }
         }
+        Verb::Confine => {
+            let cores = need(&mut table.cores, "cores")?;
+            ensure(cores > 0, "`cores` is 1 at least")?;
+            Action::Confine { cores }
+        }
         Verb::Skew => Action::Skew { by_s: need(&mut table.by, "by")?.0 },
         Verb::Corrupt => {
             Action::Corrupt { share: share("share", need(&mut table.share, "share")?)? }
@@ -73,6 +87,12 @@ fn take_target(
     action: Action,
     names: &Names<'_>,
 ) -> Result<Target, String> {
+    if let Some(name) = &table.site {
+        let site = names.sites.iter().find(|site| site.name.as_str() == name);
+        let edges = site.ok_or_else(|| format!("there is no site {name:?}"))?.edges.clone();
+        let other = table.edge.replace(Indices::Many(edges.collect()));
+        ensure(other.is_none(), "an event takes `edge` or `site`, not both")?;
+    }
     let (key, target) = match (&table.link, &table.edge, &table.crowd, &table.relay) {
         (Some(link), None, None, None) => ("link", Target::Link(names.copies(link)?)),
         (None, Some(edge), None, None) => ("edge", Target::Edge(edge_choice(edge, names.edges)?)),

@@ -2,12 +2,14 @@
 
 mod excused_time;
 mod files;
+mod hosts;
 mod object_bytes;
 mod packets;
 mod population;
 mod releases_and_relays;
 mod run;
 mod scenarios;
+mod summary_consoles;
 mod verdicts;
 
 /// Seeded, and with no files left behind.

@@ -1,8 +1,8 @@
-//! Embargoed objects, relays, and the hosts that had CPU to spare.
+//! Embargoed objects and relays.
 
 use tidecast_report::record::{Outcome, RelayRecord};
 use tidecast_report::scenario::Target;
-use tidecast_report::{ConsoleMonitor, Record, Report, Scenario};
+use tidecast_report::{ConsoleMonitor, Report, Scenario};
 
 use crate::run::*;
 
@@ -56,37 +56,6 @@ fn relays_and_the_edges_unicast_are_added_up() {
     .figures;
     assert_eq!((figures.relays.served_bytes, figures.relays.cpu_s), (28, 2.0));
     assert_eq!(figures.edge_unicast_share, 0.0025);
-}
-
-#[test]
-fn hosts_count_as_healthy_by_their_load_and_never_by_their_results() {
-    let scenario = scenario("");
-    let (mut healthy, mut starved) = (clean_run(&scenario), Record::new(&scenario, false, 1, 2));
-    (healthy.run.hosts, healthy.peak_load, starved.peak_load) = (2, 0.6, 0.99);
-    starved.consoles = healthy.consoles.split_off(60);
-    healthy.consoles[0].outcome = Outcome::Unfinished;
-    starved.consoles[0].observations = blocks_at(&[15.0, 20.0]);
-    let report = Report::merge(vec![healthy, starved]).unwrap();
-    assert_eq!((report.exit_code(), broken(&report)), (2, vec!["promises.longest_silence_s"]));
-    let healthy = &report.figures.healthy_hosts;
-    assert_eq!((healthy.hosts, healthy.complete, healthy.incomplete), (1, 59, 1));
-    assert!(healthy.longest_silence_s < 1.0);
-    assert!(report.to_string().contains("1 of 2 hosts of consoles had CPU to spare"), "{report}");
-}
-
-#[test]
-fn a_starved_host_voids_only_a_run_whose_breach_it_could_have_caused() {
-    let exit_code = |peak_load, plant: fn(&mut Record)| {
-        let report = report("", |run| {
-            run.peak_load = peak_load;
-            plant(run);
-        });
-        report.exit_code()
-    };
-    let stall = |run: &mut Record| run.consoles[0].observations = blocks_at(&[15.0, 20.0]);
-    assert_eq!((exit_code(0.9, stall), exit_code(0.91, stall)), (1, 2));
-    assert_eq!(exit_code(1.0, |run| run.consoles[0].wrong_bytes = 1), 1);
-    assert_eq!(exit_code(1.0, |_| {}), 0);
 }
 
 #[test]

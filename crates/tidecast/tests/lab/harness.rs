@@ -34,6 +34,11 @@ pub fn small_scenario(edges: u16, size: &str, time_limit: &str) -> String {
     )
 }
 
+/// A [`small_scenario`] with 60 consoles, of which two are whole.
+pub fn mostly_summarised(scenario: &str) -> String {
+    scenario.replace("consoles = 12", "consoles = 60\nwhole = 2")
+}
+
 /// `[[event]]` tables, each given with semicolons for its line ends.
 pub fn events(events: &[&str]) -> String {
     events.iter().map(|event| format!("[[event]]\n{}\n", event.replace(';', "\n"))).collect()

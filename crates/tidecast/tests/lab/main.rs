@@ -4,3 +4,4 @@ mod faults;
 mod harness;
 mod many_hosts;
 mod one_host;
+mod summary_consoles;

@@ -3,13 +3,16 @@
 use std::fs;
 use std::process::Child;
 
-use crate::harness::{Lab, events, small_scenario, wait_until};
+use crate::harness::{Lab, events, mostly_summarised, small_scenario, wait_until};
 
-/// Starts two hosts of edges and two of consoles. `test` keeps this test's addresses its own.
-fn start_hosts(lab: &Lab, test: u8) -> Vec<Child> {
+/// Starts two hosts of edges and two of consoles, the last for `summaries` alone if so asked.
+/// `test` keeps this test's addresses its own.
+fn start_hosts(lab: &Lab, test: u8, summaries: bool) -> Vec<Child> {
     let [.., high, low] = std::process::id().to_be_bytes();
     let host = |index: u8| format!("'127.{}.{low}.{}'", high | 0x80, 8 * test + index + 1);
-    let list = format!("edges = [{}, {}]\nconsoles = [{}, {}]", host(0), host(1), host(2), host(3));
+    let ([a, b, c, d], between) =
+        ([0, 1, 2, 3].map(host), if summaries { "]\nsummaries = [" } else { ", " });
+    let list = format!("edges = [{a}, {b}]\nconsoles = [{c}{between}{d}]");
     fs::write(lab.path("hosts.toml"), list).unwrap();
     lab.expect(0, "prepare scenario.toml --out bundle");
     let start = |index| {
@@ -29,7 +32,7 @@ fn hosts_share_out_the_processes_and_the_events() {
         "at = '6s'; do = 'loss'; link = 'backbone'; loss = 0.02; for = '1s'",
     ]);
     let lab = Lab::new(&(small_scenario(3, "8MiB", "40s") + &events));
-    for mut host in start_hosts(&lab, 0) {
+    for mut host in start_hosts(&lab, 0, false) {
         assert!(host.wait().unwrap().success());
     }
     lab.expect(0, REPORT);
@@ -40,7 +43,7 @@ fn hosts_share_out_the_processes_and_the_events() {
 #[test]
 fn a_lost_host_of_consoles_spoils_only_its_own_rows() {
     let lab = Lab::new(&small_scenario(3, "4MiB", "15s"));
-    let mut hosts = start_hosts(&lab, 1);
+    let mut hosts = start_hosts(&lab, 1, false);
     wait_until("the last host ran its fabric node and its consoles", || {
         lab.children("host-3") == 1 + 6
     });
@@ -49,4 +52,34 @@ fn a_lost_host_of_consoles_spoils_only_its_own_rows() {
     assert_eq!(succeeded, [true, true, true, false]);
     lab.expect(3, REPORT);
     assert_eq!((lab.rows_with("complete").len(), lab.rows_with("unfinished").len()), (6, 6));
+}
+
+#[test]
+fn summary_consoles_on_a_host_of_their_own_hear_edges_in_distant_sites() {
+    let site = |name| format!("[[site]]\nname = '{name}'\nedges = 1\ndelay = '40ms'\n");
+    let more = ["a", "b", "c"].map(site).concat()
+        + &events(&["at = '5s'; do = 'kill'; edge = 'sender'; for = '1s'"]);
+    let crowd = mostly_summarised(&small_scenario(3, "40MiB", "60s"));
+    let lab = Lab::new(&format!("{crowd}time_left = '15s'\n{more}"));
+    for mut host in start_hosts(&lab, 2, true) {
+        assert!(host.wait().unwrap().success());
+    }
+    lab.expect(0, REPORT);
+    assert_eq!(
+        [lab.figure("kinds.whole.complete"), lab.figure("kinds.summary.complete")],
+        [2.0, 58.0]
+    );
+    assert!(lab.figure("kinds.summary.unicast_share") < 0.5);
+    for row in lab.rows_with("complete") {
+        assert!(row["delivered_bytes"].as_u64() <= Some(16 << 20), "{row}");
+        assert!(
+            row["start_delay_s"].as_f64() > Some(0.188),
+            "a start takes two round trips: {row}"
+        );
+    }
+    lab.expect(3, "report host-0 host-1 host-2 --out out");
+    assert_eq!(
+        [lab.figure("kinds.whole.complete"), lab.figure("kinds.summary.complete")],
+        [2.0, 0.0]
+    );
 }

@@ -1,4 +1,6 @@
-//! The other hosts' nodes: their clocks, batches of packets for them, and the relay tree among them.
+//! The other hosts' nodes: their clocks, and batches of packets for them.
+//!
+//! An edge's host sends its multicast to each other host itself, so a slow host holds up no other.
 
 mod split;
 #[cfg(test)]
@@ -10,12 +12,14 @@ use std::sync::Arc;
 use crate::frame::{Header, Kind, Malformed, Party};
 use rustc_hash::FxHashMap;
 
-use self::split::{branches, messages};
-use super::message::{Destination, Downstream, Fitness, Message, Upstream};
+use self::split::messages;
+use super::message::{Downstream, Message, Upstream};
+use super::subscribers::Form;
 use crate::address::Flow;
 use crate::model::link_tree::{Demand, SHARE_INTERVAL};
 use crate::model::timers::Every;
 use crate::model::{MILLISECOND, Nanos, SECOND};
+use crate::summary::{FlowTallies, SLICE};
 use crate::{Fabric, Health};
 
 /// A flow's packets are gathered this long before they are relayed.
@@ -26,9 +30,6 @@ const RELAY_ALLOWANCE: Nanos = 2 * RELAY_HOLD;
 /// a second each way, however many packets they hold, until the longest hold is reached.
 const HOLD_PER_HOST: Nanos = MILLISECOND / 4;
 const LONGEST_HOLD: Nanos = 20 * MILLISECOND;
-/// A host that leaves a frame unread this long is slow, and stays so for `SLOW_FOR`.
-const SLOW_READ: Nanos = 50 * MILLISECOND;
-const SLOW_FOR: Nanos = 30 * SECOND;
 const FLOWS_PER_MESSAGE: usize = 4000;
 /// A clock offset is let grow by one part in this many, which outruns any drift between two crystals.
 const DRIFT: u64 = 2000;
@@ -48,8 +49,6 @@ pub(super) struct Peers {
     /// Unicast is given this much more delay, so that gathering it shows as no jitter.
     unicast_hold: Nanos,
     unicast_timer: Every,
-    /// Its worst slowness lately, and until when that counts.
-    slow: (u8, Nanos),
 }
 
 #[derive(Default)]
@@ -57,6 +56,8 @@ struct Peer {
     heard: Option<Nanos>,
     /// Our clock less its, by the quickest frame lately.
     offset: i64,
+    /// The same in slices. It follows only a large change, since each step skips or repeats a slice.
+    slice_offset: i64,
     down: Vec<Downstream>,
     up: Vec<Upstream>,
     packets_sent: u64,
@@ -64,7 +65,6 @@ struct Peer {
     packets_received: u64,
     frames_received: u64,
     reach: Vec<u32>,
-    slowness: u8,
     demand: Demand,
 }
 
@@ -84,7 +84,6 @@ impl Peers {
             waiting,
             unicast_hold,
             unicast_timer: Every::new(unicast_hold),
-            slow: (0, 0),
         }
     }
 
@@ -93,13 +92,7 @@ impl Peers {
         (self.peers.len() as u64 * MILLISECOND / 4).max(100 * MILLISECOND)
     }
 
-    /// How unfit this host is to forward multicast: 1 for reading [`SLOW_READ`] late, and one more for
-    /// each doubling. A burst can make every host slow at once, and the starved must still stand out.
-    pub fn slowness(&self, now: Nanos) -> u8 {
-        if now < self.slow.1 { self.slow.0 } else { 0 }
-    }
-
-    /// Reads a frame from host `from`, relays it onward, and returns it with its times in this host's clock.
+    /// Reads a frame from host `from`, and returns it with its times in this host's clock.
     pub fn receive(
         &mut self,
         from: usize,
@@ -116,25 +109,23 @@ impl Peers {
             .replace(now)
             .map(|heard| peer.offset + (now.saturating_sub(heard) / DRIFT) as i64);
         peer.offset = drifted.map_or(sample, |drifted| drifted.min(sample));
-        // This is the last hop's delay alone, so a slow host above this one does not add to it.
-        if let Some(doublings) = (sample.abs_diff(peer.offset) / SLOW_READ).checked_ilog2()
-            && (doublings as u8 + 1 >= self.slow.0 || now >= self.slow.1)
-        {
-            self.slow = (doublings as u8 + 1, now + SLOW_FOR);
-        }
         message.rebase(|time| {
             time.saturating_add_signed(peer.offset)
                 .clamp(now.saturating_sub(FURTHEST), now + FURTHEST)
         });
         match &mut message {
-            Message::Down { origin, hosts, packets } => {
-                self.peers[usize::from(*origin)].count_received(hosts[0].sequence, packets.len());
-                self.relay(*origin, &hosts[1..], packets);
+            Message::Down { sequence, packets } => peer.count_received(*sequence, packets.len()),
+            Message::Tallies { sequence, flows } => {
+                peer.count_received(*sequence, flows.len());
+                if peer.offset.abs_diff(peer.slice_offset * SLICE as i64) > SLICE {
+                    peer.slice_offset = (peer.offset + SLICE as i64 / 2).div_euclid(SLICE as i64);
+                }
+                for (_, tally) in flows.iter_mut().flat_map(|flow| &mut flow.tallies) {
+                    tally.slice = tally.slice.saturating_add_signed(peer.slice_offset);
+                }
             }
             Message::Up { sequence, packets } => peer.count_received(*sequence, packets.len()),
-            Message::Alive { reach, slowness } => {
-                (peer.reach, peer.slowness) = (std::mem::take(reach), *slowness)
-            }
+            Message::Alive { reach } => peer.reach = std::mem::take(reach),
             Message::Demand(demand) => peer.demand = std::mem::take(demand),
             Message::Interest { .. } => {}
         }
@@ -171,17 +162,14 @@ impl Peers {
 
     pub fn flush(&mut self, now: Nanos) {
         if self.relay_timer.take(now).is_some() {
-            for (flow, (mut hosts, packets)) in std::mem::take(&mut self.relaying) {
-                // Each group has other relays, which spreads the copying.
-                let turn = flow.group.to_bits() as usize % hosts.len().max(1);
-                hosts.rotate_left(turn);
-                self.originate(&hosts, packets, now);
+            for (hosts, packets) in std::mem::take(&mut self.relaying).into_values() {
+                self.send_down(&hosts, packets);
             }
         }
         if self.unicast_timer.take(now).is_some() {
             for host in std::mem::take(&mut self.waiting) {
                 let down = std::mem::take(&mut self.peers[host].down);
-                self.originate(&[host], down, now);
+                self.send_down(&[host], down);
                 for packets in messages(std::mem::take(&mut self.peers[host].up), Upstream::size) {
                     let sequence = self.peers[host].count_sent(packets.len());
                     self.send(host, &Message::Up { sequence, packets });
@@ -190,9 +178,16 @@ impl Peers {
         }
     }
 
-    pub fn send_interest(&self, host: usize, wanted: bool, flows: &[(Flow, u32)]) {
+    pub fn send_tallies(&mut self, host: usize, flows: Vec<FlowTallies>) {
+        for flows in messages(flows, FlowTallies::size) {
+            let sequence = self.peers[host].count_sent(flows.len());
+            self.send(host, &Message::Tallies { sequence, flows });
+        }
+    }
+
+    pub fn send_interest(&self, host: usize, form: Form, wanted: bool, flows: &[(Flow, u32)]) {
         for flows in flows.chunks(FLOWS_PER_MESSAGE) {
-            self.send(host, &Message::Interest { wanted, flows: flows.to_vec() });
+            self.send(host, &Message::Interest { form, wanted, flows: flows.to_vec() });
         }
     }
 
@@ -242,30 +237,12 @@ impl Peers {
         &mut self.peers[host]
     }
 
-    fn originate(&mut self, hosts: &[usize], packets: Vec<Downstream>, now: Nanos) {
-        let patience = 3 * self.alive_interval();
+    fn send_down(&mut self, hosts: &[usize], packets: Vec<Downstream>) {
         for packets in messages(packets, Downstream::size) {
-            let destination = |&host: &usize| Destination {
-                host: host as u16,
-                fitness: match &self.peers[host] {
-                    peer if !peer.heard_within(patience, now) => Fitness::Silent,
-                    peer if peer.slowness > 0 => Fitness::Slow(peer.slowness),
-                    _ => Fitness::Quick,
-                },
-                sequence: self.peers[host].count_sent(packets.len()),
-            };
-            let destinations: Vec<_> = hosts.iter().map(destination).collect();
-            self.relay(self.host as u16, &destinations, &packets);
-        }
-    }
-
-    /// The tree travels with the packets, so no host keeps any state about it and it mends as soon as the origin knows.
-    fn relay(&self, origin: u16, hosts: &[Destination], packets: &[Downstream]) {
-        for hosts in branches(hosts) {
-            self.send(
-                hosts[0].host.into(),
-                &Message::Down { origin, hosts, packets: packets.to_vec() },
-            );
+            for (&host, packets) in hosts.iter().zip(std::iter::repeat_n(packets, hosts.len())) {
+                let sequence = self.peers[host].count_sent(packets.len());
+                self.send(host, &Message::Down { sequence, packets });
+            }
         }
     }
 

@@ -1,25 +1,7 @@
-//! Dividing hosts among relays, and packets among frames.
+//! Dividing packets among frames.
 
-use crate::node::message::{Destination, Fitness};
-
-/// How many copies of a multicast packet one host makes.
-const FAN_OUT: usize = 8;
-/// Leaves room in a frame for a relay's list of hosts.
-const MESSAGE_BYTES: usize = 50_000;
-
-/// Splits hosts into the branches below one relay. Each starts with the host that takes it from there.
-pub(super) fn branches(hosts: &[Destination]) -> Vec<Vec<Destination>> {
-    let mut branches = Vec::new();
-    for branch in hosts.chunks(hosts.len().div_ceil(FAN_OUT).max(1)) {
-        // A slow host forwards only to hosts that are no better.
-        let heard = (0..branch.len()).filter(|at| branch[*at].fitness != Fitness::Silent);
-        match heard.min_by_key(|at| branch[*at].fitness) {
-            Some(relay) => branches.push([&branch[relay..], &branch[..relay]].concat()),
-            None => branches.extend(branch.iter().map(|&host| vec![host])),
-        }
-    }
-    branches
-}
+/// Leaves room in a frame for its headers.
+const MESSAGE_BYTES: usize = 56_000;
 
 /// Splits packets into messages that each fit in a frame.
 pub(super) fn messages<T>(packets: Vec<T>, size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {

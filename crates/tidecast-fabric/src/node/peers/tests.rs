@@ -27,8 +27,7 @@ fn down(sequence: u64, at: Nanos) -> Vec<u8> {
         arrivals: vec![(0, Moment::on_time(at))],
         payload: Bytes::from_static(b"packet"),
     };
-    let hosts = vec![Destination { host: 1, fitness: Fitness::Quick, sequence }];
-    postcard::to_stdvec(&Message::Down { origin: 0, hosts, packets: vec![packet] }).unwrap()
+    postcard::to_stdvec(&Message::Down { sequence, packets: vec![packet] }).unwrap()
 }
 
 #[test]
@@ -48,17 +47,6 @@ fn spacing_survives_unrelated_clocks_drift_and_jitter() {
             assert!(packets[0].arrivals[0].1.at.abs_diff(sent_by_our_clock) < MILLISECOND / 10);
         }
     }
-}
-
-#[test]
-fn a_host_that_reads_late_is_slow_for_a_while_but_not_one_that_is_sent_old_packets() {
-    let mut peers = console_host();
-    peers.receive(0, SECOND, &down(0, SECOND), SECOND).unwrap();
-    peers.receive(0, 2 * SECOND, &down(1, SECOND), 2 * SECOND).unwrap();
-    assert_eq!(peers.slowness(2 * SECOND), 0);
-    peers.receive(0, 3 * SECOND, &down(2, 3 * SECOND), 3 * SECOND + 3 * SLOW_READ).unwrap();
-    peers.receive(0, 4 * SECOND, &down(3, 4 * SECOND), 4 * SECOND + 3 * SLOW_READ / 2).unwrap();
-    assert_eq!([5, 40].map(|second| peers.slowness(second * SECOND)), [2, 0]);
 }
 
 #[test]
@@ -90,42 +78,6 @@ fn a_damaged_message_is_refused_or_names_only_what_exists() {
         }
     }
     assert!(refused > 10_000);
-}
-
-#[test]
-fn a_thousand_hosts_are_reached_once_each_in_four_hops_and_slow_ones_hold_up_no_others() {
-    let fitness = |host| match (host % 7, host % 5) {
-        (0, _) => Fitness::Silent,
-        (_, 0) => Fitness::Slow(1),
-        _ => Fitness::Quick,
-    };
-    let hosts = (0..1000).map(|host| Destination { host, fitness: fitness(host), sequence: 0 });
-    let mut level = vec![hosts.collect()];
-    let mut reached = Vec::new();
-    for _ in 0..4 {
-        let sent: Vec<_> = level.iter().map(|below: &Vec<_>| branches(below)).collect();
-        assert!(sent.iter().all(|copies| copies.len() <= 8));
-        for branch in sent.iter().flatten() {
-            let has_quick = branch.iter().any(|host| host.fitness == Fitness::Quick);
-            assert!(branch[0].fitness != Fitness::Silent || branch.len() == 1);
-            assert_eq!(branch[0].fitness == Fitness::Quick, has_quick);
-        }
-        reached.extend(sent.iter().flatten().map(|branch| branch[0].host));
-        level = sent.iter().flatten().map(|branch| branch[1..].to_vec()).collect();
-    }
-    reached.sort_unstable();
-    assert_eq!(reached, Vec::from_iter(0..1000));
-}
-
-#[test]
-fn when_all_hosts_are_slow_the_least_slow_forward() {
-    let host = |host| Destination {
-        host,
-        fitness: Fitness::Slow([9, 2, 1, 3][usize::from(host % 4)]),
-        sequence: 0,
-    };
-    let sent = branches(&Vec::from_iter((0..32).map(host)));
-    assert_eq!(Vec::from_iter(sent.iter().map(|branch| branch[0].host % 4)), [2; 8]);
 }
 
 #[test]

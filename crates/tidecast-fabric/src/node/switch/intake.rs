@@ -8,7 +8,7 @@ use rustix::buffer::spare_capacity;
 use rustix::net::{RecvFlags, recvfrom};
 use tidecast_net::udp::MAX_DATAGRAM;
 
-use super::{INTEREST_LIFE, Switch};
+use super::{INTEREST_LIFE, Switch, start_up};
 use crate::address::{Flow, edge_address_v4, edge_of};
 use crate::model::Nanos;
 use crate::node::batch::{Arrival, Origin};
@@ -133,10 +133,8 @@ impl Switch {
                         self.consoles.send_up(home, header.sent, payload.len())
                     {
                         let payload = Bytes::copy_from_slice(&frame[payload]);
-                        self.upstream.add(
-                            moment.at,
-                            Upstream { from, edge, link: Some(link), moment, payload },
-                        );
+                        let packet = Upstream { from, edge, link: Some(link), moment, payload };
+                        start_up(&mut self.upstream, &self.fabric, packet);
                     }
                 }
             }
@@ -156,25 +154,30 @@ impl Switch {
                         self.health.note_lag(now.saturating_sub(first.at), 1);
                     }
                     let packet = self.batch.add([from, to], now, Origin::Peer, &payload);
-                    self.batch.arrivals.extend(arrivals.iter().map(|&(link, moment)| Arrival {
-                        link,
-                        packet,
-                        moment,
-                    }));
+                    let line = self.fabric.directory().line_at(*to.ip());
+                    for (link, moment) in arrivals {
+                        let arrival = Arrival { link, packet, moment };
+                        if !line.is_some_and(|line| self.summarised.take_unicast(line, arrival)) {
+                            self.batch.arrivals.push(arrival);
+                        }
+                    }
                 }
+            }
+            Message::Tallies { flows, .. } => {
+                self.summarised.take_tallies(flows, &mut self.consoles.group_stats)
             }
             Message::Up { packets, .. } => {
                 packets.into_iter().for_each(|packet| self.upstream.add(packet.moment.at, packet));
             }
-            Message::Interest { wanted: true, flows } => {
+            Message::Interest { form, wanted: true, flows } => {
                 flows.into_iter().for_each(|(flow, link)| {
-                    self.subscriptions.add(flow, from, link, now + INTEREST_LIFE)
+                    self.subscriptions.add(flow, (form, from, link), now + INTEREST_LIFE)
                 });
             }
-            Message::Interest { wanted: false, flows } => {
+            Message::Interest { form, wanted: false, flows } => {
                 flows
                     .into_iter()
-                    .for_each(|(flow, link)| self.subscriptions.remove(flow, from, link));
+                    .for_each(|(flow, link)| self.subscriptions.remove(flow, (form, from, link)));
             }
             Message::Alive { .. } | Message::Demand(_) => {}
         }

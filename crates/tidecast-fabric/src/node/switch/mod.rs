@@ -4,7 +4,7 @@
 
 mod intake;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender};
@@ -17,7 +17,9 @@ use super::consoles::Consoles;
 use super::edges::Edges;
 use super::message::{Downstream, Message, Upstream};
 use super::peers::Peers;
-use super::subscribers::Subscriptions;
+use super::subscribers::{Form, Subscriptions};
+use super::summarised::Summarised;
+use super::tallies::Tallies;
 use super::worker::Work;
 use crate::address::{Flow, edge_of};
 use crate::model::egress::Egress;
@@ -40,6 +42,8 @@ pub(super) struct Switch {
     pub egresses: Vec<Egress>,
     pub edges: Edges,
     pub consoles: Consoles,
+    pub summarised: Summarised,
+    tallies: Tallies,
     pub peers: Peers,
     subscriptions: Subscriptions,
     /// The way down to each link's lines.
@@ -98,6 +102,8 @@ impl Switch {
             link_tree,
             edges,
             consoles,
+            summarised: Summarised::default(),
+            tallies: Tallies::default(),
             peers,
             subscriptions: Subscriptions::default(),
             upstream: Timers::default(),
@@ -115,28 +121,46 @@ impl Switch {
             self.consoles.detach(session, now);
         }
         self.consoles.advance(now);
+        for packet in self.summarised.collect(&mut self.consoles.group_stats, now) {
+            start_up(&mut self.upstream, &self.fabric, packet);
+        }
         self.spread_interest();
         self.route_down();
+        for (host, flows) in self.tallies.take_due(now) {
+            match host == self.host {
+                true => self.summarised.take_tallies(flows, &mut self.consoles.group_stats),
+                false => self.peers.send_tallies(host, flows),
+            }
+        }
         self.route_up(now);
         self.hand_on();
         self.edges.flush();
         self.peers.flush(now);
         let periodic = self.run_periodic(now);
-        [self.upstream.next_due(), self.consoles.next_due(), self.peers.next_due()]
-            .into_iter()
-            .flatten()
-            .fold(periodic, Nanos::min)
+        [
+            self.upstream.next_due(),
+            self.consoles.next_due(),
+            self.peers.next_due(),
+            self.tallies.due,
+        ]
+        .into_iter()
+        .flatten()
+        .fold(periodic, Nanos::min)
     }
 
     /// Tells each source's host which links have begun or ceased to need its flows.
     fn spread_interest(&mut self) {
-        for (flow, link, wanted) in std::mem::take(&mut self.consoles.interest_changes) {
+        let changes = [&mut self.consoles.interest_changes, &mut self.summarised.interest_changes];
+        let [packets, tallies] = changes.map(std::mem::take);
+        for (form, (flow, link, wanted)) in in_forms(packets, tallies) {
             match self.fabric.find_edge(edge_of(flow.source)) {
                 Some(host) if host != self.host => {
-                    self.peers.send_interest(host, wanted, &[(flow, link)])
+                    self.peers.send_interest(host, form, wanted, &[(flow, link)])
                 }
-                Some(host) if wanted => self.subscriptions.add(flow, host, link, Nanos::MAX),
-                Some(host) => self.subscriptions.remove(flow, host, link),
+                Some(host) if wanted => {
+                    self.subscriptions.add(flow, (form, host, link), Nanos::MAX)
+                }
+                Some(host) => self.subscriptions.remove(flow, (form, host, link)),
                 None => {}
             }
         }
@@ -152,7 +176,11 @@ impl Switch {
             let (edge, multicast) = (edge_of(*packet.from.ip()), packet.to.ip().is_multicast());
             let left = match packet.origin {
                 Origin::LocalEdge => {
-                    self.egresses[edge].send(packet.stamp, packet.len.into(), multicast)
+                    let left = self.egresses[edge].send(packet.stamp, packet.len.into(), multicast);
+                    left.map(|it| Moment {
+                        at: it.at + self.fabric.topology.edge_delay(edge),
+                        ..it
+                    })
                 }
                 _ => Some(Moment::on_time(packet.stamp)),
             };
@@ -168,11 +196,21 @@ impl Switch {
 
     fn route_multicast(&mut self, index: u32, packet: &Packet, left: Moment) {
         let flow = Flow::of(packet.from, packet.to);
-        let Some(tree) = self.subscriptions.tree(flow, &self.link_tree) else { return };
+        let links = self.fabric.topology.links.len();
+        let Some(tree) = self.subscriptions.tree(flow, &self.link_tree, links) else { return };
         let first = self.batch.arrivals.len();
         let entry = if let Origin::Injected(link) = packet.origin { link.into() } else { 0 };
-        let reached =
-            |link, moment| self.batch.arrivals.push(Arrival { link, packet: index, moment });
+        let mut counter = (packet.origin == Origin::LocalEdge && !tree.tallied.is_empty())
+            .then(|| self.tallies.sent(flow, tree, packet.stamp, self.batch.payload(packet)));
+        let reached = |link, moment: Moment| {
+            let [as_packets, as_tallies] = tree.forms[link as usize];
+            if as_packets {
+                self.batch.arrivals.push(Arrival { link, packet: index, moment });
+            }
+            if let Some(counter) = counter.as_mut().filter(|_| as_tallies) {
+                counter.arrived(link, moment.at);
+            }
+        };
         self.link_tree.down(&tree.route, (entry, left), packet.len.into(), true, reached);
         let wanted_here = tree.hosts.binary_search(&self.host).is_ok();
         if tree.hosts.len() > usize::from(wanted_here) {
@@ -202,6 +240,10 @@ impl Switch {
         if host != self.host && self.batch.arrivals.len() > first {
             self.peers.unicast_down(host, for_peers(&self.batch, packet, first));
             self.batch.arrivals.truncate(first);
+        } else if self.batch.arrivals.len() > first {
+            self.batch
+                .arrivals
+                .pop_if(|arrival| self.summarised.take_unicast(line as u32, *arrival));
         }
         Some(())
     }
@@ -237,6 +279,7 @@ impl Switch {
             self.pool.share(std::mem::replace(&mut self.batch, next))
         });
         if let Some(batch) = &batch {
+            self.summarised.hand_on(batch);
             self.health.untapped +=
                 self.outputs.taps.iter().map(|tap| tap.offer(batch)).sum::<u64>();
         }
@@ -257,19 +300,14 @@ impl Switch {
         if self.periodic.interest.take(now).is_some() {
             self.subscriptions.drop_lapsed(now);
             if placement.hosts.len() > 1 {
-                self.periodic.reach = self.consoles.reach(now);
+                self.periodic.reach = self.reach(now);
                 self.repeat_interest();
             }
         }
-        if self.periodic.alive.take(now).is_some() && placement.console_hosts.contains(&self.host) {
-            // Only a source's host picks relays, and only the first is asked who reaches most.
-            let sources = self
-                .consoles
-                .interests()
-                .filter_map(|(flow, _)| self.fabric.find_edge(edge_of(flow.source)));
-            let hosts = BTreeSet::from_iter(sources.chain([placement.edge_hosts.start]));
-            let (reach, slowness) = (self.periodic.reach.clone(), self.peers.slowness(now));
-            self.peers.tell(hosts, &Message::Alive { reach, slowness });
+        if self.periodic.alive.take(now).is_some() {
+            // Only the first host is asked who reaches most.
+            let reach = self.periodic.reach.clone();
+            self.peers.tell([placement.edge_hosts.start], &Message::Alive { reach });
         }
         let sharded = placement.edge_hosts.len() > 1 && placement.edge_hosts.contains(&self.host);
         if let Some(elapsed) = self.periodic.shares.take(now).filter(|_| sharded) {
@@ -283,20 +321,44 @@ impl Switch {
     }
 
     fn repeat_interest(&self) {
-        let mut by_host = BTreeMap::<usize, Vec<_>>::new();
-        for (flow, link) in self.consoles.interests() {
+        let mut by_host = BTreeMap::<_, Vec<_>>::new();
+        for (form, (flow, link)) in in_forms(self.consoles.interests(), self.summarised.interests())
+        {
             if let Some(host) =
                 self.fabric.find_edge(edge_of(flow.source)).filter(|&host| host != self.host)
             {
-                by_host.entry(host).or_default().push((flow, link));
+                by_host.entry((host, form)).or_default().push((flow, link));
             }
         }
-        by_host.iter().for_each(|(&host, flows)| self.peers.send_interest(host, true, flows));
+        by_host
+            .iter()
+            .for_each(|(&(host, form), flows)| self.peers.send_interest(host, form, true, flows));
+    }
+
+    /// For each edge, how many consoles here are joined to a group that it is sending to.
+    pub fn reach(&self, now: Nanos) -> Vec<u32> {
+        let mut reach = self.consoles.reach(now);
+        self.summarised.add_reach(&mut reach, &self.consoles.group_stats, now);
+        reach
     }
 
     pub fn inject(&mut self, link: u16, ends: [SocketAddrV4; 2], payload: &[u8]) {
         self.batch.add(ends, nanos_now(), Origin::Injected(link), payload);
     }
+}
+
+fn in_forms<T>(
+    packets: impl IntoIterator<Item = T>,
+    tallies: impl IntoIterator<Item = T>,
+) -> impl Iterator<Item = (Form, T)> {
+    let packets = packets.into_iter().map(|it| (Form::Packets, it));
+    packets.chain(tallies.into_iter().map(|it| (Form::Tallies, it)))
+}
+
+/// Queues a packet that has come up its line. The delay to its edge's site is added here, which saves a timer.
+fn start_up(upstream: &mut Timers<Upstream>, fabric: &Fabric, mut packet: Upstream) {
+    packet.moment.at += fabric.topology.edge_delay(packet.edge);
+    upstream.add(packet.moment.at, packet);
 }
 
 /// A packet with its arrivals, which are the batch's from `first` on.

@@ -79,6 +79,9 @@ mod tests {
             cipher_suite: CHANNEL_SUITE.tls_number(),
             header_secret: Secret::new([1; 32]),
             max_rate_kibps: 0,
+            max_ack_delay: Duration::ZERO,
+            ack_eliciting_threshold: 0,
+            reordering_threshold: 0,
             max_authentication_delay: Duration::ZERO,
         };
         let mut channel = Channel::new(layout, &plan, 0, announce, Sources::new(group.ip(), &[]));

@@ -27,7 +27,7 @@ pub(crate) fn page(report: &Report) -> String {
         about += " · unicast only";
     }
     let void: String = verdict.void.iter().map(|why| format!("<li>{}</li>", escape(why))).collect();
-    let healthy = report.about_healthy_hosts().map(|text| format!("<p>{text}</p>"));
+    let remark = |(label, text): (_, String)| format!("<p><b>{label}</b> {}</p>", escape(&text));
     let (colour, headline) = banner(report);
     let sections = [
         section(
@@ -82,7 +82,7 @@ pub(crate) fn page(report: &Report) -> String {
 <style>{STYLE}</style>
 <main>
 <header><div><h1>{name}</h1><p>{about}</p></div><p class="verdict {colour}">{headline}</p></header>
-<ul class=void>{void}</ul>{healthy}
+<ul class=void>{void}</ul>{remarks}
 <dl class=tiles>{tiles}</dl>
 {sections}
 <details><summary>Every number</summary>{numbers}</details>
@@ -90,7 +90,7 @@ pub(crate) fn page(report: &Report) -> String {
 </main>
 </html>
 "#,
-        healthy = healthy.unwrap_or_default(),
+        remarks = report.remarks().into_iter().map(remark).collect::<String>(),
         tiles = tiles(report),
         sections = sections.join("\n"),
         numbers = tables::numbers(report),

@@ -1,0 +1,95 @@
+//! The latest tallies of each flow under each link, which all the lines there read.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::{FlowTallies, SLICE, Tally, ToSwitch};
+use crate::Health;
+use crate::address::Flow;
+use crate::model::Nanos;
+
+/// About 5 s. A line that is not looked at for longer misses the rest, and its run is void by then.
+const SLICES_KEPT: usize = 256;
+/// A flow with this many packets in a slice has stopped once it has none for this many slices.
+const DENSE: u32 = 4;
+const STOPPED: u64 = 8;
+
+#[derive(Default)]
+pub(super) struct Feeds {
+    pub all: Vec<Feed>,
+    index: FxHashMap<(Flow, u32), usize>,
+}
+
+pub(super) struct Feed {
+    pub flow: Flow,
+    link: u32,
+    lines: u32,
+    ring: Vec<Tally>,
+    pub last_slice: u64,
+    is_dense: bool,
+    pub witness: Bytes,
+}
+
+impl Feed {
+    #[inline]
+    pub fn tally(&self, slice: u64) -> Option<&Tally> {
+        self.ring.get(slice as usize % SLICES_KEPT).filter(|tally| tally.slice == slice)
+    }
+}
+
+impl Feeds {
+    /// Counts one more line that needs a flow, and returns the index of its feed.
+    pub fn subscribe(&mut self, flow: Flow, link: u32, mail: &mut Vec<ToSwitch>) -> usize {
+        let index = *self.index.entry((flow, link)).or_insert_with(|| {
+            let (lines, ring, last_slice, is_dense, witness) = Default::default();
+            self.all.push(Feed { flow, link, lines, ring, last_slice, is_dense, witness });
+            self.all.len() - 1
+        });
+        self.all[index].lines += 1;
+        if self.all[index].lines == 1 {
+            mail.push(ToSwitch::Interest(flow, link, true));
+        }
+        index
+    }
+
+    pub fn unsubscribe(&mut self, index: usize, mail: &mut Vec<ToSwitch>) {
+        let feed = &mut self.all[index];
+        feed.lines -= 1;
+        if feed.lines == 0 {
+            mail.push(ToSwitch::Interest(feed.flow, feed.link, false));
+        }
+    }
+
+    pub fn add(&mut self, news: &FlowTallies, now: Nanos, health: &mut Health) {
+        for (link, tally) in &news.tallies {
+            let Some(&index) = self.index.get(&(news.flow, *link)) else { continue };
+            let feed = &mut self.all[index];
+            feed.ring.resize(SLICES_KEPT, Tally::default());
+            let kept = &mut feed.ring[tally.slice as usize % SLICES_KEPT];
+            if kept.slice != tally.slice {
+                *kept = Tally { arrived: 0, lost: 0, ..*tally };
+            }
+            kept.arrived = kept.arrived.saturating_add(tally.arrived);
+            kept.lost = kept.lost.saturating_add(tally.lost);
+            kept.delay = kept.delay.min(tally.delay);
+            feed.is_dense |= kept.arrived >= DENSE;
+            feed.last_slice = feed.last_slice.max(tally.slice);
+            feed.witness.clone_from(&news.witness);
+            health.packets += 1;
+            health.note_lag(now.saturating_sub(tally.slice.saturating_mul(SLICE)), 1);
+        }
+    }
+
+    /// The links under which a fast flow has just stopped, though lines need it.
+    pub fn take_stopped(&mut self, now: Nanos) -> Vec<u32> {
+        let mut links = Vec::new();
+        for feed in &mut self.all {
+            if feed.is_dense && feed.last_slice.saturating_add(STOPPED) < now / SLICE {
+                feed.is_dense = false;
+                links.extend((feed.lines > 0).then_some(feed.link));
+            }
+        }
+        links.sort_unstable();
+        links
+    }
+}

@@ -1,0 +1,99 @@
+//! The fluid downlink against the one that carries packets.
+
+use std::net::Ipv4Addr;
+
+use super::downlink::{Carried, FluidDownlink};
+use super::feeds::Feeds;
+use super::*;
+use crate::model::line::Downlink;
+use crate::model::{Moment, SECOND};
+use crate::{Addressee, Topology};
+
+const PAYLOAD: usize = 1222;
+/// A line of 50 Mbit/s carries this many such packets in a slice.
+const FULL: u32 = 100;
+const SLICES: u64 = 200;
+
+/// Multicast and unicast packets that arrived, and the seconds that the last multicast took.
+type Outcome = [f64; 3];
+
+fn as_packets(topology: &Topology, multicast: u32, unicast: u32) -> Outcome {
+    let (mut line, mut outcome) = (Downlink::new(topology, 0), [0.0; 3]);
+    let times = |each: u32| (0..SLICES * u64::from(each)).map(move |n| n * SLICE / u64::from(each));
+    let mut sent = Vec::from_iter(times(multicast).map(|at| (at, true)));
+    sent.extend(times(unicast).map(|at| (at, false)));
+    sent.sort_unstable();
+    for (at, is_multicast) in sent.into_iter().map(|(at, kind)| (SECOND + at, kind)) {
+        let to = match is_multicast {
+            true => Addressee::Group(Ipv4Addr::new(232, 0, 0, 1)),
+            false => Addressee::Device { device: 0, flow: 0 },
+        };
+        if let Some(arrives) = line.carry(Moment::on_time(at), PAYLOAD, to, || ()) {
+            outcome[usize::from(!is_multicast)] += 1.0;
+            outcome[2] = (arrives - at) as f64 / SECOND as f64;
+        }
+    }
+    outcome
+}
+
+fn as_fluid(topology: &Topology, multicast: u32, unicast: u32) -> Outcome {
+    let (mut line, mut feeds) = (FluidDownlink::new(topology, 0, SECOND), Feeds::default());
+    let flow = Flow { group: Ipv4Addr::new(232, 0, 0, 1), source: Ipv4Addr::LOCALHOST };
+    line.flows.push(Carried::new(feeds.subscribe(flow, 0, &mut Vec::new()), true));
+    let tally = |slice| (0, Tally { slice, arrived: multicast, lost: 0, delay: 0 });
+    let tallies = (SECOND / SLICE..).take(SLICES as usize).map(tally).collect();
+    let news = FlowTallies { flow, witness: vec![0; PAYLOAD].into(), stamp: 0, tallies };
+    feeds.add(&news, 0, &mut Health::default());
+    let mut outcome = [0.0; 3];
+    for number in 0..SLICES * u64::from(unicast) {
+        line.advance(SECOND + number * SLICE / u64::from(unicast), &feeds.all);
+        outcome[1] += f64::from(line.carry(PAYLOAD).is_some());
+    }
+    line.advance(6 * SECOND, &feeds.all);
+    let mut by_group = 0.0;
+    line.summarise(6 * SECOND, &feeds.all, &mut |arrived| match arrived {
+        Arrived::Slice { count, delay, .. } => {
+            outcome = [outcome[0] + f64::from(count.received), outcome[1], delay]
+        }
+        Arrived::Group(_, count) => by_group += f64::from(count.received),
+        _ => {}
+    });
+    assert!((by_group - outcome[0]).abs() <= 1.0);
+    outcome
+}
+
+#[test]
+fn a_fluid_line_carries_and_delays_what_one_of_packets_does() {
+    let plain = LineKind::default();
+    let bucket = Some(Duration::from_millis(100));
+    for kind in [
+        LineKind { loss: 0.05, burst: 3.0, ..plain.clone() },
+        LineKind { bucket, ..plain.clone() },
+        LineKind { bucket, buffer: Duration::ZERO, ..plain.clone() },
+        plain,
+    ] {
+        assert!(kind.can_be_summarised());
+        let topology =
+            Topology { line_kinds: vec![kind.clone()], ..Topology::simple(1, 50_000_000) };
+        for (multicast, unicast) in [(FULL / 2, 7), (FULL + 1, 0), (2 * FULL, 0), (FULL - 3, 29)] {
+            let [packets, fluid] =
+                [as_packets, as_fluid].map(|it| it(&topology, multicast, unicast));
+            let case =
+                format!("{packets:?} and {fluid:?} of {multicast} and {unicast} on {kind:?}");
+            assert!(
+                ((fluid[0] + fluid[1]) / (packets[0] + packets[1]) - 1.0).abs() < 0.015,
+                "{case}"
+            );
+            assert!((fluid[2] - packets[2]).abs() < 0.002, "{case}");
+        }
+    }
+}
+
+#[test]
+fn unicast_that_overfills_a_line_costs_both_itself_and_multicast() {
+    let [multicast, unicast, _] = as_fluid(&Topology::simple(1, 50_000_000), FULL, FULL / 4);
+    let sent = SLICES as f64 * f64::from(FULL);
+    for share in [multicast / sent, 4.0 * unicast / sent] {
+        assert!((0.75..0.87).contains(&share), "{multicast} and {unicast}");
+    }
+}

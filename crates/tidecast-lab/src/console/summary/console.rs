@@ -1,0 +1,201 @@
+//! One summary console: the library's `Client`, with a model in place of its storage and decoder.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidecast_fabric::{Arrived, PacketCount, SummaryLines};
+use tidecast_receiver::summary::{GroupCount, Slice, Summary};
+use tidecast_receiver::{Client, Config, Decoded, Event, Holdings, Output};
+use tidecast_report::{Population, Scenario};
+use tidecast_trust::{FLEET_SERVER_NAME, TokenIssuer};
+use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::code::{Coding, Generation, MAX_COLUMNS, ROW_BYTES};
+use tidecast_wire::time::Time;
+
+use super::eavesdropper::Eavesdropper;
+use crate::console::builder::RecordBuilder;
+use crate::console::event_log::LogEntry;
+use crate::console::{EAVESDROPPING, TOKEN_LIFE};
+
+/// Bytes that a console decodes and proves in a second, as a whole lab console does on four cores.
+const DECODING_SPEED: f64 = 1.5e9;
+
+/// What it takes to start any summary console.
+pub(super) struct Setup {
+    pub scenario: Scenario,
+    pub population: Population,
+    pub edges: Vec<SocketAddr>,
+    pub tls: rustls::ClientConfig,
+    pub tokens: TokenIssuer,
+    pub multicast: bool,
+}
+
+/// Memory that all the consoles of a thread use in turn.
+#[derive(Default)]
+pub(super) struct Buffers {
+    summary: Summary,
+    datagrams: Vec<u8>,
+}
+
+pub(super) struct SummaryConsole {
+    pub builder: RecordBuilder,
+    /// Its line's place among its thread's.
+    place: usize,
+    client: Client,
+    has_returned: bool,
+    has_opened: bool,
+    /// The bytes that it started with.
+    held: u64,
+    /// When its object is released, if that is embargoed.
+    release: Option<Time>,
+    decode_time: Duration,
+    /// Generations that are being decoded, each with when it will have been.
+    decodes: VecDeque<(Time, Generation)>,
+    eavesdropper: Eavesdropper,
+}
+
+impl SummaryConsole {
+    pub fn start(setup: &Setup, (number, place): (u32, usize), zero: Time, now: Time) -> Self {
+        let console = &setup.population.consoles[number as usize];
+        let object = &setup.scenario.objects[console.object];
+        let config = Config {
+            edges: setup.edges.clone(),
+            tls: setup.tls.clone(),
+            server_name: FLEET_SERVER_NAME.to_owned(),
+            token: setup.tokens.issue(&console.name(&setup.scenario), TOKEN_LIFE),
+            name: object.name.clone(),
+            multicast: setup.multicast,
+            hashes: false,
+            reveal_channel_keys: true,
+            seed: rand::random(),
+        };
+        let mut builder = RecordBuilder::new(number, zero, object.release_at);
+        builder.add(zero + console.arrives, LogEntry::Started);
+        Self {
+            builder,
+            place,
+            client: Client::new(now, config),
+            has_returned: false,
+            has_opened: false,
+            held: object.size - console.lacks,
+            release: object.release_at.map(|at| zero + at),
+            decode_time: Duration::ZERO,
+            decodes: VecDeque::new(),
+            eavesdropper: Eavesdropper::default(),
+        }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.eavesdropper.until.is_some()
+    }
+
+    pub fn revoke(&mut self, asked: Time) {
+        self.builder.add(asked, LogEntry::Revoked);
+        self.eavesdropper.until = Some(asked + EAVESDROPPING);
+    }
+
+    /// Returns when its next turn is, unless it has ended.
+    pub fn take_turn(
+        &mut self,
+        now: Time,
+        lines: &mut SummaryLines,
+        buffers: &mut Buffers,
+    ) -> Option<Time> {
+        if self.eavesdropper.until.is_some_and(|until| now >= until) {
+            return None;
+        }
+        if !self.has_returned {
+            self.receive(now, lines, &mut buffers.summary);
+            while let Some((_, generation)) = self.decodes.pop_front_if(|next| next.0 <= now) {
+                self.client.decoded(now, generation, Decoded::Proven);
+            }
+            self.client.handle_timeout(now);
+            while let Some(output) = self.client.poll_output() {
+                self.obey(now, output, lines);
+            }
+            while let Some(transmit) = self.client.poll_transmit(now, &mut buffers.datagrams) {
+                let datagrams = buffers.datagrams.chunks(transmit.segment_size);
+                datagrams.for_each(|datagram| lines.send(self.place, now, transmit.to, datagram));
+            }
+            if self.release.is_some_and(|release| now < release) {
+                self.builder.waited_with(lines.counters(self.place).upstream_packets);
+            }
+        }
+        if self.has_returned {
+            return self.eavesdropper.listen(now, (lines, self.place), &mut self.builder);
+        }
+        let decoded = self.decodes.back().map(|(at, _)| *at);
+        if decoded.is_none() {
+            self.decodes.shrink_to_fit();
+        }
+        let due = [decoded, lines.next_due(self.place)].into_iter().flatten();
+        Some(due.fold(self.client.poll_summary(now), Time::min))
+    }
+
+    fn receive(&mut self, now: Time, lines: &mut SummaryLines, summary: &mut Summary) {
+        summary.slices.clear();
+        summary.groups.clear();
+        summary.witness.clear();
+        lines.receive(self.place, now, |arrived| match arrived {
+            Arrived::Unicast(at, from, datagram) => self.client.handle_unicast(at, from, datagram),
+            Arrived::Slice {
+                count: PacketCount { during, received, lost },
+                delay,
+                train_speed,
+            } => {
+                summary.slices.push(Slice { during, delay, received, lost, train_speed });
+            }
+            Arrived::Group(group, PacketCount { during, received, lost }) => {
+                summary.groups.push(GroupCount { group: group.into(), during, received, lost });
+            }
+            Arrived::Witness(packet) => summary.witness.extend_from_slice(packet),
+        });
+        self.client.handle_summary(summary);
+    }
+
+    fn obey(&mut self, now: Time, output: Output, lines: &mut SummaryLines) {
+        match output {
+            Output::Join(group, sources) => {
+                lines.set_sources(self.place, now, group.ip(), Some(&sources))
+            }
+            Output::Leave(group) => lines.set_sources(self.place, now, group.ip(), None),
+            Output::Opened(layout) => {
+                let coding = Coding::new(&layout);
+                let whole = Duration::from_secs_f64(layout.length() as f64 / DECODING_SPEED);
+                self.decode_time = whole / coding.generations();
+                // Rows count as the same bytes in blocks would, and take no time to set up.
+                let rows = self.held / ROW_BYTES as u64 / u64::from(coding.generations());
+                let symbols = vec![[rows as u32; MAX_COLUMNS]; coding.generations() as usize];
+                self.client.resume(Holdings { blocks: BlockSet::empty(layout.blocks()), symbols });
+                self.client.assume_hashes();
+            }
+            Output::Decode(generation) => {
+                let starts = self.decodes.back().map_or(now, |(ends, _)| *ends);
+                self.decodes.push_back((starts + self.decode_time, generation));
+            }
+            // The first tells only of what it began with, and each later one of something that it needed.
+            Output::Event(Event::Progress(_)) if !self.has_opened => self.has_opened = true,
+            Output::Event(Event::Progress(progress)) => {
+                self.builder.add(now, LogEntry::Received(progress.received_bytes));
+                self.builder.delivered(progress.proven_bytes.saturating_sub(self.held));
+            }
+            Output::Event(Event::Refused { retry_after, .. }) => {
+                self.builder.add(now, LogEntry::Refused { retry_after });
+            }
+            Output::Event(event) => {
+                let entry =
+                    LogEntry::of_membership(event).inspect(|it| self.eavesdropper.note(now, it));
+                entry.into_iter().for_each(|entry| self.builder.add(now, entry));
+            }
+            Output::Finished(result) => {
+                let time = result.ok().map(|_| Box::new(self.client.time_spent()));
+                self.builder.add(now, LogEntry::Ended(time));
+                self.client.close(now);
+                self.has_returned = true;
+            }
+            // The client has proved these, and nothing keeps them.
+            Output::Block(_) | Output::Hashes(_) | Output::Row(_) | Output::Discard(_) => {}
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What a run with summary consoles shows and does not show, in words.
+
+use super::figures::{Kind, Kinds};
+use super::results::Report;
+use super::spelling::{grouped, stretch};
+
+/// What a run with summary consoles can't show.
+const NOT_PROVED: [&str; 4] = [
+    "Summary consoles keep, decode and verify none of a channel's bytes. Wrong bytes, bad rows and \
+     consoles' CPU and memory are counted for whole consoles alone, and other figures for both kinds.",
+    "A summary console's line, its time to decode and which packets it loses are modelled. It does \
+     not see forged or reordered packets, or how late a sender is.",
+    "A revoked summary console tries its keys on a few packets a second, and not on all.",
+    "No real router, home gateway or edge's disk took part.",
+];
+
+impl Report {
+    /// What the run does not prove, because of its summary consoles.
+    pub fn not_proved(&self) -> &'static [&'static str] {
+        if self.figures.kinds.summary.consoles > 0 { &NOT_PROVED } else { &[] }
+    }
+
+    /// How each kind of console fared, with a label, if there were summary consoles.
+    pub(super) fn about_kinds(&self) -> Vec<(&'static str, String)> {
+        let (Kinds { whole, summary }, twins) = (&self.figures.kinds, &self.figures.calibration);
+        if summary.consoles == 0 {
+            return Vec::new();
+        }
+        let about = |kind: &Kind| {
+            let [p50, p99] = [kind.stretch.p50, kind.stretch.p99].map(stretch);
+            let [complete, all] = [kind.complete, kind.consoles].map(grouped);
+            format!("{complete} of {all} complete, with median stretch {p50} and p99 {p99}")
+        };
+        let mut lines = vec![("whole", about(whole)), ("summary", about(summary))];
+        if twins.pairs > 0 {
+            let [p50, max] = [twins.gap.p50, twins.gap.max].map(stretch);
+            let text = format!(
+                "{} pairs differ in stretch by a median {p50}, and at most {max}",
+                twins.pairs
+            );
+            lines.push(("twins", text));
+        }
+        lines.extend(self.not_proved().iter().map(|&text| ("unproved", text.to_owned())));
+        lines
+    }
+}

@@ -1,0 +1,63 @@
+//! Crowds in which most consoles are fed summaries.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::harness::{Lab, events, mostly_summarised, small_scenario};
+
+fn summary_rows(lab: &Lab, outcome: &str) -> Vec<Value> {
+    lab.rows_with(outcome).into_iter().filter(|row| row["kind"] == "summary").collect()
+}
+
+#[test]
+fn they_stay_on_their_channel_through_a_failover_and_revoked_ones_are_locked_out() {
+    let events = events(&[
+        "at = '4s'; do = 'revoke'; crowd = 'homes'; share = 0.1",
+        "at = '5s'; do = 'confine'; edge = 'all'; cores = 1; for = '5s'",
+        "at = '6s'; do = 'kill'; edge = 'sender'; for = '1s'",
+        "at = '9s'; do = 'change-address'; crowd = 'homes'; share = 0.5",
+    ]);
+    let lab = Lab::new(&(mostly_summarised(&small_scenario(3, "36MiB", "100s")) + &events));
+    lab.expect(0, "run scenario.toml --out out");
+    assert_eq!(
+        (lab.figure("consoles.complete"), lab.figure("channels.peak_members")),
+        (54.0, 60.0)
+    );
+    assert!(lab.figure("kinds.summary.unicast_share") < 0.2);
+    let revoked = summary_rows(&lab, "revoked");
+    assert!(revoked.len() >= 4);
+    for row in revoked {
+        assert!(row["last_locked_out_s"].as_f64() > row["last_decrypt_s"].as_f64(), "{row}");
+        assert!(row["last_decrypt_s"].is_f64(), "{row}");
+    }
+    for row in summary_rows(&lab, "complete") {
+        assert!(row["stretch"].as_f64() > Some(1.05), "none beats its line and headers: {row}");
+    }
+}
+
+#[test]
+fn what_a_link_does_not_carry_does_not_count_and_unicast_takes_the_same_line() {
+    let blocked = events(&["at = '0s'; do = 'block-multicast'; link = 'backbone'"]);
+    let lab = Lab::new(&format!("{}whole = 0\n{blocked}", small_scenario(1, "6MiB", "60s")));
+    lab.expect(0, "run scenario.toml --out out");
+    let rows = summary_rows(&lab, "complete");
+    assert_eq!(rows.len(), 12);
+    for row in rows {
+        assert_eq!(row["multicast_bytes"], 0);
+        assert!(row["unicast_bytes"].as_u64() > Some(6 << 20), "{row}");
+        assert!(row["stretch"].as_f64() > Some(1.0), "{row}");
+    }
+}
+
+#[test]
+fn the_libraries_that_consoles_ship_have_no_entry_for_summaries() {
+    let has_entry = |package| {
+        let words = ["tree", "--offline", "--edges=normal", "--format={f}", "--package", package];
+        let tree = Command::new(env!("CARGO")).args(words).output().unwrap();
+        assert!(tree.status.success(), "{}", String::from_utf8_lossy(&tree.stderr));
+        String::from_utf8_lossy(&tree.stdout).contains("summaries")
+    };
+    let packages = ["tidecast-console", "tidecast-c", "tidecast-gateway", "tidecast-lab"];
+    assert_eq!(packages.map(has_entry), [false, false, false, true]);
+}
