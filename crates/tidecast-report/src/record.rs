@@ -4,7 +4,6 @@
 mod console;
 mod summary_records;
 
-use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
