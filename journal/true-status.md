@@ -14,7 +14,7 @@ Twelve downloads all finished, and FAILED read 9. An edge counted each console t
 | The new edge tells the old one | A failover would add a message for each console, just when edges are busiest, and a lost one would stay wrong. |
 | **The old edge asks the others** | |
 
-The edge that a console left asks in its heartbeat whether that identity has begun that title since. It asks about 64 downloads twice a second, which is under 2 kB/s. A dead edge asks nothing, so a failover costs
+The edge that a console left asks in its heartbeat whether that identity has begun that title since. It asks about 60 downloads twice a second, which is under 2 kB/s. A dead edge asks nothing, so a failover costs
 nothing. Questions repeat, so a lost datagram only delays the answer. Consoles of every version are covered, since they take no part.
 
 The first idea was to ask whether the other edge *has* the console. Two edges that had both lost it would then each excuse the other, as one still holds the silent connection. Comparing when the two sessions began has no such circle.

@@ -16,7 +16,7 @@ use tidecast_wire::time::Time;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The downloads that are asked about in one round. They fit in a heartbeat.
-const ASKED_AT_ONCE: usize = 64;
+const ASKED_AT_ONCE: usize = 60;
 /// A download has failed once so many rounds have not found it. That is 3 s at the least.
 const ROUNDS: u32 = 7;
 /// How long a console can take to come back and be taken out of the count.
