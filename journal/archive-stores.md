@@ -32,3 +32,4 @@ None of these choices rests on a timing: the leader makes a call or two a second
 - With records gone, a repeated `unrevoke` or `token-key remove` looked like a typo and failed. The history knows what was ever edited, so the command asks it.
 - `certificate revoke` first insisted on an entry in the history. That can't be had when it shuts out the fleet's only edge. Any leader now archives the lists that it has heard of.
 - Only named admins' folders followed changes of edges. A fleet's folder from a backup would have needed mending by hand, so every folder follows.
+- I relied on the edges to refuse an archive that they had left. A second reader restored the machines and the folder from before a move, and the fleet started from the old archive with four bans lost. The old place now gets an object that names the new one.

@@ -19,6 +19,9 @@ const AT_ONCE: usize = 32;
 /// A reader checks so many of the last entries that it has already.
 const OVERLAP: u64 = 32;
 
+/// The object that says where an archive has moved to.
+const MOVED: &str = "moved";
+
 /// A store, with the key to what it holds.
 #[derive(Clone)]
 pub struct Archive {
@@ -40,6 +43,11 @@ pub enum ArchiveError {
         "the archive is not the fleet's latest: another was seeded, or its seeding did not finish"
     )]
     Replaced,
+    /// The fleet has left it for the one at this place.
+    #[error(
+        "the archive has moved to {0}: run `tidecast seed-archive --archive {0}` if the fleet's folder does not know that"
+    )]
+    Moved(String),
     /// One of its entries can't be used.
     #[error("the archive's {0}")]
     Entry(#[from] BadEntry),
@@ -149,6 +157,12 @@ impl Archive {
         Ok(tail.archive)
     }
 
+    /// Leaves word of its successor, so that edges which are rolled back to before the move don't start from it.
+    pub async fn retire(&self, successor: &str) -> Result<(), ArchiveError> {
+        let sealed = self.seal.close(MOVED, &successor, rand::random());
+        Ok(self.store.create(MOVED, sealed).await.map(drop)?)
+    }
+
     /// Does what an edge asks. Nothing is written unless this is the archive that the edge means.
     pub async fn perform(&self, request: ArchiveRequest) -> Result<ArchiveReply, ArchiveError> {
         let is_meant = async || match self.store.get(&id_name(request.archive)).await? {
@@ -178,6 +192,13 @@ impl Archive {
     }
 
     async fn read(&self, known: u64) -> Result<Tail, ArchiveError> {
+        if let Some(sealed) = self.store.get(MOVED).await? {
+            let unreadable = |flaw| ArchiveError::Store(format!("{MOVED} {flaw}"));
+            return Err(self
+                .seal
+                .open(MOVED, &sealed)
+                .map_or_else(unreadable, ArchiveError::Moved));
+        }
         let id = self.latest_id().await?;
         let mut slots = self.slots().await?;
         let unbroken = slots.iter().zip(1..).take_while(|(slot, n)| *slot == n).count() as u64;

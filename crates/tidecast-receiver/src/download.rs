@@ -8,6 +8,8 @@ mod dispatch;
 mod offers;
 mod relays;
 mod silence;
+#[cfg(feature = "summaries")]
+mod summary;
 mod tokens;
 mod waiting;
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use sd_notify::NotifyState;
-use tidecast_edge::admin::{Client, Genesis, Seed};
+use tidecast_edge::admin::{Client, Genesis, Seed, Seeded};
 use tidecast_trust::{ArchiveAddress, ArchiveConfig, EdgeAddress, FleetDir};
 use tidecast_wire::ids::EdgeId;
 use tokio::net::TcpListener;
@@ -99,10 +99,15 @@ impl SeedArchive {
         let new = FleetDir::archive_for(fleet.path(), self.archive.or(Some(old.clone())))?;
         let any = if self.give_up_later_changes { Seed::Newest } else { Seed::MostVoters };
         let seeded = Client::new(&fleet)?.seed_archive(&new, self.from.unwrap_or(any));
-        let entries = seeded.context("the archive is not seeded")?;
+        let Seeded { entries, old_is_closed } = seeded.context("the archive is not seeded")?;
         fleet.set_archive(new.clone())?;
         say!("The archive at {new} has the history up to entry {entries}.")?;
         if new != old {
+            if !old_is_closed {
+                note!(
+                    "Warning: {old} can't be marked as moved. Destroy it, or a fleet that is restored from an older backup could start from it."
+                );
+            }
             say!("Install each edge-N on its host again, and restart the edges.")?;
             return Ok(());
         }

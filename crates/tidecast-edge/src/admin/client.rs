@@ -22,7 +22,7 @@ use super::protocol::{
     Titles, TrustedKeys,
 };
 use super::{
-    Error, Health, Progress, PublishOptions, Published, Seed, Status, Step, TitleStatus,
+    Error, Health, Progress, PublishOptions, Published, Seed, Seeded, Status, Step, TitleStatus,
     certificates, history, publish, seeding, status,
 };
 
@@ -91,8 +91,8 @@ impl Client {
         self.runtime.block_on(history::update_copy(&self.fleet))
     }
 
-    /// Writes a new archive, and has the edges refuse the old one. Returns how many entries it has.
-    pub fn seed_archive(&self, archive: &ArchiveAddress, from: Seed) -> Result<u64, Error> {
+    /// Writes a new archive, and has the edges refuse the old one.
+    pub fn seed_archive(&self, archive: &ArchiveAddress, from: Seed) -> Result<Seeded, Error> {
         self.runtime.block_on(seeding::seed(&self.fleet, archive, from))
     }
 

@@ -23,7 +23,7 @@ pub use maintenance::Step;
 pub use protocol::{PublishOptions, TimeOfDay};
 pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
-pub use seeding::Seed;
+pub use seeding::{Seed, Seeded};
 pub use server::serve;
 pub use status::{EdgeStatus, Status, vital_site_warning};
 pub use tidecast_fleet::{Edge, Edit, Genesis, MAX_REVOKED, Members, Outcome, Standing};

@@ -27,12 +27,20 @@ pub enum Seed {
     Folder,
 }
 
-/// Returns how many entries the archive has.
+/// A new archive.
+#[derive(Clone, Copy, Debug)]
+pub struct Seeded {
+    /// How many entries it has.
+    pub entries: u64,
+    /// Whether no fleet can start from the old one.
+    pub old_is_closed: bool,
+}
+
 pub(super) async fn seed(
     fleet: &FleetDir,
     address: &ArchiveAddress,
     from: Seed,
-) -> Result<u64, Error> {
+) -> Result<Seeded, Error> {
     let key = fleet.archive_key()?;
     let folder = LocalCopy::open(fleet.path())?.chain(&key)?;
     let mut copies = Copies {
@@ -42,9 +50,13 @@ pub(super) async fn seed(
         latest: ArchiveId::default(),
     };
     copies.ask_edges(fleet, &key, None).await;
-    if let Ok(old) = history::open(fleet.archive()?, fleet) {
-        // It is usually lost or damaged, and whatever it has left is one more copy.
-        copies.read(&Archive::new(old, &key), &key).await.ok();
+    let old = history::open(fleet.archive()?, fleet).ok().map(|old| Archive::new(old, &key));
+    // It is usually lost or damaged, and whatever it has left is one more copy.
+    if let Some(old) = &old
+        && let Err(ArchiveError::Moved(place)) = copies.read(old, &key).await
+        && place != address.to_string()
+    {
+        return Err(Error::Refused(ArchiveError::Moved(place).to_string()));
     }
     let chain = copies.choose(from)?;
 
@@ -64,7 +76,20 @@ pub(super) async fn seed(
     let chain = copies.choose(from)?;
     archive.seed(&chain, id).await.map_err(&unusable)?;
     LocalCopy::open(fleet.path())?.save(&chain, 0)?;
-    Ok(chain.head().slot)
+    let old_is_closed = match old {
+        Some(old) => close(&old, &key, id, address).await,
+        None => false,
+    };
+    Ok(Seeded { entries: chain.head().slot, old_is_closed })
+}
+
+/// Retires the old archive, unless it is the new one, perhaps by another name. Returns whether that worked.
+async fn close(old: &Archive, key: &ArchiveKey, new: ArchiveId, place: &ArchiveAddress) -> bool {
+    match old.catch_up(&mut Chain::new(key)).await {
+        Ok(id) if id == new => true,
+        Err(ArchiveError::Store(_) | ArchiveError::Empty) => false,
+        _ => old.retire(&place.to_string()).await.is_ok(),
+    }
 }
 
 struct Copies {

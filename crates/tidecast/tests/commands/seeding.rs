@@ -110,6 +110,34 @@ fn an_archive_moves_to_a_server_and_the_edges_then_refuse_the_old_one() {
 }
 
 #[test]
+fn a_fleet_that_is_restored_from_before_a_move_does_not_start_from_the_old_archive() {
+    let (work, up) = Workdir::with_fleet();
+    kill_edges(&up);
+    put_back(&work, "fleet", "backup");
+    let start = || [0, 1, 2].map(|edge| start_edge(&work, edge));
+    let edges = start();
+    work.run("status --fleet fleet --wait 60s");
+    // Another name for the same place is no move.
+    work.tool("ln", &["-s", "fleet.archive", "alias"]);
+    work.run("seed-archive --fleet fleet --archive alias");
+    work.run("check fleet");
+    work.run("seed-archive --fleet fleet --archive elsewhere");
+    drop(edges);
+    let edges = start();
+    recall(&work);
+    drop(edges);
+
+    put_back(&work, "backup", "fleet");
+    let edges = start();
+    work.refuse("status --fleet fleet --wait 10s", "the archive has moved to");
+    work.refuse("seed-archive --fleet fleet --archive third", "the archive has moved to");
+    work.run("seed-archive --fleet fleet --archive elsewhere");
+    drop(edges);
+    let _edges = start();
+    work.refuse(RECALLED, "withdrawn");
+}
+
+#[test]
 fn up_follows_an_archive_that_was_moved_and_no_other() {
     let (work, mut up) = Workdir::with_fleet();
     assert!(up.stop(Signal::INT).success());
