@@ -33,3 +33,4 @@ None of these choices rests on a timing: the leader makes a call or two a second
 - `certificate revoke` first insisted on an entry in the history. That can't be had when it shuts out the fleet's only edge. Any leader now archives the lists that it has heard of.
 - Only named admins' folders followed changes of edges. A fleet's folder from a backup would have needed mending by hand, so every folder follows.
 - I relied on the edges to refuse an archive that they had left. A second reader restored the machines and the folder from before a move, and the fleet started from the old archive with four bans lost. The old place now gets an object that names the new one.
+- Seeding took the folder's later entries for a tail that had lost its slots, and overwrote the last copy of four bans. The same reader found that. It now refuses, and a copy that the operator gives up is kept aside.

@@ -13,9 +13,11 @@ const SECOND: Bytes = Bytes::from_static(b"This store replaced an object, so it 
 ///
 /// Some S3 servers ignore the condition of a put, and two fleets would then both win one slot.
 pub async fn probe(store: &dyn Store) -> Result<(), Error> {
-    // An earlier probe has left the same object.
+    // An earlier probe may have left it.
     let _either = store.create(KEY, FIRST).await?;
-    if store.create(KEY, SECOND).await? == Created::Exists && store.get(KEY).await? == Some(FIRST) {
+    let before = store.get(KEY).await?;
+    let is_refused = store.create(KEY, SECOND).await? == Created::Exists;
+    if is_refused && before != Some(SECOND) && store.get(KEY).await? == before {
         return Ok(());
     }
     let cause = "it let a second write replace the object `probe`, and an archive must refuse that";

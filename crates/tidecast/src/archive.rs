@@ -111,9 +111,8 @@ impl SeedArchive {
             say!("Install each edge-N on its host again, and restart the edges.")?;
             return Ok(());
         }
-        // Until the leader has tried the archive again, it would leave the next change unconfirmed.
         let (client, began) = (Client::new(&fleet)?, Instant::now());
-        while let Some(fault) = client.status().archive_fault {
+        while let Some(fault) = unnoticed(&client) {
             if began.elapsed() > EDGES_NOTICE {
                 note!("Warning: {fault}");
                 break;
@@ -122,6 +121,13 @@ impl SeedArchive {
         }
         Ok(())
     }
+}
+
+/// Why the running edges are not yet on a new archive and its history, if that is so.
+fn unnoticed(client: &Client) -> Option<String> {
+    let status = client.status();
+    let has_other_history = || status.can_serve.then(|| client.copy_history().err())?;
+    status.archive_fault.clone().or_else(|| Some(has_other_history()?.to_string()))
 }
 
 /// Writes a fleet's first entry. A server can't run before its fleet exists, so its folder is made

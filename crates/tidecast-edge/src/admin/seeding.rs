@@ -4,9 +4,12 @@
 //! edges leave the old archive before their copies are taken, so that no later change is confirmed there.
 
 use std::collections::BTreeMap;
+use std::fs;
 
 use futures_util::future::join_all;
-use tidecast_fleet::{Archive, ArchiveError, ArchiveId, BadEntry, Chain, Flaw, LocalCopy};
+use tidecast_fleet::{
+    Archive, ArchiveError, ArchiveId, BadEntry, COPY_FILE, Chain, Flaw, LocalCopy,
+};
 use tidecast_trust::{ArchiveAddress, ArchiveKey, FleetDir};
 use tidecast_wire::ids::EdgeId;
 
@@ -75,6 +78,12 @@ pub(super) async fn seed(
     copies.ask_edges(fleet, &key, Some(id)).await;
     let chain = copies.choose(from)?;
     archive.seed(&chain, id).await.map_err(&unusable)?;
+    if !chain.contains(copies.folder.head()) {
+        let copy = fleet.path().join(COPY_FILE);
+        let aside = copy.with_extension(format!("given-up-{}", id.generation));
+        fs::rename(copy, &aside)
+            .map_err(|cause| tidecast_trust::Error::Io { path: aside, cause })?;
+    }
     LocalCopy::open(fleet.path())?.save(&chain, 0)?;
     let old_is_closed = match old {
         Some(old) => close(&old, &key, id, address).await,
@@ -140,7 +149,16 @@ impl Copies {
             Seed::Edge(edge) => Vec::from_iter(self.edges.get(&edge).cloned()),
             Seed::Folder => vec![self.folder.clone()],
         };
-        let newest = match Chain::newest(&candidates) {
+        // An edge's copy may end with entries that lost their slots, but all of these were confirmed.
+        let has_confirmed = |newest: &Chain| {
+            let mut heads = self.archives.iter().chain([&self.folder]).map(Chain::head);
+            let lacking = heads
+                .find(|head| !newest.contains(*head))
+                .filter(|_| matches!(from, Seed::MostVoters | Seed::Newest));
+            lacking.map_or(Ok(()), |head| Err(BadEntry { slot: head.slot, flaw: Flaw::Diverges }))
+        };
+        let newest = match Chain::newest(&candidates).and_then(|it| has_confirmed(it).map(|()| it))
+        {
             Ok(newest) => newest,
             Err(BadEntry { flaw: Flaw::Missing, .. }) => {
                 return refused("no such copy of the history can be had".into());

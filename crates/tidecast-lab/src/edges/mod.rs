@@ -1,10 +1,7 @@
 //! This host's edges: their configs, their processes and what events do to them.
 
-<<<<<<< HEAD
 mod archive;
-=======
 mod confine;
->>>>>>> main
 pub(crate) mod disk;
 mod relay;
 

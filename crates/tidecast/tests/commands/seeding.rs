@@ -1,6 +1,6 @@
 //! An archive that is lost, rolled back or moved.
 
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use tidecast_testing::in_private_network;
 
 use crate::harness::{Workdir, wait_for};
@@ -85,6 +85,28 @@ fn the_folder_shows_and_mends_a_rollback_of_the_archive_together_with_every_edge
     work.run(seed);
     work.run("status --fleet fleet --wait 60s");
     work.refuse(RECALLED, "withdrawn");
+}
+
+#[test]
+fn seeding_keeps_a_folders_copy_that_is_the_last_to_have_a_ban_of_the_same_group() {
+    let (work, up) = Workdir::with_fleet();
+    let signal =
+        |signal| up.children()[1..].iter().for_each(|it| kill_process(*it, signal).unwrap());
+    signal(Signal::STOP);
+    work.tool("sh", &["-c", "mkdir backup; cp -a fleet.archive fleet/edge-* backup"]);
+    signal(Signal::CONT);
+    recall(&work);
+    kill_edges(&up);
+    work.tool(
+        "sh",
+        &["-c", "rm -r fleet.archive fleet/edge-*; mv backup/edge-* fleet; mv backup/* ."],
+    );
+    let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    (0..3).for_each(|edge| work.wait_until_serving(edge));
+    let last_copy = work.hash("fleet/history");
+    work.refuse("seed-archive --fleet fleet", "choose one with --from");
+    work.run("seed-archive --fleet fleet --from 0 --give-up-later-changes");
+    assert_eq!(work.hash("fleet/history.given-up-1"), last_copy);
 }
 
 #[test]
