@@ -120,6 +120,8 @@ fn an_archive_moves_to_a_server_and_the_edges_then_refuse_the_old_one() {
         server.wait_to_print("serving the archive");
         work.run("seed-archive --fleet fleet --archive tidecast://127.0.0.9:4437");
         kill_edges(&up);
+        // As if the old place had been out of reach, so that only the edges know.
+        work.tool("sh", &["-c", "rm fleet.archive/*/moved"]);
         let stale = [0, 1].map(|id| work.start(&format!("edge --config fleet/edge-{id}/old.toml")));
         wait_for("their refusal", || work.status()["archive_fault"].to_string().contains("latest"));
         assert_eq!(work.status()["can_serve"], false);
