@@ -49,3 +49,20 @@ not checked at all. The model's figures are medians of `table --times 3 --case b
 
 Neighbours are the TCP of the rival downloads, which [was compared with Linux](real-lines.md#the-rivals-compared-with-linux). Each has a line and a round trip of its own. To judge what they keep, the same link is played
 again with the same neighbours, and with each console's download as a Cubic flow. Both cover the time in which Tidecast used the link. Downloads by TCP would go on for longer, so that is strict on Tidecast.
+
+## The lab's scenarios in the simulation
+
+The simulation reads the lab's own files, so no scenario is written twice. Access links don't affect each other, so a run can take a sample of them, and a few seeds cover all in parallel.
+Pairs are median and p99 stretch. The best possible was also worked out by an earlier, separate fluid model.
+
+| Scenario | Lab | Simulation | Best: earlier, this |
+|---|---|---|---|
+| `crowded-nodes` | 1.94, 4.6 to 5.0, with 13.8% dropped | 2.04, 4.78, with 10.0% | 1.14, 2.3 and 1.13, 2.14 |
+| `many-builds` | 1.12, 2.58 | 1.10, **3.32** | 1.08, 1.35 and 1.07, 1.32 |
+| `small-morning` | 1.10, 1.20 | 1.09, 1.22 | |
+| `shared-homes-access` | 2.14, 2.35 | 2.10, 2.25 | |
+| `collapsing-links` | 40 of 120 unfinished at 180 s in one run. In another 4, with a median of 2.51 | **None** in eight seeds; 2.10, 2.87 | |
+
+The simulation is kinder than the lab after a collapse, and I did not find why. That second lab run had 120 consoles on three cores. A fix for the collapse must be shown in the lab too.
+
+The scale matters little to a crowd. Sixty consoles with 24 GB on a swinging link gave 1.15, 2.31 at a scale of 160, and 1.15, 2.40 at 40, over three seeds.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_console::access_pattern::{self as real, Format};
-use tidecast_fabric::{DriveCounters, DriveSpec};
+use tidecast_fabric::{DriveCounters, ScaledDrive};
 use tidecast_wire::code::{Coding, Generation, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_OBJECT_BYTES};
@@ -63,8 +63,8 @@ enum Work {
 }
 
 impl Files {
-    /// New files for a title that is `scale` times shorter than the real one.
-    pub fn new(spec: DriveSpec, scaled: Layout, scale: f64) -> Self {
+    /// New files, for a title that is scaled down as its drive says.
+    pub fn new(ScaledDrive { spec, scale }: ScaledDrive, scaled: Layout) -> Self {
         let length = ((scaled.length() as f64 * scale.max(1.0)) as u64).min(MAX_OBJECT_BYTES);
         let block_log2 = (scaled.block_log2() + scale.log2().ceil() as u8).min(*BLOCK_LOG2.end());
         let layout =

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use tidecast_console::storage::{Finding, Settings, Storage};
 use tidecast_console::{FileSink, Layout, Sink};
 use tidecast_disk::{Calls, Files, Step};
-use tidecast_fabric::DriveKind;
+use tidecast_fabric::{DriveKind, ScaledDrive};
 use tidecast_wire::code::{Coding, Decoded, FIRST_CODED_ROW, HashList, Precoded};
 use tidecast_wire::proof::{lone_block_hash, prove_all};
 
@@ -56,7 +56,8 @@ fn the_model_reads_and_writes_as_often_and_as_much_as_the_real_storage() {
     let mut storage =
         Storage::open(&mut sink, layout, &settings, Arc::new(move || _ = wake.send(()))).unwrap();
     storage.learn_hashes(HashList::of(&layout, &bytes).unwrap().into()).unwrap();
-    let (files, began) = (&mut Files::new(DriveKind::Nvme.typical(), layout, 1.0), Instant::now());
+    let drive = ScaledDrive { spec: DriveKind::Nvme.typical(), scale: 1.0 };
+    let (files, began) = (&mut Files::new(drive, layout), Instant::now());
 
     compare("writing blocks", files, |files| {
         for block in blocks {

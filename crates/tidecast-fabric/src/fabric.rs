@@ -96,6 +96,9 @@ impl Fabric {
             for (edge, &line) in (*edges..).zip(relays).chain((*edges..).zip(relay_uplinks)) {
                 directory.move_line(line, self.host_of_edge(edge) as u16);
             }
+            for (&second, &first) in &self.topology.housemates {
+                directory.move_line(second, directory.host(first as usize) as u16);
+            }
             Arc::new(directory)
         })
     }

@@ -1,5 +1,6 @@
 //! The network being simulated: a tree of shared links below the edges, and a line for each console.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -40,6 +41,8 @@ pub struct Topology {
     pub line_kinds: Vec<LineKind>,
     /// One for each console.
     pub lines: Vec<Line>,
+    /// The second console of each home that has two, and the first, whose downlink both use.
+    pub housemates: BTreeMap<u32, u32>,
     /// Those that are [`SummaryLines`](crate::SummaryLines), and have no socket.
     pub summarised: Vec<Range<u32>>,
 }
@@ -178,6 +181,7 @@ impl Default for Topology {
             seed: 0,
             edges: 1,
             edge_delays: Vec::new(),
+            housemates: BTreeMap::new(),
             summarised: Vec::new(),
             port_bps: None,
             relays,
@@ -268,7 +272,22 @@ impl Topology {
             require(known, || format!("line {index} names a link or kind that does not exist"))?;
             require(line.rate_bps > 0, || format!("line {index} has no rate"))?;
         }
-        Ok(())
+        let link_of = |line: &u32| {
+            self.lines.get(*line as usize).filter(|_| !self.is_summarised(*line)).map(|it| it.link)
+        };
+        let is_pair = |(second, first)| {
+            link_of(first).is_some()
+                && link_of(first) == link_of(second)
+                && !self.housemates.contains_key(first)
+        };
+        require(self.housemates.iter().all(is_pair), || {
+            "housemates must be two whole lines under one link".into()
+        })
+    }
+
+    /// The line whose downlink this line's console uses.
+    pub(crate) fn home_of(&self, line: u32) -> u32 {
+        self.housemates.get(&line).copied().unwrap_or(line)
     }
 
     /// Whether this line is told of multicast in summaries.

@@ -116,7 +116,8 @@ impl ConsoleMonitor {
         ended.seen
     }
 
-    fn end_silence(&mut self, now: Duration) {
+    /// The console has shown that it is at work.
+    pub fn end_silence(&mut self, now: Duration) {
         self.seen.silences.add(self.silent_since..now);
         self.silent_since = self.silent_since.max(now);
     }

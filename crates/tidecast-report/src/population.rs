@@ -4,6 +4,7 @@ use std::iter;
 use std::ops::Range;
 use std::time::Duration;
 
+use tidecast_fabric::ScaledDrive;
 use tidecast_wire::code::Coding;
 use tidecast_wire::ids::ConsoleId;
 
@@ -40,6 +41,8 @@ pub struct Console {
     pub lacks: u64,
     /// If not, it is fed summaries.
     pub is_whole: bool,
+    /// The place in its crowd of an earlier console whose home it shares.
+    pub housemate: Option<u32>,
 }
 
 impl Population {
@@ -58,6 +61,17 @@ impl Population {
 }
 
 impl Console {
+    /// Its drive, whose speeds the seed decides.
+    pub fn drive(&self, scenario: &Scenario) -> Option<ScaledDrive> {
+        let crowd = &scenario.crowds[self.crowd];
+        let (disk, seeds) =
+            (crowd.disk?, Seeded::new(scenario.seed, "drives", crowd.name.as_str()));
+        Some(ScaledDrive {
+            spec: disk.kind.drawn(seeds.word(self.place.into())),
+            scale: disk.scale.unwrap_or(1.0),
+        })
+    }
+
     /// Its identity, such as `fibre-17`. It is safe as a file name.
     pub fn name(&self, scenario: &Scenario) -> ConsoleId {
         let name = format!("{}-{}", scenario.crowds[self.crowd].name, self.place);
@@ -99,6 +113,7 @@ fn draw(scenario: &Scenario, index: usize, crowd: &Crowd) -> Vec<Console> {
     let round = |coding: Coding| u64::from(coding.generations()) * coding.span_len(0) as u64;
     let rounds =
         Vec::from_iter(scenario.objects.iter().map(|it| coding_of(it.size).map_or(1, round)));
+    let copies = crowd.under.copies.len() as u32;
     let console = |((place, object), (line, arrival)): ((u32, usize), (f64, f64))| {
         let line_bps = (crowd.line_min_bps as f64 * spread.powf(line)).round() as u64;
         let size = scenario.objects[object].size;
@@ -115,9 +130,14 @@ fn draw(scenario: &Scenario, index: usize, crowd: &Crowd) -> Vec<Console> {
             arrives: crowd.arrive_from.saturating_add(after),
             lacks: size - size.saturating_sub(left.max(1)) / rounds[object] * rounds[object],
             is_whole: place < crowd.whole,
+            housemate: (crowd.housemates && place / copies % 2 == 1).then(|| place - copies),
         }
     };
     let mut consoles = Vec::from_iter((0..).zip(objects).zip(lines.zip(arrivals)).map(console));
+    for place in 0..consoles.len() {
+        consoles[place].line_bps =
+            consoles[consoles[place].housemate.map_or(place, |it| it as usize)].line_bps;
+    }
     let (whole, rest) = consoles.split_at_mut(crowd.whole as usize);
     for (whole, twin) in whole.iter().zip(rest) {
         *twin = Console { place: twin.place, is_whole: false, ..*whole };

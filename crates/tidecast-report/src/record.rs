@@ -166,6 +166,10 @@ pub struct Traffic {
     pub upstream_packets: u64,
     /// Packets that found a queue full, either way.
     pub queue_drops: u64,
+    /// What reached the link's neighbours.
+    pub neighbour_bytes: u64,
+    /// For how long that was counted.
+    pub neighbour_ms: u64,
 }
 
 /// One channel, over all of its layers, as the fabric saw it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_fabric::{DriveCounters, DriveSpec};
+use tidecast_fabric::{DriveCounters, ScaledDrive};
 use tidecast_receiver::Holdings;
 use tidecast_wire::block_set::BlockSet;
 use tidecast_wire::code::{
@@ -52,7 +52,7 @@ pub(crate) struct Decode {
 }
 
 impl ConsoleDisk {
-    pub fn new(layout: Layout, scenario: &Scenario, drive: Option<DriveSpec>) -> Self {
+    pub fn new(layout: Layout, scenario: &Scenario, drive: Option<ScaledDrive>) -> Self {
         let coding = Coding::new(&layout);
         let generations = coding.generations() as usize;
         Self {
@@ -65,7 +65,7 @@ impl ConsoleDisk {
                 decoder: None,
             }),
             decode_rate: scenario.decode_rate,
-            queue: drive.map(|spec| DiskQueue::new(spec, layout, scenario.scale).into()),
+            queue: drive.map(|drive| DiskQueue::new(drive, layout).into()),
             waiting: VecDeque::new(),
             under_way: None,
         }

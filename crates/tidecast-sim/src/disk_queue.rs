@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use tidecast_console::access_pattern::Backlog;
 use tidecast_disk::{Files, Step};
-use tidecast_fabric::{DriveCounters, DriveSpec};
+use tidecast_fabric::{DriveCounters, ScaledDrive};
 use tidecast_wire::code::Generation;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
@@ -30,12 +30,12 @@ pub(crate) enum Job {
 }
 
 impl DiskQueue {
-    pub fn new(spec: DriveSpec, layout: Layout, scale: f64) -> Self {
+    pub fn new(drive: ScaledDrive, layout: Layout) -> Self {
         let (backlog, jobs, writing, steps, decoder_free) = Default::default();
         Self {
-            files: Files::new(spec, layout, scale),
+            files: Files::new(drive, layout),
             backlog,
-            scale,
+            scale: drive.scale,
             jobs,
             writing,
             steps,

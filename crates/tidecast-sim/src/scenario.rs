@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use tidecast_fabric::{Change, DriveSpec, LineKind};
+use tidecast_fabric::{Change, LineKind, ScaledDrive};
 use tidecast_sender::Limits;
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::network_map::{Link, LinkIndex, NetworkMap};
@@ -112,7 +112,7 @@ pub struct Customer {
     /// An earlier console whose home and line it shares.
     pub housemate: Option<usize>,
     /// Its drive. Without one, only decoding takes time.
-    pub drive: Option<DriveSpec>,
+    pub drive: Option<ScaledDrive>,
     /// Whether it tries channels at all.
     pub multicast: bool,
     /// The title that it asks for. They are numbered from 0.

@@ -44,6 +44,15 @@ pub struct DriveSpec {
     pub cache_bytes: u64,
 }
 
+/// The drive of a console whose title and line are smaller than real ones.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScaledDrive {
+    /// The real drive.
+    pub spec: DriveSpec,
+    /// How many real bytes each of the console's stands for.
+    pub scale: f64,
+}
+
 /// One request to a drive. Offsets and lengths are in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "the fields are as their names say")]

@@ -64,6 +64,7 @@ impl SharedLinks {
 
     /// The bytes that the neighbours on link `index` would get if the `downloads` below it came by TCP, in the first
     /// `lasted` of those. Each of `changes` holds during its time, and the other links are taken to have room.
+    /// A link with a lower-effort class owes its neighbours all that they get alone, so there the downloads are empty.
     pub fn neighbours_beside_tcp(
         (seed, index, link): (u64, usize, &Link),
         downloads: &[TcpDownload],
@@ -71,7 +72,15 @@ impl SharedLinks {
         lasted: Duration,
     ) -> u64 {
         let Some(first) = downloads.iter().map(|download| download.at).min() else { return 0 };
-        let mut link = SharedLink::new((seed, index, link), (0, 1), downloads);
+        let sized = |it: &TcpDownload| TcpDownload {
+            bytes: if link.lower_effort { 0 } else { it.bytes },
+            ..*it
+        };
+        let mut link = SharedLink::new(
+            (seed, index, link),
+            (0, 1),
+            &Vec::from_iter(downloads.iter().map(sized)),
+        );
         let ends = changes.iter().flat_map(|(time, _)| [time.start, time.end]);
         let mut times = Vec::from_iter(ends.filter(|at| (first..first + lasted).contains(at)));
         times.extend([first, first + lasted]);

@@ -25,6 +25,8 @@ use std::time::{Duration, SystemTime};
 use crate::frame::{MAX_PAYLOAD, nanos_now};
 use tidecast_net::{Waker, udp};
 
+use rustc_hash::FxHashMap;
+
 use self::consoles::Consoles;
 use self::edges::Edges;
 use self::peers::Peers;
@@ -330,13 +332,25 @@ fn listen(fabric: &mut Fabric, host: usize) -> io::Result<Vec<UdpSocket>> {
     Ok(sockets)
 }
 
-/// Gives each worker a like mix of this host's lines, under as few links as can be.
+/// Gives each worker a like mix of this host's lines, under as few links as can be. Housemates stay together.
 fn share_lines(fabric: &Fabric, host: usize, workers: Option<usize>) -> Vec<Vec<u32>> {
     let here = fabric.directory().lines_on(host);
     let here = Vec::from_iter(here.filter(|&line| !fabric.topology.is_summarised(line)));
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let workers = workers.unwrap_or((here.len() / LINES_PER_WORKER).clamp(cores / 3, cores));
-    here.chunks(here.len().div_ceil(workers.max(1)).max(1)).map(<[u32]>::to_vec).collect()
+    let topology = &fabric.topology;
+    let homes = Vec::from_iter(here.into_iter().filter(|&line| topology.home_of(line) == line));
+    let seconds =
+        FxHashMap::from_iter(topology.housemates.iter().map(|(second, first)| (first, second)));
+    let lines = |homes: &[u32]| {
+        homes
+            .iter()
+            .flat_map(|it| [Some(it), seconds.get(it).copied()])
+            .flatten()
+            .copied()
+            .collect()
+    };
+    homes.chunks(homes.len().div_ceil(workers.max(1)).max(1)).map(lines).collect()
 }
 
 fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {

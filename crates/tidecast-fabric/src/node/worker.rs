@@ -78,16 +78,22 @@ struct Lines {
 }
 
 struct Line {
-    /// It holds each packet as its batch and its place in that, unless the console does not want it.
-    downlink: Downlink<Option<(Held, u32)>>,
+    /// It holds each packet as its batch and its place in that. A home's second console doesn't use its own.
+    downlink: Downlink<(Held, u32, Takers)>,
+    /// The slot whose downlink it uses. That is its own, or the one before.
+    home: u32,
     delivery: DeliveryQueue,
     link: u32,
     address: SocketAddrV4,
 }
 
+/// Whether the first and the second console of a home want a packet.
+type Takers = [bool; 2];
+
 #[derive(Clone, Copy)]
 struct Member {
     slot: u32,
+    home: u32,
     wanted: bool,
 }
 
@@ -101,7 +107,8 @@ struct Run {
 impl Worker {
     pub fn new(fabric: Arc<Fabric>, lines: &[u32], port: Port, closed: SyncSender<u64>) -> Self {
         let topology = &fabric.topology;
-        let line = |&index: &u32| Line {
+        let line = |(slot, &index): (u32, &u32)| Line {
+            home: slot - u32::from(topology.home_of(index) != index),
             downlink: Downlink::new(topology, index),
             delivery: DeliveryQueue::new(topology.line(index).0.rate_bps),
             link: topology.line(index).0.link,
@@ -109,7 +116,7 @@ impl Worker {
         };
         Self {
             lines: Lines {
-                all: lines.iter().map(line).collect(),
+                all: (0..).zip(lines).map(line).collect(),
                 due: BinaryHeap::new(),
                 holding: FxHashSet::default(),
             },
@@ -164,7 +171,8 @@ impl Worker {
                 }
             }
             Work::Report(reply) => {
-                let lines = self.lines.all.iter().map(|line| line.downlink.counters()).collect();
+                let lines =
+                    (0..self.lines.all.len()).map(|slot| self.lines.counters(slot)).collect();
                 // Whoever asked may have stopped waiting.
                 let _ = reply.send((lines, self.port.health));
             }
@@ -192,6 +200,7 @@ impl Worker {
         match command {
             Command::Attach(outlet) => {
                 match outlet {
+                    _ if line.home != slot => {}
                     Some(_) => line.downlink.attach(at),
                     None => line.downlink.detach(at),
                 }
@@ -213,7 +222,7 @@ impl Worker {
                 let members = self.members.entry((line.link, flow)).or_default();
                 match members.binary_search_by_key(&slot, |member| member.slot) {
                     Ok(index) => members[index].wanted = wanted,
-                    Err(index) => members.insert(index, Member { slot, wanted }),
+                    Err(index) => members.insert(index, Member { slot, home: line.home, wanted }),
                 }
                 if !wanted {
                     line.delivery.forget(flow, at);
@@ -236,14 +245,12 @@ impl Worker {
             let packet = &run.batch.packets[arrival.packet as usize];
             if packet.to.ip().is_multicast() {
                 let members = self.members.get(&(arrival.link, Flow::of(packet.from, packet.to)));
-                for member in members.into_iter().flatten() {
-                    self.lines.carry(
-                        *member,
-                        &run.batch,
-                        &arrival,
-                        packet.len,
-                        Addressee::Group(*packet.to.ip()),
-                    );
+                let to = Addressee::Group(*packet.to.ip());
+                for home in members
+                    .into_iter()
+                    .flat_map(|it| it.chunk_by(|one, next| one.home == next.home))
+                {
+                    self.lines.carry(home, &run.batch, &arrival, packet.len, to);
                 }
             } else if let Some(&slot) = self
                 .fabric
@@ -252,9 +259,12 @@ impl Worker {
                 .and_then(|line| self.slots.get(&line))
             {
                 // What is sent to an address that the console no longer has is dropped at its gateway.
-                let wanted = self.lines.all[slot as usize].address == packet.to;
-                let to = Addressee::Device { device: 0, flow: packet.from.ip().to_bits() };
-                self.lines.carry(Member { slot, wanted }, &run.batch, &arrival, packet.len, to);
+                let Line { address, home, .. } = self.lines.all[slot as usize];
+                let member = Member { slot, home, wanted: address == packet.to };
+                let device = slot - home;
+                let to =
+                    Addressee::Device { device, flow: packet.from.ip().to_bits() << 1 | device };
+                self.lines.carry(&[member], &run.batch, &arrival, packet.len, to);
             }
             run.arrivals.start += 1;
             if run.arrivals.is_empty() {
@@ -295,26 +305,44 @@ impl Worker {
 }
 
 impl Lines {
+    /// Sends a packet down the line of one home's `members`.
     #[inline]
-    fn carry(&mut self, member: Member, batch: &Held, arrival: &Arrival, len: u16, to: Addressee) {
-        let line = &mut self.all[member.slot as usize];
-        let arrives = line.downlink.carry(arrival.moment, len.into(), to, || {
-            self.holding.insert(member.slot);
-            member.wanted.then(|| (Rc::clone(batch), arrival.packet))
-        });
-        if let Some(arrives) = arrives.filter(|_| member.wanted) {
-            self.post(member.slot, arrives, batch, arrival.packet);
+    fn carry(
+        &mut self,
+        members: &[Member],
+        batch: &Held,
+        arrival: &Arrival,
+        len: u16,
+        to: Addressee,
+    ) {
+        let (home, mut takers) = (members[0].home, Takers::default());
+        members.iter().for_each(|member| takers[(member.slot - home) as usize] = member.wanted);
+        let arrives =
+            self.all[home as usize].downlink.carry(arrival.moment, len.into(), to, || {
+                self.holding.insert(home);
+                (Rc::clone(batch), arrival.packet, takers)
+            });
+        if let Some(arrives) = arrives {
+            self.post((home, takers), arrives, batch, arrival.packet);
         }
+    }
+
+    /// A home's bytes count for its first console, and how the rest of the home fared for both.
+    fn counters(&self, slot: usize) -> LineCounters {
+        let line = &self.all[slot];
+        let LineCounters { queue_delay, rival_share, game, video, .. } =
+            self.all[line.home as usize].downlink.counters();
+        LineCounters { queue_delay, rival_share, game, video, ..line.downlink.counters() }
     }
 
     /// Posts the held packets that have left their queues by `now`.
     fn release(&mut self, now: Nanos) {
         let mut holding = std::mem::take(&mut self.holding);
         holding.retain(|&slot| {
-            while let Some((arrives, packet)) = self.all[slot as usize].downlink.poll(now) {
-                packet
-                    .into_iter()
-                    .for_each(|(batch, packet)| self.post(slot, arrives, &batch, packet));
+            while let Some((arrives, (batch, packet, takers))) =
+                self.all[slot as usize].downlink.poll(now)
+            {
+                self.post((slot, takers), arrives, &batch, packet);
             }
             self.all[slot as usize].downlink.next_due().is_some()
         });
@@ -322,12 +350,14 @@ impl Lines {
     }
 
     #[inline]
-    fn post(&mut self, slot: u32, arrives: Nanos, batch: &Held, packet: u32) {
-        let delivery = &mut self.all[slot as usize].delivery;
-        if delivery.outlet.is_some() {
-            let multicast = batch.packets[packet as usize].to.ip().is_multicast();
-            let due = delivery.post(arrives, batch, packet, multicast);
-            self.schedule(slot, due);
+    fn post(&mut self, (home, takers): (u32, Takers), arrives: Nanos, batch: &Held, packet: u32) {
+        let multicast = batch.packets[packet as usize].to.ip().is_multicast();
+        for (slot, _) in (home..).zip(takers).filter(|(_, takes)| *takes) {
+            let delivery = &mut self.all[slot as usize].delivery;
+            if delivery.outlet.is_some() {
+                let due = delivery.post(arrives, batch, packet, multicast);
+                self.schedule(slot, due);
+            }
         }
     }
 

@@ -15,9 +15,11 @@ use tidecast_console::{
 };
 use tidecast_fabric::FabricSockets;
 use tidecast_report::ObjectBytes;
+use tidecast_wire::code::Coding;
 use tidecast_wire::ids::BlockIndex;
 
 use super::decode_slots::DecodeSlots;
+use super::disk::Disk;
 use super::eavesdrop::eavesdrop;
 use super::event_log::{self, ConsoleSetup, EventLog, ExpectedBytes, LogEntry};
 use super::recorder::Recorder;
@@ -59,14 +61,17 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
         .with_sockets(&FabricSockets)
         .reveal_channel_keys()
         .observe(move |event| observer.observe(event));
-    // An application that may stall needs a thread of its own, as any real one has.
-    let download = if setup.stall_file.is_some() { download } else { download.on_one_thread() };
+    let disk = setup.drive.map(|drive| Disk::new(drive, precoded.layout, recorder.clone()));
+    let may_wait = setup.stall_file.is_some() || disk.is_some();
+    // An application that may wait needs a thread of its own, as any real one has.
+    let download = if may_wait { download } else { download.on_one_thread() };
     let download = download.decoding_threads(setup.decoding_threads);
     let checker = Arc::new(Checker {
         recorder: recorder.clone(),
         expected,
         copy,
         stall: Stall(setup.stall_file),
+        disk,
         held: Mutex::default(),
     });
     let mut sink =
@@ -85,7 +90,6 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
 }
 
 /// The application takes no bytes while this file exists.
-#[derive(Clone)]
 struct Stall(Option<PathBuf>);
 
 impl Stall {
@@ -102,6 +106,7 @@ struct Checker {
     expected: ObjectBytes,
     copy: Option<File>,
     stall: Stall,
+    disk: Option<Disk>,
     held: Mutex<BlockSet>,
 }
 
@@ -170,6 +175,7 @@ impl Sink for CheckingSink<'_> {
         if offset != block.layout().block_range(index).start {
             return Err(io::Error::other(format!("block {index} came at offset {offset}")).into());
         }
+        self.checker.disk.iter().for_each(|disk| disk.write(index));
         Ok(self.checker.take(block.layout(), index..index + 1, block.data())?)
     }
 
@@ -177,6 +183,7 @@ impl Sink for CheckingSink<'_> {
         if !self.checker.held().is_full() {
             return Err(io::Error::other("the download finished with blocks missing").into());
         }
+        self.checker.disk.iter().for_each(Disk::confirm);
         Ok(())
     }
 
@@ -185,8 +192,8 @@ impl Sink for CheckingSink<'_> {
         Ok(Some(Arc::new(WatchedScratch {
             rows: DigestScratch::open(&path, self.precoded.clone(), layout.symbol_size())?,
             slots: self.slots.clone(),
-            recorder: self.checker.recorder.clone(),
-            stall: self.checker.stall.clone(),
+            checker: self.checker.clone(),
+            coding: Coding::new(layout),
         })))
     }
 
@@ -199,18 +206,20 @@ impl Sink for CheckingSink<'_> {
     }
 }
 
-/// Scratch space that stalls with its application, and logs what each decode found and took.
+/// Scratch space that waits for its application and its disk, and logs what each decode found and took.
 struct WatchedScratch {
     rows: DigestScratch,
     slots: DecodeSlots,
-    recorder: Recorder,
-    stall: Stall,
+    checker: Arc<Checker>,
+    coding: Coding,
 }
 
 impl WatchedScratch {
     fn take_slot(&self) -> io::Result<()> {
         let waited = self.slots.enter()?;
-        waited.into_iter().for_each(|time| self.recorder.note(&LogEntry::WaitedToDecode(time)));
+        waited
+            .into_iter()
+            .for_each(|time| self.checker.recorder.note(&LogEntry::WaitedToDecode(time)));
         Ok(())
     }
 }
@@ -221,12 +230,21 @@ impl Scratch for WatchedScratch {
     }
 
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
-        self.stall.wait();
+        self.checker.stall.wait();
+        self.checker.disk.iter().for_each(|disk| disk.keep(row));
         self.rows.keep(row)
     }
 
     /// A decode asks this first, before it takes its memory.
-    fn changed_spans(&self, _: Generation) -> Vec<u32> {
+    fn changed_spans(&self, generation: Generation) -> Vec<u32> {
+        if let Some(disk) = &self.checker.disk {
+            let held =
+                self.coding.blocks(generation).filter(|it| self.checker.held().contains(*it));
+            disk.decode(
+                generation,
+                held.count() as f64 / self.coding.blocks(generation).count() as f64,
+            );
+        }
         let _read_reports_a_failure = self.take_slot();
         Vec::new()
     }
@@ -245,9 +263,9 @@ impl Scratch for WatchedScratch {
         self.rows.read_on(generation, threads, each)?;
         match self.rows.take_bad_rows() {
             0 => {}
-            rows => self.recorder.note(&LogEntry::BadRows(rows)),
+            rows => self.checker.recorder.note(&LogEntry::BadRows(rows)),
         }
-        self.recorder.read_memory();
+        self.checker.recorder.read_memory();
         Ok(())
     }
 

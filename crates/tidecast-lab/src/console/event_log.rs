@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidecast_console::{Event, TimeSpent};
-use tidecast_fabric::edge_of;
+use tidecast_fabric::{ScaledDrive, edge_of};
 use tidecast_trust::ConsoleProfile;
 use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::keys::ChannelKey;
@@ -43,6 +43,8 @@ pub(super) enum LogEntry {
     BadRows(u64),
     /// The lab kept a decode waiting this long, as its host had no memory for another.
     WaitedToDecode(Duration),
+    /// Its modelled disk has got further with a decode or the read-back.
+    DiskProgress,
     Refused {
         retry_after: Option<Duration>,
     },
@@ -101,6 +103,7 @@ pub(super) struct ConsoleSetup {
     pub decode_slots: DecodeSlots,
     pub expected: ExpectedBytes,
     pub precoded: PrecodedCopy,
+    pub drive: Option<ScaledDrive>,
     pub copy: Option<PathBuf>,
     /// The application takes no bytes while this file exists.
     pub stall_file: Option<PathBuf>,

@@ -152,6 +152,7 @@ impl LaunchSetup {
                 ONE
             },
             decode_slots: DecodeSlots { own: number as usize, ..slots.clone() },
+            drive: console.drive(&self.scenario),
             precoded: self.precoded[console.object].clone(),
             expected: match &object.file {
                 Some(file) => ExpectedBytes::File(std::path::absolute(file)?),

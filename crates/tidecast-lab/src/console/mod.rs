@@ -6,6 +6,7 @@ mod application;
 mod builder;
 mod crowd;
 mod decode_slots;
+mod disk;
 mod eavesdrop;
 mod event_log;
 mod launcher;

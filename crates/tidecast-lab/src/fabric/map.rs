@@ -12,7 +12,6 @@ use tidecast_wire::network_map::{
     Description, Link, LinkIndex, MAX_LINK_NAME, NetworkMap, Prefix, Relay,
 };
 
-use super::topology::{all_copies, index_of};
 use crate::error::{Error, cannot};
 use crate::relays;
 
@@ -45,7 +44,7 @@ pub(crate) fn with_relays(
     let relay = |index: usize| {
         let config = RelayConfig::load(relays::config_path(bundle, index))?;
         let (relay, key) = (scenario.relays[index], config.identity()?.key);
-        let link = index_of(scenario, relay.under) as LinkIndex;
+        let link = scenario.index_of(relay.under) as LinkIndex;
         Ok(Relay {
             name: relays::name(index),
             link,
@@ -71,7 +70,7 @@ fn names(scenario: &Scenario) -> Vec<Name> {
             .try_into()
             .expect("it is short and printable")
     };
-    all_copies(scenario).enumerate().map(name).collect()
+    scenario.copies().enumerate().map(name).collect()
 }
 
 #[cfg(test)]

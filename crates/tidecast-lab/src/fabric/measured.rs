@@ -6,7 +6,6 @@ use tidecast_report::checker::Findings;
 use tidecast_report::record::{ChannelRecord, LinkRecord, RelayRecord, SummaryRecords, Traffic};
 use tidecast_report::{Record, Scenario};
 
-use super::topology::all_copies;
 use crate::clock::Clock;
 
 #[derive(Serialize, Deserialize)]
@@ -27,14 +26,17 @@ impl Measured {
             let index = second.checked_sub(series.first_second);
             index.and_then(|index| series.values.get(index as usize)).copied().unwrap_or(0)
         };
-        for (copy, link) in all_copies(scenario).zip(&counters.links) {
+        let in_last = |second, sum| if second == last_second { sum } else { 0 };
+        for (copy, link) in scenario.copies().zip(&counters.links) {
             let traffic = |second| Traffic {
                 multicast_bytes: at(&link.multicast, second),
                 unicast_bytes: at(&link.unicast, second),
                 upstream_bytes: at(&link.upstream, second),
                 upstream_packets: at(&link.upstream_packets, second),
-                // The fabric has only their sum.
-                queue_drops: if second == last_second { link.queue_drops } else { 0 },
+                // The fabric has only their sums.
+                queue_drops: in_last(second, link.queue_drops),
+                neighbour_bytes: in_last(second, link.neighbour_bytes),
+                neighbour_ms: in_last(second, link.neighbour_time.as_millis() as u64),
             };
             record.links.push(LinkRecord { copy, traffic: seconds().map(traffic).collect() });
         }

@@ -144,16 +144,11 @@ fn serve(
 
 fn change_for(action: Action) -> Option<Change> {
     Some(match action {
-        Action::Loss { loss, burst } => Change::Loss { loss, burst },
-        Action::Rate { factor } => Change::Rate { factor },
-        Action::Cut => Change::Cut,
-        Action::BlockMulticast => Change::BlockMulticast,
-        Action::BlockUnicast => Change::BlockUnicast,
         Action::Throttle { packets_per_second } => Change::Throttle { packets_per_second },
         // No edge owes these consoles a channel, so their joins don't make its silence a gap.
         Action::Kill { .. } | Action::Pause | Action::Revoke | Action::StallReader => {
             Change::Unwatched
         }
-        _ => return None,
+        _ => action.change()?,
     })
 }

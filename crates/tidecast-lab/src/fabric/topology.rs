@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_fabric::{Fabric, Line, LineKind, Link, Topology};
+use tidecast_fabric::{Fabric, Line, LineKind, Topology};
 use tidecast_report::scenario::{Copies, LinkCopy};
 use tidecast_report::{Population, Scenario};
 use tidecast_wire::catalogue::MAX_LAYERS;
@@ -10,24 +10,14 @@ use tidecast_wire::catalogue::MAX_LAYERS;
 use crate::hosts::Hosts;
 
 pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Hosts) -> Fabric {
-    let link = |copy: LinkCopy| {
-        let link = &scenario.links[copy.link];
-        let parent = scenario.parent_of(copy).map(|parent| index_of(scenario, parent));
-        Link {
-            delay: link.delay,
-            loss: link.loss,
-            buffer: link.buffer,
-            ..Link::new(parent, link.rate_bps)
-        }
-    };
     let lines = population.consoles.iter().map(|console| Line {
-        link: index_of(scenario, console.under) as u32,
+        link: scenario.index_of(console.under) as u32,
         kind: console.crowd as u32,
         rate_bps: console.line_bps,
     });
     // Relays' lines follow the consoles', and their kind follows the crowds'.
     let relays = scenario.relays.iter().map(|relay| Line {
-        link: index_of(scenario, relay.under) as u32,
+        link: scenario.index_of(relay.under) as u32,
         kind: scenario.crowds.len() as u32,
         rate_bps: relay.rate_bps,
     });
@@ -49,7 +39,11 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
             .take(relays.len())
             .collect(),
         groups_per_channel: MAX_LAYERS as u32,
-        links: all_copies(scenario).map(link).collect(),
+        links: scenario.copies().map(|copy| scenario.fabric_link(copy)).collect(),
+        housemates: (0..)
+            .zip(&population.consoles)
+            .filter_map(|(line, it)| Some((line, line - it.place + it.housemate?)))
+            .collect(),
         line_kinds: kinds.chain([port]).collect(),
         lines: lines.chain(relays.clone()).chain(relays).collect(),
     };
@@ -64,21 +58,10 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
     fabric
 }
 
-/// In the fabric's order.
-pub(super) fn all_copies(scenario: &Scenario) -> impl Iterator<Item = LinkCopy> {
-    let links = scenario.links.iter().enumerate();
-    links.flat_map(|(link, copies)| (0..copies.count).map(move |copy| LinkCopy { link, copy }))
-}
-
 pub(super) fn indices_of(scenario: &Scenario, copies: &Copies) -> Vec<usize> {
     copies
         .copies
         .clone()
-        .map(|copy| index_of(scenario, LinkCopy { link: copies.link, copy }))
+        .map(|copy| scenario.index_of(LinkCopy { link: copies.link, copy }))
         .collect()
-}
-
-pub(super) fn index_of(scenario: &Scenario, copy: LinkCopy) -> usize {
-    scenario.links[..copy.link].iter().map(|link| link.count as usize).sum::<usize>()
-        + copy.copy as usize
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidecast_fabric::LineCounters;
+use tidecast_fabric::{GameCounters, LineCounters, VideoCounters};
 
 use crate::monitor::Observations;
 
@@ -41,6 +41,12 @@ pub struct ConsoleRecord {
     pub queue_delay: Duration,
     /// The share of its line that a rival download got.
     pub rival_share: f64,
+    /// How its home's game fared.
+    pub game: Option<Box<GameCounters>>,
+    /// How its home's video did.
+    pub video: Option<Box<VideoCounters>>,
+    /// The multicast bytes that its line delivered while it was stopped.
+    pub unheard_bytes: u64,
     /// Its private memory at its peak.
     pub peak_private_bytes: u64,
     /// User and kernel time.
@@ -63,6 +69,8 @@ impl ConsoleRecord {
         self.membership_changes = line.membership_changes;
         self.queue_delay = line.queue_delay;
         self.rival_share = line.rival_share;
+        (self.game, self.video) = (line.game.map(Box::new), line.video.map(Box::new));
+        self.unheard_bytes = line.unheard_bytes;
     }
 }
 

@@ -12,6 +12,7 @@ use tidecast_wire::ids::Name;
 use super::breakdown::Breakdown;
 use super::hosts::Host;
 use super::merged::Merged;
+use super::others::{Games, Videos, neighbours_keep};
 use super::row::{ConsoleKind, INCOMPLETE_STRETCH, Row, rank, seconds, to_micros};
 use super::sums::{
     count, longest, median, peak_at_once, per_second, ratio, sum, timed, unicast_share,
@@ -71,11 +72,12 @@ tables! {
     Crowd {
         stretch: Percentiles, total: u64, complete: u64, refusals: u64, unicast_share: f64,
         longest_wait_s: f64, queue_delay_s: f64, rival_share: f64, membership_changes_per_s: f64,
+        game: Games, video: Videos, unheard_s: f64,
     }
     /// One link, over all of its copies.
     Link {
         multicast_bytes: u64, unicast_bytes: u64, upstream_bytes: u64, queue_drops: u64,
-        peak_bps: u64, peak_multicast_bps: u64, peak_upstream_pps: u64,
+        peak_bps: u64, peak_multicast_bps: u64, peak_upstream_pps: u64, neighbours_keep: f64,
         copies: BTreeMap<u32, CopyOfLink>,
     }
     /// One copy of a link, and all the consoles below it.
@@ -128,7 +130,10 @@ impl Figures {
         for crowd in &scenario.crowds {
             let rows: Vec<_> = rows.iter().filter(|row| row.crowd == crowd.name).collect();
             crowds.insert(crowd.name.clone(), Crowd::new(&rows));
-            if crowd.line_kind.multicast && crowd.line_kind.multicast_rate_bps.is_none() {
+            let (line, wifi) = (&crowd.line_kind, crowd.line_kind.wifi);
+            if line.multicast
+                && line.multicast_rate_bps.or(wifi.and_then(|it| it.basic_rate_bps)).is_none()
+            {
                 with_multicast.extend(rows);
             }
         }
@@ -269,6 +274,9 @@ impl Crowd {
             queue_delay_s: median(rows, |row| row.queue_delay_s),
             rival_share: median(rows, |row| row.rival_share),
             membership_changes_per_s: per_second(rows, |row| row.membership_changes),
+            game: Games::new(rows),
+            video: Videos::new(rows),
+            unheard_s: longest(rows.iter().map(|row| row.unheard_s)),
         }
     }
 }
@@ -297,6 +305,7 @@ impl Link {
             peak_bps: 8 * peak(|second| second.multicast_bytes + second.unicast_bytes),
             peak_multicast_bps: 8 * peak(|second| second.multicast_bytes),
             peak_upstream_pps: peak(|second| second.upstream_packets),
+            neighbours_keep: neighbours_keep(scenario, merged, link, below),
             copies: (0..scenario.links[link].count).map(copy).collect(),
         }
     }

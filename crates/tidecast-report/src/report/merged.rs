@@ -177,6 +177,7 @@ fn is_in_range(record: &Record) -> bool {
             it.upstream_bytes,
             it.upstream_packets,
             it.queue_drops,
+            it.neighbour_bytes,
         ]
     });
     let consoles = record.consoles.iter().flat_map(|it| {
@@ -225,5 +226,7 @@ impl AddAssign for Traffic {
         self.upstream_bytes += more.upstream_bytes;
         self.upstream_packets += more.upstream_packets;
         self.queue_drops += more.queue_drops;
+        self.neighbour_bytes += more.neighbour_bytes;
+        self.neighbour_ms = self.neighbour_ms.max(more.neighbour_ms);
     }
 }

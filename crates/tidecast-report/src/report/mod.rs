@@ -8,6 +8,7 @@ mod hosts;
 mod html;
 mod kinds;
 mod merged;
+mod others;
 mod played;
 mod results;
 mod row;

@@ -5,6 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use serde::Serialize;
+use tidecast_fabric::{GameCounters, VideoCounters};
 use tidecast_wire::ids::{ConsoleId, Name};
 
 use super::merged::Merged;
@@ -64,6 +65,14 @@ pub struct Row {
     pub queue_delay_s: f64,
     /// The share of its line that a rival download got.
     pub rival_share: f64,
+    /// How its home's game fared.
+    #[serde(skip)]
+    pub game: Option<Box<GameCounters>>,
+    /// How its home's video did.
+    #[serde(skip)]
+    pub video: Option<Box<VideoCounters>>,
+    /// The time of its line that channels took while it was stopped.
+    pub unheard_s: f64,
     /// The longest time with neither a new block nor a refusal, less excused time.
     pub longest_silence_s: f64,
     /// The longest time with no new block, less excused time.
@@ -149,8 +158,10 @@ impl Row {
         let object = &scenario.objects[console.object];
         let (start_s, end_s) = (seconds(record.start), seconds(record.end));
         let from_s = start_s.max(object.release_at.map_or(0.0, seconds));
-        let ideal_s =
-            effects.line_needs(from_s, 8.0 * console.lacks as f64 / console.line_bps as f64);
+        let wifi = scenario.crowds[console.crowd].line_kind.wifi;
+        let line_bps =
+            wifi.map_or(f64::MAX, |wifi| wifi.mean_rate_bps()).min(console.line_bps as f64);
+        let ideal_s = effects.line_needs(from_s, 8.0 * console.lacks as f64 / line_bps);
         let seen = &record.observations;
         let outcome = match record.outcome {
             Outcome::Unfinished if seen.last_answer_was_refusal => Outcome::Refused,
@@ -184,6 +195,9 @@ impl Row {
             membership_changes: record.membership_changes,
             queue_delay_s: seconds(record.queue_delay),
             rival_share: record.rival_share,
+            game: record.game,
+            video: record.video,
+            unheard_s: to_micros(8.0 * record.unheard_bytes as f64 / console.line_bps as f64),
             longest_silence_s: to_micros(seen.longest_silence(|gap| effects.excused(gap))),
             longest_wait_s: to_micros(seen.longest_wait(|gap| effects.excused(gap))),
             refusals: seen.refusals,

@@ -7,6 +7,7 @@ use tidecast_fabric::LineKind;
 use tidecast_wire::ids::Name;
 
 use super::link::Copies;
+use super::sharing::ConsoleDisk;
 
 /// Consoles of one kind.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,6 +36,10 @@ pub struct Crowd {
     pub line_max_bps: u64,
     /// The rest of each line, and its gateway.
     pub line_kind: LineKind,
+    /// Whether its homes have two consoles each.
+    pub housemates: bool,
+    /// Its consoles' drives. Without them, storage takes no time.
+    pub disk: Option<ConsoleDisk>,
 }
 
 /// How a crowd's arrivals are spread.

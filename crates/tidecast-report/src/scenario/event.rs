@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::Deserialize;
+use tidecast_fabric::Change;
 
 use super::link::Copies;
 
@@ -147,6 +148,18 @@ impl Action {
             Self::StallReader => "stall-reader",
             Self::ChangeAddress => "change-address",
             Self::ExpireMembership => "expire-membership",
+        }
+    }
+
+    /// What it does to a link or a line, if it is that kind of action.
+    pub fn change(&self) -> Option<Change> {
+        match *self {
+            Self::Loss { loss, burst } => Some(Change::Loss { loss, burst }),
+            Self::Rate { factor } => Some(Change::Rate { factor }),
+            Self::Cut => Some(Change::Cut),
+            Self::BlockMulticast => Some(Change::BlockMulticast),
+            Self::BlockUnicast => Some(Change::BlockUnicast),
+            _ => None,
         }
     }
 

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use serde::Deserialize;
-use tidecast_fabric::Rival;
+use tidecast_fabric::{Queuing, Rival};
 use tidecast_trust::units::{Rate, Shift, Size, Span};
 use tidecast_wire::ids::Name;
 
 use super::crowd::Shape;
 use super::event::Disk;
 use super::model::{Bounds, Fleet};
+use super::sharing::{ConsoleDisk, NeighboursTable, WifiTable};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,6 +63,10 @@ pub(super) struct LinkTable {
     pub delay: Option<Span>,
     pub loss: Option<f64>,
     pub buffer: Option<Span>,
+    #[serde(default)]
+    pub lower_effort: bool,
+    #[serde(default)]
+    pub neighbours: Vec<NeighboursTable>,
 }
 
 #[derive(Deserialize)]
@@ -102,6 +107,15 @@ pub(super) struct CrowdTable {
     pub max_entries: Option<usize>,
     pub igmp_loss: Option<f64>,
     pub rival: Option<Rival>,
+    pub video: Option<Rate>,
+    pub game: Option<Rate>,
+    #[serde(default)]
+    pub queuing: Queuing,
+    pub wifi: Option<WifiTable>,
+    pub skew: Option<Span>,
+    #[serde(default)]
+    pub housemates: bool,
+    pub disk: Option<ConsoleDisk>,
 }
 
 #[derive(Deserialize)]

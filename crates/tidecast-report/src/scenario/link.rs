@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tidecast_fabric::Neighbours;
 use tidecast_wire::ids::Name;
 
 /// A shared link, in one or more copies.
@@ -23,6 +24,10 @@ pub struct Link {
     pub loss: f64,
     /// The length of its drop-tail queue.
     pub buffer: Duration,
+    /// Whether it carries multicast in a lower-effort class.
+    pub lower_effort: bool,
+    /// The other homes on each copy.
+    pub neighbours: Vec<Neighbours>,
 }
 
 /// One copy of a link.

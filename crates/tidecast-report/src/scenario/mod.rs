@@ -10,7 +10,9 @@ mod model;
 mod relay;
 pub(crate) mod resolve;
 mod resolve_event;
+mod resolve_line;
 mod resolve_sites;
+mod sharing;
 mod site;
 
 pub use crowd::{Crowd, Shape};
@@ -19,4 +21,5 @@ pub use event::{Action, Disk, EdgeChoice, Event, Target};
 pub use link::{Copies, Link, LinkCopy};
 pub use model::{Bounds, Fleet, Object, Scenario, share_of};
 pub use relay::Relay;
+pub use sharing::ConsoleDisk;
 pub use site::Site;

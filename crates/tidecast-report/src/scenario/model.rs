@@ -137,6 +137,27 @@ impl Scenario {
         self.links[copy.link].parent.as_ref().map(|parent| parent.spread(copy.copy))
     }
 
+    /// Every copy of every link, in the fabric's order.
+    pub fn copies(&self) -> impl Iterator<Item = LinkCopy> {
+        let links = self.links.iter().enumerate();
+        links.flat_map(|(link, copies)| (0..copies.count).map(move |copy| LinkCopy { link, copy }))
+    }
+
+    /// A copy's place among those.
+    pub fn index_of(&self, copy: LinkCopy) -> usize {
+        self.links[..copy.link].iter().map(|link| link.count as usize).sum::<usize>()
+            + copy.copy as usize
+    }
+
+    /// A copy, in the fabric's terms.
+    pub fn fabric_link(&self, copy: LinkCopy) -> tidecast_fabric::Link {
+        let Link { rate_bps, delay, loss, buffer, lower_effort, ref neighbours, .. } =
+            self.links[copy.link];
+        let (parent, neighbours) =
+            (self.parent_of(copy).map(|it| self.index_of(it)), neighbours.clone());
+        tidecast_fabric::Link { parent, rate_bps, delay, loss, buffer, lower_effort, neighbours }
+    }
+
     /// `copy`, then each copy above it, up to the backbone.
     pub fn path_up(&self, copy: LinkCopy) -> impl Iterator<Item = LinkCopy> {
         std::iter::successors(Some(copy), |&copy| self.parent_of(copy))

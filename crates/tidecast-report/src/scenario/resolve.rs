@@ -4,18 +4,19 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tidecast_fabric::LineKind;
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::Name;
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
-use super::check::{Names, at, burst, ensure, share};
+use super::check::{Names, at, ensure, share};
 use super::crowd::Crowd;
 use super::error::ScenarioError;
 use super::file::{CrowdTable, File, LinkTable, ObjectTable, RelayTable};
 use super::link::{Copies, Link, LinkCopy};
 use super::model::{Fleet, Object, Scenario, share_of};
 use super::relay::Relay;
+use super::resolve_line::line_kind;
+use super::sharing::NeighboursTable;
 use super::{resolve_event, resolve_sites};
 
 const MAX_EDGES: u16 = 250;
@@ -23,9 +24,6 @@ const MAX_RELAYS: usize = 1000;
 const MAX_CONSOLES: u64 = 10_000_000;
 const MAX_LINK_COPIES: u32 = 10_000;
 const MAX_TIME_LIMIT: Duration = Duration::from_secs(24 * 3600);
-const MAX_LINE_TIME: Duration = Duration::from_secs(60);
-/// The least that IPv4 allows.
-const MIN_MTU: u16 = 68;
 /// Leaves room in a console's name for its number.
 const MAX_CROWD_NAME_BYTES: usize = Name::MAX_BYTES - 16;
 /// How far from 1 a crowd's `wants` may add up, so that thirds can be written as 0.33.
@@ -210,6 +208,12 @@ fn link(table: &LinkTable, parent: Option<Copies>) -> Result<Link, String> {
         delay: millis_unless(table.delay, 0),
         loss: share("loss", table.loss.unwrap_or(0.0))?,
         buffer: table.buffer.map_or(Scenario::DEFAULT_BUFFER, |span| span.0),
+        lower_effort: table.lower_effort,
+        neighbours: table
+            .neighbours
+            .iter()
+            .map(NeighboursTable::resolve)
+            .collect::<Result<_, _>>()?,
     })
 }
 
@@ -221,35 +225,13 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
     ensure(table.consoles > 0, "`consoles` is 1 at least")?;
     ensure(table.line.min.0 > 0, "`line.min` must be above 0")?;
     ensure(table.line.min.0 <= table.line.max.0, "`line.min` is above `line.max`")?;
-    ensure(
-        table.burst.is_none() || table.burst_time.is_none(),
-        "it takes `burst` or `burst_time`, not both",
-    )?;
-    ensure(table.burst_time.is_none_or(|span| !span.0.is_zero()), "`burst_time` must be above 0")?;
-    ensure(
-        table.mtu.is_none_or(|mtu| mtu >= MIN_MTU),
-        format_args!("`mtu` is {MIN_MTU} at least"),
-    )?;
-    let times = [
-        ("delay", table.delay),
-        ("join_delay", table.join_delay),
-        ("leave_delay", table.leave_delay),
-        ("bucket", table.bucket),
-        ("buffer", table.buffer),
-        ("batch", table.batch),
-        ("jitter", table.jitter),
-        ("burst_time", table.burst_time),
-    ];
-    for (key, span) in times {
-        ensure(
-            span.is_none_or(|span| span.0 <= MAX_LINE_TIME),
-            format_args!("`{key}` is {MAX_LINE_TIME:?} at most"),
-        )?;
-    }
+    let scale = table.disk.and_then(|disk| disk.scale);
+    ensure(scale.is_none_or(|scale| (1.0..=1000.0).contains(&scale)), "`disk.scale` is 1 to 1000")?;
     let whole = table.whole.unwrap_or(table.consoles);
     ensure(whole <= table.consoles, "`whole` is more than `consoles`")?;
     ensure(
-        whole == table.consoles || line_kind(table)?.can_be_summarised(),
+        whole == table.consoles
+            || (line_kind(table)?.can_be_summarised() && !table.housemates && table.disk.is_none()),
         "summary consoles take only `delay`, `loss`, `burst`, `multicast`, `bucket`, `buffer` and the \
          settings of joins and leaves: put other homes in a crowd without `whole`",
     )?;
@@ -267,32 +249,8 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
         line_min_bps: table.line.min.0,
         line_max_bps: table.line.max.0,
         line_kind: line_kind(table)?,
-    })
-}
-
-fn line_kind(table: &CrowdTable) -> Result<LineKind, String> {
-    let usual = LineKind::default();
-    let time = |span: Option<Span>| span.map(|span| span.0);
-    Ok(LineKind {
-        delay: time(table.delay).unwrap_or(usual.delay),
-        loss: share("loss", table.loss.unwrap_or(usual.loss))?,
-        burst: burst(table.burst.unwrap_or(usual.burst))?,
-        reorder: share("reorder", table.reorder.unwrap_or(usual.reorder))?,
-        multicast: table.multicast.unwrap_or(usual.multicast),
-        multicast_rate_bps: table.multicast_rate.map(|rate| rate.0),
-        max_groups: table.max_groups.unwrap_or(usual.max_groups),
-        join_delay: time(table.join_delay).unwrap_or(usual.join_delay),
-        leave_delay: time(table.leave_delay).unwrap_or(usual.leave_delay),
-        bucket: time(table.bucket),
-        buffer: time(table.buffer).unwrap_or(usual.buffer),
-        batch: time(table.batch).unwrap_or(usual.batch),
-        jitter: time(table.jitter).unwrap_or(usual.jitter),
-        burst_time: time(table.burst_time),
-        mtu: table.mtu.unwrap_or(usual.mtu),
-        max_entries: table.max_entries,
-        igmp_loss: share("igmp_loss", table.igmp_loss.unwrap_or(usual.igmp_loss))?,
-        rival: table.rival,
-        ..usual
+        housemates: table.housemates,
+        disk: table.disk,
     })
 }
 

@@ -18,6 +18,12 @@ pub(super) fn resolve(mut table: EventTable, names: &Names<'_>) -> Result<Event,
         let (crowd, verb) = (&names.crowds[*crowd], action.name());
         ensure(crowd.whole == crowd.consoles, format_args!("`{verb}` can't hit summary consoles"))?;
     }
+    let hits_pairs =
+        matches!(target, Target::Crowd { crowd, .. } if names.crowds[crowd].housemates);
+    ensure(
+        !hits_pairs || action.change().is_none(),
+        "the lines of a crowd with `housemates` can't be changed",
+    )?;
     let lasts = table.lasts.take_if(|_| action.can_be_undone()).map(|span| span.0);
     ensure(lasts != Some(Duration::ZERO), "`for` must be above 0")?;
     ensure(action != Action::StallReader || lasts.is_some(), "`stall-reader` needs `for`")?;

@@ -68,7 +68,7 @@ fn report_json_has_every_figure_of_the_contract() {
         "/unicast_share": 0.01,
         "/offload": 20.0,
         "/links/metro": { "multicast_bytes": 0, "unicast_bytes": 1050, "upstream_bytes": 0,
-            "queue_drops": 0, "peak_bps": 6000, "peak_multicast_bps": 0, "peak_upstream_pps": 8,
+            "queue_drops": 0, "peak_bps": 6000, "peak_multicast_bps": 0, "peak_upstream_pps": 8, "neighbours_keep": 0.0,
             "copies": {
                 "0": { "multicast_bytes": 0, "unicast_bytes": 1050, "queue_drops": 0, "peak_bps": 6000,
                     "mean_fill": 4e-6, "consoles": 50, "unicast_share": 0.01, "longest_wait_s": 0.199,

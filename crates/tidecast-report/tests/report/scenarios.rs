@@ -47,6 +47,41 @@ fn defaults_are_the_contracts() {
 }
 
 #[test]
+fn homes_and_neighbours_that_make_no_sense_are_refused() {
+    for (keys, cause) in [
+        ("wifi = { rate = '0Mbit' }", "rates must be above 0"),
+        ("wifi = { rate = '5Mbit', dtim = '100ms' }", "need a `basic_rate`"),
+        ("wifi = { rate = '5Mbit', fading = 1 }", "`fading`"),
+        ("queuing = 'fq'\nbucket = '10ms'", "`bucket` goes only with"),
+        ("game = '1Gbit'", "`line.max` at most"),
+        ("disk = { kind = 'tape' }", "hard-disk"),
+        ("disk = { kind = 'emmc', scale = 0 }", "`disk.scale`"),
+        ("housemates = true\nwhole = 2", "summary consoles take only"),
+        (
+            "housemates = true\n[[event]]\nat = '1s'\ndo = 'cut'\ncrowd = 'homes'",
+            "can't be changed",
+        ),
+    ] {
+        assert_refused(&format!("{BASE}{keys}"), cause);
+    }
+    let neighbours = "count = 2\nneighbours = [{ count = 3, line = '5Mbit', on = '5s' }]";
+    assert_refused(&BASE.replace("count = 2", neighbours), "`on` with `off`");
+}
+
+#[test]
+fn housemates_have_one_link_and_one_line() {
+    let text = format!("{BASE}housemates = true").replace(r#"max = "400kbit""#, "max = '9Mbit'");
+    let consoles = tidecast_report::Population::new(&Scenario::parse(&text, &[]).unwrap()).consoles;
+    let pairs = Vec::from_iter(
+        consoles.iter().filter_map(|it| Some((it, consoles[it.housemate? as usize]))),
+    );
+    assert_eq!(pairs.len(), 50);
+    assert!(
+        pairs.iter().all(|(one, other)| (one.under, one.line_bps) == (other.under, other.line_bps))
+    );
+}
+
+#[test]
 fn a_file_saved_on_windows_reads_the_same() {
     let text = format!("\u{feff}{}", BASE.replace('\n', "\r\n"));
     let windows = Scenario::parse(&text, &[]).unwrap();

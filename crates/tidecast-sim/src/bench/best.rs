@@ -41,8 +41,10 @@ pub(super) fn stretches(scenario: &Scenario, owed_bps: &[f64]) -> Vec<f64> {
 }
 
 fn drive_time(scenario: &Scenario, customer: &Customer) -> f64 {
-    let bytes = scenario.length_of(customer.title) as f64 * scenario.scale;
-    customer.drive.map_or(0.0, |drive| bytes / drive.write_rate + bytes / drive.read_rate)
+    let bytes = scenario.length_of(customer.title) as f64;
+    customer
+        .drive
+        .map_or(0.0, |it| it.scale * (bytes / it.spec.write_rate + bytes / it.spec.read_rate))
 }
 
 /// Each console's time, given the bits a second that all get under some conditions while some are downloading.
@@ -206,7 +208,7 @@ impl Conditions {
 mod tests {
     use std::time::Duration;
 
-    use tidecast_fabric::{DriveKind, Rival};
+    use tidecast_fabric::{DriveKind, Rival, ScaledDrive};
 
     use super::*;
     use crate::Fault;
@@ -242,9 +244,7 @@ mod tests {
         assert_eq!(best(|it| it.faults = fault(Trouble::Backbone(Change::Cut))), [1.47, 1.47]);
         assert_eq!(best(|it| it.faults = fault(Trouble::Line(0, halved))), [0.99, 1.0]);
         assert_eq!(best(|it| it.customers[0].line.rival = Some(Rival::Bbr)), [2.0, 1.0]);
-        let slow_drive = |it: &mut Scenario| {
-            (it.scale, it.customers[0].drive) = (848.0, Some(DriveKind::HardDisk.typical()))
-        };
-        assert_eq!(best(slow_drive), [4.0, 1.0]);
+        let drive = ScaledDrive { spec: DriveKind::HardDisk.typical(), scale: 848.0 };
+        assert_eq!(best(|it| it.customers[0].drive = Some(drive)), [4.0, 1.0]);
     }
 }

@@ -116,8 +116,10 @@ impl Figures {
                 unheard_seconds: 8.0 * line.unheard_bytes as f64 / customer.rate_bps as f64,
                 game: line.game,
                 video: line.video,
-                drive: customer.drive.map(|drive| drive.kind),
-                written: outcome.drives[console].written as f64 / scenario.scale / length,
+                drive: customer.drive.map(|drive| drive.spec.kind),
+                written: outcome.drives[console].written as f64
+                    / customer.drive.map_or(1.0, |it| it.scale)
+                    / length,
                 line_mbit: customer.rate_bps as f64 * scenario.scale / 1e6,
                 seconds: verified.as_secs_f64(),
                 stretch: whole.bits / 8.0 / length,

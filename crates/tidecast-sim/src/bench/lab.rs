@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tidecast_fabric::Change;
 use tidecast_report::population::{self, Console};
 use tidecast_report::scenario::{self as file, Action, EdgeChoice, Event, LinkCopy, Target};
 use tidecast_report::{Population, Scenario as LabScenario};
@@ -54,18 +53,30 @@ pub(super) fn scenario(lab: &LabScenario, sample: usize, seed: u64) -> Result<Sc
                 .into(),
         );
     }
+    if !lab.sites.is_empty()
+        || lab.crowds.iter().any(|it| it.whole < it.consoles || it.time_left.is_some())
+    {
+        return Err(
+            "the simulation has no sites, and only whole consoles that start with nothing".into()
+        );
+    }
     if lab.objects.iter().any(|object| object.size <= 1 << 20) {
         return Err("the simulation measures only titles of over 1 MiB".into());
     }
     let mut consoles = Population::new(lab).consoles;
-    consoles.retain(|Console { under, place, .. }| {
-        let number = if lab.links[under.link].count > 1 { under.copy } else { *place };
+    consoles.retain(|Console { under, place, housemate, .. }| {
+        let number =
+            if lab.links[under.link].count > 1 { under.copy } else { housemate.unwrap_or(*place) };
         u64::from(number) % sample as u64 == seed % sample as u64
     });
     let customer = |console: &Console| {
         let crowd = &lab.crowds[console.crowd];
         Customer {
             link: lab.index_of(console.under),
+            housemate: console.housemate.and_then(|place| {
+                consoles.iter().position(|it| (it.crowd, it.place) == (console.crowd, place))
+            }),
+            drive: console.drive(lab),
             title: console.object,
             handover: Some(Duration::from_millis(20)),
             ..Customer::new(READY + console.arrives, console.line_bps, crowd.line_kind.clone())
@@ -87,7 +98,7 @@ pub(super) fn scenario(lab: &LabScenario, sample: usize, seed: u64) -> Result<Sc
             connections: limit(lab.fleet.max_connections_per_edge),
         },
         provider: lab.provider(),
-        links: lab.fabric_links(),
+        links: lab.copies().map(|copy| lab.fabric_link(copy)).collect(),
         length: lab.objects[0].size,
         other_lengths: lab.objects[1..].iter().map(|object| object.size).collect(),
         channels: lab.objects[0].channels,
@@ -105,14 +116,7 @@ fn troubles(
     index: usize,
     event: &Event,
 ) -> Option<Vec<Trouble>> {
-    let change = match event.action {
-        Action::Loss { loss, burst } => Some(Change::Loss { loss, burst }),
-        Action::Rate { factor } => Some(Change::Rate { factor }),
-        Action::Cut => Some(Change::Cut),
-        Action::BlockMulticast => Some(Change::BlockMulticast),
-        Action::BlockUnicast => Some(Change::BlockUnicast),
-        _ => None,
-    };
+    let change = event.action.change();
     let is_kill = event.action == Action::Kill { disk: file::Disk::Kept };
     match &event.target {
         Target::Link(copies) => {
@@ -152,35 +156,5 @@ fn troubles(
             hit.into_iter().map(|console| trouble(console as usize)).collect()
         }
         _ => None,
-    }
-}
-
-trait InFabric {
-    fn index_of(&self, copy: LinkCopy) -> usize;
-    fn fabric_links(&self) -> Vec<tidecast_fabric::Link>;
-}
-
-impl InFabric for LabScenario {
-    fn index_of(&self, copy: LinkCopy) -> usize {
-        self.links[..copy.link].iter().map(|link| link.count as usize).sum::<usize>()
-            + copy.copy as usize
-    }
-
-    fn fabric_links(&self) -> Vec<tidecast_fabric::Link> {
-        let copies =
-            self.links.iter().enumerate().flat_map(|(link, it)| {
-                (0..it.count).map(move |copy| (LinkCopy { link, copy }, it))
-            });
-        copies
-            .map(|(copy, it)| tidecast_fabric::Link {
-                delay: it.delay,
-                loss: it.loss,
-                buffer: it.buffer,
-                ..tidecast_fabric::Link::new(
-                    self.parent_of(copy).map(|it| self.index_of(it)),
-                    it.rate_bps,
-                )
-            })
-            .collect()
     }
 }

@@ -23,7 +23,7 @@ pub(super) fn rates(scenario: &Scenario, outcome: &Outcome) -> Vec<NeighbourRate
         let download = |customer: &Customer| TcpDownload {
             at: customer.arrives,
             line_bps: customer.rate_bps,
-            bytes: if link.lower_effort { 0 } else { scenario.length_of(customer.title) },
+            bytes: scenario.length_of(customer.title),
         };
         let changes = scenario.faults.iter().filter_map(|fault| {
             let (_, change) = fault.trouble.of_link().filter(|(link, _)| *link == index)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_fabric::{Activity, DriveSpec, LineKind, Link, Neighbours, Queuing, Rival, Wifi};
+use tidecast_fabric::{Activity, LineKind, Link, Neighbours, Queuing, Rival, ScaledDrive, Wifi};
 
 use super::{Case, Word};
 use crate::scenario::{between, pick};
@@ -74,10 +74,10 @@ impl Sharing<'_> {
         line.reorder = self.usually(0.0, &[0.0, 0.0, 0.002]);
     }
 
-    pub fn drive(&mut self, console: usize) -> Option<DriveSpec> {
+    pub fn drive(&mut self, console: usize) -> Option<ScaledDrive> {
         let kind = self.case.drives.iter().cycle().nth(console)?;
         let drawn = kind.drawn(self.rng.random());
-        Some(self.usually(kind.typical(), &[drawn]))
+        Some(ScaledDrive { spec: self.usually(kind.typical(), &[drawn]), scale: self.scale })
     }
 
     /// The shared link, if it has neighbours or a lower-effort class. Alone, they would fill about half of it.

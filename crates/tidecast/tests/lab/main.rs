@@ -4,4 +4,5 @@ mod faults;
 mod harness;
 mod many_hosts;
 mod one_host;
+mod sharing;
 mod summary_consoles;

@@ -73,7 +73,9 @@ impl Summary {
         for (name, of, value) in OF_RUNS {
             add(name, *of, runs.iter().copied().filter_map(value).collect());
         }
-        for kind in DriveKind::ALL.into_iter().filter(|_| row.case.drives.len() > 1) {
+        for kind in
+            DriveKind::ALL.into_iter().filter(|kind| downloads().any(|it| it.drive != Some(*kind)))
+        {
             let own = downloads().filter(|it| it.drive == Some(kind));
             add(&format!("{}_p50", kind.name()), MEDIAN, own.map(|it| it.line_stretch).collect());
         }

@@ -1,0 +1,47 @@
+//! Known issues in real homes. Each test asserts the right behaviour, and is expected to fail.
+
+use tidecast_sim::bench::{Figures, Size, play};
+
+fn figures(home: &str) -> Figures {
+    play(
+        &format!("bare+line=50+fastest=200+gb=0.08+scale=1+{home}").parse().unwrap(),
+        Size::USUAL,
+        0,
+        false,
+    )
+}
+
+#[test]
+#[should_panic(expected = "slower than by unicast")]
+fn channels_at_a_basic_rate_cost_a_console_on_wifi_little() {
+    let [channels, unicast] =
+        ["fair-air", "fair-air+unicast-only"].map(|home| figures(home).downloads[0].seconds);
+    assert!(channels < 1.1 * unicast, "slower than by unicast: {channels} s and {unicast} s");
+}
+
+#[test]
+#[should_panic(expected = "Silence")]
+fn a_console_whose_multicast_fills_an_access_points_queue_keeps_hearing_its_edge() {
+    assert_eq!(figures("plain-air+basic=1+queue=400+gb=0.02").breaches, []);
+}
+
+#[test]
+#[should_panic(expected = "titles were carried")]
+fn a_console_keeps_the_packets_that_a_fair_queue_delays() {
+    let carried = figures("fq+queue=400").downloads[0].carried;
+    assert!(carried < 1.2, "{carried} titles were carried");
+}
+
+#[test]
+#[should_panic(expected = "the game lagged")]
+fn probes_give_a_game_no_lag() {
+    let game = figures("game+queue=500").downloads[0].game.unwrap();
+    assert!(game.late_share == 0.0, "the game lagged: {game:?}");
+}
+
+#[test]
+#[should_panic(expected = "channels kept the line")]
+fn a_stopped_console_frees_its_line_within_a_minute() {
+    let seconds = figures("stopped+consoles=2+gb=4+scale=50").downloads[1].unheard_seconds;
+    assert!(seconds < 60.0, "channels kept the line for {seconds} s");
+}
