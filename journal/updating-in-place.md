@@ -27,17 +27,20 @@ at the end of a patch is found before anything has changed. Until then an update
 ## What the tests found
 
 The tests run updates on a disk in memory that loses power, keeping any of the unsynced writes and a prefix of the renames. Over 300 seeded kills and power cuts each resume to the exact folder, and take no byte besides their patches.
-A second test adds damage, and changes the build that is wanted between crashes. It found the one bug of the first version: after a patch had begun to free bytes, a fall back on the full title punched that download before it was whole.
+A second test adds damage, and changes the build that is wanted between crashes. It found a bug: after a patch had begun to free bytes, a fall back on the full title punched that download before it was whole.
+
+Those tests missed a worse one, since their downloads are read from memory. A real download checks each block as it is read, and an update freed applied frames up to the byte, which spoiled the block that the next frame began in.
+So a patch of more than one block failed once, and worked on the second run. The tests with a fleet had only patches of one block, and now have a longer one.
 
 ## Measured
 
 `examples/measure.rs` applied each patch three times to a fresh copy on tmpfs, in the dev profile on a busy machine. The time includes reading every file first, and reading back what was written.
 
-| | Wesnoth | Zip | Warzone | Panda3D |
-|---|---|---|---|---|
-| The most room taken, MB | 25.3 | 33.7 | 120.1 | 15.8 |
-| The patch, the growth and a tenth, MB | 36 | 42 | 137 | 25 |
-| CPU seconds a GB | 7.8 to 8.4 | 2.3 to 3.1 | 3.2 to 3.8 | 2.3 to 2.9 |
-| Memory, MiB | 23 | 13 | 30 | 14 |
+| | Wesnoth | Zip | Warzone | Panda3D | 0 A.D. |
+|---|---|---|---|---|---|
+| The most room taken, MB | 25.3 | 33.7 | 120.1 | 15.8 | 348 |
+| The patch, the growth and a tenth, MB | 36 | 42 | 137 | 25 | 524 |
+| CPU seconds a GB | 7.8 to 8.4 | 2.3 to 3.1 | 3.2 to 3.8 | 2.3 to 2.9 | 1.9 to 2.2 |
+| Memory, MiB | 23 | 13 | 30 | 14 | 31 |
 
 The aim was 3 CPU seconds a GB. Wesnoth misses it widely, as its files average 10 kB, and Warzone narrowly.

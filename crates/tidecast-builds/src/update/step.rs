@@ -27,6 +27,8 @@ const ALLOWANCE_SHARE: u64 = 20;
 const BATCH_SHARE: u64 = 64;
 /// The room that a download may take besides its title, for coded rows.
 const DOWNLOAD_SCRATCH: u64 = 64 << 20;
+/// A download is checked in blocks of up to this length as it is read, so none may be freed in part.
+const TITLE_BLOCK: u64 = 1 << *tidecast_wire::layout::BLOCK_LOG2.end();
 /// The room that an entry or a piece takes in folders, the journal and the record.
 const BOOKKEEPING: u64 = 64;
 
@@ -86,8 +88,9 @@ impl<'a> Step<'a> {
                 }
                 self.begin()?;
                 reclaim.release(self.disk, count)?;
-                if let Some(part) = supply.download().filter(|it| it.frames_at < frame.at.start) {
-                    let applied = Change::Punch(part.frames_at..frame.at.start);
+                let end = frame.at.start / TITLE_BLOCK * TITLE_BLOCK;
+                if let Some(part) = supply.download().filter(|it| it.frames_at < end) {
+                    let applied = Change::Punch(part.frames_at..end);
                     self.disk.change(&self.work.download(part), applied)?;
                 }
             }
@@ -177,7 +180,7 @@ impl<'a> Step<'a> {
         }
         let copied = if can_punch { copied.min(self.batch().max(PIECE)) } else { copied };
         let items = (self.survey.standing.len() + self.survey.places.len()) as u64;
-        copied + (folders + 16) * DISK_BLOCK + items * BOOKKEEPING
+        copied + TITLE_BLOCK + (folders + 16) * DISK_BLOCK + items * BOOKKEEPING
     }
 
     /// Makes what is staged durable, and allows changes to the old build.

@@ -86,6 +86,20 @@ fn a_folder_is_installed_updated_repaired_and_rolled_back() {
 }
 
 #[test]
+fn a_patch_of_many_blocks_is_read_while_its_applied_frames_are_freed() {
+    let (work, _up) = Workdir::with_fleet();
+    publish(&work, 1, "");
+    install(&work, "game-1");
+    make(&work, 2);
+    for added in ["v2/before-the-pack", "v2/past-the-pack"] {
+        work.write(added, 3_000_000);
+    }
+    publish(&work, 2, "");
+    assert_eq!(install(&work, "game-2").0, 1);
+    assert_installed(&work, 2);
+}
+
+#[test]
 fn an_old_build_goes_through_others_if_its_token_allows() {
     let (work, _up) = Workdir::with_fleet();
     publish(&work, 1, "");
