@@ -60,7 +60,7 @@ a title's sender and standby were the two dead edges, and so were the edges of b
 
 The first guess was that they waited too long, by allowing for a slow join. Trying the reserves after 0.6 s changed nothing, and was taken out. At 550 kbit/s the wait for three missing packets, and for a late read, takes the rest of the time.
 A console whose own edge is the sender or the standby now joins for a third source, so no two deaths need a message. That takes a fourth entry for each group in its gateway, which a small gateway would pay for in speed.
-So it is done only on channels of under 500 packets a second. On faster ones the packets are close together, and the old rule stands.
+So it is done only on channels of under 500 packets a second. On faster ones the packets are close together, and the old rule stands. Eight runs on four seeds then had longest pauses of 0.53 to 0.63 s. Faster channels were not measured again.
 
 ## Revocations under a `ulimit`
 
