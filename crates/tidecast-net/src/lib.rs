@@ -7,8 +7,6 @@ mod deadline;
 mod kernel;
 mod socket;
 mod transport;
-pub mod udp;
-mod wait;
 
 use std::time::Duration;
 
@@ -18,8 +16,8 @@ use tidecast_wire::time::Time;
 pub use kernel::{KernelSockets, has_route};
 pub use socket::{Datagram, MulticastPath, Socket, SocketCounters};
 pub use tidecast_profile::{Attachment, Network};
+pub use tidecast_udp::{self as udp, Waker};
 pub use transport::{Sockets, Transport};
-pub use wait::Waker;
 
 /// Reads `CLOCK_BOOTTIME`, which never goes back, and counts while the process is stopped or the
 /// machine is suspended. A hypervisor that pauses the machine can stop it.

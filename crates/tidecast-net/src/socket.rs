@@ -6,8 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use tidecast_wire::time::Time;
 
 use crate::deadline::Deadline;
-use crate::wait::Waker;
-use crate::{Transport, now};
+use crate::{Transport, Waker, now};
 
 /// A datagram socket that can join source-specific groups. It belongs to one thread.
 pub struct Socket {

@@ -8,11 +8,10 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use super::{SOCKET_BUFFER, interface, options, wildcard};
-use crate::wait::MAX_WATCHED;
 use crate::{MulticastPath, now, udp};
 
 /// Two places in a wait are for the unicast sockets.
-const MAX_SOCKETS: usize = MAX_WATCHED - 2;
+const MAX_SOCKETS: usize = udp::MAX_WATCHED - 2;
 /// How often it looks whether another interface now leads to the sources.
 const ROUTE_CHECK: Duration = Duration::from_secs(1);
 
@@ -136,16 +135,8 @@ impl Groups {
 
 impl GroupSocket {
     fn bind(bound: SocketAddr) -> io::Result<Self> {
-        let socket = udp::open(bound, SOCKET_BUFFER)?;
-        // Every console on this machine listens on the groups' one port.
-        socket.set_reuse_address(true)?;
-        if bound.is_ipv6() {
-            socket.set_only_v6(true)?;
-        }
-        options::receive_own_groups(&socket, bound.ip())?;
-        options::receive_stamped_batches(&socket)?;
-        udp::bind_to(&socket, bound)?;
-        Ok(Self { socket: socket.into(), joined: BTreeMap::new(), bound })
+        let socket = udp::bind_for_groups(bound, SOCKET_BUFFER)?;
+        Ok(Self { socket, joined: BTreeMap::new(), bound })
     }
 
     /// Joins for every source or for none.

@@ -2,22 +2,19 @@
 
 mod groups;
 mod interface;
-mod options;
 mod outlet;
-mod reader;
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
+use tidecast_udp::{Reader, Waker, options};
 use tidecast_wire::time::Time;
 
 use self::groups::Groups;
 pub use self::interface::has_route;
 use self::outlet::Outlet;
-use self::reader::Reader;
-use crate::wait::Waker;
 use crate::{
     Datagram, MulticastPath, Network, Socket, SocketCounters, Sockets, Transport, now, udp,
 };
@@ -117,7 +114,7 @@ impl KernelSocket {
             is_console: false,
             groups: Groups::new(interface),
             outlet: None,
-            reader: Reader::new(),
+            reader: Reader::default(),
             batching: true,
             counters: SocketCounters::default(),
         })
@@ -211,13 +208,9 @@ impl Transport for KernelSocket {
                     self.counters.discarded += 1;
                     continue;
                 }
+                let arrived = now() - run.age;
                 for bytes in run.packets {
-                    each(Datagram {
-                        from: run.from,
-                        multicast: joined.is_some(),
-                        arrived: run.arrived,
-                        bytes,
-                    });
+                    each(Datagram { from: run.from, multicast: joined.is_some(), arrived, bytes });
                 }
             }
         }

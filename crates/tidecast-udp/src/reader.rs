@@ -7,34 +7,41 @@ use std::time::{Duration, SystemTime};
 
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg};
-use tidecast_wire::time::Time;
 
-use crate::{now, udp};
+use crate::MAX_DATAGRAM;
 
-pub(super) struct Reader {
+/// Room for one read.
+pub struct Reader {
     buffer: Vec<u8>,
     control: Vec<u8>,
 }
 
 /// What one read brought: one packet, or several that GRO joined.
-pub(super) struct Run<'a> {
-    pub(super) from: SocketAddr,
-    /// Known only on group sockets.
-    pub(super) to: Option<IpAddr>,
-    pub(super) arrived: Time,
-    pub(super) packets: std::slice::ChunksMut<'a, u8>,
+pub struct Run<'a> {
+    /// Their source.
+    pub from: SocketAddr,
+    /// Their destination, on a socket that has asked for that.
+    pub to: Option<IpAddr>,
+    /// The index of the interface that they came in by, on such a socket.
+    pub interface: u32,
+    /// How long ago they arrived, on a socket that has asked for that.
+    pub age: Duration,
+    /// Their payloads.
+    pub packets: std::slice::ChunksMut<'a, u8>,
 }
 
-impl Reader {
-    pub(super) fn new() -> Self {
+impl Default for Reader {
+    fn default() -> Self {
         Self {
-            buffer: vec![0; udp::MAX_DATAGRAM],
+            buffer: vec![0; MAX_DATAGRAM],
             control: nix::cmsg_space!(libc::timespec, libc::in6_pktinfo, i32),
         }
     }
+}
 
+impl Reader {
     /// Reads once. `None`: nothing is waiting.
-    pub(super) fn read(&mut self, socket: &UdpSocket) -> io::Result<Option<Run<'_>>> {
+    pub fn read(&mut self, socket: &UdpSocket) -> io::Result<Option<Run<'_>>> {
         let mut parts = [IoSliceMut::new(&mut self.buffer)];
         let message = match recvmsg::<SockaddrStorage>(
             socket.as_raw_fd(),
@@ -48,17 +55,19 @@ impl Reader {
         };
         let from =
             message.address.as_ref().and_then(socket_address).ok_or(io::ErrorKind::InvalidData)?;
-        let (len, mut segment_size, mut to, mut arrived) =
-            (message.bytes, message.bytes, None, now());
+        let (len, mut segment_size, mut to, mut interface) =
+            (message.bytes, message.bytes, None, 0);
+        let mut age = Duration::ZERO;
         for control in message.cmsgs()? {
             match control {
                 ControlMessageOwned::UdpGroSegments(size) => segment_size = size as usize,
-                ControlMessageOwned::ScmTimestampns(stamp) => arrived = arrived - age(stamp.into()),
+                ControlMessageOwned::ScmTimestampns(stamp) => age = age_of(stamp.into()),
                 ControlMessageOwned::Ipv4PacketInfo(info) => {
-                    to = Some(info.ipi_addr.s_addr.to_ne_bytes().into())
+                    to = Some(info.ipi_addr.s_addr.to_ne_bytes().into());
+                    interface = info.ipi_ifindex as u32;
                 }
                 ControlMessageOwned::Ipv6PacketInfo(info) => {
-                    to = Some(info.ipi6_addr.s6_addr.into())
+                    (to, interface) = (Some(info.ipi6_addr.s6_addr.into()), info.ipi6_ifindex);
                 }
                 _ => {}
             }
@@ -66,7 +75,8 @@ impl Reader {
         Ok(Some(Run {
             from,
             to,
-            arrived,
+            interface,
+            age,
             packets: self.buffer[..len].chunks_mut(segment_size.max(1)),
         }))
     }
@@ -74,11 +84,12 @@ impl Reader {
 
 /// The kernel stamps packets by the wall clock. Only their age is used, so a step of that clock misdates only the
 /// packets that were waiting at the time.
-fn age(stamp: Duration) -> Duration {
+fn age_of(stamp: Duration) -> Duration {
     (SystemTime::UNIX_EPOCH + stamp).elapsed().unwrap_or_default()
 }
 
-fn socket_address(address: &SockaddrStorage) -> Option<SocketAddr> {
+/// An address that the system has given, if it is of IPv4 or IPv6.
+pub fn socket_address(address: &SockaddrStorage) -> Option<SocketAddr> {
     let v4 = address.as_sockaddr_in().map(|&address| address.into());
     v4.or_else(|| address.as_sockaddr_in6().map(|&address| address.into()))
 }

@@ -9,7 +9,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::io::Errno;
 
 /// The most sockets that one wait can watch.
-pub(crate) const MAX_WATCHED: usize = 16;
+pub const MAX_WATCHED: usize = 16;
 
 /// Keeps a far deadline within what the kernel's timeout can hold.
 const LONGEST_WAIT: Duration = Duration::from_secs(3600);

@@ -6,11 +6,13 @@ use std::net::{SocketAddr, UdpSocket};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Socket, Type};
 
+use crate::options;
+
 /// Room for the largest UDP datagram.
 pub const MAX_DATAGRAM: usize = 1 << 16;
 
 /// Makes an unbound, non-blocking socket for the family of `address`, with buffers of up to `buffer` bytes.
-pub(crate) fn open(address: SocketAddr, buffer: usize) -> io::Result<Socket> {
+fn open(address: SocketAddr, buffer: usize) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
     // Only a privileged process may pass `rmem_max` and `wmem_max`. Any other gets what those allow.
     if setsockopt(&socket, sockopt::RcvBufForce, &buffer).is_err() {
@@ -29,13 +31,27 @@ pub fn bind(address: SocketAddr, buffer: usize) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
+/// The same, for a socket that gets only the groups that it joins, with each packet's destination and age.
+pub fn bind_for_groups(address: SocketAddr, buffer: usize) -> io::Result<UdpSocket> {
+    let socket = open(address, buffer)?;
+    // Everything on this machine listens on the groups' one port.
+    socket.set_reuse_address(true)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(true)?;
+    }
+    options::receive_own_groups(&socket, address.ip())?;
+    options::receive_stamped_batches(&socket)?;
+    bind_to(&socket, address)?;
+    Ok(socket.into())
+}
+
 /// Binds `count` sockets that share one address, and fails if anything else holds it.
 pub fn bind_shared(address: SocketAddr, count: usize, buffer: usize) -> io::Result<Vec<UdpSocket>> {
     share(address, count, || open(address, buffer))
 }
 
 /// The same, beside sockets of the other family on that port. `[::]` would otherwise take IPv4 too.
-pub(crate) fn bind_one_family(
+pub fn bind_one_family(
     address: SocketAddr,
     count: usize,
     buffer: usize,
@@ -68,7 +84,7 @@ fn share(
     Ok(sockets)
 }
 
-pub(crate) fn bind_to(socket: &Socket, address: SocketAddr) -> io::Result<()> {
+fn bind_to(socket: &Socket, address: SocketAddr) -> io::Result<()> {
     socket
         .bind(&address.into())
         .map_err(|error| io::Error::new(error.kind(), format!("cannot bind {address}: {error}")))

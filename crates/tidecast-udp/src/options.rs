@@ -33,7 +33,8 @@ struct GroupRequest {
     group: socket2::SockAddrStorage,
 }
 
-pub(super) fn join_source(
+/// Joins a group for one more source, on the interface with this index.
+pub fn join_source(
     socket: &impl AsFd,
     interface: u32,
     group: IpAddr,
@@ -43,7 +44,8 @@ pub(super) fn join_source(
     set(socket, level(group), libc::MCAST_JOIN_SOURCE_GROUP, &request)
 }
 
-pub(super) fn leave_source(
+/// Leaves a group for one source.
+pub fn leave_source(
     socket: &impl AsFd,
     interface: u32,
     group: IpAddr,
@@ -53,7 +55,8 @@ pub(super) fn leave_source(
     set(socket, level(group), libc::MCAST_LEAVE_SOURCE_GROUP, &request)
 }
 
-pub(super) fn leave_group(socket: &impl AsFd, interface: u32, group: IpAddr) -> io::Result<()> {
+/// Leaves a group for every source.
+pub fn leave_group(socket: &impl AsFd, interface: u32, group: IpAddr) -> io::Result<()> {
     set(
         socket,
         level(group),
@@ -63,7 +66,7 @@ pub(super) fn leave_group(socket: &impl AsFd, interface: u32, group: IpAddr) -> 
 }
 
 /// Chooses where multicast leaves, and how far it goes.
-pub(super) fn send_multicast(
+pub fn send_multicast(
     socket: &impl AsFd,
     family: IpAddr,
     interface: u32,
@@ -82,13 +85,13 @@ pub(super) fn send_multicast(
 }
 
 /// Makes a send fail when the interface's queue drops it, which is otherwise silent.
-pub(super) fn report_dropped_sends(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
+pub fn report_dropped_sends(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
     let name = if family.is_ipv4() { libc::IP_RECVERR } else { libc::IPV6_RECVERR };
     set::<c_int>(socket, level(family), name, &1)
 }
 
 /// Asks for only this socket's own groups, and for each packet's destination.
-pub(super) fn receive_own_groups(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
+pub fn receive_own_groups(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
     let (all_groups, destination) = match family {
         IpAddr::V4(_) => (libc::IP_MULTICAST_ALL, libc::IP_PKTINFO),
         IpAddr::V6(_) => (libc::IPV6_MULTICAST_ALL, libc::IPV6_RECVPKTINFO),
@@ -98,14 +101,14 @@ pub(super) fn receive_own_groups(socket: &impl AsFd, family: IpAddr) -> io::Resu
 }
 
 /// Asks for arrival times, and for runs of packets in one read.
-pub(super) fn receive_stamped_batches(socket: &impl AsFd) -> io::Result<()> {
+pub fn receive_stamped_batches(socket: &impl AsFd) -> io::Result<()> {
     // Without GRO each read brings one packet, which is only slower.
     let _ = set::<c_int>(socket, libc::SOL_UDP, libc::UDP_GRO, &1);
     set::<c_int>(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)
 }
 
 /// QUIC packets must not be fragmented (RFC 9000, section 14).
-pub(super) fn forbid_fragments(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
+pub fn forbid_fragments(socket: &impl AsFd, family: IpAddr) -> io::Result<()> {
     match family {
         IpAddr::V4(_) => {
             set(socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)
@@ -118,7 +121,7 @@ pub(super) fn forbid_fragments(socket: &impl AsFd, family: IpAddr) -> io::Result
 
 /// Whether the system still holds any packet that the socket has sent.
 #[allow(unsafe_code)]
-pub(super) fn has_unsent(socket: &impl AsFd) -> bool {
+pub fn has_unsent(socket: &impl AsFd) -> bool {
     let mut bytes: c_int = 0;
     // SAFETY: the descriptor is open, and the kernel writes one `int` to `bytes`, during the call.
     let outcome = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &mut bytes) };
@@ -133,8 +136,9 @@ fn storage(address: IpAddr) -> socket2::SockAddrStorage {
     SockAddr::from(SocketAddr::new(address, 0)).as_storage()
 }
 
+/// Sets any option whose value holds no pointer.
 #[allow(unsafe_code)]
-pub(super) fn set<T>(socket: &impl AsFd, level: c_int, name: c_int, value: &T) -> io::Result<()> {
+pub fn set<T>(socket: &impl AsFd, level: c_int, name: c_int, value: &T) -> io::Result<()> {
     let (pointer, len) = (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
     // SAFETY: the descriptor is open, and the kernel reads only the `len` bytes of `value`, during the call.
     match unsafe { libc::setsockopt(socket.as_fd().as_raw_fd(), level, name, pointer, len) } {

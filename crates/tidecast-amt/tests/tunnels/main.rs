@@ -1,0 +1,6 @@
+//! Gateways, a relay and a replicator, joined up on a virtual clock.
+
+mod copying;
+mod limits;
+mod network;
+mod recovery;
