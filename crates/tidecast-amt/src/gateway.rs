@@ -112,8 +112,14 @@ impl Gateway {
         }
     }
 
-    /// Leaves the flows that are `unwanted`.
-    pub fn leave(&mut self, now: Duration, unwanted: impl Fn(Flow) -> bool) {
+    /// Leaves every group. It may not be there to repeat that, so it says so twice, once as a teardown.
+    pub fn close(&mut self, now: Duration) {
+        self.leave(now, |_| true);
+        let session = self.session.filter(|_| !self.flows.is_empty());
+        self.teardown = session.and_then(|it| Some((it.cookie, it.endpoint?)));
+    }
+
+    fn leave(&mut self, now: Duration, unwanted: impl Fn(Flow) -> bool) {
         for (flow, interest) in &mut self.flows {
             if unwanted(*flow) && !matches!(interest.state, State::Left(_)) {
                 let leave = Leave { at: now, reported: now, last_packet: now, overdue_since: None };

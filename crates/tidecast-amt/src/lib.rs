@@ -27,6 +27,11 @@ pub use replicator::{Batch, Rates, Replicator, Traffic, Upstream};
 /// The UDP port on which relays listen.
 pub const PORT: u16 = 2268;
 
+/// The bytes that a tunnel to or from this address adds to each packet: its IP, UDP and AMT headers.
+pub fn overhead(address: IpAddr) -> usize {
+    if address.is_ipv4() { 20 + 8 + 2 } else { 40 + 8 + 2 }
+}
+
 /// What one source sends to one group, which routers write as (S,G).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Flow {

@@ -43,6 +43,8 @@ pub enum EventKind {
     NoMulticast = 4,
     /// An edge sent what no correct edge would, so the console is moving to another.
     EdgeMisbehaved = 5,
+    /// Channels now come by the route that `message` names: a repeater, or native multicast.
+    Rerouted = 6,
 }
 
 /// An event, and the text that it points to.
@@ -84,6 +86,7 @@ impl Happening {
             }
             receiver::Event::NoMulticast(why) => (EventKind::NoMulticast, c_text(why)),
             receiver::Event::EdgeMisbehaved(how) => (EventKind::EdgeMisbehaved, c_text(how)),
+            receiver::Event::Rerouted(route) => (EventKind::Rerouted, c_text(route)),
             // The rest are for the lab and audits.
             _ => return None,
         };

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidecast_net::{MulticastPath, SocketCounters};
 use tidecast_wire::time::Time;
 
-use crate::{Event, NoMulticast, Wait};
+use crate::{Event, NoMulticast, Route, Wait};
 
 /// Longer than a slow gateway takes to join, or a standby to take over.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -25,6 +25,8 @@ pub(crate) struct Diagnosis {
     /// The UDP payload of the title's channel packets.
     pub packet_len: usize,
     joined: BTreeSet<SocketAddr>,
+    /// Whether channels come through a repeater, so that native joins are only probes.
+    is_repeated: bool,
     last_review: Time,
     /// All of this is since the last channel packet.
     silence: Silence,
@@ -81,6 +83,10 @@ impl Diagnosis {
         })
     }
 
+    pub fn rerouted(&mut self, route: Route) {
+        (self.is_repeated, self.silence) = (route != Route::Native, Silence::default());
+    }
+
     pub fn heard_channel(&mut self) {
         self.silence = Silence::default();
     }
@@ -98,7 +104,7 @@ impl Diagnosis {
     pub fn review(&mut self, now: Time, path: impl Fn() -> MulticastPath) -> Option<NoMulticast> {
         let (elapsed, silence) =
             (now - std::mem::replace(&mut self.last_review, now), &mut self.silence);
-        if self.joined.is_empty() || silence.reported {
+        if self.joined.is_empty() || silence.reported || self.is_repeated {
             return None;
         }
         // A console that was asleep, or joined only just now, has not listened for all that time.

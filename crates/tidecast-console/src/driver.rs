@@ -32,6 +32,8 @@ const IDLE: Duration = Duration::from_secs(2);
 const LONG_SLEEP: Duration = Duration::from_secs(60);
 /// How often a download that waits to connect looks whether another's slot has run out.
 const SLOT_POLL: Duration = Duration::from_millis(250);
+/// How often it looks whether another router now leads to its edge, as when a cable replaces Wi-Fi.
+const ROUTER_LOOKUP: Duration = Duration::from_secs(2);
 
 /// Whether the process's last download needed HTTPS. The next then does not wait for UDP to fail.
 pub(crate) static WAS_TUNNELLED: AtomicBool = AtomicBool::new(false);
@@ -68,6 +70,8 @@ pub(crate) struct Driver<'a> {
     events_to_refusal: usize,
     /// Groups to join for these sources, or to leave, once the socket is not being read.
     memberships: Vec<(SocketAddr, Option<Vec<IpAddr>>)>,
+    /// The edge that it has connected to, and when to look up the router toward that.
+    router_lookup: Option<(IpAddr, Time)>,
     buffer: Vec<u8>,
     outcome: Option<Result<Layout, Error>>,
 }
@@ -117,6 +121,7 @@ impl<'a> Driver<'a> {
             events_waiting,
             events_to_refusal: 0,
             memberships,
+            router_lookup: None,
             buffer,
             outcome,
         }
@@ -171,7 +176,9 @@ impl<'a> Driver<'a> {
             self.client.handle_timeout(now());
             self.take_outputs();
             self.change_memberships(socket);
+            self.follow_router(socket);
             if let Some(cause) = self.diagnosis.review(now(), || socket.multicast_path()) {
+                self.client.report_no_multicast(&cause);
                 self.tell(Event::NoMulticast(cause));
             }
             self.exchange_jobs();
@@ -382,6 +389,8 @@ impl<'a> Driver<'a> {
                 self.is_searching = false;
                 WAS_TUNNELLED.store(self.client.is_tunnelled(), Relaxed);
             }
+            Event::Connected(edge) => self.router_lookup = Some((edge.ip(), now())),
+            Event::Rerouted(route) => self.diagnosis.rerouted(route),
             Event::Waiting(Wait::NoAnswer { .. } | Wait::NoHandshake) => self.is_searching = true,
             _ => {}
         }
@@ -449,6 +458,13 @@ impl<'a> Driver<'a> {
             }
             // The application has the error itself.
             Done::Halted => self.outcome = Some(Err(Error::Cancelled)),
+        }
+    }
+
+    fn follow_router(&mut self, socket: &Socket) {
+        if let Some((edge, due)) = self.router_lookup.as_mut().filter(|(_, due)| *due <= now()) {
+            self.client.set_router(socket.router_toward(*edge));
+            *due = now() + ROUTER_LOOKUP;
         }
     }
 

@@ -37,7 +37,9 @@ pub use scratch::{EachBatch, Need, Scratch, ScratchFile, SymbolCounts, Threads};
 pub use sink::{BlockReader, Sink, SinkError, SpanWriter, open_old_version};
 pub use tidecast_net::Sockets;
 pub use tidecast_profile::{ConsoleProfile, EdgeAddress, InvalidProfile, LoadError};
-pub use tidecast_receiver::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Tokens, Wait};
+pub use tidecast_receiver::{
+    Event, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Tokens, Wait,
+};
 pub use tidecast_wire::block_set::BlockSet;
 pub use tidecast_wire::code::{Generation, HashList, ProvenSpan, ReceivedRow, RowId};
 pub use tidecast_wire::ids::{Name, ObjectId};

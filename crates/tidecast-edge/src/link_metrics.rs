@@ -8,7 +8,7 @@ const WORST_LINKS: usize = 50;
 
 type Figure<T> = (&'static str, &'static str, fn(&LinkStatus) -> T);
 
-const GAUGES: [Figure<f64>; 8] = [
+const GAUGES: [Figure<f64>; 9] = [
     ("consoles", "Consoles below the link, on any edge.", |link| link.consoles.into()),
     ("consoles_receiving_multicast", "Those that get most bytes from channels.", |link| {
         link.receiving_multicast.into()
@@ -16,13 +16,16 @@ const GAUGES: [Figure<f64>; 8] = [
     ("consoles_missing_multicast", "Those that get most by unicast, with channels open.", |link| {
         link.missing_multicast.into()
     }),
+    ("consoles_repeated", "Those that get channels through a repeater.", |link| {
+        link.repeated.into()
+    }),
     ("consoles_slowed", "Those on channels at under half of their best rate.", |link| {
         link.slowed.into()
     }),
     ("rate_bps", "The link's rate in the map.", |link| link.rate_bps as f64),
     ("multicast_bps", "The channels with members below it.", |link| link.multicast_bps as f64),
     ("unicast_bps", "Unicast sent down it, by any edge.", |link| link.unicast_bps as f64),
-    ("relay_bps", "What relays send to consoles below it.", |link| link.relay_bps as f64),
+    ("relay_bps", "What relays and repeaters send down it.", |link| link.relay_bps as f64),
 ];
 const COUNTERS: [Figure<u64>; 2] = [
     ("completed_total", "Downloads below it that finished on this edge.", |link| link.completed),

@@ -238,6 +238,7 @@ impl Object {
             }),
             Event::Connected(_) | Event::Waiting(Wait::Turn | Wait::Storage | Wait::Cap) => self.state.send_modify(|state| state.hindrance = None),
             Event::NoMulticast(cause) => tracing::warn!(title, %cause, "no multicast arrives"),
+            Event::Rerouted(route) => tracing::info!(title, %route, "channels come by another route"),
             Event::TokenExpiring { left } => tracing::warn!(?left, "the token is about to expire"),
             event => {
                 if let Some(problem) = Problem::of_event(&event) {

@@ -152,6 +152,11 @@ impl Socket {
         self.transport.receive_buffer()
     }
 
+    /// The first router on the way to `host`, with no port. A host on this machine or subnet has none.
+    pub fn router_toward(&self, host: IpAddr) -> Option<SocketAddr> {
+        self.transport.router_toward(host)
+    }
+
     /// Asks the system about the way that multicast takes here.
     pub fn multicast_path(&self) -> MulticastPath {
         self.transport.multicast_path()

@@ -68,6 +68,10 @@ pub trait Transport: Send {
     fn receive_buffer(&self) -> Option<usize> {
         None
     }
+    /// See [`Socket::router_toward`].
+    fn router_toward(&self, _host: IpAddr) -> Option<SocketAddr> {
+        None
+    }
     /// See [`Socket::multicast_path`].
     fn multicast_path(&self) -> MulticastPath {
         MulticastPath::default()

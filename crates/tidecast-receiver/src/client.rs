@@ -16,7 +16,7 @@ use tidecast_wire::time::Time;
 use crate::blocks::Holdings;
 use crate::connections::Connections;
 use crate::download::{DownloadState, Settings};
-use crate::event::{Event, Progress, TimeSpent};
+use crate::event::{Event, NoMulticast, Progress, TimeSpent};
 use crate::https::{StreamCommand, StreamId, Streams, Tunnels};
 use crate::outbox::Output;
 use crate::policy::{LineUse, Turn};
@@ -118,9 +118,24 @@ impl Client {
         }
     }
 
+    /// Says which router leads to its edge, so that it can look for a repeater there. The port is
+    /// ignored. Call it at each [`Event::Connected`].
+    pub fn set_router(&mut self, mut router: Option<SocketAddr>) {
+        router.iter_mut().for_each(|router| router.set_port(tidecast_amt::PORT));
+        self.download.router = router;
+    }
+
+    /// Takes in why no multicast comes, which its edge counts for the operator.
+    pub fn report_no_multicast(&mut self, cause: &NoMulticast) {
+        self.download.note_obstacle(cause.into());
+    }
+
     /// Takes in a datagram that was sent to the console's own address. `arrived` is when it came
     /// off the line, which may be well before it was read.
     pub fn handle_unicast(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
+        if self.download.hear_repeater(arrived, from, datagram) {
+            return;
+        }
         self.download.count_unicast(datagram);
         if !self.relay.handle_datagram(arrived, from, datagram) {
             let Self { connections, tunnels, streams, .. } = self;
@@ -190,6 +205,9 @@ impl Client {
     /// Puts the next datagrams to send in `buffer`.
     pub fn poll_transmit(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<Transmit> {
         let Self { download, connections, relay, tunnels, streams, .. } = self;
+        if let Some(to) = download.poll_repeaters(now, buffer) {
+            return Some(Transmit { to, segment_size: buffer.len() });
+        }
         connections.obey(now, download);
         relay.obey(now, download, (streams, tunnels.doubts_udp));
         while let Some(transmit) = connections.poll_transmit(now, buffer) {
@@ -206,7 +224,8 @@ impl Client {
 
     /// When [`Self::handle_timeout`] is due if nothing arrives first.
     pub fn poll_timeout(&self) -> Time {
-        [self.connections.deadline(), self.relay.deadline(), self.tunnels.deadline()]
+        let repeaters = self.download.repeaters_deadline();
+        [repeaters, self.connections.deadline(), self.relay.deadline(), self.tunnels.deadline()]
             .into_iter()
             .flatten()
             .fold(self.due, Time::min)
@@ -326,6 +345,7 @@ impl Client {
 
     /// Closes its connections. [`Self::poll_transmit`] then has the datagrams that say so.
     pub fn close(&mut self, now: Time) {
+        self.download.close_repeaters(now);
         self.connections.close(now);
         self.relay.close(now, &mut self.streams);
     }

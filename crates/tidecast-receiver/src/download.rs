@@ -7,6 +7,7 @@
 mod dispatch;
 mod offers;
 mod relays;
+mod repeaters;
 mod tokens;
 mod waiting;
 
@@ -101,6 +102,9 @@ pub struct DownloadState {
     /// What the application was last told of its wait, and when it last had a block or a refusal then.
     told: Option<(Wait, Time)>,
     dropped_packets: u64,
+    /// Where the home's router would have a repeater.
+    pub(crate) router: Option<SocketAddr>,
+    tunnelled_packet: Vec<u8>,
 }
 
 impl DownloadState {
@@ -136,6 +140,8 @@ impl DownloadState {
             congested_at: now,
             told: None,
             dropped_packets: 0,
+            router: None,
+            tunnelled_packet: Vec::new(),
         }
     }
 
@@ -277,7 +283,8 @@ impl DownloadState {
         let ((now, offer), layout) =
             self.offer.take().zip(self.opened).expect("resume answers Output::Opened");
         assert_eq!(holdings.blocks.capacity(), layout.blocks(), "the blocks are another object's");
-        let transfer = self.transfer.insert(Transfer::new(now, layout, &offer, holdings));
+        let transfer =
+            self.transfer.insert(Transfer::new(now, layout, &offer, holdings, self.settings.seed));
         transfer.last_progress = self.stall.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();
         transfer.started = self.started;
@@ -326,6 +333,12 @@ impl DownloadState {
 
     /// Takes in a multicast datagram, which it overwrites.
     pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8]) {
+        if self.transfer.as_mut().is_none_or(|transfer| transfer.routes.hear_native(arrived)) {
+            self.open_packet(arrived, packet);
+        }
+    }
+
+    fn open_packet(&mut self, arrived: Time, packet: &mut [u8]) {
         self.batch_began.get_or_insert(arrived);
         let transfer = self.transfer.as_mut();
         if transfer.and_then(|t| t.hear_channel(arrived, packet, &mut self.outbox)).is_none() {
@@ -513,6 +526,7 @@ impl DownloadState {
             hashes_from: HASHES_WITHIN * (self.settings.seed as f64 / u64::MAX as f64),
             cap_bps: self.cap_bps,
             paused: self.paused || self.cap_bps == Some(0),
+            router: self.router,
             fetches: has_relay || self.outbox.connected,
         };
         let waited = self.waited(now);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::ChannelKey;
+use tidecast_wire::reception::Obstacle;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
@@ -44,6 +45,8 @@ pub enum Event {
     },
     /// Channels bring nothing, so everything comes by unicast. It comes once in each such spell.
     NoMulticast(NoMulticast),
+    /// Channels now come by this route. Until the first such event, they come natively.
+    Rerouted(Route),
     /// An edge sent what no correct edge would, so the console is moving to another.
     EdgeMisbehaved(String),
     /// The console changed its mind about its line or its gateway.
@@ -74,6 +77,38 @@ pub enum Event {
         /// When it ends.
         ends: Time,
     },
+}
+
+/// A way by which the packets of channels reach a console.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Route {
+    /// As multicast.
+    Native,
+    /// As unicast, from a repeater on the home's router.
+    HomeRouter(SocketAddr),
+    /// As unicast, from a repeater that the edge has named.
+    Provider(SocketAddr),
+}
+
+impl Route {
+    /// Its repeater's address.
+    pub fn repeater(self) -> Option<SocketAddr> {
+        match self {
+            Self::Native => None,
+            Self::HomeRouter(address) | Self::Provider(address) => Some(address),
+        }
+    }
+}
+
+impl std::fmt::Display for Route {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Native => write!(out, "native multicast"),
+            Self::HomeRouter(address) => write!(out, "the home router's repeater at {address}"),
+            Self::Provider(address) => write!(out, "the provider's repeater at {address}"),
+        }
+    }
 }
 
 /// Why a download is getting no blocks, when no edge has said why.
@@ -161,6 +196,18 @@ pub enum NoMulticast {
     /// Nothing reaches the machine.
     #[error("the gateway or the provider does not deliver it, or a firewall blocks IGMP or MLD")]
     NotDelivered,
+}
+
+impl From<&NoMulticast> for Obstacle {
+    fn from(cause: &NoMulticast) -> Self {
+        match cause {
+            NoMulticast::JoinRefused(_) | NoMulticast::WrongInterface { .. } => Self::Console,
+            NoMulticast::OldQuerier(_) => Self::OldQuerier,
+            NoMulticast::PacketSize { .. } => Self::PacketSize,
+            NoMulticast::Firewall { .. } => Self::Firewall,
+            NoMulticast::NotDelivered => Self::NotDelivered,
+        }
+    }
 }
 
 /// What a console has found out about its way to the fleet.

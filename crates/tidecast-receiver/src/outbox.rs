@@ -86,11 +86,28 @@ pub(crate) struct Outbox {
     pub flush_at: Option<Time>,
     pub connected: bool,
     pub reveal_channel_keys: bool,
+    /// While a repeater is in use: the groups whose sources it has yet to be told. None is a leave.
+    pub tunnelled: Option<Vec<(IpAddr, Vec<IpAddr>)>>,
 }
 
 impl Outbox {
     pub fn push(&mut self, output: Output) {
         self.outputs.push_back(output);
+    }
+
+    /// Joins a group by the route that is in use.
+    pub fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) {
+        match &mut self.tunnelled {
+            Some(changes) => changes.push((group.ip(), sources.to_vec())),
+            None => self.push(Output::Join(group, sources.to_vec())),
+        }
+    }
+
+    pub fn leave(&mut self, group: SocketAddr) {
+        match &mut self.tunnelled {
+            Some(changes) => changes.push((group.ip(), Vec::new())),
+            None => self.push(Output::Leave(group)),
+        }
     }
 
     pub fn pop(&mut self) -> Option<Output> {

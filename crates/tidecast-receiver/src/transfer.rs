@@ -1,5 +1,8 @@
 //! A download once its object is known. At each turn it measures, decides, and acts.
 
+mod routing;
+
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::Plan;
@@ -7,6 +10,7 @@ use tidecast_wire::code::{ROW_BYTES, ReceivedRow};
 use tidecast_wire::ids::{BlockIndex, ChannelIndex};
 use tidecast_wire::layout::{IP_UDP_OVERHEAD, Layout};
 use tidecast_wire::message::{ChannelStatus, MAX_FETCHES, Measurements, Offer, TRICKLE_BPS};
+use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
 use crate::account::Account;
@@ -20,6 +24,7 @@ use crate::path::{Gateway, Monitor};
 use crate::policy::{
     Conditions, LineUse, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
 };
+use crate::routes::Routes;
 use crate::stall::STALL;
 use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SAMPLE, SILENCE};
 
@@ -36,6 +41,9 @@ pub(crate) struct Transfer {
     pub membership: Membership,
     pub monitor: Monitor,
     gateway: Gateway,
+    pub routes: Routes,
+    /// When the layers of the last route will be off the line.
+    route_clear_at: Time,
     rate: RateController,
     pub breaker: Breaker,
     pub account: Account,
@@ -48,6 +56,8 @@ pub(crate) struct Transfer {
     extra_bps: f64,
     estimate: PathEstimate,
     next_turn: Time,
+    /// Why multicast last failed to come, if the application has found that out.
+    pub obstacle: Option<Obstacle>,
     pub started: Time,
     pub last_progress: Time,
     /// When it last needed any packet.
@@ -64,11 +74,13 @@ pub(crate) struct Allowed {
     pub cap_bps: Option<u64>,
     pub paused: bool,
     pub fetches: bool,
+    /// Where the home's router would have a repeater.
+    pub router: Option<SocketAddr>,
 }
 
 impl Transfer {
     /// `layout` is the one that the application was told.
-    pub fn new(now: Time, layout: Layout, offer: &Offer, holdings: Holdings) -> Self {
+    pub fn new(now: Time, layout: Layout, offer: &Offer, holdings: Holdings, seed: u64) -> Self {
         let slowest = offer.slowest_line_bps.max(1) as f64;
         let ledger = Ledger::new(layout, holdings);
         let mut account = Account::default();
@@ -82,6 +94,8 @@ impl Transfer {
             membership: Membership::new(layout, usable_plan(&layout, offer)),
             monitor: Monitor::default(),
             gateway: Gateway::default(),
+            routes: Routes::new(seed),
+            route_clear_at: now,
             rate: RateController::new(now, slowest, layout.packet_bits() as f64),
             breaker: Breaker::default(),
             account,
@@ -92,6 +106,7 @@ impl Transfer {
             extra_bps: 0.0,
             estimate: PathEstimate::default(),
             next_turn: now,
+            obstacle: None,
             started: now,
             last_progress: now,
             last_needed: now,
@@ -252,6 +267,8 @@ impl Transfer {
             channel_bps: channel.map_or(0.0, Channel::joined_bps) as u64,
             layers: self.layers_in_reach,
             jammed: self.breaker.is_open(),
+            repeater: self.repeater_in_use(),
+            obstacle: self.obstacle,
             silent: channel.is_some_and(|channel| channel.silence(heard_until) > 2 * SILENCE),
         }
     }
@@ -370,7 +387,8 @@ impl Transfer {
         let extra_bps =
             if is_unmeasured { wanted.room(self.lines.0.min(cap(allowed))).0 } else { extra_bps };
         self.extra_bps = if extra_bps > 0.0 { extra_bps + room_bps } else { 0.0 };
-        let limit_bps = most_bps.min((1.0 - kept) * cap(allowed) - extra_bps) - room_bps;
+        let layers_cap_bps = (1.0 - kept) * cap(allowed) / self.tunnel_overhead();
+        let limit_bps = most_bps.min(layers_cap_bps - extra_bps) - room_bps;
         let menu = self.menu(now, limit_bps);
 
         let is_active = wanted.has_line() && !allowed.paused;
@@ -394,6 +412,8 @@ impl Transfer {
         if let Some(menu) = self.pass_breaker(now, menu, outbox) {
             self.hold_layers(now, awake_since, menu, outbox);
         }
+        self.routes.offer(allowed.router, &self.status.repeaters);
+        self.review_routes(now, menu, outbox);
         self.is_by_unicast = is_active && (lacks_channel || self.rate.takes_unicast());
         if was_by_unicast && !self.is_by_unicast {
             self.fetches.cancel(outbox);
@@ -483,8 +503,8 @@ impl Transfer {
 
     fn hold_layers(&mut self, now: Time, awake_since: Time, menu: Menu, outbox: &mut Outbox) {
         let heard_until = self.membership.read_delay.heard_until(now);
-        let is_clear =
-            self.membership.released_at.is_none_or(|at| now - at >= self.known_leave_delay());
+        let is_clear = now >= self.route_clear_at
+            && self.membership.released_at.is_none_or(|at| now - at >= self.known_leave_delay());
         let Some(channel) = self.membership.granted_mut().filter(|_| is_clear) else { return };
         let loss = self.monitor.since(now - 2 * SILENCE).loss();
         channel.watch(now, (heard_until, awake_since), (&mut self.gateway, loss), outbox);

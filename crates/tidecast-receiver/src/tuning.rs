@@ -94,6 +94,13 @@ pub const UNHEARD: Duration = millis(3000);
 /// While unicast stands in for it, the console tries its channel again this often.
 pub const RETRY: Duration = millis(5000);
 
+// Routes.
+
+/// A trial of another route may cost this share of the rest of a download that is going well.
+pub const TRIAL_SHARE: f64 = 0.03;
+/// Wi-Fi sends multicast at one of the rates of 802.11g, of which this is the highest.
+pub const WIFI_MULTICAST_BPS: f64 = 54e6;
+
 // Unicast.
 
 /// To tell a cap on multicast from a policer, a console adds this share by unicast for a moment.

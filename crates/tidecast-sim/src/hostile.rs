@@ -11,6 +11,7 @@ use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::message::{MAX_FETCHES, Measurements, Message, Notice, Offer, Request, ToEdge};
+use tidecast_wire::reception::RepeaterInUse;
 use tidecast_wire::time::Time;
 
 use crate::Scenario;
@@ -248,6 +249,8 @@ impl Session {
                 layers: number as u8,
                 silent: rng.random(),
                 jammed: number.is_multiple_of(3),
+                repeater: Some(RepeaterInUse { named: Some(number as u8) }),
+                obstacle: None,
             }),
             12 => Request::Hashes { from: number as u32 },
             13 | 14 => Request::Fetch(vec![last_block; 40]),

@@ -8,7 +8,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::{
-    Description, Link, LinkIndex, MapError, NetworkMap, Part, Prefix, Relay,
+    Description, Link, LinkIndex, MapError, NetworkMap, Part, Prefix, Relay, Repeater,
 };
 use tidecast_wire::relay::RelayKey;
 use toml::Spanned;
@@ -52,6 +52,8 @@ struct LinkTable {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     prefixes: Vec<Spanned<String>>,
     multicast: Option<bool>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    repeaters: Vec<Spanned<String>>,
 }
 
 /// Parses and checks a map that was read from `path`. An error names the line at fault.
@@ -59,6 +61,7 @@ struct LinkTable {
 pub fn parse_map(path: &Path, text: &str, lines_bps: (u64, u64)) -> Result<NetworkMap, Error> {
     let file: MapFile = parse_toml(path, text)?;
     let map = file.describe(lines_bps).and_then(NetworkMap::try_from);
+    let map = map.and_then(|map| map.with_repeaters(file.repeaters()?));
     map.and_then(|map| map.with_relays(file.relays()?)).map_err(|MapError { part, cause }| {
         let line = 1 + text[..file.span_of(part).start].matches('\n').count();
         Error::invalid(path, format!("line {line}: {cause}"))
@@ -68,18 +71,19 @@ pub fn parse_map(path: &Path, text: &str, lines_bps: (u64, u64)) -> Result<Netwo
 /// A map as the text that [`parse_map`] reads.
 pub fn spell_map(map: &NetworkMap) -> String {
     let description = map.description();
-    let table = |link: &Link| LinkTable {
+    let table = |(index, link): (LinkIndex, &Link)| LinkTable {
         name: unplaced(link.name.clone()),
         parent: link.parent.map(|parent| unplaced(map.link(parent).name.clone())),
         rate: unplaced(Rate(link.rate_bps)),
         prefixes: link.prefixes.iter().map(|prefix| unplaced(prefix.to_string())).collect(),
         multicast: (!link.multicast).then_some(false),
+        repeaters: map.repeaters_at(index).iter().map(|it| unplaced(it.1.to_string())).collect(),
     };
     let file = MapFile {
         version: Version,
         slowest_line: Some(unplaced(Rate(description.slowest_line_bps))),
         fastest_line: Some(unplaced(Rate(description.fastest_line_bps))),
-        links: description.links.iter().map(table).collect(),
+        links: (0..).zip(&description.links).map(table).collect(),
         relays: map
             .relays()
             .iter()
@@ -139,6 +143,26 @@ impl MapFile {
         self.relays.iter().enumerate().map(relay).collect()
     }
 
+    fn repeaters(&self) -> Result<Vec<Repeater>, MapError> {
+        let repeater = |(place, (link, text)): (usize, (LinkIndex, &Spanned<String>))| {
+            let address = text.get_ref().trim().parse().map_err(|_| MapError {
+                part: Part::Repeater(place),
+                cause: format!(
+                    "{:?} is not an address and port, such as 192.0.2.1:2268 or [2001:db8::1]:2268",
+                    text.get_ref()
+                ),
+            });
+            Ok((link, address?))
+        };
+        self.repeater_entries().enumerate().map(repeater).collect()
+    }
+
+    fn repeater_entries(&self) -> impl Iterator<Item = (LinkIndex, &Spanned<String>)> {
+        (0..)
+            .zip(&self.links)
+            .flat_map(|(index, link)| link.repeaters.iter().map(move |it| (index, it)))
+    }
+
     fn span_of(&self, part: Part) -> Range<usize> {
         match part {
             Part::Lines => self
@@ -148,6 +172,9 @@ impl MapFile {
                 .map_or(0..0, Spanned::span),
             Part::Links => 0..0,
             Part::Relay(relay) => self.relays[relay].name.span(),
+            Part::Repeater(place) => {
+                self.repeater_entries().nth(place).map_or(0..0, |it| it.1.span())
+            }
             Part::Name(link) => self.links[link].name.span(),
             Part::Parent(link) => {
                 self.links[link].parent.as_ref().unwrap_or(&self.links[link].name).span()

@@ -19,6 +19,7 @@ pub mod pages;
 pub mod processor;
 pub mod proof;
 pub mod receipt;
+pub mod reception;
 pub mod refusal;
 pub mod relay;
 pub mod schedule;

@@ -13,6 +13,7 @@ use crate::frame::Frame;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::layout::Layout;
 use crate::receipt::Receipt;
+use crate::reception::{Obstacle, RepeaterInUse};
 use crate::refusal::Refusal;
 use crate::relay::{RelayNotice, RelayRequest};
 use crate::tagged;
@@ -43,6 +44,8 @@ pub const MAX_GRANTS: usize = MAX_CHANNELS;
 pub const JOINED_SOURCES: usize = 2;
 /// The most sources that an edge names for a channel. One is left when any four edges fail.
 pub const MAX_SOURCES: usize = 5;
+/// The most repeaters that an edge names to a console.
+pub const NAMED_REPEATERS: usize = 3;
 /// A console that has waited this long for a block is told to wait, rather than left in silence.
 pub const TOO_LONG: Duration = Duration::from_millis(5500);
 /// The time between reports of a console that no channel brings anything.
@@ -181,6 +184,12 @@ pub struct Measurements {
     /// Whether its circuit breaker is open. The edge answers with `Congested` or a [`ChannelStatus`].
     #[cbor(n(8), default)]
     pub jammed: bool,
+    /// Set while its channels come through a repeater.
+    #[n(9)]
+    pub repeater: Option<RepeaterInUse>,
+    /// Why multicast last failed to reach it, if it has found that out.
+    #[n(10)]
+    pub obstacle: Option<Obstacle>,
 }
 
 /// What an edge says beyond the draft.
@@ -374,6 +383,9 @@ pub struct ChannelStatus {
     /// Whether a link between the edge and the console is jammed.
     #[cbor(n(4), default)]
     pub jammed: bool,
+    /// Up to [`NAMED_REPEATERS`] repeaters that the console may use, the nearest first.
+    #[cbor(n(5), default, skip_if = "Vec::is_empty")]
+    pub repeaters: Vec<SocketAddr>,
 }
 
 /// Tidecast's additions in one direction.

@@ -194,6 +194,9 @@ impl Get {
                 Ok(News::Event(Event::NoMulticast(cause))) => {
                     meter.say(&format!("No multicast, so this comes by unicast: {cause}"))
                 }
+                Ok(News::Event(Event::Rerouted(route))) => {
+                    meter.say(&format!("Channels now come by {route}"))
+                }
                 Ok(News::Ended(outcome)) => {
                     return Ok((outcome?, started.map(|at| at.elapsed()).unwrap_or_default()));
                 }

@@ -95,6 +95,8 @@ enum Command {
     InitCache(relay::InitCache),
     /// Run one relay, which serves nearby homes that channels don't reach
     Relay(relay::Relay),
+    /// Run one repeater, which passes channels on as unicast. `tidecast-repeater` is the same, and small
+    Repeater(tidecast_repeater::Options),
     /// Issue console tokens
     Token(token::Token),
     /// Change or show the keys that may sign console tokens
@@ -163,6 +165,7 @@ impl Command {
             Self::InitRelay(command) => command.run()?,
             Self::InitCache(command) => command.run()?,
             Self::Relay(command) => command.run()?,
+            Self::Repeater(options) => match tidecast_repeater::run(&options)? {},
             Self::Token(command) => command.run()?,
             Self::TokenKey(command) => command.run()?,
             Self::Certificate(command) => command.run()?,

@@ -78,6 +78,7 @@ pub fn print_links(links: &[LinkStatus]) -> Result<()> {
             link.name.to_string(),
             link.consoles.to_string(),
             link.receiving_multicast.to_string(),
+            link.repeated.to_string(),
             link.missing_multicast.to_string(),
             link.slowed.to_string(),
             mbit(link.multicast_bps),
@@ -92,6 +93,7 @@ pub fn print_links(links: &[LinkStatus]) -> Result<()> {
         "LINK",
         "CONSOLES",
         "RECEIVING",
+        "REPEATED",
         "MISSING",
         "SLOWED",
         "MULTICAST",
@@ -101,5 +103,11 @@ pub fn print_links(links: &[LinkStatus]) -> Result<()> {
         "COMPLETED",
         "FAILED",
     ];
-    print_table(headings, rows)
+    print_table(headings, rows)?;
+    for link in links {
+        for (obstacle, count) in &link.missing_because {
+            say!("{}: {count} missing, as {obstacle}", link.name)?;
+        }
+    }
+    Ok(())
 }

@@ -141,6 +141,20 @@ pub unsafe extern "C" fn tidecast_receiver_unicast(
     })
 }
 
+/// Says which router leads to the edges, or with NULL that none does. If that has a repeater, the
+/// receiver can get its channels from there by unicast. The port is ignored.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidecast_receiver_set_router(
+    receiver: Option<&mut Receiver>,
+    router: Option<&Address>,
+) -> Status {
+    guard(|| {
+        let router = router.map(|router| router.checked("router")).transpose()?;
+        required(receiver, "receiver")?.client.set_router(router);
+        Ok(())
+    })
+}
+
 /// Passes in a datagram that came to a group, and overwrites it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidecast_receiver_multicast(

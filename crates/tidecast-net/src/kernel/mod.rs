@@ -3,6 +3,7 @@
 mod groups;
 mod interface;
 mod outlet;
+mod router;
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -232,6 +233,10 @@ impl Transport for KernelSocket {
             SocketAddr::V4(_) => socket.set_tos_v4(class),
             SocketAddr::V6(_) => socket.set_tclass_v6(class),
         }
+    }
+
+    fn router_toward(&self, host: IpAddr) -> Option<SocketAddr> {
+        router::toward(host)
     }
 
     fn multicast_path(&self) -> MulticastPath {

@@ -10,6 +10,7 @@ use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex, LayerIndex, layer_id, split_layer_id};
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::pacer::time_to_send;
 use tidecast_wire::packet::{Opener, channel_id_of, tagged_symbol};
 use tidecast_wire::schedule::Schedule;
 use tidecast_wire::secret::Secret;
@@ -21,8 +22,9 @@ use super::keyring::Epoch;
 use super::layer::Layer;
 use super::sources::Sources;
 use crate::event::Event;
-use crate::outbox::{Outbox, Output};
+use crate::outbox::Outbox;
 use crate::path::{Arrival, Gateway};
+use crate::routes::Target;
 use crate::tuning::{DOUBT, HEAVY_LOSS, LEAST_STEP, RETRY, SILENCE, SLOW_LEAVE};
 
 /// What a channel's packets turn out to be.
@@ -262,6 +264,17 @@ impl Channel {
         self.joined().map(|layer| layer.rate_bps).sum()
     }
 
+    /// The layer with which other routes are probed.
+    pub fn lowest_layer(&self) -> Target {
+        let rate_bps = self.plan.rate_bps(&self.layout, 0).max(1);
+        let packet_interval = time_to_send(self.layout.packet_bits(), rate_bps);
+        Target {
+            group: layer_group(self.group, 0),
+            sources: self.sources.joined().to_vec(),
+            packet_interval,
+        }
+    }
+
     /// How many of its layers have brought something since they were joined.
     pub fn delivering(&self) -> usize {
         self.joined().filter(|layer| layer.heard.is_some()).count()
@@ -315,7 +328,7 @@ impl Channel {
     pub(super) fn set_sources(&mut self, sources: Sources, outbox: &mut Outbox) -> bool {
         if sources.joined() != self.sources.joined() {
             for layer in self.joined() {
-                outbox.push(Output::Join(layer.group, sources.joined().to_vec()));
+                outbox.join(layer.group, sources.joined());
             }
         }
         std::mem::replace(&mut self.sources, sources).all()[0] != self.sources.all()[0]
@@ -332,8 +345,8 @@ impl Channel {
     fn renew(&mut self, now: Time, outbox: &mut Outbox) {
         (self.renewed, self.sources) = (now, self.sources.with_reserves(true));
         for layer in self.joined() {
-            outbox.push(Output::Leave(layer.group));
-            outbox.push(Output::Join(layer.group, self.sources.joined().to_vec()));
+            outbox.leave(layer.group);
+            outbox.join(layer.group, self.sources.joined());
         }
     }
 
@@ -366,7 +379,7 @@ impl Channel {
         if self.joined().next().is_none() {
             (self.silent_since, self.proven) = (now, now);
         }
-        outbox.push(Output::Join(layer.group, self.sources.joined().to_vec()));
+        outbox.join(layer.group, self.sources.joined());
         let sources = self.sources.all().to_vec();
         outbox.event(Event::Joined { channel: id, group: layer.group, sources });
         self.layers[usize::from(index)] = Some(layer);
@@ -376,7 +389,7 @@ impl Channel {
         let layer = self.layers[usize::from(index)].as_mut();
         if let Some(layer) = layer.filter(|layer| layer.left.is_none()) {
             layer.left = Some(now);
-            outbox.push(Output::Leave(layer.group));
+            outbox.leave(layer.group);
             outbox.event(Event::Left { channel: layer.id, for_want_of_key });
         }
     }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Stack, Title};
 use tidecast_wire::ids::{EdgeId, Name};
-use tidecast_wire::network_map::LinkIndex;
+use tidecast_wire::network_map::{LinkIndex, Repeater};
 use tidecast_wire::processor::prefetch;
+use tidecast_wire::reception::{Obstacle, RepeaterInUse};
 use tidecast_wire::time::Time;
 
 use super::division::{Opening, TitleCost};
@@ -15,6 +16,7 @@ use super::jam::Branch;
 use super::link_state::Part;
 use super::port::Port;
 use super::queue::{Class, Ticket};
+use super::repeaters;
 use super::table::LinkTable;
 use super::usage::{LinkUsage, TitleUsage};
 
@@ -24,6 +26,7 @@ pub(crate) struct Attachment {
     title: Arc<TitleCost>,
     /// From the console's own link up to the root.
     hops: Vec<Hop>,
+    repeaters: Box<[Repeater]>,
     /// What it is counted as, and the sum of its links' versions when it was.
     counted: (Needs, u32),
     opening: Opening,
@@ -63,6 +66,8 @@ pub(crate) struct Needs {
     pub reception: Reception,
     /// Set while it gets most of its bytes from a relay.
     pub relayed: Option<Relayed>,
+    pub repeater: Option<RepeaterInUse>,
+    pub obstacle: Option<Obstacle>,
 }
 
 /// A console's use of a relay, which loads only the links below the relay's own.
@@ -96,6 +101,7 @@ impl Attachment {
         let mut attachment = Self {
             title: table.cost_of(title, stack),
             hops: table.map.path(table.map.link_of(address)).map(hop).collect(),
+            repeaters: repeaters::named_to(&table.map, address),
             table,
             counted: Default::default(),
             opening: Opening::default(),
@@ -126,6 +132,11 @@ impl Attachment {
     /// The name of the console's own link.
     pub fn link_name(&self) -> &Name {
         &self.table.map.link(self.hops[0].link).name
+    }
+
+    /// The repeaters that it may use, the nearest first.
+    pub fn repeaters(&self) -> &[Repeater] {
+        &self.repeaters
     }
 
     /// Where it should move from this edge, if anywhere.
@@ -225,9 +236,19 @@ impl Attachment {
             let demand_bps = self.relayed_demand_bps();
             part.link = LinkUsage { fetching: 1, relying: 1, demand_bps, ..from_edge };
         }
+        // Below a repeater, the console's layers are a copy of its own, and no multicast.
+        let named = needs.repeater.and_then(|it| self.repeaters.get(usize::from(it.named?)));
+        let repeaters_link = named.filter(|_| needs.relayed.is_none()).map(|(link, _)| *link);
+        let lines_bps = part.title.lines_bps;
+        if repeaters_link.is_some() {
+            (part.link.fetching, part.title.lines_bps) = (1, 0);
+            part.link.demand_bps += lines_bps;
+            part.link.relay_bps = lines_bps;
+        }
+        let copied_at = needs.relayed.map(|relayed| relayed.link).or(repeaters_link);
         for hop in &mut self.hops {
-            if needs.relayed.is_some_and(|relayed| relayed.link == hop.link) {
-                part.link = from_edge;
+            if copied_at == Some(hop.link) {
+                (part.link, part.title.lines_bps) = (from_edge, lines_bps);
             }
             let mut state = self.table.state(hop.link);
             let before = hop.part.replace(part);
@@ -270,6 +291,10 @@ impl Attachment {
                 deaf: needs.is_deaf.into(),
                 relay_bps: needs.relayed.map_or(0, |relayed| relayed.rate_bps),
                 deaf_branches: 0,
+                repeated: needs.repeater.is_some().into(),
+                obstacles: Obstacle::ALL.map(|it| {
+                    (reception == Reception::Unreached && needs.obstacle == Some(it)).into()
+                }),
             },
             branch: needs.home,
             title: TitleUsage {

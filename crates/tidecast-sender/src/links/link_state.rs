@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS};
 use tidecast_wire::ids::{EdgeId, Name};
 use tidecast_wire::pacer::{Pacer, time_to_send};
+use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
 use super::division::{Opening, TitleCost, divide};
@@ -230,6 +231,12 @@ impl LinkState {
             consoles: total.consoles,
             receiving_multicast: total.receiving,
             missing_multicast: total.unreached,
+            missing_because: Obstacle::ALL
+                .into_iter()
+                .zip(total.obstacles)
+                .filter(|it| it.1 > 0)
+                .collect(),
+            repeated: total.repeated,
             slowed: total.slowed,
             multicast_bps: self.multicast_bps,
             unicast_bps: total.unicast_bps,

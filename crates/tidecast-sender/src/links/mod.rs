@@ -14,6 +14,7 @@ mod outcomes;
 mod port;
 mod queue;
 mod relays;
+mod repeaters;
 mod review;
 mod slow_start;
 mod status;

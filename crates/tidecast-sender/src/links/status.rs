@@ -1,7 +1,10 @@
 //! How a link fares, for an operator to see.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::Name;
+use tidecast_wire::reception::Obstacle;
 
 /// A link with this many consoles, all missing multicast, ranks as half as bad as a large one.
 const FEW_CONSOLES: f64 = 2.0;
@@ -19,6 +22,12 @@ pub struct LinkStatus {
     pub receiving_multicast: u32,
     /// Those that got most by unicast, though channels were open to them.
     pub missing_multicast: u32,
+    /// How many of those blame each obstacle.
+    #[serde(default)]
+    pub missing_because: BTreeMap<Obstacle, u32>,
+    /// Consoles that get their channels through a repeater.
+    #[serde(default)]
+    pub repeated: u32,
     /// Those on channels at under half of the best rate that they have seen, with more open.
     #[serde(default)]
     pub slowed: u32,
@@ -26,7 +35,7 @@ pub struct LinkStatus {
     pub multicast_bps: u64,
     /// The rate of the unicast sent down it.
     pub unicast_bps: u64,
-    /// The rate at which relays send to the consoles below it.
+    /// The rate at which relays and the map's repeaters send to the consoles below it.
     #[serde(default)]
     pub relay_bps: u64,
     /// Downloads that finished on this edge.
@@ -65,6 +74,8 @@ impl LinkStatus {
             consoles: 0,
             receiving_multicast: 0,
             missing_multicast: 0,
+            missing_because: BTreeMap::new(),
+            repeated: 0,
             slowed: 0,
             multicast_bps: 0,
             unicast_bps: 0,

@@ -52,10 +52,9 @@ impl LiveLinks {
 impl LinkTable {
     pub fn new(map: Arc<NetworkMap>) -> Self {
         let states = map.indices().map(|index| {
-            let multicast = map.path(index).all(|above| map.link(above).multicast);
             Mutex::new(LinkState::new(
                 map.link(index).rate_bps,
-                multicast,
+                map.gets_channels(index),
                 map.description().slowest_line_bps,
             ))
         });

@@ -2,6 +2,7 @@
 
 use minicbor::{Decode, Encode};
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS};
+use tidecast_wire::reception::Obstacle;
 
 /// One edge's consoles below one link.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -34,12 +35,22 @@ pub struct LinkUsage {
     /// How many acknowledge little of what they are sent, or have just tripped their circuit breakers.
     #[n(8)]
     pub deaf: u32,
-    /// The rate at which relays have been sending to them.
+    /// The rate at which relays and the map's repeaters have been sending to them.
     #[cbor(n(9), default)]
     pub relay_bps: u64,
     /// A bit for each home or link directly below that has deaf consoles, picked by a hash of its name.
     #[cbor(n(10), default)]
     pub deaf_branches: u64,
+    /// How many get their channels through a repeater.
+    #[cbor(n(11), default, skip_if = "is_default")]
+    pub repeated: u32,
+    /// How many of the unreached blame each kind of obstacle.
+    #[cbor(n(12), default, skip_if = "is_default")]
+    pub obstacles: [u32; Obstacle::ALL.len()],
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// One edge's consoles of one title below one link.
@@ -82,6 +93,8 @@ impl LinkUsage {
             unicast_bps: rates(self.unicast_bps, other.unicast_bps),
             relay_bps: rates(self.relay_bps, other.relay_bps),
             deaf_branches: self.deaf_branches | other.deaf_branches,
+            repeated: counts(self.repeated, other.repeated),
+            obstacles: std::array::from_fn(|at| counts(self.obstacles[at], other.obstacles[at])),
         };
     }
 }

@@ -496,6 +496,8 @@ impl Session {
             relies_on_unicast: is_fetching && self.fetches.class() == Class::Bulk && is_unreached,
             relayed: relay.map(|link| Relayed { link, rate_bps: self.progress.unicast_bps }),
             reception: self.progress.reception,
+            repeater: self.progress.latest().0.repeater.filter(|_| self.grants.is_member()),
+            obstacle: self.progress.latest().0.obstacle,
         }
     }
 
@@ -563,6 +565,7 @@ impl Session {
             spare_unicast,
             has_relays,
             jammed: self.was_told_of_jam,
+            repeaters: self.attachment.repeaters().iter().map(|(_, address)| *address).collect(),
         }
     }
 

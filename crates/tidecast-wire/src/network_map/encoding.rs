@@ -5,24 +5,29 @@
 //! 16 address bytes and a length. With no field names, the largest map takes under 4 MB.
 //!
 //! That is version 1. A map with relays is an array of the number 2, its links as a byte string of
-//! version 1, and its relays.
+//! version 1, and its relays. A map with repeaters is the same with the number 3, and then those.
 
 use std::net::IpAddr;
 
 use bytes::Bytes;
 use minicbor::bytes::{ByteSlice, ByteVec};
 
-use super::{Description, Link, LinkIndex, NetworkMap, Prefix, Relay};
+use super::{Description, Link, LinkIndex, NetworkMap, Prefix, Relay, Repeater};
 use crate::ids::Name;
 
 const VERSION: u8 = 1;
 const WITH_RELAYS: u8 = 2;
+const WITH_REPEATERS: u8 = 3;
 
 type Row = (Name, Option<LinkIndex>, u64, bool, Vec<ByteVec>);
 type Encoded = (u8, u64, u64, Vec<Row>);
 
-pub(super) fn digest(description: &Description) -> u32 {
-    let [a, b, c, d, ..] = *blake3::hash(&encode(description)).as_bytes();
+pub(super) fn digest(description: &Description, repeaters: &[Repeater]) -> u32 {
+    let mut bytes = encode(description);
+    for repeater in repeaters {
+        minicbor::encode(repeater, &mut bytes).expect("a vector takes any value");
+    }
+    let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
     u32::from_le_bytes([a, b, c, d])
 }
 
@@ -64,11 +69,14 @@ fn decode(bytes: &[u8]) -> Option<Description> {
 impl From<NetworkMap> for Bytes {
     fn from(map: NetworkMap) -> Self {
         let links = encode(&map.description);
-        if map.relays().is_empty() {
-            return links.into();
-        }
-        let encoded = (WITH_RELAYS, ByteVec::from(links), map.relays());
-        minicbor::to_vec(encoded).expect("a vector takes any value").into()
+        let encoded = match (map.relays(), &map.repeaters[..]) {
+            ([], []) => Ok(links),
+            (relays, []) => minicbor::to_vec((WITH_RELAYS, ByteVec::from(links), relays)),
+            (relays, repeaters) => {
+                minicbor::to_vec((WITH_REPEATERS, ByteVec::from(links), relays, repeaters))
+            }
+        };
+        encoded.expect("a vector takes any value").into()
     }
 }
 
@@ -76,13 +84,21 @@ impl TryFrom<Bytes> for NetworkMap {
     type Error = String;
 
     fn try_from(bytes: Bytes) -> Result<Self, String> {
-        let (links, relays) = match minicbor::decode::<(u8, &ByteSlice, Vec<Relay>)>(&bytes) {
-            Ok((WITH_RELAYS, links, relays)) => (&links[..], relays),
-            _ => (&bytes[..], Vec::new()),
-        };
-        let description = decode(links).ok_or("the network map is not a map of version 1 or 2")?;
+        let (links, relays, repeaters) =
+            match minicbor::decode::<(u8, &ByteSlice, Vec<Relay>)>(&bytes) {
+                Ok((WITH_RELAYS, links, relays)) => (&links[..], relays, Vec::new()),
+                _ => match minicbor::decode::<(u8, &ByteSlice, _, _)>(&bytes) {
+                    Ok((WITH_REPEATERS, links, relays, repeaters)) => {
+                        (&links[..], relays, repeaters)
+                    }
+                    _ => (&bytes[..], Vec::new(), Vec::new()),
+                },
+            };
+        let description =
+            decode(links).ok_or("the network map is not a map of version 1, 2 or 3")?;
         Self::try_from(description)
             .and_then(|map| map.with_relays(relays))
+            .and_then(|map| map.with_repeaters(repeaters))
             .map_err(|error| error.cause)
     }
 }
@@ -93,7 +109,7 @@ mod tests {
 
     use super::*;
     use crate::network_map::relays::MAX_CACHES;
-    use crate::network_map::{MAX_LINK_NAME, MAX_LINKS, MAX_PREFIXES, MAX_RELAYS};
+    use crate::network_map::{MAX_LINK_NAME, MAX_LINKS, MAX_PREFIXES, MAX_RELAYS, MAX_REPEATERS};
 
     #[test]
     fn the_largest_map_takes_under_4_mb_and_reads_back() {
@@ -128,6 +144,14 @@ mod tests {
             title_prefix: "t".repeat(MAX_LINK_NAME).parse().ok(),
         };
         let map = map.with_relays((0..MAX_RELAYS).map(relay).collect()).unwrap();
+        let bytes = Bytes::from(map.clone());
+        assert!(NetworkMap::try_from(bytes) == Ok(map.clone()));
+
+        let mut description = map.description.clone();
+        description.links.iter_mut().for_each(|link| link.multicast = true);
+        let repeater = |index| (MAX_LINKS as LinkIndex - 1, relay(index).ipv6_address.unwrap());
+        let map = NetworkMap::try_from(description).unwrap().with_relays(map.relays().to_vec());
+        let map = map.unwrap().with_repeaters((0..MAX_REPEATERS).map(repeater).collect()).unwrap();
         let bytes = Bytes::from(map.clone());
         assert!(bytes.len() < 4 << 20, "{}", bytes.len());
         assert!(NetworkMap::try_from(bytes) == Ok(map));

@@ -5,9 +5,10 @@
 
 mod encoding;
 mod relays;
+mod repeaters;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 
 pub use ipnet::IpNet as Prefix;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::relays::Relays;
 pub use self::relays::{MAX_RELAYS, Relay};
+pub use self::repeaters::{MAX_REPEATERS, Repeater};
 use crate::catalogue::Provider;
 use crate::ids::Name;
 
@@ -40,6 +42,8 @@ pub struct NetworkMap {
     by_prefix: BTreeMap<Prefix, LinkIndex>,
     prefix_lengths: BTreeSet<u8>,
     relays: Relays,
+    /// In order.
+    repeaters: Vec<Repeater>,
 }
 
 /// A map before it is checked.
@@ -95,6 +99,8 @@ pub enum Part {
     Prefix(usize, usize),
     /// A relay.
     Relay(usize),
+    /// A repeater.
+    Repeater(usize),
 }
 
 impl NetworkMap {
@@ -186,18 +192,23 @@ impl TryFrom<Description> for NetworkMap {
         let by_prefix = index_prefixes(&description.links)?;
         let prefix_lengths = by_prefix.keys().map(Prefix::prefix_len).collect();
         Ok(Self {
-            digest: encoding::digest(&description),
+            digest: encoding::digest(&description, &[]),
             description,
             root,
             by_prefix,
             prefix_lengths,
             relays: Relays::default(),
+            repeaters: Vec::new(),
         })
     }
 }
 
 fn fault<T>(part: Part, cause: impl Into<String>) -> Result<T, MapError> {
     Err(MapError { part, cause: cause.into() })
+}
+
+fn is_unreachable(address: &SocketAddr) -> bool {
+    address.ip().is_unspecified() || address.ip().is_multicast() || address.port() == 0
 }
 
 fn check_links(links: &[Link]) -> Result<(), MapError> {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use minicbor::{Decode, Encode};
 
-use super::{LinkIndex, MAX_LINK_NAME, MapError, NetworkMap, Part, fault};
+use super::{LinkIndex, MAX_LINK_NAME, MapError, NetworkMap, Part, fault, is_unreachable};
 use crate::ids::{ConsoleId, Name};
 use crate::relay::RelayKey;
 
@@ -75,8 +75,6 @@ impl NetworkMap {
         let mut caches = BTreeMap::from_iter(
             all.iter().filter(|it| it.origin.is_none()).map(|it| (it.key, 0..MAX_CACHES)),
         );
-        let is_unreachable =
-            |it: &SocketAddr| it.ip().is_unspecified() || it.ip().is_multicast() || it.port() == 0;
         for (place, relay) in all.iter().enumerate() {
             let Relay { name, link, address, .. } = relay;
             let is_long = |name: &Name| name.as_str().len() > MAX_LINK_NAME;

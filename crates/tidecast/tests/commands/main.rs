@@ -20,6 +20,7 @@ mod records;
 mod regions;
 mod relays;
 mod releases;
+mod repeaters;
 mod resuming;
 mod revocations;
 mod setup;

@@ -105,6 +105,10 @@ impl RateController {
         self.state == State::Steady
     }
 
+    pub fn is_rising(&self) -> bool {
+        self.state.is_rising()
+    }
+
     pub fn is_silent(&self) -> bool {
         self.state == State::Silent
     }

@@ -1,0 +1,43 @@
+//! Passes datagrams between a download's routes and its repeaters.
+
+use std::net::SocketAddr;
+
+use tidecast_wire::reception::Obstacle;
+use tidecast_wire::time::Time;
+
+use super::DownloadState;
+
+impl DownloadState {
+    /// Takes in a unicast datagram if it is from a repeater, and returns whether it was.
+    pub(crate) fn hear_repeater(&mut self, at: Time, from: SocketAddr, datagram: &[u8]) -> bool {
+        let Some(transfer) = self.transfer.as_mut().filter(|it| it.routes.is_repeater(from)) else {
+            return false;
+        };
+        if let Some(packet) = transfer.routes.hear_repeater(at, from, datagram) {
+            // A packet is decrypted in place.
+            let mut copy = std::mem::take(&mut self.tunnelled_packet);
+            packet.clone_into(&mut copy);
+            self.open_packet(at, &mut copy);
+            self.tunnelled_packet = copy;
+        }
+        true
+    }
+
+    /// Puts the next datagram for a repeater in `buffer`, and returns where it goes.
+    pub(crate) fn poll_repeaters(&mut self, now: Time, buffer: &mut Vec<u8>) -> Option<SocketAddr> {
+        self.transfer.as_mut()?.routes.poll_transmit(now, &mut self.outbox, buffer)
+    }
+
+    /// When it next has one.
+    pub(crate) fn repeaters_deadline(&self) -> Option<Time> {
+        self.transfer.as_ref()?.routes.deadline()
+    }
+
+    pub(crate) fn note_obstacle(&mut self, obstacle: Obstacle) {
+        self.transfer.iter_mut().for_each(|transfer| transfer.obstacle = Some(obstacle));
+    }
+
+    pub(crate) fn close_repeaters(&mut self, now: Time) {
+        self.transfer.iter_mut().for_each(|it| it.routes.close(now, &mut self.outbox));
+    }
+}

@@ -1,0 +1,148 @@
+//! The routes by which a channel's packets can reach a console: natively, or through a repeater.
+//!
+//! One route is in use, and all the layers are joined through it. Another is first *probed* with
+//! the lowest layer alone. It is taken at once if the present one is silent. Otherwise it gets a
+//! *trial* of a few seconds, and the one that gave more is kept. `choice` has those rules.
+
+mod candidate;
+mod choice;
+mod meter;
+mod probe;
+
+use std::net::SocketAddr;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tidecast_wire::message::NAMED_REPEATERS;
+use tidecast_wire::time::Time;
+
+use self::candidate::Candidate;
+pub(crate) use self::choice::{Reception, Switch};
+use self::meter::Meter;
+pub(crate) use self::probe::Target;
+use crate::event::{Event, Route};
+use crate::outbox::Outbox;
+use crate::path::Gateway;
+
+pub(crate) struct Routes {
+    current: Candidate,
+    others: Vec<Candidate>,
+    /// The routes that it may use, the cheapest for the provider first.
+    offered: Vec<Route>,
+    /// While the current route is on trial, the one that it has to beat.
+    incumbent: Option<Route>,
+    meter: Meter,
+    rng: StdRng,
+}
+
+impl Routes {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            current: Candidate::new(Route::Native, [0; 32]),
+            others: Vec::new(),
+            offered: vec![Route::Native],
+            incumbent: None,
+            meter: Meter::default(),
+            rng: StdRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn current(&self) -> Route {
+        self.current.route
+    }
+
+    /// Whether it knows of any repeater.
+    pub fn has_choice(&self) -> bool {
+        !self.others.is_empty()
+    }
+
+    /// Takes in where repeaters may be: at the home's router, and where the edge says.
+    pub fn offer(&mut self, router: Option<SocketAddr>, named: &[SocketAddr]) {
+        let Self { current, others, offered, rng, .. } = self;
+        let named = &named[..named.len().min(NAMED_REPEATERS)];
+        offered.truncate(1);
+        offered.extend(router.filter(|it| !named.contains(it)).map(Route::HomeRouter));
+        offered.extend(named.iter().copied().map(Route::Provider));
+        others.retain(|it| offered.contains(&it.route) || !it.may_be_forgotten());
+        for &route in offered.iter() {
+            if route != current.route && others.iter().all(|it| it.route != route) {
+                others.push(Candidate::new(route, rng.random()));
+            }
+        }
+    }
+
+    /// Notes a packet of native multicast, and returns whether that is the route in use.
+    pub fn hear_native(&mut self, at: Time) -> bool {
+        let native = self.all().find(|it| it.route == Route::Native);
+        native.into_iter().for_each(|native| native.heard = Some(at));
+        self.current.route == Route::Native
+    }
+
+    /// Whether datagrams from this address are a repeater's.
+    pub fn is_repeater(&self, from: SocketAddr) -> bool {
+        self.tunnels().any(|tunnel| tunnel.knows(from))
+    }
+
+    /// Takes in such a datagram, and returns the channel packet in it, if it came by the route in use.
+    pub fn hear_repeater<'a>(
+        &mut self,
+        at: Time,
+        from: SocketAddr,
+        datagram: &'a [u8],
+    ) -> Option<&'a [u8]> {
+        self.others.iter_mut().for_each(|other| _ = other.hear(at, from, datagram));
+        self.current.hear(at, from, datagram)
+    }
+
+    /// Changes routes, once every layer has been left. `gateway` is what is known of joins and
+    /// leaves, which is different on each.
+    pub fn switch(&mut self, now: Time, to: Route, gateway: &mut Gateway, outbox: &mut Outbox) {
+        self.pass_on_memberships(now, outbox);
+        let next =
+            self.others.iter_mut().find(|it| it.route == to).expect("it was chosen among them");
+        next.stop_probe(now, outbox);
+        self.current.gateway = std::mem::replace(gateway, std::mem::take(&mut next.gateway));
+        std::mem::swap(&mut self.current, next);
+        (self.current.heard, self.meter) = (None, Meter::default());
+        outbox.tunnelled = self.current.tunnel.as_ref().map(|_| Vec::new());
+        outbox.event(Event::Rerouted(to));
+    }
+
+    /// Puts the next datagram for a repeater in `buffer`, and returns where it goes.
+    pub fn poll_transmit(
+        &mut self,
+        now: Time,
+        outbox: &mut Outbox,
+        buffer: &mut Vec<u8>,
+    ) -> Option<SocketAddr> {
+        self.pass_on_memberships(now, outbox);
+        self.all().find_map(|it| it.tunnel.as_mut()?.poll_transmit(now.0, buffer))
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.tunnels().filter_map(|tunnel| tunnel.poll_timeout()).min().map(Time)
+    }
+
+    /// Ends every tunnel. A repeater does not see a socket close, as the console's own system does.
+    pub fn close(&mut self, now: Time, outbox: &mut Outbox) {
+        self.pass_on_memberships(now, outbox);
+        self.all().filter_map(|it| it.tunnel.as_mut()).for_each(|tunnel| tunnel.close(now.0));
+    }
+
+    fn pass_on_memberships(&mut self, now: Time, outbox: &mut Outbox) {
+        if let Some((tunnel, changes)) = self.current.tunnel.as_mut().zip(outbox.tunnelled.as_mut())
+        {
+            changes
+                .drain(..)
+                .for_each(|(group, sources)| tunnel.set_sources(now.0, group, &sources));
+        }
+    }
+
+    fn all(&mut self) -> impl Iterator<Item = &mut Candidate> {
+        [&mut self.current].into_iter().chain(&mut self.others)
+    }
+
+    fn tunnels(&self) -> impl Iterator<Item = &tidecast_amt::Gateway> {
+        [&self.current].into_iter().chain(&self.others).filter_map(|it| it.tunnel.as_deref())
+    }
+}

@@ -1,0 +1,84 @@
+//! Shows the choice of a route how the download is going, and carries out its decisions.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use tidecast_wire::code::ROW_BYTES;
+use tidecast_wire::reception::RepeaterInUse;
+use tidecast_wire::time::Time;
+
+use super::Transfer;
+use crate::outbox::Outbox;
+use crate::policy::{Menu, RateController};
+use crate::routes::{Reception, Switch};
+use crate::tuning::{CAP_TEST, SLOW_LEAVE};
+
+impl Transfer {
+    pub(super) fn review_routes(&mut self, now: Time, menu: Menu, outbox: &mut Outbox) {
+        if !self.routes.has_choice() {
+            return;
+        }
+        let Some(reception) = self.reception(now, menu) else {
+            return self.routes.rest(now, outbox);
+        };
+        let Some(switch) = self.routes.review(&reception, outbox) else { return };
+        tracing::debug!(?switch, "changing routes");
+        if let Some(channel) = self.membership.granted_mut() {
+            channel.hold(now, |_| false, (&self.gateway, false), outbox);
+        }
+        let (Switch::Failover(route) | Switch::Trial(route) | Switch::Back(route, _)) = switch;
+        self.routes.switch(now, route, &mut self.gateway, outbox);
+        self.monitor.forget();
+        // Unicast that has stood in goes on until packets come. Otherwise the route is measured afresh.
+        if !self.rate.is_silent() {
+            self.rate = RateController::new(now, self.lines.0, self.layout.packet_bits() as f64);
+        }
+        if !matches!(switch, Switch::Failover(_)) {
+            self.route_clear_at = now + reception.clears_in;
+        }
+        if let Switch::Back(_, gave_bps) = switch
+            && gave_bps >= reception.poor_bps
+        {
+            self.rate.start_from(now, gave_bps);
+        }
+    }
+
+    /// How many times its own size a channel packet takes of the line.
+    pub(super) fn tunnel_overhead(&self) -> f64 {
+        let added = |repeater: SocketAddr| tidecast_amt::overhead(repeater.ip());
+        let bytes = self.routes.current().repeater().map_or(0, added);
+        1.0 + (8 * bytes) as f64 / self.layout.packet_bits() as f64
+    }
+
+    pub(super) fn repeater_in_use(&self) -> Option<RepeaterInUse> {
+        let address = self.routes.current().repeater()?;
+        let place = self.status.repeaters.iter().position(|named| *named == address);
+        Some(RepeaterInUse { named: place.map(|place| place as u8) })
+    }
+
+    fn reception(&self, now: Time, menu: Menu) -> Option<Reception> {
+        let channel = self.membership.granted().filter(|channel| channel.joined_bps() > 0.0)?;
+        let heard_until = self.membership.read_delay.heard_until(now);
+        let packet_bits = self.layout.packet_bits();
+        let usual_gap = Duration::from_secs_f64(3.0 * packet_bits as f64 / channel.joined_bps());
+        let most_bps = menu.first(self.status.open_layers[usize::from(channel.index)]).most_bps();
+        // Where unicast has shown that the line has more room, any rate is poor.
+        let has_room = self.rate.leaves_line_to_unicast() && !self.rate.is_silent();
+        let line_bps = if has_room { most_bps } else { self.lines.0.min(most_bps) };
+        Some(Reception {
+            now,
+            heard_until,
+            target: channel.lowest_layer(),
+            silence: channel.silence(heard_until).saturating_sub(usual_gap),
+            is_given_up: self.rate.is_silent()
+                && channel.silence(heard_until) > self.gateway.patience() + usual_gap,
+            is_rising: self.rate.is_rising(),
+            bits: self.account.channel_packets * packet_bits,
+            needed_bits: 8.0 * (self.ledger.needed_rows() * ROW_BYTES as u64) as f64,
+            poor_bps: (1.0 - CAP_TEST) * line_bps,
+            most_bps,
+            clears_in: self.gateway.leave_delay() + self.queue().min(SLOW_LEAVE),
+            spare_unicast: self.status.spare_unicast && !self.breaker.blames_link(),
+        })
+    }
+}
