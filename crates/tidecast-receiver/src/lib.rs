@@ -22,6 +22,8 @@ mod release;
 mod reporter;
 mod routes;
 mod stall;
+#[cfg(feature = "summaries")]
+pub mod summary;
 mod token;
 mod transfer;
 mod tuning;

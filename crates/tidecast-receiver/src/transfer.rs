@@ -1,6 +1,8 @@
 //! A download once its object is known. At each turn it measures, decides, and acts.
 
 mod routing;
+#[cfg(feature = "summaries")]
+mod summary;
 
 use std::net::SocketAddr;
 use std::time::Duration;

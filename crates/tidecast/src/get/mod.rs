@@ -1,0 +1,291 @@
+//! `tidecast get`: the console library under a progress bar.
+
+mod job;
+mod unless_build;
+
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use indicatif::{BinaryBytes, DecimalBytes, HumanDuration};
+use tidecast_console::{Event, Name, Options, Progress, Refusal, Wait, no_thread};
+use tidecast_net::Network;
+use tidecast_trust::units::{Rate, Span};
+use tidecast_trust::{ConsoleProfile, FleetDir};
+use tidecast_wire::ids::ConsoleId;
+
+use self::job::{Handle, Job, News, Outcome, View, Way};
+use crate::interrupt::Interrupt;
+use crate::logging::LogOptions;
+use crate::meter::Meter;
+use crate::output::{counted, note};
+use crate::token_file::TokenFile;
+use crate::{memory, say};
+
+const TICK: Duration = Duration::from_millis(100);
+/// An edge may learn of a title a moment after `publish` has returned.
+const UNKNOWN_TITLE_GRACE: Duration = Duration::from_secs(2);
+/// How long a download that is given up may take to save what it has.
+const LAST_WRITES: Duration = Duration::from_secs(3);
+/// Long enough for the largest object on the slowest line.
+const OWN_TOKEN_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
+
+#[derive(Args)]
+pub struct Get {
+    /// The title or build to download
+    name: Name,
+    /// Where to put the file, or the folder to install, update or repair. The same command resumes
+    #[arg(short, long, value_name = "PATH")]
+    output: PathBuf,
+    /// An earlier version, whose unchanged parts are not fetched. The file at --output is always tried
+    #[arg(long, value_name = "FILE")]
+    reuse: Option<PathBuf>,
+    /// Write only the blocks that differ into the file at --output, and make no second copy
+    #[arg(long)]
+    in_place: bool,
+    /// The fleet's folder, from which to take the profile and issue a token
+    #[arg(long, value_name = "DIR", required_unless_present = "profile")]
+    fleet: Option<PathBuf>,
+    /// A console.toml, for a machine that doesn't have the fleet's folder
+    #[arg(long, value_name = "FILE", conflicts_with = "fleet", requires = "token_file")]
+    profile: Option<PathBuf>,
+    /// A file that holds a token. Write a new token to it at any time to renew the old one
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The identity to download as, when the token comes from --fleet. The default is a new one
+    #[arg(long, value_name = "CONSOLE_ID", conflicts_with = "token_file")]
+    console: Option<ConsoleId>,
+    /// The most to take from the line, multicast included, such as 50Mbit
+    #[arg(long, value_name = "RATE")]
+    max_rate: Option<Rate>,
+    /// The interface on which to join channels [default: the one that leads to the edges]
+    #[arg(long)]
+    interface: Option<String>,
+    /// Join no channel
+    #[arg(long)]
+    unicast_only: bool,
+    /// Give up after this long with nothing new. Waiting for the disk does not count
+    #[arg(long, value_name = "TIME", default_value = "60s")]
+    timeout: Span,
+    /// Never give up: wait for the title to be published and released, or the fleet to return
+    #[arg(long, conflicts_with = "timeout")]
+    wait: bool,
+    #[command(flatten)]
+    log: LogOptions,
+}
+
+impl Get {
+    pub fn run(mut self) -> Result<()> {
+        ensure!(self.max_rate != Some(Rate(0)), "--max-rate must be above 0");
+        ensure!(
+            self.output != Path::new("-"),
+            "blocks arrive in any order, so the output must be a file, and can't be standard output"
+        );
+        if !memory::fit_download()? && !mem::replace(&mut self.unicast_only, true) {
+            note!(
+                "Channels need {} of memory, so this comes by unicast",
+                BinaryBytes(memory::FOR_CHANNELS)
+            );
+        }
+        self.log.start()?;
+        let mut tokens = self.tokens()?;
+        let interrupt = Interrupt::catch()?;
+        let is_folder = self.output.is_dir() || self.output.as_os_str().as_bytes().ends_with(b"/");
+        let mut way = match (is_folder, self.in_place) {
+            (true, _) => Way::Folder,
+            (false, true) => Way::InPlace,
+            (false, false) => Way::FileUnlessBuild,
+        };
+        let (got, took) = loop {
+            match self.try_by(way, &interrupt, &mut tokens)? {
+                (Outcome::Got(got), took) => break (got, took),
+                (Outcome::Instead(other), _) => way = other,
+            }
+        };
+        note!(
+            "{} verified in {:.1?}: {} came by multicast and {} by unicast",
+            DecimalBytes(got.size),
+            took,
+            DecimalBytes(got.progress.multicast_bytes),
+            DecimalBytes(got.progress.unicast_bytes),
+        );
+        Ok(say!("{}  {}", got.hash, self.output.display())?)
+    }
+
+    fn try_by(
+        &self,
+        way: Way,
+        interrupt: &Interrupt,
+        tokens: &mut Tokens,
+    ) -> Result<(Outcome, Duration)> {
+        let job = Job::new(way, self.options(tokens.token()?)?, self.reuse.as_deref())?;
+        let control = job.handle(self.max_rate.map(|rate| rate.0));
+        let (tell, news) = mpsc::channel();
+        let output = self.output.clone();
+        let run = move || drop(tell.send(News::Ended(job.run(&output, &tell))));
+        thread::Builder::new().spawn(run).map_err(no_thread)?;
+        let outcome = self.watch(&control, &news, interrupt, tokens).inspect_err(|_| {
+            control.cancel();
+            // Blocks in memory are worth a moment. Leaving is safe, whatever the disk is doing.
+            let deadline = Instant::now() + LAST_WRITES;
+            while news.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok() {}
+        });
+        outcome.with_context(|| format!("can't get {:?}", self.name.as_str()))
+    }
+
+    fn fleet(&self) -> Result<FleetDir> {
+        Ok(FleetDir::open(self.fleet.as_ref().expect("clap demands one or the other"))?)
+    }
+
+    fn tokens(&self) -> Result<Tokens> {
+        Ok(match &self.token_file {
+            Some(path) => Tokens::File(TokenFile::open(path)?),
+            None => Tokens::Issued(self.fleet()?.into(), self.identity()?),
+        })
+    }
+
+    fn options(&self, token: String) -> Result<Options> {
+        let mut profile = match &self.profile {
+            Some(path) => ConsoleProfile::load(path)?,
+            None => self.fleet()?.console_profile(),
+        };
+        if let Network::Kernel { interface, .. } = &mut profile.network {
+            *interface = self.interface.clone().or(interface.take());
+        }
+        Ok(Options { profile, token, name: self.name.clone(), multicast: !self.unicast_only })
+    }
+
+    /// Commands that shared an identity would share its few connections to each edge.
+    fn identity(&self) -> anyhow::Result<ConsoleId> {
+        let own = || format!("operator-{:08x}", rand::random::<u32>()).parse();
+        Ok(self.console.clone().map_or_else(own, Ok)?)
+    }
+
+    /// Shows progress until the download ends, or there is reason to give up on it.
+    fn watch(
+        &self,
+        control: &Handle,
+        news: &Receiver<News>,
+        interrupt: &Interrupt,
+        tokens: &mut Tokens,
+    ) -> Result<(Outcome, Duration)> {
+        let (mut meter, mut wait) = (Meter::new(), None);
+        let (mut started, mut bytes, mut advanced, mut refusal) =
+            (None, (0, 0, 0), Instant::now(), None);
+        loop {
+            let news = news.recv_timeout(TICK);
+            if let Some(token) = tokens.renewal(news.as_ref().ok()) {
+                control.renew_token(token);
+            }
+            match news {
+                Ok(News::Started) => started = Some(Instant::now()),
+                Ok(News::Event(Event::Progress(Progress {
+                    received_bytes: held @ 1.., ..
+                }))) => {
+                    meter.say(&format!("Resuming with {} already on disk", DecimalBytes(held)));
+                }
+                Ok(News::Event(Event::Refused { reason: Some(why), retry_after }))
+                    if retry_after == Some(Duration::ZERO)
+                        && (why.needs_another_token()
+                            || matches!(why, Refusal::TokenNotYetValid | Refusal::Revoked)) =>
+                {
+                    meter.say(&format!("Going on with the newest token not yet refused: {why}"))
+                }
+                Ok(News::Event(Event::Refused { reason, .. })) => {
+                    refusal = Some(reason.unwrap_or(Refusal::Overloaded))
+                }
+                Ok(News::Event(Event::TokenExpiring { left })) => meter.say(&format!(
+                    "The token expires in {left:?}. Write a new one to its file to go on"
+                )),
+                Ok(News::Event(Event::Release { left, .. })) => {
+                    meter.say(&format!("The title is released in {}", HumanDuration(left)))
+                }
+                Ok(News::Event(Event::Waiting(why))) => (wait, refusal) = (Some(why), None),
+                Ok(News::Event(Event::NoMulticast(cause))) => {
+                    meter.say(&format!("No multicast, so this comes by unicast: {cause}"))
+                }
+                Ok(News::Event(Event::Rerouted(route))) => {
+                    meter.say(&format!("Channels now come by {route}"))
+                }
+                Ok(News::Ended(outcome)) => {
+                    return Ok((outcome?, started.map(|at| at.elapsed()).unwrap_or_default()));
+                }
+                Ok(News::Event(_)) | Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => bail!("the download stopped unexpectedly"),
+            }
+            ensure!(!interrupt.happened(), "interrupted. The same command resumes");
+            let View { progress, is_on_disk, is_decoding, task } = control.view();
+            let Progress { received_bytes, proven_bytes, total_bytes, .. } = progress;
+            let on_disk = started.is_none() || is_on_disk;
+            // On a small share of a link, one block can take longer than the time limit.
+            let latest =
+                (received_bytes, proven_bytes, progress.unicast_bytes + progress.hash_bytes);
+            if latest != bytes || on_disk || is_decoding {
+                // Pieces of a block still trickle in on a slow link.
+                wait.take_if(|why| *why != Wait::SlowLink || latest.0 != bytes.0);
+                (bytes, advanced, refusal) = (latest, Instant::now(), None);
+            }
+            let has_fetched = progress.multicast_bytes + progress.unicast_bytes > 0;
+            let state = match (on_disk, is_decoding) {
+                (true, _) if proven_bytes == total_bytes || !has_fetched => {
+                    "checking what is on disk".into()
+                }
+                (true, _) => "waiting for the disk".into(),
+                (false, true) => format!("decoding, with {} proven", DecimalBytes(proven_bytes)),
+                (false, false) => describe(&progress, refusal, wait),
+            };
+            let patience = match refusal {
+                Some(Refusal::UnknownTitle) => UNKNOWN_TITLE_GRACE,
+                Some(Refusal::NotReleased) => Duration::ZERO,
+                _ => self.timeout.0,
+            };
+            if !self.wait && advanced.elapsed() >= patience {
+                bail!("{state}. Gave up after {:.0?}; --wait keeps trying", advanced.elapsed());
+            }
+            match task {
+                Some((done, total, task)) => meter.show(done, total, task.into()),
+                None => meter.show(received_bytes, total_bytes, state),
+            }
+        }
+    }
+}
+
+/// Where the download's tokens come from.
+enum Tokens {
+    File(TokenFile),
+    Issued(Box<FleetDir>, ConsoleId),
+}
+
+impl Tokens {
+    fn token(&self) -> Result<String> {
+        Ok(match self {
+            Self::File(file) => file.token().to_owned(),
+            Self::Issued(fleet, console) => fleet.token_issuer()?.issue(console, OWN_TOKEN_LIFE),
+        })
+    }
+
+    /// The file's token when it changes, or a new one when the fleet no longer takes the last.
+    fn renewal(&mut self, news: Option<&News>) -> Option<String> {
+        match (&mut *self, news) {
+            (Self::File(file), _) => file.changed(),
+            (_, Some(News::Event(Event::Refused { reason, retry_after: Some(_) }))) => {
+                reason.filter(|reason| reason.needs_another_token()).and_then(|_| self.token().ok())
+            }
+            _ => None,
+        }
+    }
+}
+
+fn describe(progress: &Progress, refusal: Option<Refusal>, wait: Option<Wait>) -> String {
+    let hindrance = refusal.map(|why| why.to_string()).or(wait.map(|why| why.to_string()));
+    match (hindrance, progress.total_bytes, progress.channels) {
+        (Some(why), ..) => why,
+        (None, 0, _) => "no edge has answered".into(),
+        (None, _, 0) => "on no channel".into(),
+        (None, _, channels) => format!("on {}", counted(channels as u64, "layer")),
+    }
+}
