@@ -498,6 +498,8 @@ static void receiver_without_a_network(void) {
     CHECK(action.kind == TIDECAST_ACTION_KIND_RESOLVE && strcmp(action.host, "edge.example") == 0);
     tidecast_address edge = {{192, 0, 2, 1}, 0, action.address.port};
     INVALID(tidecast_receiver_add_edge(it, 0, &edge), "not 4 or 6");
+    INVALID(tidecast_receiver_set_router(it, &edge), "not 4 or 6");
+    OK(tidecast_receiver_set_router(it, NULL));
     edge.version = 4;
     OK(tidecast_receiver_add_edge(it, 0, &edge));
     do OK(tidecast_receiver_poll(it, 0, &action));

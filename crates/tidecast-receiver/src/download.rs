@@ -7,7 +7,7 @@
 mod dispatch;
 mod offers;
 mod relays;
-mod repeaters;
+mod routes;
 mod silence;
 #[cfg(feature = "summaries")]
 mod summary;
@@ -339,21 +339,6 @@ impl DownloadState {
     /// Counts a unicast datagram against the line.
     pub fn count_unicast(&mut self, datagram: &[u8]) {
         self.transfer.iter_mut().for_each(|transfer| transfer.count(datagram));
-    }
-
-    /// Takes in a multicast datagram, which it overwrites.
-    pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8]) {
-        if self.transfer.as_mut().is_none_or(|transfer| transfer.routes.hear_native(arrived)) {
-            self.open_packet(arrived, packet);
-        }
-    }
-
-    fn open_packet(&mut self, arrived: Time, packet: &mut [u8]) {
-        self.batch_began.get_or_insert(arrived);
-        let transfer = self.transfer.as_mut();
-        if transfer.and_then(|t| t.hear_channel(arrived, packet, &mut self.outbox)).is_none() {
-            self.dropped_packets += 1;
-        }
     }
 
     /// Takes in a message from the edge.

@@ -78,7 +78,6 @@ pub fn print_links(links: &[LinkStatus]) -> Result<()> {
             link.name.to_string(),
             link.consoles.to_string(),
             link.receiving_multicast.to_string(),
-            link.repeated.to_string(),
             link.missing_multicast.to_string(),
             link.slowed.to_string(),
             mbit(link.multicast_bps),
@@ -93,7 +92,6 @@ pub fn print_links(links: &[LinkStatus]) -> Result<()> {
         "LINK",
         "CONSOLES",
         "RECEIVING",
-        "REPEATED",
         "MISSING",
         "SLOWED",
         "MULTICAST",
@@ -105,6 +103,9 @@ pub fn print_links(links: &[LinkStatus]) -> Result<()> {
     ];
     print_table(headings, rows)?;
     for link in links {
+        if link.repeated > 0 {
+            say!("{}: {} through a repeater", link.name, link.repeated)?;
+        }
         for (obstacle, count) in &link.missing_because {
             say!("{}: {count} missing, as {obstacle}", link.name)?;
         }

@@ -1,4 +1,4 @@
-//! Passes datagrams between a download's routes and its repeaters.
+//! Takes in channel packets by whichever route they come, and passes on what is for repeaters.
 
 use std::net::SocketAddr;
 
@@ -8,6 +8,21 @@ use tidecast_wire::time::Time;
 use super::DownloadState;
 
 impl DownloadState {
+    /// Takes in a multicast datagram, which it overwrites.
+    pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8]) {
+        if self.transfer.as_mut().is_none_or(|transfer| transfer.routes.hear_native(arrived)) {
+            self.open_packet(arrived, packet);
+        }
+    }
+
+    fn open_packet(&mut self, arrived: Time, packet: &mut [u8]) {
+        self.batch_began.get_or_insert(arrived);
+        let transfer = self.transfer.as_mut();
+        if transfer.and_then(|t| t.hear_channel(arrived, packet, &mut self.outbox)).is_none() {
+            self.dropped_packets += 1;
+        }
+    }
+
     /// Takes in a unicast datagram if it is from a repeater, and returns whether it was.
     pub(crate) fn hear_repeater(&mut self, at: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         let Some(transfer) = self.transfer.as_mut().filter(|it| it.routes.is_repeater(from)) else {
