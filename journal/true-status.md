@@ -14,7 +14,7 @@ Twelve downloads all finished, and FAILED read 9. An edge counted each console t
 | The new edge tells the old one | A failover would add a message for each console, just when edges are busiest, and a lost one would stay wrong. |
 | **The old edge asks the others** | |
 
-The edge that a console left asks in its heartbeat whether that identity has begun that title since. It asks about 64 downloads twice a second, which is under 2 kB/s. A dead edge asks nothing, so a failover costs
+The edge that a console left asks in its heartbeat whether that identity has begun that title since. It asks about 60 downloads twice a second, which is under 2 kB/s. A dead edge asks nothing, so a failover costs
 nothing. Questions repeat, so a lost datagram only delays the answer. Consoles of every version are covered, since they take no part.
 
 The first idea was to ask whether the other edge *has* the console. Two edges that had both lost it would then each excuse the other, as one still holds the silent connection. Comparing when the two sessions began has no such circle.
@@ -60,7 +60,7 @@ a title's sender and standby were the two dead edges, and so were the edges of b
 
 The first guess was that they waited too long, by allowing for a slow join. Trying the reserves after 0.6 s changed nothing, and was taken out. At 550 kbit/s the wait for three missing packets, and for a late read, takes the rest of the time.
 A console whose own edge is the sender or the standby now joins for a third source, so no two deaths need a message. That takes a fourth entry for each group in its gateway, which a small gateway would pay for in speed.
-So it is done only on channels of under 500 packets a second. On faster ones the packets are close together, and the old rule stands.
+So it is done only on channels of under 500 packets a second. On faster ones the packets are close together, and the old rule stands. Eight runs on four seeds then had longest pauses of 0.53 to 0.63 s. Faster channels were not measured again.
 
 ## Revocations under a `ulimit`
 
