@@ -128,6 +128,8 @@ enum tidecast_event_kind
     TIDECAST_EVENT_KIND_NO_MULTICAST = 4,
     // An edge sent what no correct edge would, so the console is moving to another.
     TIDECAST_EVENT_KIND_EDGE_MISBEHAVED = 5,
+    // Channels now come by the route that `message` names: a repeater, or native multicast.
+    TIDECAST_EVENT_KIND_REROUTED = 6,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -566,6 +568,11 @@ tidecast_status tidecast_receiver_unicast(struct tidecast_receiver *receiver,
                                           const struct tidecast_address *from,
                                           const uint8_t *bytes,
                                           size_t length);
+
+// Says which router leads to the edges, or with NULL that none does. If that has a repeater, the
+// receiver can get its channels from there by unicast. The port is ignored.
+tidecast_status tidecast_receiver_set_router(struct tidecast_receiver *receiver,
+                                             const struct tidecast_address *router);
 
 // Passes in a datagram that came to a group, and overwrites it.
 tidecast_status tidecast_receiver_multicast(struct tidecast_receiver *receiver,

@@ -31,24 +31,24 @@ pub struct RepeaterInUse {
 #[serde(rename_all = "snake_case")]
 pub enum Obstacle {
     /// Nothing reaches the machine.
-    #[n(0)]
     #[error("no multicast gets through the home's router, or to it")]
+    #[n(0)]
     NotDelivered,
     /// A router or switch speaks IGMPv2 or MLDv1.
-    #[n(1)]
     #[error("a router or switch in the home speaks IGMPv2 or MLDv1")]
+    #[n(1)]
     OldQuerier,
     /// Channel packets are too large for the line.
-    #[n(2)]
     #[error("channel packets are too large for the line")]
+    #[n(2)]
     PacketSize,
     /// The machine's firewall drops them.
-    #[n(3)]
     #[error("the console's firewall drops multicast")]
+    #[n(3)]
     Firewall,
     /// The console's system refuses joins, or makes them on the wrong interface.
-    #[n(4)]
     #[error("the console can't join groups, or joins on the wrong interface")]
+    #[n(4)]
     Console,
 }
 
