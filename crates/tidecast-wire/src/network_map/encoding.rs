@@ -149,6 +149,7 @@ mod tests {
 
         let mut description = map.description.clone();
         description.links.iter_mut().for_each(|link| link.multicast = true);
+        description.links[..2 * MAX_REPEATERS].iter_mut().for_each(|link| _ = link.prefixes.pop());
         let repeater = |index| (MAX_LINKS as LinkIndex - 1, relay(index).ipv6_address.unwrap());
         let map = NetworkMap::try_from(description).unwrap().with_relays(map.relays().to_vec());
         let map = map.unwrap().with_repeaters((0..MAX_REPEATERS).map(repeater).collect()).unwrap();
