@@ -18,6 +18,7 @@ pub mod packet;
 pub mod pages;
 pub mod processor;
 pub mod proof;
+pub mod reception;
 pub mod refusal;
 pub mod relay;
 pub mod schedule;

@@ -95,5 +95,14 @@ pub fn print_links(links: &[LinkStatus]) -> Result<()> {
         "COMPLETED",
         "FAILED",
     ];
-    print_table(headings, rows)
+    print_table(headings, rows)?;
+    for link in links {
+        if link.repeated > 0 {
+            say!("{}: {} through a repeater", link.name, link.repeated)?;
+        }
+        for (obstacle, count) in &link.missing_because {
+            say!("{}: {count} missing, as {obstacle}", link.name)?;
+        }
+    }
+    Ok(())
 }
