@@ -67,15 +67,21 @@ fn a_leader_that_gets_no_answer_about_the_time_starts_no_new_era() {
 
 #[test]
 fn edges_that_restart_take_no_time_from_one_that_was_paused() {
-    let mut fleet = fleet(3);
-    let last = fleet.node(0).catalogue().epochs.last().unwrap().sequence;
-    fleet.pause(0);
-    fleet.run_for(s(60.0));
-    (1..3).for_each(|index| fleet.restart(index));
-    fleet.resume_with_stopped_clock(0, false);
-    fleet
-        .holds_for(10.0, |it| it.machines[1].lease(it.now).is_none_or(|it| it.sequence > last + 6));
-    assert!(fleet.is_settled());
+    for (role, restarts, pause) in (0..8).map(|n| (n % 2, 1 + n / 2 % 2, [5.0, 60.0][n / 4])) {
+        let mut fleet = fleet(3);
+        let paused = fleet.roles::<3>()[role];
+        let others = [1, 2].map(|step| (paused + step) % 3);
+        let time = |it: &Cluster| it.node(others[0]).timing().fleet_time(it.now);
+        let (began, before) = (fleet.now, time(&fleet).unwrap());
+        fleet.pause(paused);
+        fleet.run_for(s(pause));
+        others[..restarts].iter().for_each(|index| fleet.restart(*index));
+        fleet.resume_with_stopped_clock(paused, false);
+        fleet.holds_for(10.0, |it| {
+            time(it).is_none_or(|time| time + s(1.0) > before + (it.now - began))
+        });
+        assert!(fleet.is_settled());
+    }
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use crate::support::*;
 
 #[test]
-fn an_edge_that_misses_a_ban_has_stopped_when_the_command_returns() {
-    for was_removed in [false, true] {
+fn an_edge_that_misses_a_change_has_stopped_when_the_command_returns() {
+    for (edit, was_removed) in [(revoke("a"), false), (revoke("a"), true), (unrevoke("a"), false)] {
         let mut fleet = fleet(4);
         let [leader, missing, other, _] = fleet.roles();
         fleet.isolate(&[missing]);
@@ -14,7 +14,7 @@ fn an_edge_that_misses_a_ban_has_stopped_when_the_command_returns() {
             fleet.run_for(s(0.5));
         }
         assert!(fleet.serves(missing));
-        fleet.edit(other, revoke("thief")).unwrap();
+        fleet.edit(other, edit).unwrap();
         assert!(!fleet.machines[missing].is_current(fleet.now));
     }
 }

@@ -79,6 +79,17 @@ fn an_old_disk_and_a_lagging_edge_go_on_without_the_only_copy_of_a_change() {
 }
 
 #[test]
+fn an_edge_that_is_given_anothers_disk_gets_no_second_vote() {
+    let mut fleet = fleet(5);
+    fleet.confirm(revoke("thief"));
+    fleet.isolate(&[0, 1]);
+    fleet.restart_with(1, fleet.machines[2].disk.clone());
+    fleet.holds_for(20.0, |fleet| !fleet.serves(1));
+    fleet.network.cuts.clear();
+    fleet.keeps_out("thief");
+}
+
+#[test]
 fn empty_disks_that_are_cut_off_found_no_second_fleet() {
     for wiped in [&[0][..], &[0, 1]] {
         let mut fleet = fleet(3);

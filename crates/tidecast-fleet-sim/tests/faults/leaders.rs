@@ -50,6 +50,23 @@ fn an_edge_that_only_the_leader_cant_reach_deposes_no_one() {
     let [leader, cut, _] = fleet.roles();
     fleet.network.cut(&[leader], &[cut]);
     fleet.holds_for(60.0, |fleet| fleet.serves(leader) && fleet.status(leader).term == 1);
+    fleet.network.cuts.clear();
+    fleet.settle();
+    assert_eq!((fleet.leader(), fleet.status(leader).term), (Some(leader), 1));
+}
+
+#[test]
+fn a_leader_that_loses_its_followers_in_turn_stands_down_before_it_is_replaced() {
+    for seed in 0..50 {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        let [leader, others @ ..] = fleet.roles::<3>();
+        let leads = |fleet: &Cluster, it: usize| fleet.status(it).leader == Some(EdgeId(it as u16));
+        fleet.network.cut_one_way(&[leader], &others[..1]);
+        fleet.run_for(s(0.4));
+        fleet.network.cut_one_way(&[leader], &others);
+        assert!(fleet.run_until(s(5.0), |fleet| others.iter().any(|it| leads(fleet, *it))));
+        assert!(!leads(&fleet, leader), "two edges say that they lead, in seed {seed}");
+    }
 }
 
 #[test]

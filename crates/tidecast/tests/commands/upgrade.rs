@@ -73,6 +73,8 @@ fn open_with_relay(version: u32) {
 fn a_fleet_whose_logs_lack_a_recorded_change_is_refused_unchanged() {
     in_private_network(|| {
         let work = unpack(4);
+        work.run("init --dir other --backbone 1Gbit 127.0.0.1");
+        work.refuse("migrate --fleet fleet --record other", "the folder of another fleet");
         for (folder, arguments) in [("ana", "--record ana"), ("fleet", "")] {
             let change = format!("{folder}/changes/20270101T000000.000000Z-{:016x}.json", 7);
             fs::write(work.path(&change), r#"{"revoked":["thief"]}"#).unwrap();
