@@ -15,7 +15,7 @@ It was never told how much that title lacked, nor on which disk, so `scratch/tem
 |---|---|
 | Require a scratch path | Not built. Every C program that leaves `scratch_path` NULL would fail, against the promise of `libtidecast.so.0`, and its paused rows would not be found |
 | Have `open` say what it lacks, and go on deleting | Not built. The library would still choose which of a player's downloads to lose |
-| **Keep the shared folder, delete nothing of another title, and offer `paused` and `discard`** | Chosen. `temporary.rs` went from 498 lines to 69 |
+| **Keep the shared folder, delete nothing of another title, and offer `paused` and `discard`** | Chosen. `temporary.rs` went from 498 lines to 59 |
 
 The price is that an abandoned download keeps its room until the application discards it. Version 0.4 deleted it after a week, which also ended the download of a player on holiday.
 No file's format or place changed, so older partial downloads resume as before. `paused` knows a download by the header of its record or its rows, never by a name alone.
@@ -24,13 +24,15 @@ Each of versions 0.1 to 0.4 was interrupted with about 14 MB of a title of 31.5 
 
 ## A title's own rows
 
-Those may still go, if the storage reports a full disk in `open` or at the very first block, and the title fits without them. Three points settled the rule:
+They stay too, and the download ends with a full disk. At first they still went if `open` or the very first `write` found a disk full, and the title would fit on the rows' disk only without them. The call was then made again.
+That let the second script's storage finish, but it was one more guess, since a storage does not say which disk is full.
 
-- The call is made again in the same run. If the run ended, the next would fill the disk with rows again before its first write.
-- The room is measured before the call. On ext4 a failed `fallocate` keeps what it got, so afterwards nothing seems to fit.
-- A later write, or `finish`, costs no rows. Its full disk may be another one, and the rows are then all that the download resumes from. So a storage that takes its room only in `finish` needs room twice, which the manual states.
+| Option | The game's drive is full, and the rows are on another | A storage reserves at its first write, with room for the title but not for its rows too |
+|---|---|---|
+| Drop the rows and call again | The rows go in vain. By the first write they may be nearly the whole download | It finishes, and fetches those rows again |
+| **End the download, and keep the rows** | Nothing is lost | It fails, as in 0.4, until there is room or it reserves in `open` |
 
-One wrong case is left: the blocks' own disk is full before the first block, while the rows' disk has room for the title only without them. That title then loses its own rows.
+A full drive is common, and any storage can reserve in `open`, so the second was chosen. The manual states the room that the other kind needs. Discarding does not help that kind, since new rows come before its first write.
 
 ## Another user's files
 
@@ -42,5 +44,5 @@ Nothing in it is trusted: each block is proven again. A file that can't be read 
 | Old | New |
 |---|---|
 | `a_paused_titles_rows_go_just_when_the_next_title_fits_only_without_them`, the 13 unit tests of `temporary.rs`, and `title-that-cant-fit-deletes-rows.py` | `a_paused_titles_rows_stay_until_the_application_discards_them`: the same six storages and three sizes. The race for the lock is `a_download_gets_its_file_though_another_is_looking_at_it` |
-| `own-rows-block-storage-that-writes-late.py` | `a_titles_own_rows_make_way_for_its_reservation_only_if_it_then_fits` |
+| `own-rows-block-storage-that-writes-late.py` | `a_titles_own_rows_block_its_reservation_only_until_the_application_discards_them`, in which the storage then reserves in `open`, and `a_titles_rows_stay_if_it_is_another_disk_that_is_full` |
 | `a_partial_file_that_root_left_can_still_block_the_owner_until_it_is_deleted` | `the_owner_takes_over_a_partial_file_that_root_left` and `another_users_download_is_resumed_once_it_has_ended_and_not_before` |

@@ -300,8 +300,7 @@ typedef struct tidecast_title {
 } tidecast_title;
 
 // Storage of your own. Each callback returns 0, or an errno value that ends the download. ENOSPC and
-// EDQUOT become `TIDECAST_STATUS_DISK_FULL`, and the rest `TIDECAST_STATUS_STORAGE`. If `open` or the
-// very first `write` finds the disk full, and the title's own rows make way, it is called once more.
+// EDQUOT become `TIDECAST_STATUS_DISK_FULL`, and the rest `TIDECAST_STATUS_STORAGE`.
 typedef struct tidecast_storage {
     // `sizeof(tidecast_storage)`.
     size_t size;

@@ -20,8 +20,8 @@ pub trait Sink {
 
     /// Called once the object is known. Returns the blocks that need not be fetched.
     ///
-    /// Reserve the object's room here, or take it as blocks come. If the system finds the disk full
-    /// here or at the very first block, and the object's own rows make way, that call is made again.
+    /// Reserve the object's room here, or take it as blocks come. After this call, coded rows
+    /// may take whatever room is left, and they make way for only one block at a time.
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError>;
 
     /// Takes `block.data()`, which belongs at `offset`.
@@ -109,13 +109,4 @@ pub enum SinkError {
     /// Anything else.
     #[error(transparent)]
     Io(#[from] io::Error),
-}
-
-impl SinkError {
-    pub(crate) fn is_disk_full(&self) -> bool {
-        match self {
-            Self::DiskFull { .. } => true,
-            Self::Io(error) => crate::room::is_disk_full(error),
-        }
-    }
 }

@@ -89,7 +89,7 @@ impl Storage {
         settings: &Settings,
         wake: Wake,
     ) -> Result<Self, SinkError> {
-        let (held, coding) = (open_sink(sink, &layout.stored())?, Coding::new(&layout));
+        let (held, coding) = (sink.open(&layout.stored())?, Coding::new(&layout));
         let (mut missing, mut missing_bytes) = (vec![0; coding.generations() as usize], 0u64);
         for block in (0..layout.blocks()).filter(|block| !held.contains(*block)) {
             missing[coding.generation_of(block) as usize] += 1;
@@ -352,18 +352,7 @@ impl Storage {
             let need = Need { now, in_all, decoded: None };
             while scratch.make_way(&need).map_err(|error| self.explain(error))? {}
         }
-        let offset = self.layout.block_range(index).start;
-        let (length, missing) = (self.layout.length(), self.missing_bytes.load(Relaxed));
-        match (sink.write(offset, block), &self.scratch) {
-            (Err(error), Some(rows))
-                if error.is_disk_full()
-                    && missing == length
-                    && rows.make_way_for_all(length)? =>
-            {
-                sink.write(offset, block)?
-            }
-            (written, _) => written?,
-        }
+        sink.write(self.layout.block_range(index).start, block)?;
         self.note_held(index)
     }
 
@@ -455,19 +444,6 @@ impl Storage {
         }
         let needed = self.missing_bytes.load(Relaxed).saturating_sub(self.row_bytes.iter().sum());
         SinkError::DiskFull { needed: needed.max(self.layout.block_size() as u64) }
-    }
-}
-
-/// Opens the sink, and once more if the object's own temporary rows kept it from reserving its room.
-fn open_sink(sink: &mut dyn Sink, layout: &Layout) -> Result<BlockSet, SinkError> {
-    // A reservation that fails may keep what it could get, so this is measured first.
-    let rows_are_in_the_way = temporary::is_in_the_way(layout);
-    match sink.open(layout) {
-        Err(SinkError::Io(error)) if is_disk_full(&error) && rows_are_in_the_way => {
-            temporary::remove(layout);
-            sink.open(layout)
-        }
-        opened => opened,
     }
 }
 

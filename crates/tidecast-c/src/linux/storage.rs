@@ -16,8 +16,7 @@ use crate::status::Failure;
 use crate::title::Title;
 
 /// Storage of your own. Each callback returns 0, or an errno value that ends the download. ENOSPC and
-/// EDQUOT become `TIDECAST_STATUS_DISK_FULL`, and the rest `TIDECAST_STATUS_STORAGE`. If `open` or the
-/// very first `write` finds the disk full, and the title's own rows make way, it is called once more.
+/// EDQUOT become `TIDECAST_STATUS_DISK_FULL`, and the rest `TIDECAST_STATUS_STORAGE`.
 #[repr(C)]
 pub struct Storage {
     /// `sizeof(tidecast_storage)`.

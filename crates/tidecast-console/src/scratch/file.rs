@@ -277,16 +277,6 @@ impl Scratch for ScratchFile {
         }
         if self.has_disk_to_itself.load(Relaxed) { Ok(false) } else { self.give_way(need) }
     }
-
-    fn make_way_for_all(&self, bytes: u64) -> io::Result<bool> {
-        // Whether they would fit was measured before the write, which may have kept what it could get.
-        let (would_fit, mut has_dropped) = (!self.has_disk_to_itself.load(Relaxed), false);
-        while would_fit && self.rows.file.free_bytes()? < bytes + MARGIN && self.drop_emptiest()? {
-            room::settle(self.rows.file.file());
-            has_dropped = true;
-        }
-        Ok(has_dropped)
-    }
 }
 
 #[cfg(test)]

@@ -139,11 +139,4 @@ pub trait Scratch: Send + Sync {
         let _ = need;
         Ok(false)
     }
-
-    /// Says that the sink found the disk full at its very first block, at which it may reserve all
-    /// these bytes. Drops the rows that alone keep those from fitting, and returns whether it did.
-    fn make_way_for_all(&self, bytes: u64) -> io::Result<bool> {
-        let _ = bytes;
-        Ok(false)
-    }
 }

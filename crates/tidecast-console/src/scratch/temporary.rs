@@ -3,7 +3,7 @@
 //! It is a file named after the object, in a folder that only this user can read, so that a download
 //! resumes from it. No download touches another object's file.
 
-use std::fs::{DirBuilder, File};
+use std::fs::DirBuilder;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use rustix::process::geteuid;
 
 use super::ScratchFile;
+use crate::Layout;
 use crate::work_file::{WorkFile, naming};
-use crate::{Layout, room};
 
 /// Where the rows of a sink with no [scratch space](crate::Sink::scratch) go: `tidecast-UID` in
 /// `$TMPDIR`, or else in `/var/tmp`, since `/tmp` is often held in memory.
@@ -37,16 +37,6 @@ pub fn open(layout: &Layout) -> io::Result<ScratchFile> {
 
 pub fn exists(layout: &Layout) -> bool {
     path(layout).is_file()
-}
-
-/// Whether the object would fit on the folder's disk only without its own rows.
-pub fn is_in_the_way(layout: &Layout) -> bool {
-    let measure = || -> io::Result<bool> {
-        let file = File::open(path(layout))?;
-        let lacking = layout.length().saturating_sub(room::free_bytes(&file)?);
-        Ok((1..=file.metadata()?.blocks() * 512).contains(&lacking))
-    };
-    exists(layout) && measure().unwrap_or(false)
 }
 
 /// Deletes the object's file, unless a download is using it.

@@ -106,7 +106,7 @@ fn a_paused_titles_rows_stay_until_the_application_discards_them() {
 }
 
 #[test]
-fn a_titles_own_rows_make_way_for_its_reservation_only_if_it_then_fits() {
+fn a_titles_own_rows_block_its_reservation_only_until_the_application_discards_them() {
     let (work, _up) = Workdir::with_fleet();
     for (mebibytes, can_fit) in [(8, true), (11, false)] {
         let name = format!("title-{mebibytes}");
@@ -114,27 +114,29 @@ fn a_titles_own_rows_make_way_for_its_reservation_only_if_it_then_fits() {
         let layout = download_of(&work, &name).look_up(&mut drop).unwrap();
         for takes_room in [TakesRoom::InOpen, TakesRoom::AtTheFirstWrite] {
             with_rows_of(layout, || {
-                assert_eq!(fits(&work, mebibytes, takes_room), can_fit, "{takes_room:?}");
-                assert_eq!(paused(scratch_folder()).unwrap().is_empty(), can_fit);
+                assert!(!fits(&work, mebibytes, takes_room), "{takes_room:?}");
+                let rows = paused(scratch_folder()).unwrap().remove(0);
+                assert!(rows.hash == layout.object() && rows.disk_bytes >= 4 << 20, "{rows:?}");
+                discard(&rows.path).unwrap();
+                assert_eq!(fits(&work, mebibytes, TakesRoom::InOpen), can_fit);
             });
         }
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "its rows have gone in vain")]
 fn a_titles_rows_stay_if_it_is_another_disk_that_is_full() {
     let (work, _up) = Workdir::with_fleet();
     work.publish("game", 8 << 20);
-    let mut have_stayed = false;
-    with_rows_of(download_of(&work, "game").look_up(&mut drop).unwrap(), || {
-        let file = File::options().write(true).open("/dev/full").unwrap();
-        let mut storage = Storage { file, length: 0, takes_room: TakesRoom::WithEachWrite };
-        download_of(&work, "game").run(&mut storage, &mut drop).unwrap_err();
-        have_stayed = !paused(scratch_folder()).unwrap().is_empty();
-    });
-    assert!(have_stayed, "its rows have gone in vain");
+    for takes_room in [TakesRoom::InOpen, TakesRoom::WithEachWrite] {
+        with_rows_of(download_of(&work, "game").look_up(&mut drop).unwrap(), || {
+            let file = File::options().write(true).open("/dev/full").unwrap();
+            let mut storage = Storage { file, length: 8 << 20, takes_room };
+            download_of(&work, "game").run(&mut storage, &mut drop).unwrap_err();
+            let rows = paused(scratch_folder()).unwrap();
+            assert!(rows.iter().any(|it| it.disk_bytes >= 4 << 20), "{takes_room:?}: {rows:?}");
+        });
+    }
 }
 
 #[test]
