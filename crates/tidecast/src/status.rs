@@ -82,7 +82,7 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
     match status.key_epoch.filter(|_| status.can_serve) {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
         None => say!(
-            "The fleet can't serve: that takes a majority of its edges, and to start, its archive"
+            "The fleet can't serve: that takes a majority of its voters, and to start, its archive"
         )?,
     }
     let channels = counted(*channels, "channel");

@@ -26,21 +26,29 @@ pub(super) async fn spread(fleet: &FleetDir, shut_out: &[EdgeId]) -> Result<Vec<
         return Ok(Vec::new());
     }
     let edges = fleet.edges().iter().map(|edge| edge.id).filter(|id| !shut_out.contains(id));
-    let mut lacking = Vec::from_iter(edges);
-    let spare = lacking.len().saturating_sub(majority(lacking.len()));
+    let asked = Vec::from_iter(edges);
+    let mut lacking = asked.clone();
+    let mut voters = BTreeSet::new();
     let (request, started) = (&report_request(fleet, false, Detail::Brief), Instant::now());
-    let lacks = async |edge| {
-        let report = timeout(ANSWER_WAIT, ask_edge::<Report>(fleet, edge, request)).await;
-        let stored = report.ok().and_then(|report| fleet.parse_revocations(&report.ok()?.revoked));
-        stored.is_none_or(|mut stored| stored.merge(own)).then_some(edge)
+    let ask = async |edge| {
+        timeout(ANSWER_WAIT, ask_edge::<Report>(fleet, edge, request)).await.ok()?.ok()
     };
     loop {
-        lacking = join_all(lacking.into_iter().map(lacks)).await.into_iter().flatten().collect();
-        if lacking.is_empty() || lacking.len() <= spare && started.elapsed() >= 2 * ANSWER_WAIT {
+        for report in join_all(lacking.iter().copied().map(ask)).await.into_iter().flatten() {
+            let has_them =
+                fleet.parse_revocations(&report.revoked).is_some_and(|mut it| !it.merge(own));
+            lacking.retain(|edge| !has_them || *edge != report.edge.fleet.edge);
+            voters.extend(report.edge.fleet.voters.into_iter().filter(|id| !shut_out.contains(id)));
+        }
+        let informed =
+            voters.iter().filter(|voter| asked.contains(voter) && !lacking.contains(voter));
+        if lacking.is_empty()
+            || informed.count() >= majority(voters.len()) && started.elapsed() >= 2 * ANSWER_WAIT
+        {
             return Ok(lacking);
         }
         if started.elapsed() >= FLEET_WAIT {
-            let cause = "too few edges have stored the revocation".into();
+            let cause = "too few voters have stored the revocation".into();
             return Err(Error::NoQuorum { waited: FLEET_WAIT, cause });
         }
         sleep(RETRY / 4).await;

@@ -198,7 +198,7 @@ impl Client {
         })
     }
 
-    /// Hands the folder's revocations to the edges, until a majority of those that are not `shut_out`
+    /// Hands the folder's revocations to the edges, until most voters that are not `shut_out`
     /// have them on disk. It returns the rest of them, which learn from the others.
     pub fn spread_revocations(&self, shut_out: &[EdgeId]) -> Result<Vec<EdgeId>, Error> {
         self.runtime.block_on(certificates::spread(&self.fleet, shut_out))

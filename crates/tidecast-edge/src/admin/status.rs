@@ -203,15 +203,14 @@ impl Status {
                 report.fleet.edge
             )
         });
-        let strays = self.edges.iter().filter(|edge| {
-            let has_caught_up = edge.report.as_ref().is_some_and(|report| report.fleet.caught_up);
-            self.can_serve && !self.voters.contains(&edge.id) && !has_caught_up
-        });
-        let strays = strays.map(|EdgeStatus { id, .. }| {
-            format!(
-                "this fleet.toml lists edge {id}, which has no vote. If it has been removed, run \
-                 `tidecast remove-edge {id}` with this folder, and otherwise start it"
-            )
+        let views = self.edges.iter().filter_map(|edge| Some(&edge.report.as_ref()?.fleet));
+        let best = views.max_by_key(|view| authority(view));
+        let strays = best
+            .into_iter()
+            .flat_map(|view| &view.joining)
+            .filter(|id| self.report(**id).is_none());
+        let strays = strays.map(|id| {
+            format!("edge {id} has not joined yet: start it, or run `tidecast remove-edge {id}`")
         });
         let up = || self.voters.iter().copied().filter(|&id| self.is_dependable(id));
         let mut pairs = up().flat_map(|one| up().map(move |other| (one, other)));
@@ -220,9 +219,7 @@ impl Status {
                 format!("edges {one} and {other} both serve, but can't reach each other")
             });
         let archive = self.archive_fault.iter().map(|fault| format!("{fault}. Until that is mended, changes may wait for it, and so would a fleet that lost most of its voters"));
-        let views = self.edges.iter().filter_map(|edge| Some(&edge.report.as_ref()?.fleet));
-        let sites =
-            views.max_by_key(|view| authority(view)).into_iter().flat_map(|it| &it.vital_sites);
+        let sites = best.into_iter().flat_map(|view| &view.vital_sites);
         archive
             .chain(sites.map(vital_site_warning))
             .chain(unlisted)

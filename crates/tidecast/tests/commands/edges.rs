@@ -270,3 +270,18 @@ fn a_voter_at_a_third_site_lets_either_of_two_be_lost_and_serves_nobody() {
         assert_eq!(work.status()["titles"][0]["held_by"], json!([0]));
     });
 }
+
+#[test]
+fn a_certificate_is_revoked_with_most_voters_up_though_most_edges_are_down() {
+    in_private_network(|| {
+        let (work, hosts) =
+            (Workdir::new(), String::from_iter((2..13).map(|it| format!(" 127.0.0.{it}"))));
+        work.run(&format!("init --dir fleet --backbone 1Gbit --interface lo{hosts}"));
+        let _edges = [0, 1, 2, 3, 4].map(|edge| start_edge(&work, edge));
+        (0..5).for_each(|edge| work.wait_until_serving(edge));
+        assert!(!work.run("status --fleet fleet").contains("remove-edge"));
+        work.run("certificate issue-admin --fleet fleet ana --dir ana");
+        work.run("certificate revoke --fleet fleet admin-ana");
+        work.refuse("list --fleet ana", "is revoked");
+    });
+}
