@@ -114,9 +114,11 @@ impl SummaryConsole {
             while let Some(output) = self.client.poll_output() {
                 self.obey(now, output, lines);
             }
-            while let Some(transmit) = self.client.poll_transmit(now, &mut buffers.datagrams) {
-                let datagrams = buffers.datagrams.chunks(transmit.segment_size);
-                datagrams.for_each(|datagram| lines.send(self.place, now, transmit.to, datagram));
+            self.transmit(now, lines, &mut buffers.datagrams);
+            if self.has_returned {
+                // Its last report has gone first, so its edge knows how the download ended.
+                self.client.close(now);
+                self.transmit(now, lines, &mut buffers.datagrams);
             }
             if self.release.is_some_and(|release| now < release) {
                 self.builder.waited_with(lines.counters(self.place).upstream_packets);
@@ -131,6 +133,13 @@ impl SummaryConsole {
         }
         let due = [decoded, lines.next_due(self.place)].into_iter().flatten();
         Some(due.fold(self.client.poll_summary(now), Time::min))
+    }
+
+    fn transmit(&mut self, now: Time, lines: &mut SummaryLines, buffer: &mut Vec<u8>) {
+        while let Some(transmit) = self.client.poll_transmit(now, buffer) {
+            let datagrams = buffer.chunks(transmit.segment_size);
+            datagrams.for_each(|datagram| lines.send(self.place, now, transmit.to, datagram));
+        }
     }
 
     fn receive(&mut self, now: Time, lines: &mut SummaryLines, summary: &mut Summary) {
@@ -191,7 +200,6 @@ impl SummaryConsole {
             Output::Finished(result) => {
                 let time = result.ok().map(|_| Box::new(self.client.time_spent()));
                 self.builder.add(now, LogEntry::Ended(time));
-                self.client.close(now);
                 self.has_returned = true;
             }
             // The client has proved these, and nothing keeps them.

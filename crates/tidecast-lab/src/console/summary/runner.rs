@@ -18,8 +18,8 @@ use crate::progress::Progress;
 
 /// A round lasts about this long, which is the longest that unicast waits on a host with CPU to spare.
 const ROUND: Duration = Duration::from_millis(2);
-/// Real consoles take no processor time from edges, or from each other's whole twins.
-const NICENESS: i32 = 5;
+/// Real consoles take no processor time from edges, whose shards are at 5.
+const NICENESS: i32 = 10;
 /// A thread keeps the account of where the time went for about this many of its consoles.
 const ACCOUNTS: usize = 100;
 
