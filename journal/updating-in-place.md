@@ -44,3 +44,19 @@ So a patch of more than one block failed once, and worked on the second run. The
 | Memory, MiB | 23 | 13 | 30 | 14 | 31 |
 
 The aim was 3 CPU seconds a GB. Wesnoth misses it widely, as its files average 10 kB, and Warzone narrowly.
+
+With `get` on a fleet of one edge, Warzone's patch of 106.05 MB received 108.4 MB at 100 Mbit/s in each of three runs, which is 1.02 times its size. Wesnoth's 6.69 MB received 7.8 to 7.9. With no cap, a patch of 10.55 MB
+received 18.1, as any short title does. The whole command took at most 91 MiB. Thirty-two real kills between two builds of Panda3D each resumed to the exact folder.
+
+## Scale
+
+These are made-up builds, run once each. The files average 2 kB, and a tenth of them change. The disk had no room for a dense pack of 48 GB, so the packs are sparse, with 16 KiB of noise in each MiB and a hundredth of those
+changed in place. They show how the bookkeeping grows. They don't show the publisher's summary at its full size, nor a pack whose bytes all shift, for which the largest run is 0 A.D.'s 3.5 GB.
+
+| CPU seconds, and MiB | 50,000 files | 500,000 files | A pack of 6 GB | A pack of 48 GB |
+|---|---|---|---|---|
+| Making the patch, on three cores | 1.8, 243 | 18.6, 551 | 13.1, 72 | 103.8, 121 |
+| Applying it | 1.5, 26 | 18.8, 178 | 2.4, 18 | 16.5, 26 |
+| A first install | 2.5, 16 | 30.7, 109 | Not run | Not run |
+
+Ten times the files took twelve times as long to apply, which is a little worse than in step. I have not looked for the cause.
