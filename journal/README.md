@@ -34,6 +34,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 |---|---|
 | [Builds and patches](builds-and-patches.md) | How does a player download only what changed? |
 | [Updating in place](updating-in-place.md) | How does an update survive a power cut, with no room for a second copy? |
+| [Branches, preloads and studios](branches-and-studios.md) | How little must the fleet learn, for a studio to run its own releases? |
 
 ## A console and its line
 

@@ -102,8 +102,10 @@ impl Server {
         match () {
             () if revoked.contains(&caller.serial) => Err("is revoked"),
             () if caller.time_left(SystemTime::now()).is_none() => Err("has expired"),
-            // A named admin has no key to the entries, and could only spoil a slot.
-            () if caller.role() == Some(Role::Admin) && caller.holder != Role::Admin.name() => {
+            // A named admin or a studio has no key to the entries, and could only spoil a slot.
+            () if !matches!(caller.role(), Some(Role::Edge(_)))
+                && caller.holder != Role::Admin.name() =>
+            {
                 Err("is neither an edge's nor that of the fleet's own folder")
             }
             () => Ok(()),

@@ -6,6 +6,7 @@ use minicbor::{Decode, Encode};
 use tidecast_wire::ids::{Name, ObjectId};
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
+use crate::cipher::PartKey;
 use crate::error::{Error, Result, malformed, require};
 use crate::manifest::{BuildId, MAX_MANIFEST_BYTES};
 use crate::pack::MAX_TABLE_BYTES;
@@ -74,6 +75,9 @@ pub struct Part {
     /// Where the frames start.
     #[n(4)]
     pub frames_at: u64,
+    /// What opens it, if it is a preload's. A preview leaves this out.
+    #[n(5)]
+    pub key: Option<PartKey>,
 }
 
 impl Index {
@@ -95,6 +99,14 @@ impl Index {
         minicbor::encode(self, &mut title).expect("a vector takes anything");
         title.resize(title.len().next_multiple_of(LENGTH_UNIT as usize), 0);
         title
+    }
+
+    /// The same without its keys, from which a console learns what to preload.
+    pub fn preview(&self) -> Self {
+        let mut preview = self.clone();
+        preview.patches.iter_mut().for_each(|patch| patch.part.key = None);
+        preview.full.key = None;
+        preview
     }
 
     /// Reads a title's bytes.
@@ -121,6 +133,12 @@ impl Part {
     /// The title's name.
     pub fn name(&self) -> Name {
         self.owner.part(self.object).expect("the owner's length was checked")
+    }
+
+    /// The plain form of the title's bytes at `offset`.
+    pub(crate) fn open(&self, offset: u64, mut bytes: Vec<u8>) -> Vec<u8> {
+        self.key.iter().for_each(|key| key.apply(offset, &mut bytes));
+        bytes
     }
 
     fn check(&self) -> Result<()> {

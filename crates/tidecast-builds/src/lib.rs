@@ -16,6 +16,7 @@
 //! # Ok(()) }
 //! ```
 
+mod cipher;
 mod compression;
 mod disk;
 mod error;
@@ -29,6 +30,7 @@ mod pack;
 mod publish;
 mod update;
 
+pub use cipher::PartKey;
 pub use error::Error;
 pub use in_place::InPlaceSink;
 pub use index::{Index, Part, Patch};
@@ -45,5 +47,5 @@ pub mod internals {
     pub use crate::disk::{Change, Disk, FileStat, Folder, Room, Stat, User};
     pub use crate::manifest::{Kind, hash_piece};
     pub use crate::pack::{Copy, Extent, Recipe};
-    pub use crate::update::{Source, update};
+    pub use crate::update::{Source, preload, update};
 }

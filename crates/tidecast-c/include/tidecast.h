@@ -500,6 +500,12 @@ tidecast_status tidecast_download_to_folder(const struct tidecast_download *down
                                             const char *path,
                                             uint8_t *hash);
 
+// Like `tidecast_download_to_folder`, but it only downloads a preload: the build that is named, or the
+// one that the branch is to move to. It waits until there is one, and changes no file of the game.
+tidecast_status tidecast_download_preload(const struct tidecast_download *download,
+                                          const char *path,
+                                          uint8_t *hash);
+
 // Calls `each` for every paused download that has files in `folder`, oldest first. With a NULL
 // folder, it lists those of storages that have no `scratch_path`. `context` may be NULL.
 tidecast_status tidecast_paused_list(const char *folder,

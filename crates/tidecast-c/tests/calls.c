@@ -619,7 +619,7 @@ static void *install_until_cancelled(void *download) {
 
 static void folders(void) {
     CHECK(system("mkdir build && cp large small build && tidecast publish --fleet fleet build --name game-1 && "
-                 "cat small large >build/large && tidecast publish --fleet fleet build --name game-2") == 0);
+                 "cat small large >build/large && tidecast publish --fleet fleet build --name game-2 --preload") == 0);
     tidecast_download *it = download_of("game-1");
     tidecast_progress now = {.size = sizeof now};
     pthread_t thread;
@@ -634,11 +634,14 @@ static void folders(void) {
     OK(tidecast_download_to_folder(it = download_of("game-1"), "game", hash));
     now = last_of(it);
     CHECK(now.stage == TIDECAST_STAGE_FINISHING && now.stage_total_bytes == 31000001);
+    OK(tidecast_download_preload(it = download_of("game-2"), "game", NULL));
+    CHECK(last_of(it).unicast_bytes > 0 && same_files("large", "game/large"));
+    CHECK(system("tidecast branch set --fleet fleet live game-2") == 0);
     FAILS(tidecast_download_to_folder(it = pinned_to("game-2", hash), "game", NULL), UNEXPECTED_HASH, "expected");
     tidecast_download_free(it);
     FAILS(tidecast_download_to_folder(it = download_of("small"), "game", NULL), NOT_A_BUILD, "single file");
     tidecast_download_free(it);
-    OK(tidecast_download_to_folder(it = download_of("game-2"), "game", NULL));
+    OK(tidecast_download_to_folder(it = download_of("live"), "game", NULL));
     now = last_of(it);
     CHECK(now.multicast_bytes + now.unicast_bytes < 100000 && system("diff -r build game") == 0);
     CHECK(system("tidecast withdraw --fleet fleet game-1 && tidecast withdraw --fleet fleet game-2") == 0);

@@ -10,7 +10,7 @@ use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS};
 
 use crate::codec::Malformed;
-use crate::limits::{MAX_REVOKED, MAX_TITLES};
+use crate::limits::{MAX_BRANCHES, MAX_REVOKED, MAX_TITLES};
 
 /// Why a call on the fleet failed.
 #[derive(Debug, thiserror::Error)]
@@ -135,6 +135,18 @@ pub enum Rejection {
     /// An edge with other addresses has the ID, as when two operators add an edge at once.
     #[error("the fleet already has an edge {0}, at {1}")]
     EdgeTaken(EdgeId, SocketAddr),
+    /// A title can't have a branch's name.
+    #[error("{:?} is a branch", .0.as_str())]
+    IsABranch(Name),
+    /// Nor can a branch have a title's, or one that leaves no room for that of its preview.
+    #[error("a branch can't be named {:?}: that is a title's or a part's name, or has over 110 bytes", .0.as_str())]
+    NoNameForBranch(Name),
+    /// Gateways rely on a single file's name never changing its bytes.
+    #[error("{:?} is a single file, and a branch can only name a folder's build", .0.as_str())]
+    NotABuild(Name),
+    /// The list of branches is full.
+    #[error("the fleet has {MAX_BRANCHES} branches, which is the limit")]
+    TooManyBranches,
 }
 
 /// Names edges for the operator.

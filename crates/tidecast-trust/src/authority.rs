@@ -62,7 +62,7 @@ impl Signer {
                 params.subject_alt_names.push(SanType::DnsName(FLEET_SERVER_NAME.try_into()?))
             }
             None => params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth),
-            Some(Role::Admin) => {
+            Some(Role::Admin | Role::Studio) => {
                 params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth)
             }
         }

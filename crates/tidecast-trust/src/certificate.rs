@@ -18,7 +18,7 @@ pub const EXPIRY_WARNING: Duration = Duration::from_secs(30 * 24 * 3600);
 /// An edge's or an admin's certificate. It means something only once its signature has been checked.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
-    /// Its common name: `edge-N`, `admin` or `admin-NAME`.
+    /// Its common name: `edge-N`, `admin`, `admin-NAME` or `studio-NAME`.
     pub holder: String,
     /// What a revocation names it by.
     pub serial: Serial,
@@ -41,6 +41,12 @@ impl Certificate {
     /// What its holder is.
     pub fn role(&self) -> Option<Role> {
         Role::of_holder(&self.holder)
+    }
+
+    /// What the titles and branches that it covers start with: `NAME-` for a studio, and otherwise nothing.
+    pub fn prefix(&self) -> String {
+        let name = self.holder.split_once('-').map_or("", |(_, name)| name);
+        if self.role() == Some(Role::Studio) { format!("{name}-") } else { String::new() }
     }
 
     /// How long it lasts from `now`, or `None` if it has expired.

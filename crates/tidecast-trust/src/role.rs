@@ -4,6 +4,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use tidecast_wire::ids::EdgeId;
 
 const ADMIN_NAME: &str = "admin";
+const STUDIO_NAME: &str = "studio";
 const EDGE_PREFIX: &str = "edge-";
 
 /// What the holder of a certificate from the fleet's authority is.
@@ -13,13 +14,16 @@ pub enum Role {
     Edge(EdgeId),
     /// The operator's commands.
     Admin,
+    /// A studio's commands, which reach only the names with its prefix.
+    Studio,
 }
 
 impl Role {
-    /// The role of `edge-N`, `admin` or `admin-NAME`.
+    /// The role of `edge-N`, `admin`, `admin-NAME` or `studio-NAME`.
     pub fn of_holder(holder: &str) -> Option<Self> {
         match holder.split_once('-').map_or(holder, |(first, _)| first) {
             ADMIN_NAME => Some(Self::Admin),
+            STUDIO_NAME => Some(Self::Studio),
             _ => Some(Self::Edge(EdgeId(holder.strip_prefix(EDGE_PREFIX)?.parse().ok()?))),
         }
     }
@@ -29,6 +33,7 @@ impl Role {
         match self {
             Self::Edge(id) => format!("{EDGE_PREFIX}{id}"),
             Self::Admin => ADMIN_NAME.to_owned(),
+            Self::Studio => STUDIO_NAME.to_owned(),
         }
     }
 }

@@ -123,6 +123,16 @@ impl Name {
         self.whole() != self.0
     }
 
+    /// The name of the part that lists what to preload, for this build or this branch's next.
+    pub fn preview(&self) -> Option<Self> {
+        self.part(ObjectId([0; 32]))
+    }
+
+    /// Whether this is such a name.
+    pub fn is_preview(&self) -> bool {
+        self.is_part() && self.0.bytes().rev().take(PART_DIGITS).all(|digit| digit == b'0')
+    }
+
     /// The name of the build that this is a part of, or else this name.
     pub fn whole(&self) -> &str {
         let is_hash =

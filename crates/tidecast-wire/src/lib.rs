@@ -16,6 +16,7 @@ pub mod network_map;
 pub mod pacer;
 pub mod packet;
 pub mod pages;
+pub mod pass;
 pub mod processor;
 pub mod proof;
 pub mod reception;

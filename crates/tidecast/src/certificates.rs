@@ -28,6 +28,8 @@ pub enum Certificates {
     Renew(Renew),
     /// Write a folder from which another admin can run commands, or renew the certificate in it
     IssueAdmin(IssueAdmin),
+    /// The same for a studio, which can see and change only the titles and branches named NAME-...
+    IssueStudio(IssueAdmin),
     /// Shut certificates out of the fleet for good, open connections included
     Revoke(Revoke),
 }
@@ -54,10 +56,10 @@ pub struct Renew {
 pub struct IssueAdmin {
     #[command(flatten)]
     fleet: FleetOption,
-    /// The certificate's holder is admin-NAME
+    /// The certificate's holder is admin-NAME or studio-NAME
     #[arg(value_parser = plain_name)]
     name: String,
-    /// The folder to write, which that admin passes as --fleet
+    /// The folder to write, which its holder passes as --fleet
     #[arg(long)]
     dir: PathBuf,
     #[command(flatten)]
@@ -112,7 +114,8 @@ impl Certificates {
         match self {
             Self::List { fleet, json } => list(&fleet.open()?, json),
             Self::Renew(renew) => renew.run(),
-            Self::IssueAdmin(issue) => issue.run(),
+            Self::IssueAdmin(issue) => issue.run(Role::Admin),
+            Self::IssueStudio(issue) => issue.run(Role::Studio),
             Self::Revoke(revoke) => revoke.run(),
         }
     }
@@ -164,7 +167,9 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
             (_, Some(_)) if newer().next().is_none() => State::NotInstalled,
             (Some(Role::Edge(id)), None) if is_listed(fleet, id) => State::Current,
             (Some(Role::Edge(_)), None) if !newer().any(is_good) => State::Left,
-            (Some(Role::Admin), _) if *certificate == own || !newer().any(is_good) => {
+            (Some(Role::Admin | Role::Studio), _)
+                if *certificate == own || !newer().any(is_good) =>
+            {
                 State::Current
             }
             _ => State::Superseded,
@@ -234,9 +239,12 @@ fn report_renewal(certificate: Option<Certificate>) -> Result<()> {
 }
 
 impl IssueAdmin {
-    fn run(self) -> Result<()> {
+    fn run(self, role: Role) -> Result<()> {
         let ((fleet, _lock), holder) =
-            (self.fleet.open_to_change()?, format!("admin-{}", self.name));
+            (self.fleet.open_to_change()?, format!("{}-{}", role.name(), self.name));
+        if role == Role::Studio {
+            check_prefix(&fleet, &format!("{}-", self.name))?;
+        }
         let is_empty = self.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
         let folder = FleetDir::open(&self.dir)
             .ok()
@@ -249,6 +257,20 @@ impl IssueAdmin {
         );
         report_renewal(fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate())
     }
+}
+
+/// The studio `kestrel` would cover every name of the studio `kestrel-forge`.
+fn check_prefix(fleet: &FleetDir, own: &str) -> Result<()> {
+    let (revoked, all) = (fleet.revocations()?, fleet.certificates(&[])?);
+    let studios =
+        all.iter().filter(|it| it.role() == Some(Role::Studio) && !revoked.contains(&it.serial));
+    for (studio, other) in studios.map(|it| (&it.holder, it.prefix())) {
+        ensure!(
+            own.starts_with(&other) == other.starts_with(own),
+            "its names would overlap those of {studio}"
+        );
+    }
+    Ok(())
 }
 
 impl Revoke {
@@ -363,10 +385,9 @@ impl FromStr for Target {
     fn from_str(text: &str) -> Result<Self, String> {
         match Role::of_holder(text) {
             Some(_) => Ok(Self::Holder(text.to_owned())),
-            None => text
-                .parse()
-                .map(Self::Serial)
-                .map_err(|why| format!("{why}, and a holder is edge-N, admin or admin-NAME")),
+            None => text.parse().map(Self::Serial).map_err(|why| {
+                format!("{why}, and a holder is edge-N, admin, admin-NAME or studio-NAME")
+            }),
         }
     }
 }
@@ -381,7 +402,7 @@ fn own_holder(text: &str) -> Result<Role, &'static str> {
 fn edge_of(certificate: &Certificate) -> Option<EdgeId> {
     match certificate.role()? {
         Role::Edge(id) => Some(id),
-        Role::Admin => None,
+        Role::Admin | Role::Studio => None,
     }
 }
 

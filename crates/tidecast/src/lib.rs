@@ -6,6 +6,7 @@
 #![warn(clippy::print_stderr)]
 
 mod archive;
+mod branches;
 mod builds;
 mod certificates;
 mod check;
@@ -79,6 +80,9 @@ enum Command {
     List(titles::List),
     /// Change when a title is released
     Reschedule(titles::Reschedule),
+    /// Release or roll back a build, by moving a name that consoles ask for
+    #[command(subcommand)]
+    Branch(branches::Branches),
     /// Take a title down
     Withdraw(titles::Withdraw),
     /// Set or show the map of the provider's links
@@ -168,6 +172,7 @@ impl Command {
             Self::Status(command) => return command.run(),
             Self::List(command) => command.run()?,
             Self::Reschedule(command) => command.run()?,
+            Self::Branch(command) => command.run()?,
             Self::Withdraw(command) => command.run()?,
             Self::Network(command) => command.run()?,
             Self::Plan(command) => command.run()?,

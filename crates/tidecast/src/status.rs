@@ -13,7 +13,7 @@ use tidecast_trust::units::Span;
 use crate::network::print_links;
 use crate::output::counted;
 use crate::relay::print_relays;
-use crate::titles::print_titles;
+use crate::titles::{print_figures, print_titles};
 use crate::{FleetOption, print_json, print_table, say};
 
 /// How long `--wait` takes a silent edge or relay for one that is starting, and not one that is down.
@@ -39,6 +39,9 @@ pub struct Status {
 impl Status {
     pub fn run(self) -> Result<ExitCode> {
         let (client, started) = (self.fleet.client()?, Instant::now());
+        if client.is_studio() {
+            return print_figures(&client, self.json).map(|()| ExitCode::SUCCESS);
+        }
         let is_settled = |status: &admin::Status| {
             let all_answer = status.edges.iter().all(|edge| edge.report.is_some())
                 && status.relays.iter().all(|relay| relay.state.is_some());

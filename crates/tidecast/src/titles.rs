@@ -54,7 +54,7 @@ pub struct Reschedule {
 }
 
 #[derive(Args)]
-struct Release {
+pub struct Release {
     /// Keep it from consoles until this time, such as 2030-06-01T09:00Z or 2030-06-01T11:00+02:00
     #[arg(long, value_name = "DATE", value_parser = crate::date::parse)]
     release_at: Option<Timestamp>,
@@ -163,7 +163,7 @@ impl Reschedule {
         let name = &self.name;
         let title = self.fleet.change(|client| {
             let time = self.release.time(client, name)?.expect("one of the two is required");
-            with_parts(client, name, |name| client.reschedule(name, time))
+            with_parts(client, name, builds::timed_titles, |name| client.reschedule(name, time))
         })?;
         Ok(say!("{name} is {}", state(&title, now(&self.fleet.client()?)))?)
     }
@@ -171,7 +171,7 @@ impl Reschedule {
 
 impl Release {
     /// The time asked for, in seconds since 1970. It goes by the edges' clocks, as the release will.
-    fn time(&self, client: &Client, name: &Name) -> Result<Option<u64>> {
+    pub fn time(&self, client: &Client, name: &Name) -> Result<Option<u64>> {
         if self.release_at.is_none() && self.release_in.is_none() {
             return Ok(None);
         }
@@ -209,7 +209,9 @@ impl List {
 
 impl Withdraw {
     pub fn run(self) -> Result<()> {
-        self.fleet.change(|client| with_parts(client, &self.name, |name| client.withdraw(name)))?;
+        self.fleet.change(|client| {
+            with_parts(client, &self.name, builds::titles_of, |name| client.withdraw(name))
+        })?;
         Ok(say!("Withdrew {}", self.name)?)
     }
 }
@@ -218,6 +220,7 @@ impl Withdraw {
 fn with_parts<T>(
     client: &Client,
     name: &Name,
+    titles: fn(&Client, &Name) -> Result<Vec<TitleStatus>>,
     change: impl Fn(Name) -> Result<T, admin::Error>,
 ) -> Result<T> {
     let taken = |name| match change(name) {
@@ -225,10 +228,29 @@ fn with_parts<T>(
         outcome => Ok(outcome),
     };
     let mut outcome = taken(name.clone())?;
-    for part in builds::parts_of(client, name)? {
-        outcome = taken(part)?.and(outcome);
+    for part in titles(client, name)?.into_iter().filter(|title| title.name != *name) {
+        outcome = taken(part.name)?.and(outcome);
     }
     Ok(outcome?)
+}
+
+/// What `status` shows a studio: its own titles, and how many consoles have or want each.
+pub fn print_figures(client: &Client, json: bool) -> Result<()> {
+    let (titles, now) = (client.list()?, now(client));
+    if json {
+        return print_json(&serde_json::json!({ "titles": titles }));
+    }
+    let rows = titles.iter().map(|title| {
+        let size = DecimalBytes(title.bytes).to_string();
+        [
+            title.name.to_string(),
+            state(title, now),
+            size,
+            title.consoles.to_string(),
+            title.completed.to_string(),
+        ]
+    });
+    print_table(["TITLE", "STATE", "SIZE", "DOWNLOADING", "FINISHED"], rows)
 }
 
 pub fn print_titles(titles: &[TitleStatus], client: &Client) -> Result<()> {
@@ -268,6 +290,9 @@ fn state(title: &TitleStatus, now: u64) -> String {
 
 /// Says so, if a release time is still to come.
 fn held_until(release_at: Option<u64>, now: u64) -> Option<String> {
+    if release_at == Some(builds::HELD) {
+        return Some("held until a branch names it".into());
+    }
     let time = Timestamp::from_second(release_at.filter(|at| *at > now)?.try_into().ok()?).ok()?;
     Some(format!("held until {time}"))
 }

@@ -9,13 +9,13 @@ use std::time::Duration;
 use std::{panic, slice};
 
 use tidecast_console::{
-    self as console, Control, Download, Event, FileSink, Line, Name, Options, ProvenReader, Sink,
-    Sockets, no_thread,
+    self as console, Control, Download, Event, FileSink, Line, Name, Options, ProvenReader,
+    Refusal, Sink, Sockets, no_thread,
 };
 
 use super::control::InstallControl;
 use super::ranges::RangeSink;
-use crate::error::{Result, cant, require};
+use crate::error::{Error, Result, cant, require};
 use crate::index::{Index, Part};
 use crate::update::{Source, Stage, is_withheld};
 
@@ -54,11 +54,17 @@ struct Transfer<S> {
 
 impl Fleet<'_> {
     pub fn fetch_index(&mut self) -> Result<Index> {
-        let download = self.download(self.options.name.clone(), false);
-        // One byte more shows that a title is too long to be an index.
-        let sink = RangeSink::new(slice::from_ref(&(0..Index::MAX_BYTES + 1)));
-        let transfer = self.spawn(download, sink, false)?;
-        Index::decode(&self.collect(transfer)?[0])
+        loop {
+            let download = self.download(self.options.name.clone(), false);
+            // One byte more shows that a title is too long to be an index.
+            let sink = RangeSink::new(slice::from_ref(&(0..Index::MAX_BYTES + 1)));
+            let transfer = self.spawn(download, sink, false)?;
+            match self.collect(transfer) {
+                // The branch has just moved.
+                Err(Error::Download(console::Error::Refused(Refusal::Replaced))) => {}
+                title => return Index::decode(&title?[0]),
+            }
+        }
     }
 
     fn download(&self, name: Name, multicast: bool) -> Download {

@@ -11,11 +11,11 @@ use fleet::Fleet;
 use tidecast_console::{Error, Event, Line, ObjectId, Options, Progress, Sockets};
 use tidecast_net::KernelSockets;
 
-use crate::disk::Folder;
+use crate::disk::{Disk, Folder};
 use crate::error::Result;
 use crate::index::Index;
 use crate::manifest::BuildId;
-use crate::update::update;
+use crate::update::{Source, preload, update};
 
 /// Installs, updates or repairs one folder.
 pub struct Install {
@@ -29,7 +29,7 @@ pub struct Install {
 /// A finished install.
 #[derive(Clone, Copy, Debug)]
 pub struct Installed {
-    /// The build that the folder now is.
+    /// The build that the folder now is, or has preloaded.
     pub build: BuildId,
     /// The bytes in its files.
     pub size: u64,
@@ -40,7 +40,7 @@ pub struct Installed {
 }
 
 impl Install {
-    /// An install, not yet started, of the build that `options` names.
+    /// An install, not yet started, of the build or branch that `options` names.
     pub fn new(options: Options) -> Self {
         let control = InstallControl::default();
         control.renew_token(&options.token);
@@ -76,15 +76,38 @@ impl Install {
     /// Makes `folder` the build, and tells `events` on this thread what its downloads do meanwhile.
     /// Like a download, it retries whatever can pass until it is cancelled.
     pub fn run(self, folder: impl AsRef<Path>, events: &mut dyn FnMut(Event)) -> Result<Installed> {
+        self.work_on(folder.as_ref(), events, update)
+    }
+
+    /// Downloads ahead of its release a build that was published as a preload, or the one that a
+    /// branch is to move to. It waits until there is one. The folder's files stay as they are, and
+    /// after the release [`Self::run`] finds the download there.
+    pub fn preload(
+        mut self,
+        folder: impl AsRef<Path>,
+        events: &mut dyn FnMut(Event),
+    ) -> Result<Installed> {
+        self.options.name = self.options.name.preview().ok_or(crate::Error::NotABuild)?;
+        self.work_on(folder.as_ref(), events, |disk, source, preview| {
+            preload(disk, source, preview).map(|()| 0)
+        })
+    }
+
+    fn work_on(
+        self,
+        folder: &Path,
+        events: &mut dyn FnMut(Event),
+        work: fn(&mut dyn Disk, &mut dyn Source, &Index) -> Result<usize>,
+    ) -> Result<Installed> {
         let (expected, mut fleet) = (self.expected, self.fleet(events));
         let index = fleet.fetch_index()?;
         if let Some(expected) = expected.filter(|expected| *expected != index.build) {
             let (expected, offered) = (ObjectId(expected.0), ObjectId(index.build.0));
             return Err(Error::UnexpectedHash { expected, offered }.into());
         }
-        let mut folder = Folder::lock(folder.as_ref())?;
+        let mut folder = Folder::lock(folder)?;
         (fleet.folder, fleet.owner) = (folder.path().into(), Some(index.full.owner.clone()));
-        let patches = update(&mut folder, &mut fleet, &index)?;
+        let patches = work(&mut folder, &mut fleet, &index)?;
         let download = fleet.control.progress().download;
         Ok(Installed { build: index.build, size: index.size, patches, download })
     }

@@ -12,6 +12,7 @@ use tidecast_wire::ids::{Name, ObjectId};
 use super::delta::Differ;
 use super::signature::Signature;
 use super::{Build, Report, Tally, Task};
+use crate::cipher::PartKey;
 use crate::compression::compress;
 use crate::disk::{Disk, read_stream};
 use crate::error::{Error, Result, cant};
@@ -30,7 +31,7 @@ const PATCH_LEVEL: i32 = 12;
 pub fn write(
     old: Option<&Build>,
     (new, owner): (&Build, &Name),
-    path: &Path,
+    (path, is_encrypted): (&Path, bool),
     report: Report,
 ) -> Result<Part> {
     let nothing = Manifest::default();
@@ -67,8 +68,32 @@ pub fn write(
     // What no console would accept must not be published.
     Table::decode(&table, frames_at..length, base.size(), &new.manifest)?;
     prepend(&file, frames_len, &[manifest, table].concat()).map_err(cant_write())?;
-    let hash = blake3::Hasher::new().update_reader(&file).map_err(cant_write())?.finalize();
-    Ok(Part { owner: owner.clone(), object: ObjectId(hash.into()), length, table_at, frames_at })
+    let mut hash = blake3::Hasher::new().update_reader(&file).map_err(cant_write())?.finalize();
+    let key = is_encrypted.then(|| PartKey::of_plain(hash));
+    if let Some(key) = &key {
+        hash = encrypt(&file, length, key).map_err(cant_write())?;
+    }
+    Ok(Part {
+        owner: owner.clone(),
+        object: ObjectId(hash.into()),
+        length,
+        table_at,
+        frames_at,
+        key,
+    })
+}
+
+/// Returns the hash of what the file then has.
+fn encrypt(file: &File, length: u64, key: &PartKey) -> io::Result<blake3::Hash> {
+    let (mut hasher, mut bytes) = (blake3::Hasher::new(), Vec::new());
+    for offset in (0..length).step_by(PIECE as usize) {
+        bytes.resize(PIECE.min(length - offset) as usize, 0);
+        file.read_exact_at(&mut bytes, offset)?;
+        key.apply(offset, &mut bytes);
+        file.write_all_at(&bytes, offset)?;
+        hasher.update(&bytes);
+    }
+    Ok(hasher.finalize())
 }
 
 /// The numbers of the pieces in each frame, and the bytes in them all.

@@ -23,6 +23,26 @@ pub struct Release<'a> {
 impl<'a> Release<'a> {
     /// Makes the full title, in a new folder inside `spool`.
     pub fn new(name: &Name, build: &'a Build, spool: &Path, report: Report<'a>) -> Result<Self> {
+        Self::make(name, build, (spool, false), report)
+    }
+
+    /// The same for a preload, whose full title and patches are encrypted. Their keys are in the
+    /// index, so all but that can be released early, with the index's [preview](Index::preview).
+    pub fn encrypted(
+        name: &Name,
+        build: &'a Build,
+        spool: &Path,
+        report: Report<'a>,
+    ) -> Result<Self> {
+        Self::make(name, build, (spool, true), report)
+    }
+
+    fn make(
+        name: &Name,
+        build: &'a Build,
+        (spool, is_encrypted): (&Path, bool),
+        report: Report<'a>,
+    ) -> Result<Self> {
         if name.as_str().len() > Part::MAX_OWNER_BYTES || name.is_part() {
             let why = format!(
                 "its name may have {} bytes, and may not be that of a part",
@@ -33,7 +53,7 @@ impl<'a> Release<'a> {
         let folder = TempDir::with_prefix_in("build-", spool);
         let folder = folder.map_err(cant("write in", spool.display()))?;
         let path = folder.path().join("full");
-        let full = packer::write(None, (build, name), &path, report)?;
+        let full = packer::write(None, (build, name), (&path, is_encrypted), report)?;
         let parts = vec![(full.clone(), path)];
         let (patches, earlier) = Default::default();
         let index =
@@ -44,9 +64,18 @@ impl<'a> Release<'a> {
     /// Puts this build after an earlier one, whose patches then lead consoles here too. Call it for
     /// the newest first, as an index has room for only so many.
     pub fn follow(&mut self, earlier: &Index) {
+        self.come_after(earlier);
+        // This build's players may still be waiting for the key of a preload that others have.
+        let is_plain = |part: &Part| part.key.is_none();
+        self.index
+            .earlier
+            .extend(is_plain(&earlier.full).then(|| (earlier.build, earlier.full.clone())));
+        self.inherited.extend(earlier.patches.iter().filter(|it| is_plain(&it.part)).cloned());
+    }
+
+    /// Only puts it after that build, whose name it does not give away.
+    pub fn come_after(&mut self, earlier: &Index) {
         self.index.serial = self.index.serial.max(earlier.serial.saturating_add(1));
-        self.index.earlier.push((earlier.build, earlier.full.clone()));
-        self.inherited.extend_from_slice(&earlier.patches);
     }
 
     /// Makes a patch for consoles that have `old`, and returns its length. With `None`, it would
@@ -65,7 +94,8 @@ impl<'a> Release<'a> {
             return Ok(Some(0));
         }
         let path = self.folder.path().join(format!("patch-{}", self.parts.len()));
-        let part = packer::write(Some(from), (to, owner), &path, self.report)?;
+        let is_encrypted = self.index.full.key.is_some() && to.id() == self.index.build;
+        let part = packer::write(Some(from), (to, owner), (&path, is_encrypted), self.report)?;
         let length = part.length;
         if to.id() == self.index.build && length >= self.index.full.length {
             return fs::remove_file(&path).map(|()| None).map_err(cant("remove", path.display()));

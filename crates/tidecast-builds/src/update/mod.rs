@@ -13,8 +13,8 @@ mod survey;
 mod work;
 
 use record::Record;
-use source::fetch_one;
 pub use source::{Source, Stage};
+use source::{fetch_one, read};
 use step::Step;
 use supply::{Needs, Supply, read_stored};
 use tidecast_console::Refusal;
@@ -33,16 +33,24 @@ const WORTH_KEEPING: u64 = 64 << 20;
 
 /// Makes the folder the build of `index`, and returns how many patches that took.
 pub fn update(disk: &mut dyn Disk, source: &mut dyn Source, index: &Index) -> Result<usize> {
-    let record = Record::decode(&disk.record()?);
-    let (installed, known) = record.map(|it| (it.manifest, it.patches)).unwrap_or_default();
-    let mut patches = index.patches.clone();
-    patches.extend(known.into_iter().filter(|patch| !index.patches.contains(patch)));
-    patches.truncate(2 * Index::MAX_PATCHES);
-    let (id, work) = (installed.id(), Work::of(index.build));
-    let mut update = Update { disk, source, index, installed, id, patches, work, downloading: 0 };
+    let mut update = Update::new(disk, source, index)?;
     let outcome = update.run();
     update.source.stop();
     outcome.inspect_err(|error| _ = update.tidy_after(error))
+}
+
+/// Downloads the title that an update to the build of `preview` will end with, and changes no file.
+pub fn preload(disk: &mut dyn Disk, source: &mut dyn Source, preview: &Index) -> Result<()> {
+    let mut update = Update::new(disk, source, preview)?;
+    if update.id == preview.build {
+        return Ok(());
+    }
+    let part = update.route()?.pop().map_or_else(|| preview.full.clone(), |last| last.part);
+    let work = update.work;
+    work.make_for_preload(disk)?;
+    let outcome = source.start(&part, &work.download(&part)).and_then(|()| source.finish());
+    source.stop();
+    outcome
 }
 
 struct Update<'a> {
@@ -67,13 +75,23 @@ enum Verdict {
     Changed(String),
 }
 
-impl Update<'_> {
+impl<'a> Update<'a> {
+    fn new(disk: &'a mut dyn Disk, source: &'a mut dyn Source, index: &'a Index) -> Result<Self> {
+        let record = Record::decode(&disk.record()?);
+        let (installed, known) = record.map(|it| (it.manifest, it.patches)).unwrap_or_default();
+        let mut patches = index.patches.clone();
+        patches.extend(known.into_iter().filter(|patch| !index.patches.contains(patch)));
+        patches.truncate(2 * Index::MAX_PATCHES);
+        let (id, work) = (installed.id(), Work::of(index.build));
+        Ok(Self { disk, source, index, installed, id, patches, work, downloading: 0 })
+    }
+
     fn run(&mut self) -> Result<usize> {
         let (mut verdict, mut applied) = (self.resume()?, 0);
         if self.installed.entries().len() == 0 && self.has_anything()? {
             self.recognise()?;
         }
-        while let Some(patch) = self.next_patch()? {
+        while let Some(patch) = self.route()?.into_iter().next() {
             match self.download(&patch.part, patch.to, true) {
                 Ok(next) => (verdict, applied) = (next, applied + 1),
                 // No journal is written until the download is whole, so another route is still open.
@@ -111,7 +129,7 @@ impl Update<'_> {
         if let Some(part) = &journal.applying {
             let path = self.work.download(part);
             let packed = read_stored(step.disk, &path, part.table_at..part.frames_at);
-            if let Ok(table) = step.table(part, &packed) {
+            if let Ok(table) = step.table(part, &part.open(part.table_at, packed)) {
                 step.stage(&table, Supply::Stored(part))?;
             }
         }
@@ -139,15 +157,17 @@ impl Update<'_> {
         if self.installed.entries().len() > 0 { self.save_record() } else { Ok(()) }
     }
 
-    /// The first patch of the cheapest route, unless the full title is cheaper.
-    fn next_patch(&mut self) -> Result<Option<Patch>> {
+    /// The cheapest patches, or none if the full title is cheaper.
+    fn route(&mut self) -> Result<Vec<Patch>> {
         let route = cheapest_route(&self.patches, self.id, self.index.build).unwrap_or_default();
-        let Some(first) = route.first() else { return Ok(None) };
+        if route.is_empty() {
+            return Ok(route);
+        }
         // What the player has deleted must come from the full title in any case.
         let present = recognise::bytes_present(self.disk, &self.installed)?;
         let share = present as f64 / self.installed.size().max(1) as f64;
         let cost: u64 = route.iter().map(|patch| patch.part.length).sum();
-        Ok(((cost as f64) < share * self.index.full.length as f64).then(|| first.clone()))
+        Ok(if (cost as f64) < share * self.index.full.length as f64 { route } else { Vec::new() })
     }
 
     /// Downloads a whole title that gives the build `id`, and applies it as it arrives.
@@ -163,7 +183,7 @@ impl Update<'_> {
         }
         self.source.start(part, &self.work.download(part))?;
         let base = is_patch.then_some(&self.installed);
-        let target = decode_manifest(&self.source.read(0..part.table_at)?, base, id)?;
+        let target = decode_manifest(&read(self.source, part, 0..part.table_at)?, base, id)?;
         let (unchanged, is_last) =
             (target.unchanged_since(&self.installed), id == self.index.build);
         // The last step reads everything, so one on the way need not.
@@ -173,7 +193,7 @@ impl Update<'_> {
         };
         let builds = (&self.installed, &target);
         let mut step = Step::new(self.disk, self.source, builds, self.work.clone(), &presume)?;
-        let packed = step.source.read(part.table_at..part.frames_at)?;
+        let packed = read(step.source, part, part.table_at..part.frames_at)?;
         step.stage(&step.table(part, &packed)?, Supply::Arriving(part))?;
         let verdict = conclude(step, id, self.index)?;
         self.record(Some((target, id))).map(|()| verdict)
@@ -233,7 +253,7 @@ impl Update<'_> {
         let is_futile = match error {
             Error::Malformed(_) | Error::Forbidden { .. } | Error::LinkLeadsOut { .. } => true,
             Error::InTheWay(_) | Error::InUse { .. } | Error::DiskFull { .. } => {
-                self.downloading <= WORTH_KEEPING
+                self.downloading <= WORTH_KEEPING && !self.work.is_preload(self.disk)?
             }
             _ => false,
         };

@@ -35,6 +35,12 @@ pub enum Stage {
     Finishing,
 }
 
+/// Plain bytes of `part`, from the fleet.
 pub fn fetch_one(source: &mut dyn Source, part: &Part, range: Range<u64>) -> Result<Vec<u8>> {
-    Ok(source.fetch(part, &[range])?.swap_remove(0))
+    Ok(part.open(range.start, source.fetch(part, &[range])?.swap_remove(0)))
+}
+
+/// Plain bytes of `part`, which is the download that the source has started.
+pub fn read(source: &mut dyn Source, part: &Part, range: Range<u64>) -> Result<Vec<u8>> {
+    Ok(part.open(range.start, source.read(range)?))
 }

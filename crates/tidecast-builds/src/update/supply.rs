@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::reclaim::DISK_BLOCK;
-use super::source::Source;
+use super::source::{Source, read};
 use super::survey::{Place, Survey};
 use super::work::Work;
 use crate::disk::Disk;
@@ -91,8 +91,9 @@ impl<'a> Supply<'a> {
         coming: &[Range<u64>],
     ) -> Result<Vec<u8>> {
         match self {
-            Self::Arriving(_) => source.read(coming[0].clone()),
-            Self::Stored(part) => Ok(read_stored(disk, &work.download(part), coming[0].clone())),
+            Self::Arriving(part) => read(source, part, coming[0].clone()),
+            Self::Stored(part) => Ok(part
+                .open(coming[0].start, read_stored(disk, &work.download(part), coming[0].clone()))),
             Self::Fetched(part, ready) => {
                 if ready.is_empty() {
                     let mut bytes = 0;
@@ -102,7 +103,10 @@ impl<'a> Supply<'a> {
                     });
                     *ready = source.fetch(part, &coming[..count.count()])?.into();
                 }
-                Ok(ready.pop_front().expect("no frame is longer than a fetch"))
+                Ok(part.open(
+                    coming[0].start,
+                    ready.pop_front().expect("no frame is longer than a fetch"),
+                ))
             }
         }
     }
@@ -114,10 +118,10 @@ impl<'a> Supply<'a> {
         mut frames: impl Iterator<Item = Frame>,
         target: &Manifest,
     ) -> Result<()> {
-        let Self::Arriving(_) = self else { return Ok(()) };
+        let Self::Arriving(part) = self else { return Ok(()) };
         source.finish()?;
         frames.try_for_each(|frame| {
-            frame.recipe.literals(&source.read(frame.at)?, target, |_, _| {}).map(drop)
+            frame.recipe.literals(&read(source, part, frame.at)?, target, |_, _| {}).map(drop)
         })
     }
 }

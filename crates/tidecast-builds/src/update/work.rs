@@ -10,6 +10,7 @@ use crate::index::Part;
 use crate::manifest::{BuildId, Entry, WORK, join};
 
 pub const JOURNAL: &str = ".tidecast/journal";
+const PRELOAD_MARK: &str = "preload";
 const ID_DIGITS: usize = 16;
 
 /// The place of the files for one build.
@@ -47,11 +48,30 @@ impl Work {
         })
     }
 
+    /// Makes it, and marks it to outlast updates to other builds. A folder keeps one preload.
+    pub fn make_for_preload(&self, disk: &mut dyn Disk) -> Result<()> {
+        self.make(disk)?;
+        self.remove_others_of_kind(disk, true)?;
+        disk.change(&join(&self.0, PRELOAD_MARK), Change::Resize(0))
+    }
+
+    pub fn is_preload(&self, disk: &mut dyn Disk) -> Result<bool> {
+        Ok(disk.stat(&join(&self.0, PRELOAD_MARK))?.is_some())
+    }
+
     /// Deletes what updates to other builds have left.
     pub fn remove_others(&self, disk: &mut dyn Disk) -> Result<()> {
-        let builds = disk.list(WORK)?.into_iter().filter(|name| name.len() == ID_DIGITS);
-        let mut others = builds.map(|name| join(WORK, &name)).filter(|path| *path != self.0);
-        others.try_for_each(|path| remove_all(disk, &path))
+        self.remove_others_of_kind(disk, false)
+    }
+
+    fn remove_others_of_kind(&self, disk: &mut dyn Disk, is_preload: bool) -> Result<()> {
+        for name in disk.list(WORK)?.into_iter().filter(|name| name.len() == ID_DIGITS) {
+            let other = Self(join(WORK, &name));
+            if other.0 != self.0 && other.is_preload(disk)? == is_preload {
+                remove_all(disk, &other.0)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn remove(&self, disk: &mut dyn Disk) -> Result<()> {

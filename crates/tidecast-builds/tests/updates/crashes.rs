@@ -11,7 +11,7 @@ const SEEDS: u64 = 12;
 const TRIALS: usize = 12;
 const JOURNAL: &str = ".tidecast/journal";
 
-/// Three builds. Each shifts one pack and changes a byte of another, besides its other changes.
+/// Three builds, the last encrypted. Each shifts one pack and changes a byte of another, among other things.
 fn studio(random: &mut StdRng) -> Studio {
     let first =
         Tree::of(&[("main.pak", 5 * MIB), ("more.pak", 3 * MIB + 9), ("a/b", 70_000), ("f", 9)]);
@@ -20,7 +20,7 @@ fn studio(random: &mut StdRng) -> Studio {
         tree.clone().edit("main.pak", shift).edit("more.pak", |bytes| bytes[77] ^= 1).evolve(random)
     };
     let second = next(&first);
-    Studio::publish(&[&first, &second, &next(&second)], 1)
+    Studio::with_preload(&[&first, &second, &next(&second)], 1, Some(2))
 }
 
 /// Returns whether the update was cut short.

@@ -32,6 +32,7 @@ fn refusal(manifest: &[u8], packed_manifest: &[u8], frames: Vec<(Recipe, Vec<u8>
     }
     let title = [packed_manifest, &compress(&recipes, &[], 1), &body].concat();
     let full = Part {
+        key: None,
         owner: "hostile".parse().unwrap(),
         object: ObjectId(blake3::hash(&title).into()),
         length: title.len() as u64,

@@ -5,6 +5,7 @@ mod hostile;
 mod memory_disk;
 mod patches;
 mod player;
+mod preloads;
 mod real_disks;
 mod repairs;
 mod studio;

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::io::ErrorKind;
 use std::ops::Range;
 
-use tidecast_builds::internals::{Change, Disk, Room, Source, Stat, User, update};
+use tidecast_builds::internals::{Change, Disk, Room, Source, Stat, User, preload, update};
 use tidecast_builds::{Error, Part, Stage};
 use tidecast_console::{Name, Refusal};
 
@@ -45,6 +45,12 @@ impl<D: Disk> Player<D> {
         let shared = RefCell::new(self);
         let mut line = Line { studio, player: Shared(&shared), arriving: None };
         update(&mut Shared(&shared), &mut line, &studio.indexes[number])
+    }
+
+    pub fn preload(&mut self, studio: &Studio, number: usize) {
+        let shared = RefCell::new(self);
+        let mut line = Line { studio, player: Shared(&shared), arriving: None };
+        preload(&mut Shared(&shared), &mut line, &studio.indexes[number].preview()).unwrap();
     }
 
     /// Returns the costs of this update alone.

@@ -22,6 +22,11 @@ pub struct Studio {
 impl Studio {
     /// Each tree gets patches from `depth` earlier ones, and one back.
     pub fn publish(trees: &[&Tree], depth: usize) -> Self {
+        Self::with_preload(trees, depth, None)
+    }
+
+    /// The same, but the build with this number is encrypted.
+    pub fn with_preload(trees: &[&Tree], depth: usize, preload: Option<usize>) -> Self {
         let (mut studio, spool) = (Self::default(), TempDir::new().unwrap());
         let name = |number: usize| format!("v{number}").parse::<Name>().unwrap();
         let mut builds = Vec::new();
@@ -29,8 +34,8 @@ impl Studio {
             let path = spool.path().join(number.to_string());
             tree.write_to(&mut Folder::lock(&path).unwrap());
             builds.push(Build::scan(&path, OutwardLinks::Refuse, QUIET).unwrap());
-            let mut release =
-                Release::new(&name(number), &builds[number], spool.path(), QUIET).unwrap();
+            let make = if preload == Some(number) { Release::encrypted } else { Release::new };
+            let mut release = make(&name(number), &builds[number], spool.path(), QUIET).unwrap();
             for earlier in (0..number).rev().take(depth) {
                 release.follow(&studio.indexes[earlier]);
                 release.patch_from(&builds[earlier]).unwrap();

@@ -1,9 +1,11 @@
 //! Installing, updating and repairing a folder.
 
 use std::ffi::c_char;
+use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidecast_builds::{self as builds, Error, InstallControl};
+use tidecast_builds::{self as builds, Error, Install, InstallControl, Installed};
+use tidecast_console::Event;
 
 use super::download::Download;
 use super::optional_path;
@@ -21,13 +23,34 @@ pub unsafe extern "C" fn tidecast_download_to_folder(
     path: *const c_char,
     hash: *mut u8,
 ) -> Status {
+    // SAFETY: the header's rules.
+    unsafe { run(download, (path, hash), Install::run) }
+}
+
+/// Like `tidecast_download_to_folder`, but it only downloads a preload: the build that is named, or the
+/// one that the branch is to move to. It waits until there is one, and changes no file of the game.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidecast_download_preload(
+    download: Option<&Download>,
+    path: *const c_char,
+    hash: *mut u8,
+) -> Status {
+    // SAFETY: the header's rules.
+    unsafe { run(download, (path, hash), Install::preload) }
+}
+
+unsafe fn run(
+    download: Option<&Download>,
+    (path, hash): (*const c_char, *mut u8),
+    work: impl FnOnce(Install, PathBuf, &mut dyn FnMut(Event)) -> Result<Installed, Error>,
+) -> Status {
     guard(|| {
         // SAFETY: the header's rules.
         let path = required(unsafe { optional_path(path) }, "path")?;
         let handle = required(download, "download")?;
         let (_, install) = handle.start()?;
         handle.is_install.store(true, Relaxed);
-        let installed = install.run(path, &mut |event| handle.listener.tell(event))?;
+        let installed = work(install, path, &mut |event| handle.listener.tell(event))?;
         if !hash.is_null() {
             // SAFETY: it has 32 bytes.
             unsafe { hash.cast::<[u8; 32]>().write(installed.build.0) };

@@ -70,7 +70,7 @@ pub(super) fn review(fleet: &FleetDir, reports: &[&Report]) -> Vec<String> {
     let admins = Vec::from_iter(reports.iter().flat_map(|report| report.edge.admins.clone()));
     let is_current = |role| match role {
         Role::Edge(id) => fleet.edges().iter().any(|edge| edge.id == id),
-        Role::Admin => true,
+        Role::Admin | Role::Studio => true,
     };
     let known = fleet.certificates(&admins).unwrap_or_default().into_iter();
     let known = known.filter(|c| c.role().is_some_and(is_current) && !revoked.contains(&c.serial));

@@ -1,12 +1,14 @@
 //! The operator's side.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
 use tidecast_fleet::{Edge, Edit, Genesis, Members, Outcome, Place, Position, Stamp, Standing};
-use tidecast_trust::{ArchiveAddress, FleetDir, KeyAndCertificate};
+use tidecast_trust::{ArchiveAddress, FleetDir, KeyAndCertificate, Role};
+use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
@@ -18,8 +20,8 @@ use tokio::time::{sleep, timeout};
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if};
 use super::maintenance::Locks;
 use super::protocol::{
-    Detail, Done, Edited, Failure, Head, Lockout, Network, Report, Request, Revocations, TimeOfDay,
-    Titles, TrustedKeys,
+    Branches, Detail, Done, Edited, Failure, Head, Lockout, Network, Passed, Report, Request,
+    Revocations, TimeOfDay, Titles, TrustedKeys,
 };
 use super::{
     Error, Health, Progress, PublishOptions, Published, Seed, Seeded, Status, Step, TitleStatus,
@@ -214,7 +216,10 @@ impl Client {
     pub fn list(&self) -> Result<Vec<TitleStatus>, Error> {
         let Titles { titles } = self.ask(Request::Titles {})?;
         // Any edge can count its copies, but only a majority can say what is published.
-        let counted = self.status().titles;
+        let counted = match self.is_studio() {
+            true => self.runtime.block_on(status::figures(&self.fleet)),
+            false => self.status().titles,
+        };
         let with_copies = |title: TitleStatus| {
             let found = counted.binary_search_by(|other| other.name.cmp(&title.name)).ok();
             match found.map(|at| &counted[at]).filter(|other| other.object == title.object) {
@@ -228,6 +233,27 @@ impl Client {
             }
         };
         Ok(titles.into_iter().map(with_copies).collect())
+    }
+
+    /// Whether its certificate is a studio's, which sees only its own titles and branches.
+    pub fn is_studio(&self) -> bool {
+        self.fleet.admin_certificate().is_ok_and(|own| own.role() == Some(Role::Studio))
+    }
+
+    /// The branches, each with the moves whose times have come among its builds.
+    pub fn branches(&self) -> Result<BTreeMap<Name, Branch>, Error> {
+        self.ask(Request::Branches {}).map(|Branches { branches }| branches)
+    }
+
+    /// Moves a branch, in place of any move that was still to come. With `None`, removes it.
+    pub fn set_branch(&self, name: Name, to: Option<Move>) -> Result<(), Error> {
+        self.change(Request::SetBranch { stamp: self.stamp()?, name, to })
+    }
+
+    /// A short-lived token for all that this folder may publish, released or not. To renew one, ask
+    /// with the same `serial`.
+    pub fn pass(&self, serial: u32) -> Result<String, Error> {
+        self.ask(Request::Pass { serial }).map(|Passed { token }| token)
     }
 
     /// Gives a title another release time. Downloads in progress stop if that time is still to come.

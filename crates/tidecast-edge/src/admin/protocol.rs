@@ -4,6 +4,7 @@
 //! stays possible, every call and answer is a struct, and a new field must have a default.
 //! `docs/internals/fleet.md` has the layouts.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{ArchiveId, Edge, Edit, Place, Position, Stamp};
 use tidecast_trust::KeyAndCertificate;
+use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
@@ -48,6 +50,14 @@ pub(super) enum Request {
     LeaveArchive { next: ArchiveId },
     /// [`Titles`].
     Titles {},
+    /// [`Titles`], with this edge's copies and counts.
+    Figures {},
+    /// [`Branches`].
+    Branches {},
+    /// [`Done`]. With no move, the branch is removed.
+    SetBranch { stamp: Stamp, name: Name, to: Option<Move> },
+    /// [`Passed`]. Passes with the same `serial` have the same identity.
+    Pass { serial: u32 },
     /// [`Prepared`].
     Prepare { name: Name, length: u64, channels: Option<u32> },
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
@@ -114,6 +124,7 @@ impl Request {
             self,
             Self::Ready {}
                 | Self::Report { .. }
+                | Self::Figures {}
                 | Self::Titles {}
                 | Self::Network {}
                 | Self::TokenKeys {}
@@ -138,6 +149,9 @@ impl Request {
         matches!(
             self,
             Self::Titles {}
+                | Self::Branches {}
+                | Self::SetBranch { .. }
+                | Self::Pass { .. }
                 | Self::Network {}
                 | Self::TokenKeys {}
                 | Self::Prepare { .. }
@@ -214,6 +228,16 @@ pub(super) enum Detail {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Titles {
     pub titles: Vec<TitleStatus>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Branches {
+    pub branches: BTreeMap<Name, Branch>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Passed {
+    pub token: String,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -15,7 +15,7 @@ use tidecast_wire::ids::{EdgeId, Name};
 use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, Link};
-use super::protocol::{Answer, Detail, Report};
+use super::protocol::{Answer, Detail, Report, Request, Titles};
 use super::{EdgeReport, Health, LinkStatus, RelayStatus, TitleStatus, certificates, majority};
 use crate::StatsSnapshot;
 
@@ -297,9 +297,25 @@ fn best_known_relays<'a>(reports: impl Iterator<Item = &'a Report>) -> Vec<Relay
 /// The titles as the edge with most authority has them, with every edge's copies.
 fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
     reports.sort_by_key(|report| authority(&report.edge.fleet));
-    let listed = reports.pop().into_iter().flat_map(|report| &report.titles);
+    add_up(reports.into_iter().map(|report| &report.titles).collect())
+}
+
+/// Every edge's copies and counts of the titles that this folder may see.
+pub(super) async fn figures(fleet: &FleetDir) -> Vec<TitleStatus> {
+    let ask = async |(_, link): (EdgeId, Answer<Link>)| {
+        link?.ask::<Titles>(&Request::Figures {}, EDGE_WAIT).await
+    };
+    let answers = join_all(connect(fleet).await.into_iter().map(ask)).await;
+    let mut lists = Vec::from_iter(answers.iter().flatten().map(|answer| &answer.titles));
+    lists.sort_by_key(|titles| titles.len());
+    add_up(lists)
+}
+
+/// The titles of the last list, with the copies and counts of all.
+fn add_up(mut lists: Vec<&Vec<TitleStatus>>) -> Vec<TitleStatus> {
+    let listed = lists.pop().into_iter().flatten();
     let mut titles: BTreeMap<Name, _> = listed.map(|it| (it.name.clone(), it.clone())).collect();
-    for title in reports.into_iter().flat_map(|report| &report.titles) {
+    for title in lists.into_iter().flatten() {
         if let Some(known) = titles.get_mut(&title.name).filter(|it| it.object == title.object) {
             known.held_by.extend(&title.held_by);
             known.damaged_on.extend(&title.damaged_on);

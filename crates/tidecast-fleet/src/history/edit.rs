@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tidecast_trust::Peer;
-use tidecast_wire::catalogue::Title;
+use tidecast_wire::catalogue::{Branch, Title};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
@@ -43,6 +43,8 @@ pub enum Edit {
     MoveEdge(Peer),
     /// Takes an edge out for good.
     RemoveEdge(EdgeId),
+    /// Replaces a branch, or removes it.
+    SetBranch(Name, Option<Branch>),
 }
 
 impl Edit {

@@ -15,6 +15,7 @@ use super::edit::Edit;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Subject {
     Title(Name),
+    Branch(Name),
     Console(ConsoleId),
     TokenKey(Fingerprint),
     Network,
@@ -24,6 +25,7 @@ impl fmt::Display for Subject {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Title(name) => write!(f, "the title {name}"),
+            Self::Branch(name) => write!(f, "the branch {name}"),
             Self::Console(id) => write!(f, "the console {id}"),
             Self::TokenKey(key) => write!(f, "the token key {key}"),
             Self::Network => f.write_str("the network map"),
@@ -41,6 +43,7 @@ pub fn subjects(edit: &Edit) -> Vec<Subject> {
         }
         Edit::AddTokenKeys(keys) => keys.iter().map(|key| Subject::TokenKey(key.id())).collect(),
         Edit::RemoveTokenKey(key) => vec![Subject::TokenKey(*key)],
+        Edit::SetBranch(name, _) => vec![Subject::Branch(name.clone())],
         Edit::SetNetwork(_) => vec![Subject::Network],
         Edit::SeedNetwork(_)
         | Edit::SeedTokenKeys(_)

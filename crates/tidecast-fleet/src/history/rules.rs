@@ -1,6 +1,6 @@
 //! Which edits the leader takes. Only its verdicts are stored, so these rules can change between builds.
 
-use tidecast_wire::catalogue::{MAX_CHANNELS, Title};
+use tidecast_wire::catalogue::{Branch, MAX_CHANNELS, Title};
 use tidecast_wire::ids::Name;
 use tidecast_wire::token::{MAX_TOKEN_KEYS, TokenKey};
 
@@ -8,7 +8,7 @@ use super::edit::Edit;
 use super::guard::{Subject, subjects};
 use super::state::State;
 use crate::error::Rejection;
-use crate::limits::{MAX_REVOKED, MAX_TITLES};
+use crate::limits::{MAX_BRANCHES, MAX_REVOKED, MAX_TITLES};
 
 impl State {
     /// The edit as it is to be made, for a command that had seen the slots up to `seen`.
@@ -49,8 +49,8 @@ impl State {
         let mut trial = self.clone();
         trial.make(edit);
         let (before, after) = (&self.catalogue, &trial.catalogue);
-        (&before.titles, &before.network, &before.token_keys)
-            != (&after.titles, &after.network, &after.token_keys)
+        (&before.titles, &before.branches, &before.network, &before.token_keys)
+            != (&after.titles, &after.branches, &after.network, &after.token_keys)
     }
 
     fn check(&self, edit: &Edit) -> Result<(), Rejection> {
@@ -60,6 +60,10 @@ impl State {
         };
         let refuse_if = |is_wrong, rejection| if is_wrong { Err(rejection) } else { Ok(()) };
         match edit {
+            Edit::Publish(name, _) => {
+                refuse_if(catalogue.branches.contains_key(name), Rejection::IsABranch(name.clone()))
+            }
+            Edit::SetBranch(name, Some(branch)) => self.check_branch(name, branch),
             Edit::Withdraw(name) => title(name).map(drop),
             Edit::Reschedule(name, _) => {
                 refuse_if(title(name)?.withdrawn, Rejection::Withdrawn(name.clone()))
@@ -84,6 +88,23 @@ impl State {
                 })
             }
             _ => Ok(()),
+        }
+    }
+
+    fn check_branch(&self, name: &Name, branch: &Branch) -> Result<(), Rejection> {
+        let (titles, branches) = (&self.catalogue.titles, &self.catalogue.branches);
+        if titles.contains_key(name) || name.is_part() || name.preview().is_none() {
+            return Err(Rejection::NoNameForBranch(name.clone()));
+        }
+        if branches.len() >= MAX_BRANCHES && !branches.contains_key(name) {
+            return Err(Rejection::TooManyBranches);
+        }
+        let Some(build) = branch.current(u64::MAX).cloned() else { return Ok(()) };
+        match titles.get(&build) {
+            None => Err(Rejection::UnknownTitle(build)),
+            Some(title) if title.withdrawn => Err(Rejection::Withdrawn(build)),
+            Some(_) if !self.catalogue.is_build(&build) => Err(Rejection::NotABuild(build)),
+            Some(_) => Ok(()),
         }
     }
 

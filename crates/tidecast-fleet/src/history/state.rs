@@ -92,6 +92,10 @@ impl State {
             }
             Edit::Withdraw(name) => self.edit_title(name, |title| title.withdrawn = true),
             Edit::Reschedule(name, at) => self.edit_title(name, |it| it.release_at = Some(*at)),
+            Edit::SetBranch(name, Some(branch)) => {
+                self.catalogue().branches.insert(name.clone(), branch.clone());
+            }
+            Edit::SetBranch(name, None) => _ = self.catalogue().branches.remove(name),
             Edit::Revoke(consoles) => {
                 let revoked = &mut self.catalogue().revoked;
                 consoles.iter().for_each(|console| _ = revoked.insert_cow(console.clone()));

@@ -67,7 +67,7 @@ impl Gatekeeper {
     pub fn admit(&self, connection: &Connection) -> Result<Certificate, Error> {
         let certificate = peer_certificate(connection)?;
         self.check(&certificate).inspect_err(|why| close(connection, why))?;
-        if certificate.role() == Some(Role::Admin) {
+        if matches!(certificate.role(), Some(Role::Admin | Role::Studio)) {
             self.admins.lock().unwrap().insert(certificate.serial.clone(), certificate.clone());
         }
         Ok(certificate)

@@ -38,7 +38,7 @@ const MAX_SERVICE_NAME: usize = 64;
 pub struct Inbox {
     /// What other edges broadcast. Datagrams that were held up on the way are dropped.
     pub datagrams: mpsc::Receiver<(EdgeId, Bytes)>,
-    /// Streams that were opened to this edge, and by whom. Only [`Role::Admin`] can open [`Service::Admin`].
+    /// Streams that were opened to this edge, and by whom. No edge can open [`Service::Admin`].
     pub streams: mpsc::Receiver<(Certificate, Service, SendStream, RecvStream)>,
 }
 

@@ -52,9 +52,9 @@ pub(super) fn standing<'a>(
 }
 
 /// Whether a title's release time has come, by the fleet's wall clock in seconds since 1970.
-/// A relay need not wait for it.
+/// A relay or a publisher need not wait for it.
 pub(super) fn released(title: &Title, identity: &Identity, wall_clock: u64) -> Result<(), Refusal> {
-    if title.release_at.is_some_and(|at| wall_clock < at) && !identity.is_relay() {
+    if title.release_at.is_some_and(|at| wall_clock < at) && !identity.is_early() {
         Err(Refusal::NotReleased)
     } else {
         Ok(())

@@ -9,12 +9,11 @@ use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
+use tidecast_wire::pass::Pass;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayKey;
 use tidecast_wire::time::TimeOfDay;
-use tidecast_wire::token::{
-    Claims, EXPIRY_WARNING, Fingerprint, LONGEST_LIFE, TokenKeys, token_mark,
-};
+use tidecast_wire::token::{EXPIRY_WARNING, Fingerprint, LONGEST_LIFE, TokenKeys, token_mark};
 
 use super::connections::{Connections, SessionId, Tell};
 use crate::base::moment::Moment;
@@ -26,6 +25,8 @@ const WARNING_SECONDS: u64 = EXPIRY_WARNING.as_secs();
 pub(super) struct Identity {
     pub console: ConsoleId,
     pub name: Name,
+    /// What it asked for, if that led to `name` through a branch.
+    branch: Option<Box<Name>>,
     voucher: Voucher,
     expires: u64,
     is_warned: bool,
@@ -39,6 +40,8 @@ enum Voucher {
     TokenKey(Fingerprint, Option<Arc<TokenKeys>>),
     /// The map, which lists it as a relay.
     Map(Box<RelayKey>),
+    /// An edge, which has seen its publisher's certificate.
+    Pass,
 }
 
 impl Identity {
@@ -48,28 +51,50 @@ impl Identity {
         catalogue: &Catalogue,
         connections: &dyn Connections,
     ) -> Result<Self, Refusal> {
-        let (is_warned, renewals) = Default::default();
-        if let Some(key) = RelayKey::of_credential(token) {
-            let console = relay_for(key, &name, catalogue)?.identity();
-            let voucher = Voucher::Map(key.into());
-            return Ok(Self { console, name, voucher, expires: u64::MAX, is_warned, renewals });
+        let time = connections.time_of_day();
+        let (console, voucher, expires) = if let Some(key) = RelayKey::of_credential(token) {
+            (relay_for(key, &name, catalogue)?.identity(), Voucher::Map(key.into()), u64::MAX)
+        } else if let Some(pass) = Pass::open(token, catalogue) {
+            time.judge(|now| (now < pass.expires).then_some(()).ok_or(Refusal::TokenExpired))?;
+            if !name.as_str().starts_with(&pass.prefix) {
+                return Err(Refusal::NotEntitled);
+            }
+            (pass.console, Voucher::Pass, pass.expires)
+        } else {
+            let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
+            time.judge(|now| claims.check_time(now))?;
+            catalogue.check_entitled(&claims, &name, time.earliest)?;
+            // A console forgets its earlier tokens once it is told that this one is good.
+            if catalogue.revoked.contains(&claims.console) {
+                return Err(Refusal::Revoked);
+            }
+            (
+                claims.console,
+                Voucher::TokenKey(claims.key, catalogue.token_keys.clone()),
+                claims.expires,
+            )
+        };
+        let (branch, is_warned, renewals) = Default::default();
+        let mut identity = Self { console, name, branch, voucher, expires, is_warned, renewals };
+        identity.follow_branch(catalogue, time);
+        Ok(identity)
+    }
+
+    /// Takes the title that its branch names now, if it asked for one. A session keeps its title.
+    pub fn follow_branch(&mut self, catalogue: &Catalogue, time: TimeOfDay) {
+        if let Some(asked) = self.branch.take() {
+            self.name = *asked;
         }
-        let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
-        connections.time_of_day().judge(|now| claims.check_time(now))?;
-        claims.check_title(&name)?;
-        // A console forgets its earlier tokens once it is told that this one is good.
-        if catalogue.revoked.contains(&claims.console) {
-            return Err(Refusal::Revoked);
+        if !self.is_relay()
+            && let Some(title) = catalogue.through_branch(&self.name, time.earliest)
+        {
+            self.branch = Some(std::mem::replace(&mut self.name, title).into());
         }
-        let Claims { console, key, expires, .. } = claims;
-        Ok(Self {
-            console,
-            name,
-            voucher: Voucher::TokenKey(key, catalogue.token_keys.clone()),
-            expires,
-            is_warned,
-            renewals,
-        })
+    }
+
+    /// Whether it may have its title before the release.
+    pub fn is_early(&self) -> bool {
+        !matches!(self.voucher, Voucher::TokenKey(..))
     }
 
     pub fn is_relay(&self) -> bool {
@@ -88,10 +113,12 @@ impl Identity {
         if !self.renewals.try_spend(now, RENEWAL_COST.0, RENEWAL_COST.1) {
             return Err(Refusal::Overloaded);
         }
-        match Self::accept((token, self.name.clone()), catalogue, connections) {
+        let asked = self.branch.as_deref().unwrap_or(&self.name).clone();
+        match Self::accept((token, asked), catalogue, connections) {
             Ok(renewed) if renewed.console != self.console => return Err(Refusal::BadToken),
             Ok(renewed) => {
-                *self = Self { renewals: self.renewals, ..renewed };
+                (self.voucher, self.expires, self.is_warned) =
+                    (renewed.voucher, renewed.expires, false);
                 self.confirm(token, session_id, connections);
             }
             // An edge that is not current may have missed the key that signed it.
@@ -115,7 +142,10 @@ impl Identity {
 
     /// Whether its token is still good.
     pub fn check(&self, catalogue: &Catalogue, time: TimeOfDay) -> Result<(), Refusal> {
+        let is_in_time =
+            || time.judge(|now| (now < self.expires).then_some(()).ok_or(Refusal::TokenExpired));
         let (key, then) = match &self.voucher {
+            Voucher::Pass => return is_in_time(),
             Voucher::TokenKey(key, then) => (key, then),
             Voucher::Map(key) => return relay_for(**key, &self.name, catalogue).map(drop),
         };
@@ -127,7 +157,7 @@ impl Identity {
         if catalogue.token_keys.as_ref().is_some_and(has_changed) {
             return Err(Refusal::BadToken);
         }
-        time.judge(|now| (now < self.expires).then_some(()).ok_or(Refusal::TokenExpired))
+        is_in_time()
     }
 
     /// When it is to be warned of its token's expiry, or else when that comes.
@@ -152,5 +182,9 @@ fn relay_for<'a>(
 ) -> Result<&'a Relay, Refusal> {
     let relay =
         catalogue.network.as_ref().and_then(|map| map.relay(key)).ok_or(Refusal::BadToken)?;
-    if relay.may_hold(title) { Ok(relay) } else { Err(Refusal::NotEntitled) }
+    if relay.may_hold(title) && !catalogue.has_preload_keys(title) {
+        Ok(relay)
+    } else {
+        Err(Refusal::NotEntitled)
+    }
 }

@@ -50,6 +50,9 @@ impl Outlook {
         for title in catalogue.titles.values() {
             (title.withdrawn, title.release_at.filter(|at| time.earliest < *at)).hash(&mut digest);
         }
+        for branch in catalogue.branches.values() {
+            (branch.current(time.earliest), &branch.next).hash(&mut digest);
+        }
         (catalogue.revoked.len(), catalogue.token_keys.as_ref().map(|keys| keys.len()))
             .hash(&mut digest);
         (keeps_members(moment, fleet_view).is_ok(), has_room(shared)).hash(&mut digest);
@@ -92,6 +95,7 @@ impl Waiter {
         tell: Tell<'_>,
     ) -> Result<bool, Refusal> {
         self.identity.check(moment.catalogue, time)?;
+        self.identity.follow_branch(moment.catalogue, time);
         if self.place.is_lost() {
             return Err(Refusal::Superseded);
         }

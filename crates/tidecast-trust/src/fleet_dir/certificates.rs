@@ -78,14 +78,14 @@ impl FleetDir {
         self.note_issued(std::slice::from_ref(&issued)).map(|()| issued)
     }
 
-    /// Writes a folder from which another admin, whose certificate's holder is `holder`, can run admin commands.
+    /// Writes a folder from which another admin or a studio, whose certificate's holder is `holder`, can run admin commands.
     pub fn issue_admin(
         &self,
         holder: &str,
         folder: &Path,
         life: Duration,
     ) -> Result<KeyAndCertificate, Error> {
-        let issued = self.signer()?.issue(holder, Some(Role::Admin), life)?;
+        let issued = self.signer()?.issue(holder, Role::of_holder(holder), life)?;
         self.note_issued(std::slice::from_ref(&issued))?;
         create_private_folder(folder)?;
         issued.write(&folder.join(ADMIN_CERTIFICATE), &folder.join(ADMIN_KEY))?;
@@ -171,7 +171,9 @@ impl FleetDir {
     /// The paths of a certificate and its key.
     pub(super) fn files_of(&self, role: Role) -> (PathBuf, PathBuf) {
         match role {
-            Role::Admin => (self.path.join(ADMIN_CERTIFICATE), self.path.join(ADMIN_KEY)),
+            Role::Admin | Role::Studio => {
+                (self.path.join(ADMIN_CERTIFICATE), self.path.join(ADMIN_KEY))
+            }
             Role::Edge(id) => {
                 (self.edge_folder(id).join("edge.pem"), self.edge_folder(id).join("edge.key"))
             }
@@ -180,7 +182,10 @@ impl FleetDir {
 
     fn admin_identity(&self) -> Result<Identity, Error> {
         let (certificate, key) = self.files_of(Role::Admin);
-        Identity::load(&self.manifest.authority, Role::Admin, &certificate, &key)
+        let load = |role| Identity::load(&self.manifest.authority, role, &certificate, &key);
+        let stated =
+            CertificateDer::from_pem_file(&certificate).ok().and_then(|it| crate::role_of(&it));
+        load(stated.filter(|role| *role == Role::Studio).unwrap_or(Role::Admin))
     }
 
     fn write_record(&self, issued: Vec<Certificate>) -> Result<(), Error> {

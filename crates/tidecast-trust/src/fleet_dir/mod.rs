@@ -259,6 +259,11 @@ impl FleetDir {
         TokenIssuer::load(&self.path.join(TOKEN_KEY))
     }
 
+    /// Whether it has `token.key`, which a named admin's or a studio's does not.
+    pub fn has_token_key(&self) -> bool {
+        self.path.join(TOKEN_KEY).exists()
+    }
+
     /// The public half of `token.key`, which need not be here.
     pub fn token_public_key(&self) -> PublicKey {
         PublicKey::EdDSA(self.manifest.token_public_key.to_vec())

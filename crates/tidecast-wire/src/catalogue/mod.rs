@@ -1,5 +1,6 @@
 //! What the fleet agrees on. Every edge holds a copy, fed by the fleet's history.
 
+mod branch;
 pub mod groups;
 mod layers;
 mod plan;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use immutable_chunkmap::set::SetS;
 use serde::{Deserialize, Serialize};
 
+pub use self::branch::{Branch, Move};
 pub use self::plan::{MAX_CHANNELS, MAX_LAYERS, Plan, PlanError};
 pub use crate::ids::LayerIndex;
 use crate::ids::{ConsoleId, EdgeId, Name};
@@ -45,6 +47,9 @@ pub struct Catalogue {
     pub voters: BTreeSet<EdgeId>,
     /// Every title ever published, withdrawn ones too: a name never changes its bytes.
     pub titles: BTreeMap<Name, Arc<Title>>,
+    /// No title has the name of one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub branches: BTreeMap<Name, Branch>,
     /// The last few epochs, oldest first.
     pub epochs: Vec<Epoch>,
     /// Consoles that get no further key. Copies share what they have in common, so a change to a

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use tidecast_builds::{Build, Error, Index, Install, OutwardLinks, Report};
 use tidecast_console::{Event, Name, Options, Refusal};
-use tidecast_edge::admin::TitleStatus;
+use tidecast_edge::admin::{Client, TitleStatus};
 use tidecast_fabric::FabricSockets;
 use tidecast_trust::FleetDir;
 
@@ -19,13 +19,13 @@ use crate::note;
 
 /// How many earlier builds get a patch of their own. Older ones go through these.
 const BASES: usize = 3;
-const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// How long a download may bring nothing.
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// The builds that a fleet has.
 pub struct Shelf<'a> {
     fleet: FleetDir,
+    client: &'a Client,
     titles: &'a [TitleStatus],
     /// Each earlier build is installed here in turn, so all but the first come as patches.
     folder: PathBuf,
@@ -44,14 +44,19 @@ pub struct Known {
 }
 
 impl<'a> Shelf<'a> {
-    pub fn new(fleet: FleetDir, titles: &'a [TitleStatus], spool: &Path) -> Self {
-        Self { fleet, titles, folder: spool.join("earlier") }
+    pub fn new(
+        fleet: FleetDir,
+        client: &'a Client,
+        titles: &'a [TitleStatus],
+        spool: &Path,
+    ) -> Self {
+        Self { fleet, client, titles, folder: spool.join("earlier") }
     }
 
-    /// The bases for a new build, the newest first.
+    /// The bases for a new build, the newest first. `own` is its index, if it has been published before.
     pub fn bases(
         &self,
-        (name, build): (&Name, &Build),
+        (name, own): (&Name, Option<&Index>),
         choices: &FolderOptions,
         report: Report,
     ) -> Result<Vec<Base>> {
@@ -60,9 +65,9 @@ impl<'a> Shelf<'a> {
             return Ok(Vec::new());
         }
         if choices.from.is_empty() {
-            let series = self.series_before(name, build).context(
-                "can't read the earlier builds. Name their folders with --from, or give --no-patches",
-            )?;
+            let series = self
+                .series_before(name, own)
+                .context("can't read the earlier builds. --no-patches does without them")?;
             if series.is_empty() {
                 note!(
                     "No earlier build's name starts with {:?}, so there are no patches",
@@ -71,8 +76,7 @@ impl<'a> Shelf<'a> {
             }
             return Ok(series.into_iter().take(BASES).map(on_fleet).collect());
         }
-        // A folder gets a patch even if the fleet can't say which build it is.
-        let series = self.series_before(name, build).unwrap_or_default();
+        let series = self.series_before(name, own)?;
         let base = |from: &String| {
             if !Path::new(from).is_dir() {
                 let title = self.builds().find(|title| title.name.as_str() == from);
@@ -99,31 +103,25 @@ impl<'a> Shelf<'a> {
     }
 
     /// The builds whose names start like `name` and that came before it, the newest first.
-    fn series_before(&self, name: &Name, build: &Build) -> Result<Vec<Known>> {
-        let mut series = Vec::new();
-        for title in self.builds().filter(|title| stem(&title.name) == stem(name)) {
-            match self.index(&title.name) {
-                Ok(index) => series.push(Known { name: title.name.clone(), index }),
-                Err(error) if error.downcast_ref() != Some(&Refusal::NotReleased) => {
-                    return Err(error);
-                }
-                Err(_) if title.name == *name => {}
-                Err(_) => {
-                    note!("{} is not released, so only --from FOLDER can patch from it", title.name)
-                }
-            }
-        }
+    fn series_before(&self, name: &Name, own: Option<&Index>) -> Result<Vec<Known>> {
+        let alike = self.builds().filter(|it| stem(&it.name) == stem(name) && it.name != *name);
+        let known = |title: &TitleStatus| {
+            Ok(Known { name: title.name.clone(), index: self.index(&title.name)? })
+        };
+        let mut series = alike.map(known).collect::<Result<Vec<_>>>()?;
+        series.retain(|known| own.is_none_or(|own| known.index.serial < own.serial));
         series.sort_by_key(|known| Reverse((known.index.serial, known.name.clone())));
-        // The same command must make the same titles again.
-        if let Some(own) = series.iter().find(|known| known.name == *name).cloned() {
-            ensure!(
-                own.index.build == build.id(),
-                "{name} is already the build {}",
-                own.index.build
-            );
-            series.retain(|known| own.index.earlier.iter().any(|it| it.1.owner == known.name));
-        }
         Ok(series)
+    }
+
+    /// The index of `name`, if that is a live build. It must then be this one.
+    pub fn published(&self, name: &Name, build: &Build) -> Result<Option<Index>> {
+        if self.builds().all(|title| title.name != *name) {
+            return Ok(None);
+        }
+        let index = self.index(name)?;
+        ensure!(index.build == build.id(), "{name} is already the build {}", index.build);
+        Ok(Some(index))
     }
 
     fn builds(&self) -> impl Iterator<Item = &TitleStatus> {
@@ -137,14 +135,14 @@ impl<'a> Shelf<'a> {
         self.as_console(name, Install::look_up)
     }
 
-    /// Unlike a player's console, it does not wait for a release or for a fleet that is down.
+    /// Unlike a player's console, it need not wait for a release, and does not wait for a fleet that is down.
     fn as_console<T>(
         &self,
         name: &Name,
         run: impl FnOnce(Install, &mut dyn FnMut(Event)) -> Result<T, Error>,
     ) -> Result<T> {
-        let console = format!("publisher-{:08x}", rand::random::<u32>()).parse()?;
-        let token = self.fleet.token_issuer()?.issue(&console, TOKEN_LIFE);
+        let serial = rand::random();
+        let token = self.client.pass(serial)?;
         let (profile, name) = (self.fleet.console_profile(), name.clone());
         let options = Options { profile, token, name, multicast: false };
         let install = Install::new(options).with_sockets(&FabricSockets);
@@ -166,8 +164,10 @@ impl<'a> Shelf<'a> {
                 if let Event::Refused { reason, .. } = event {
                     refusal = reason;
                 }
-                if refusal == Some(Refusal::NotReleased) {
-                    control.cancel();
+                let has_expired =
+                    matches!(event, Event::Refused { reason: Some(Refusal::TokenExpired), .. });
+                if has_expired || matches!(event, Event::TokenExpiring { .. }) {
+                    self.client.pass(serial).into_iter().for_each(|pass| control.renew_token(pass));
                 }
             })
         });

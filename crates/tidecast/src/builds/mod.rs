@@ -6,11 +6,12 @@ mod summary;
 use std::fs;
 use std::path::Path;
 use std::sync::Mutex;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use tempfile::TempDir;
-use tidecast_builds::{Build, Error, OutwardLinks, Release, Report, Task};
+use tidecast_builds::{Build, Error, Index, OutwardLinks, Part, Release, Report, Task};
 use tidecast_edge::admin::{self, Client, PublishOptions, Published, TitleStatus};
 use tidecast_wire::ids::{Name, ObjectId};
 
@@ -20,6 +21,9 @@ use crate::meter::Meter;
 use crate::output::counted;
 use crate::source::Source;
 use crate::{FleetOption, note};
+
+/// The release time of a build that waits for a branch: the start of the year 9999.
+pub const HELD: u64 = 253_370_764_800;
 
 #[derive(Args)]
 #[command(next_help_heading = "For a folder")]
@@ -34,6 +38,12 @@ pub struct FolderOptions {
     /// Leave out symbolic links that lead out of the folder, which are otherwise refused
     #[arg(long)]
     omit_outward_links: bool,
+    /// Keep it from players until a branch moves to it
+    #[arg(long, conflicts_with_all = ["release_at", "release_in"])]
+    hold: bool,
+    /// Let players download it encrypted before its release. With no release time, it is held
+    #[arg(long)]
+    preload: bool,
     /// Say what each player would download, and publish nothing
     #[arg(long)]
     dry_run: bool,
@@ -51,11 +61,15 @@ pub struct Publisher<'a> {
 impl FolderOptions {
     /// Whether the source is a folder. It fails if it is not, and one of these options was given.
     pub fn applies_to(&self, source: &Source) -> Result<bool> {
-        let is_given =
-            !self.from.is_empty() || self.no_patches || self.omit_outward_links || self.dry_run;
+        let is_given = !self.from.is_empty()
+            || self.no_patches
+            || self.omit_outward_links
+            || self.hold
+            || self.preload
+            || self.dry_run;
         ensure!(
             source.folder().is_some() || !is_given,
-            "--from, --no-patches, --omit-outward-links and --dry-run are for a folder, and {source} is none"
+            "--from, --no-patches, --omit-outward-links, --hold, --preload and --dry-run are for a folder, and {source} is none"
         );
         Ok(source.folder().is_some())
     }
@@ -78,7 +92,9 @@ impl Publisher<'_> {
     }
 
     fn publish(&self, choices: &FolderOptions) -> Result<Summary> {
-        let titles = self.fleet.client()?.list()?;
+        let client = self.fleet.client()?;
+        let (titles, now) =
+            (client.list()?, client.time_of_day()?.earliest.duration_since(UNIX_EPOCH)?.as_secs());
         let meter = Mutex::new(Meter::new());
         let report: Report = &|task, done, total| {
             if let Ok(mut meter) = meter.try_lock() {
@@ -87,31 +103,46 @@ impl Publisher<'_> {
         };
         let build = self.read_folder(choices, report)?;
         let spool = TempDir::with_prefix_in("build-", self.source.spool_folder()?)?;
-        let shelf = Shelf::new(self.fleet.open()?, &titles, spool.path());
-        let bases = shelf.bases((self.name, &build), choices, report)?;
+        let shelf = Shelf::new(self.fleet.open()?, &client, &titles, spool.path());
+        let own = shelf.published(self.name, &build)?;
+        ensure!(
+            own.as_ref().is_none_or(|own| own.full.key.is_some() == choices.preload),
+            "{} was published before, and can't change whether it is a preload",
+            self.name
+        );
+        let bases = shelf.bases((self.name, own.as_ref()), choices, report)?;
 
-        let mut release = Release::new(self.name, &build, spool.path(), report)?;
+        let make = if choices.preload { Release::encrypted } else { Release::new };
+        let mut release = make(self.name, &build, spool.path(), report)?;
+        let is_held =
+            |name: &Name| titles.iter().any(|it| it.name == *name && it.release_at > Some(now));
         let (mut patches, mut rollback) = (Vec::new(), None);
         for base in bases {
             let (from, known) = (base.to_string(), base.known.clone());
             let old = shelf.open(base, report).with_context(|| format!("can't get {from}"))?;
-            known.iter().for_each(|known| release.follow(&known.index));
-            if let Some(known) = known.filter(|_| patches.is_empty()) {
-                let bytes = release.patch_back_to(&old, &known.name)?;
-                rollback = Some(Download { build: from.clone(), bytes });
+            match known {
+                // Neither its name nor its bytes may get out with this build.
+                Some(known) if is_held(&known.name) => release.come_after(&known.index),
+                Some(known) => {
+                    release.follow(&known.index);
+                    if rollback.is_none() {
+                        let bytes = release.patch_back_to(&old, &known.name)?;
+                        rollback = Some(Download { build: from.clone(), bytes });
+                    }
+                }
+                None => {}
             }
             patches.push(Download { build: from, bytes: release.patch_from(&old)? });
         }
-        let published = match choices.dry_run {
-            true => None,
-            false => Some(self.upload(&release, &titles, spool.path())?),
-        };
+        let index = own.unwrap_or_else(|| release.index());
+        let upload = || self.upload((&release, &index), choices, &titles, spool.path());
+        let published = (!choices.dry_run).then(upload).transpose()?;
         Ok(Summary {
             name: self.name.clone(),
             build: build.id().to_string(),
             bytes: build.size(),
             files: build.files(),
-            full_bytes: release.index().full.length,
+            full_bytes: index.full.length,
             patches,
             rollback,
             published,
@@ -144,31 +175,64 @@ impl Publisher<'_> {
         Ok(build)
     }
 
-    fn upload(&self, release: &Release, titles: &[TitleStatus], spool: &Path) -> Result<Published> {
+    /// A repeat keeps the `index` that it had, and checks or mends the titles that this lists.
+    fn upload(
+        &self,
+        (release, index): (&Release, &Index),
+        choices: &FolderOptions,
+        titles: &[TitleStatus],
+        spool: &Path,
+    ) -> Result<Published> {
         let listed = |name: &Name| titles.iter().find(|title| title.name == *name);
-        let (index, index_path) = (release.index().encode(), spool.join("index"));
-        if let Some(TitleStatus { name, object, .. }) = listed(self.name).cloned()
-            && object != blake3::hash(&index).to_string()
-        {
-            return Err(admin::Error::NameTaken { name, object }.into());
-        }
-        for (part, path) in release.parts() {
-            // A patch back has an earlier build's bytes, so it has that build's release time.
-            let asked = self.options.release_at.filter(|_| part.owner == *self.name);
-            let release_at = asked.or_else(|| listed(&part.owner)?.release_at);
+        let release_at = match listed(self.name).cloned() {
+            Some(TitleStatus { name, object, .. })
+                if object != blake3::hash(&index.encode()).to_string() =>
+            {
+                return Err(admin::Error::NameTaken { name, object }.into());
+            }
+            Some(title) => self.options.release_at.or(title.release_at),
+            None => self.options.release_at.or((choices.hold || choices.preload).then_some(HELD)),
+        };
+        let is_listed =
+            |part: &Part| index.full == *part || index.patches.iter().any(|it| it.part == *part);
+        for (part, path) in release.parts().iter().filter(|(part, _)| is_listed(part)) {
+            let wanted = match part.owner == *self.name {
+                true => release_at.filter(|_| part.key.is_none()),
+                // A patch back has an earlier build's bytes, so it has that build's release time.
+                false => listed(&part.owner).and_then(|owner| owner.release_at),
+            };
+            // A publish that was cut short may have left it with another time.
+            let release_at =
+                wanted.or(listed(&part.name()).and_then(|it| it.release_at).map(|_| 0));
             (self.put)(path, &part.name(), PublishOptions { release_at, ..self.options })?;
         }
-        fs::write(&index_path, index)?;
-        // Consoles fetch an index by unicast.
-        (self.put)(&index_path, self.name, PublishOptions { channels: Some(1), ..self.options })
+        let put_index = |index: &Index, name: &Name, release_at| {
+            let path = spool.join("index");
+            fs::write(&path, index.encode())?;
+            // Consoles fetch it by unicast.
+            (self.put)(&path, name, PublishOptions { channels: Some(1), release_at })
+        };
+        // The preview comes first, since it is what keeps the index from relays.
+        if let Some(name) = self.name.preview().filter(|_| choices.preload) {
+            put_index(&index.preview(), &name, None)?;
+        }
+        put_index(index, self.name, release_at)
     }
 }
 
-/// The titles that carry the build `name`, and are not withdrawn. A single file has none.
-pub fn parts_of(client: &Client, name: &Name) -> Result<Vec<Name>> {
-    let titles = client.list()?.into_iter().filter(|title| !title.withdrawn);
-    let names = titles.map(|title| title.name);
-    Ok(names.filter(|part| part.is_part() && part.whole() == name.as_str()).collect())
+/// Those of a build's titles that wait for its release. A preload's encrypted ones don't.
+pub fn timed_titles(client: &Client, name: &Name) -> Result<Vec<TitleStatus>> {
+    let mut titles = titles_of(client, name)?;
+    if titles.iter().any(|title| title.name.is_preview()) {
+        titles.retain(|title| title.release_at.is_some());
+    }
+    Ok(titles)
+}
+
+/// The title `name` and any parts that it has, without those that are withdrawn.
+pub fn titles_of(client: &Client, name: &Name) -> Result<Vec<TitleStatus>> {
+    let live = client.list()?.into_iter().filter(|title| !title.withdrawn);
+    Ok(live.filter(|title| title.name.whole() == name.as_str()).collect())
 }
 
 fn describe(task: Task) -> &'static str {

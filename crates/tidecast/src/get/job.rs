@@ -19,11 +19,12 @@ pub enum Way {
     File,
     InPlace,
     Folder,
+    Preload,
 }
 
 pub enum Job {
     Download(Way, Box<Download>),
-    Install(Box<Install>),
+    Install(Way, Box<Install>),
 }
 
 /// Steers a job from the thread that watches it.
@@ -64,8 +65,8 @@ pub struct Got {
 impl Job {
     pub fn new(way: Way, options: Options, reuse: Option<&Path>) -> Result<Self> {
         let sockets = &tidecast_fabric::FabricSockets;
-        if way == Way::Folder {
-            return Ok(Self::Install(Install::new(options).with_sockets(sockets).into()));
+        if matches!(way, Way::Folder | Way::Preload) {
+            return Ok(Self::Install(way, Install::new(options).with_sockets(sockets).into()));
         }
         let mut download = Download::new(options).with_sockets(sockets);
         if let Some(path) = reuse {
@@ -82,7 +83,7 @@ impl Job {
                 download.control().set_cap(cap_bps);
                 Handle::Download(download.control())
             }
-            Self::Install(install) => {
+            Self::Install(_, install) => {
                 install.control().set_cap(cap_bps);
                 Handle::Install(install.control())
             }
@@ -99,9 +100,12 @@ impl Job {
         };
         let unusable = || format!("can't download to {}", output.display());
         match self {
-            Self::Install(install) => {
+            Self::Install(way, install) => {
                 tell(News::Started);
-                installed(install.run(output, events))
+                match way {
+                    Way::Preload => installed(Ok(install.preload(output, events)?)),
+                    _ => installed(install.run(output, events)),
+                }
             }
             Self::Download(Way::InPlace, download) => {
                 let mut sink = InPlaceSink::new(output).with_context(unusable)?;

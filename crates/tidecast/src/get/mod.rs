@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{BinaryBytes, DecimalBytes, HumanDuration};
 use tidecast_console::{Event, Name, Options, Progress, Refusal, Wait, no_thread};
+use tidecast_edge::admin::Client;
 use tidecast_net::Network;
 use tidecast_trust::units::{Rate, Span};
 use tidecast_trust::{ConsoleProfile, FleetDir};
@@ -47,6 +48,12 @@ pub struct Get {
     /// Write only the blocks that differ into the file at --output, and make no second copy
     #[arg(long)]
     in_place: bool,
+    /// Only download a preload, ahead of its release, and leave the folder's files as they are
+    #[arg(long, conflicts_with_all = ["in_place", "reuse"])]
+    preload: bool,
+    /// Get it as its publisher, even before its release. A studio's or a named admin's folder always does
+    #[arg(long, conflicts_with_all = ["token_file", "console"])]
+    early: bool,
     /// The fleet's folder, from which to take the profile and issue a token
     #[arg(long, value_name = "DIR", required_unless_present = "profile")]
     fleet: Option<PathBuf>,
@@ -93,9 +100,12 @@ impl Get {
         }
         self.log.start()?;
         let mut tokens = self.tokens()?;
+        // A title has no audience before its release.
+        self.unicast_only |= matches!(tokens, Tokens::Passes(..));
         let interrupt = Interrupt::catch()?;
         let is_folder = self.output.is_dir() || self.output.as_os_str().as_bytes().ends_with(b"/");
         let mut way = match (is_folder, self.in_place) {
+            _ if self.preload => Way::Preload,
             (true, _) => Way::Folder,
             (false, true) => Way::InPlace,
             (false, false) => Way::FileUnlessBuild,
@@ -107,8 +117,9 @@ impl Get {
             }
         };
         note!(
-            "{} verified in {:.1?}: {} came by multicast and {} by unicast",
-            DecimalBytes(got.size),
+            "{} {} in {:.1?}: {} came by multicast and {} by unicast",
+            DecimalBytes(if self.preload { got.progress.total_bytes } else { got.size }),
+            if self.preload { "preloaded" } else { "verified" },
             took,
             DecimalBytes(got.progress.multicast_bytes),
             DecimalBytes(got.progress.unicast_bytes),
@@ -134,7 +145,13 @@ impl Get {
             let deadline = Instant::now() + LAST_WRITES;
             while news.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok() {}
         });
-        outcome.with_context(|| format!("can't get {:?}", self.name.as_str()))
+        outcome.with_context(|| {
+            format!(
+                "can't get {}{:?}",
+                if self.preload { "a preload of " } else { "" },
+                self.name.as_str()
+            )
+        })
     }
 
     fn fleet(&self) -> Result<FleetDir> {
@@ -144,6 +161,9 @@ impl Get {
     fn tokens(&self) -> Result<Tokens> {
         Ok(match &self.token_file {
             Some(path) => Tokens::File(TokenFile::open(path)?),
+            None if self.early || !self.fleet()?.has_token_key() => {
+                Tokens::Passes(Client::new(&self.fleet()?)?.into(), rand::random())
+            }
             None => Tokens::Issued(self.fleet()?.into(), self.identity()?),
         })
     }
@@ -173,6 +193,7 @@ impl Get {
         interrupt: &Interrupt,
         tokens: &mut Tokens,
     ) -> Result<(Outcome, Duration)> {
+        let has_passes = matches!(tokens, Tokens::Passes(..));
         let (mut meter, mut wait) = (Meter::new(), None);
         let (mut started, mut bytes, mut advanced, mut refusal) =
             (None, (0, 0, 0), Instant::now(), None);
@@ -182,6 +203,13 @@ impl Get {
                 control.renew_token(token);
             }
             match news {
+                Ok(News::Event(Event::TokenExpiring { .. })) if has_passes => {}
+                // Another pass would be for the same names.
+                Ok(News::Event(Event::Refused { reason: Some(Refusal::NotEntitled), .. }))
+                    if has_passes =>
+                {
+                    bail!("this folder's certificate is not for that name")
+                }
                 Ok(News::Started) => started = Some(Instant::now()),
                 Ok(News::Event(Event::Progress(Progress {
                     received_bytes: held @ 1.., ..
@@ -258,6 +286,7 @@ impl Get {
 enum Tokens {
     File(TokenFile),
     Issued(Box<FleetDir>, ConsoleId),
+    Passes(Box<Client>, u32),
 }
 
 impl Tokens {
@@ -265,12 +294,14 @@ impl Tokens {
         Ok(match self {
             Self::File(file) => file.token().to_owned(),
             Self::Issued(fleet, console) => fleet.token_issuer()?.issue(console, OWN_TOKEN_LIFE),
+            Self::Passes(client, serial) => client.pass(*serial)?,
         })
     }
 
     /// The file's token when it changes, or a new one when the fleet no longer takes the last.
     fn renewal(&mut self, news: Option<&News>) -> Option<String> {
         match (&mut *self, news) {
+            (Self::Passes(..), Some(News::Event(Event::TokenExpiring { .. }))) => self.token().ok(),
             (Self::File(file), _) => file.changed(),
             (_, Some(News::Event(Event::Refused { reason, retry_after: Some(_) }))) => {
                 reason.filter(|reason| reason.needs_another_token()).and_then(|_| self.token().ok())

@@ -53,11 +53,11 @@ pub fn install(work: &Workdir, name: &str) -> (usize, u64) {
     (patches, download.multicast_bytes + download.unicast_bytes)
 }
 
-fn titles(work: &Workdir) -> Vec<Value> {
+pub fn titles(work: &Workdir) -> Vec<Value> {
     serde_json::from_str(&work.run("list --fleet fleet --json")).unwrap()
 }
 
-fn damage(work: &Workdir, path: &str) {
+pub fn damage(work: &Workdir, path: &str) {
     let file = File::options().write(true).open(work.path(path)).unwrap();
     file.write_all_at(b"damaged!", 5_000_000).unwrap();
 }

@@ -3,6 +3,7 @@
 mod addresses;
 mod archives;
 mod blocked_udp;
+mod branches;
 mod bridge;
 mod builds;
 mod certificates;
@@ -27,6 +28,7 @@ mod seeding;
 mod setup;
 mod several_titles;
 mod sources;
+mod studios;
 mod temporary_rows;
 mod tokens;
 mod upgrade;

@@ -61,6 +61,28 @@ fn a_home_without_multicast_goes_on_at_another_relay_and_last_at_its_edge() {
 }
 
 #[test]
+fn a_relay_holds_all_of_a_preload_but_its_keys() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "1GB");
+        let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        crate::builds::publish(&work, 1, "--preload");
+        work.publish("later", 1000);
+        let titles = crate::builds::titles(&work);
+        let names = titles.iter().map(|title| title["name"].as_str().unwrap());
+        let holds = |name: &str| {
+            state(&work, 0)["titles"].as_array().is_some_and(|held| held.contains(&name.into()))
+        };
+        wait_for("the relay to fill", || names.clone().filter(|name| *name != "game-1").all(holds));
+        work.run("branch set --fleet fleet live game-1");
+        bridge
+            .on_new_host(11, || work.start("get --fleet fleet live -o game --unicast-only"))
+            .succeed();
+        crate::builds::assert_installed(&work, 1);
+        assert!(!holds("game-1"));
+    });
+}
+
+#[test]
 fn a_relay_resumes_heals_keeps_to_its_size_and_follows_the_map() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "60MB");

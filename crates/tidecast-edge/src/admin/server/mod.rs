@@ -20,12 +20,14 @@ use tokio::time::timeout;
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
     Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, OwnCopy,
-    Report, Request, Revocations, TimeOfDay, Titles, TrustedKeys,
+    Report, Request, Revocations, TimeOfDay, TrustedKeys,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
 
+mod branches;
 mod network;
+mod studios;
 mod titles;
 mod token_keys;
 
@@ -94,7 +96,7 @@ impl Server {
         mut receive: RecvStream,
     ) {
         match (caller.role(), service) {
-            (Some(Role::Admin), Service::Admin) => {
+            (Some(Role::Admin | Role::Studio), Service::Admin) => {
                 match timeout(REQUEST_WAIT, rpc::receive(&mut receive)).await {
                     Ok(Ok(request)) => self.answer(request, &caller, &mut send, &mut receive).await,
                     Ok(Err(tidecast_fleet::Error::Malformed(cause))) => {
@@ -183,6 +185,16 @@ impl Server {
                 let (earliest, latest) = fleet.wall_clock().into_inner();
                 reply(send, Ok(TimeOfDay { earliest, latest })).await
             }
+            Request::Titles {} => reply(send, studios::visible(self.titles(), caller)).await,
+            Request::Figures {} => {
+                let titles = TitleStatus::gather(fleet, &self.store, &self.stats);
+                reply(send, studios::visible(titles, caller)).await
+            }
+            Request::Branches {} => reply(send, Ok(self.branches(&caller.prefix()))).await,
+            Request::SetBranch { stamp, name, to } => {
+                reply(send, self.set_branch(stamp, name, to).await).await
+            }
+            Request::Pass { serial } => reply(send, self.pass(caller, serial)).await,
             Request::Revoke { ref consoles, .. }
                 if let catalogue = { fleet.catalogue().borrow().clone() }
                     && let Err(why) =
@@ -190,7 +202,6 @@ impl Server {
             {
                 reply::<()>(send, Err(Failure::Refused(why))).await
             }
-            Request::Titles {} => reply(send, Ok(Titles { titles: self.titles() })).await,
             Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
             Request::SetNetwork { stamp, map } => {
                 confirm(send, self.edit(stamp, Edit::SetNetwork(map))).await
@@ -217,7 +228,7 @@ impl Server {
             }
             Request::Keep { layout } => reply(send, self.keep(layout).await).await,
             Request::Publish { stamp, name, layout, options } => {
-                reply(send, self.publish(stamp, name, layout, options).await).await;
+                reply(send, self.publish(stamp, (name, caller), layout, options).await).await;
             }
             Request::Reschedule { stamp, name, release_at } => {
                 reply(send, self.reschedule(stamp, name, release_at).await).await;
@@ -289,6 +300,9 @@ impl Server {
         }
         if request.reads_catalogue() {
             agreed(self.fleet.catch_up().boxed()).await?;
+        }
+        if caller.role() == Some(Role::Studio) {
+            self.check_studio(&caller.prefix(), request)?;
         }
         Ok(())
     }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quinn::{RecvStream, SendStream};
-use tidecast_fleet::{Edit, Stamp};
+use tidecast_fleet::{Edit, Error, Rejection, Stamp};
 use tidecast_sender::plan;
+use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::{BLOCK_LOG2, Layout};
@@ -99,7 +100,7 @@ impl Server {
     pub(super) async fn publish(
         &self,
         stamp: Stamp,
-        name: Name,
+        (name, caller): (Name, &Certificate),
         layout: Layout,
         options: PublishOptions,
     ) -> Answer<Listed> {
@@ -110,7 +111,15 @@ impl Server {
             }
             _ => self.new_title(layout, options).await?,
         };
-        confirmed(self.edit(stamp, Edit::Publish(name.clone(), title))).await?;
+        let outcome = self.edit(stamp, Edit::Publish(name.clone(), title)).await;
+        if let Err(Error::Rejected(Rejection::GroupsTaken(other))) = &outcome
+            && !other.as_str().starts_with(&caller.prefix())
+        {
+            return Err(refused(
+                "another title has taken its multicast groups. Run this again, or use a new name",
+            ));
+        }
+        confirmed(Box::pin(async { outcome })).await?;
         tracing::info!(name = name.as_str(), object = %layout.object(), "published");
         Ok(Listed { title: self.edited(name)?, edges: self.edges() })
     }

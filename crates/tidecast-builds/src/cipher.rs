@@ -1,0 +1,38 @@
+//! The encryption of a preload's titles. It is AES-256 in counter mode, so that any frame can be read
+//! alone. It needs no tag, as the title's hash proves every byte.
+
+use std::fmt;
+
+use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
+use minicbor::{Decode, Encode};
+
+const BLOCK: u64 = 16;
+
+/// The key of one title.
+#[derive(Clone, PartialEq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct PartKey(#[cbor(with = "minicbor::bytes")] [u8; 32]);
+
+impl PartKey {
+    /// The key comes from the hash of the plain bytes, which is never published. So no key encrypts
+    /// two titles, and a publish that is run again makes the same one.
+    pub(crate) fn of_plain(hash: blake3::Hash) -> Self {
+        Self(blake3::derive_key("tidecast preload 1", hash.as_bytes()))
+    }
+
+    /// Encrypts or decrypts the bytes that are at `offset` in the title.
+    pub(crate) fn apply(&self, offset: u64, bytes: &mut Vec<u8>) {
+        let key = UnboundCipherKey::new(&AES_256, &self.0).and_then(EncryptingKey::ctr);
+        let counter = EncryptionContext::Iv128(u128::from(offset / BLOCK).to_be_bytes().into());
+        let lead = (offset % BLOCK) as usize;
+        bytes.splice(..0, std::iter::repeat_n(0, lead));
+        key.and_then(|key| key.less_safe_encrypt(bytes, counter)).expect("the lengths are AES's");
+        bytes.drain(..lead);
+    }
+}
+
+impl fmt::Debug for PartKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("PartKey(..)")
+    }
+}

@@ -1,0 +1,47 @@
+//! Builds that are downloaded before their keys.
+
+use crate::player::Player;
+use crate::studio::Studio;
+use crate::tree::{MIB, Tree, noise};
+
+fn contains(bytes: &[u8], part: &[u8]) -> bool {
+    bytes.windows(part.len()).any(|window| window == part)
+}
+
+#[test]
+fn only_its_own_index_opens_a_preload() {
+    let (old, secret) = (Tree::of(&[("main.pak", 8 * MIB)]), noise(1, 5000));
+    let new = old.clone().file("ending", secret.clone());
+    let shows_it =
+        |studio: &Studio| studio.titles.values().any(|title| contains(title, &secret[..64]));
+    assert!(shows_it(&Studio::publish(&[&old, &new], 1)));
+    let mut studio = Studio::with_preload(&[&old, &new, &old.clone().file("fix", "1")], 2, Some(1));
+    // The patch back has the preload's bytes, so it is made only after the release.
+    let back =
+        studio.indexes[2].patches.iter().find(|it| it.to == studio.indexes[1].build).unwrap();
+    studio.titles.remove(&back.part.name());
+    assert!(!shows_it(&studio));
+    let has_key = |index| format!("{index:?}").contains("PartKey");
+    assert_eq!(Vec::from_iter(studio.indexes.iter().map(has_key)), [false, true, false]);
+
+    let mut player = Player::with(&studio, 0);
+    studio.indexes.push(studio.indexes[1].preview());
+    assert!(player.try_get(&studio, 3).is_err());
+    player.damage("main.pak", 99);
+    assert!(player.get_exactly(&studio, 1).fetched > 0);
+}
+
+#[test]
+fn a_preload_changes_no_file_and_outlasts_other_updates() {
+    let first = Tree::of(&[("main.pak", MIB)]);
+    let trees = [first.clone(), first.clone().file("fix", "1"), first.file("sequel", "2")];
+    let studio = Studio::with_preload(&trees.each_ref(), 1, Some(2));
+    let mut player = Player::with(&studio, 0);
+    player.preload(&studio, 2);
+    let preloaded = player.tree();
+    assert_eq!(preloaded.clone().without(".tidecast"), trees[0]);
+    assert_eq!(player.costs.downloaded(), studio.patch_bytes(1, 2));
+    player.get(&studio, 1);
+    assert_eq!(player.tree(), preloaded.file("fix", "1"));
+    player.get_exactly(&studio, 2);
+}

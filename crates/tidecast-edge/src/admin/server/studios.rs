@@ -1,0 +1,78 @@
+//! What a studio's certificate may do: see and change the names with its prefix, and nothing else.
+
+use tidecast_trust::Certificate;
+use tidecast_wire::ids::Name;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::pass::Pass;
+
+use super::{Server, refused};
+use crate::admin::TitleStatus;
+use crate::admin::protocol::{Answer, Failure, Passed, Request, Titles};
+
+impl Server {
+    /// A call that is not listed here is refused.
+    pub(super) fn check_studio(&self, prefix: &str, request: &Request) -> Answer<()> {
+        let own = |name: &Name| match name.as_str().starts_with(prefix) {
+            true => Ok(()),
+            false => Err(refused(format!(
+                "this certificate is only for names that start with {prefix:?}"
+            ))),
+        };
+        match request {
+            Request::Ready {} | Request::Head {} | Request::TimeOfDay {} | Request::Members {} => {
+                Ok(())
+            }
+            // Their answers have only the studio's own.
+            Request::Titles {}
+            | Request::Figures {}
+            | Request::Branches {}
+            | Request::Pass { .. } => Ok(()),
+            Request::Prepare { name, .. }
+            | Request::Reschedule { name, .. }
+            | Request::Withdraw { name, .. } => own(name),
+            Request::SetBranch { name, to, .. } => {
+                own(name).and(to.iter().try_for_each(|next| own(&next.build)))
+            }
+            Request::Upload { layout, .. } | Request::Keep { layout } => {
+                self.check_object(prefix, layout)
+            }
+            Request::Hold { name, layout } => own(name).and(self.check_object(prefix, layout)),
+            Request::Publish { name, layout, .. } => {
+                own(name).and(self.check_object(prefix, layout))?;
+                // It could otherwise list a hash, and get the bytes once another studio uploads them.
+                let absent = || Failure::NotNow("it has no whole copy".into());
+                self.store.object(layout).map(drop).ok_or_else(absent)
+            }
+            _ => Err(refused("a studio's certificate does not allow that")),
+        }
+    }
+
+    /// Edges store an object once, so to know the hash of another's would be enough to list it.
+    fn check_object(&self, prefix: &str, layout: &Layout) -> Answer<()> {
+        let catalogue = self.fleet.catalogue().borrow().clone();
+        let same = catalogue.titles.iter().filter(|it| it.1.layout.object() == layout.object());
+        let owned = Vec::from_iter(same.map(|(name, _)| name.as_str().starts_with(prefix)));
+        match owned.is_empty() || owned.contains(&true) {
+            true => Ok(()),
+            false => Err(refused("only the operator can publish these bytes under another name")),
+        }
+    }
+
+    /// `serial` tells apart the downloads of one holder, which would otherwise share a few connections.
+    pub(super) fn pass(&self, caller: &Certificate, serial: u32) -> Answer<Passed> {
+        let (catalogue, prefix) = (self.fleet.catalogue().borrow().clone(), caller.prefix());
+        let console = format!("{}-{serial:08x}", caller.holder).parse().map_err(refused)?;
+        let own = catalogue.titles.keys().find(|name| name.as_str().starts_with(&prefix)).cloned();
+        let expires = self.seconds() + Pass::LIFE.as_secs();
+        let token =
+            own.and_then(|keyed_by| Pass { console, prefix, expires, keyed_by }.seal(&catalogue));
+        Ok(Passed { token: token.ok_or_else(|| refused("nothing has been published yet"))? })
+    }
+}
+
+/// Those of `titles` that the caller may see.
+pub(super) fn visible(mut titles: Vec<TitleStatus>, caller: &Certificate) -> Answer<Titles> {
+    let prefix = caller.prefix();
+    titles.retain(|title| title.name.as_str().starts_with(&prefix));
+    Ok(Titles { titles })
+}

@@ -1,0 +1,148 @@
+//! Branches: names that move from one build to another.
+
+use serde::{Deserialize, Serialize};
+
+use super::Catalogue;
+use crate::ids::Name;
+use crate::refusal::Refusal;
+use crate::token::Claims;
+
+/// How many builds a branch remembers.
+const HISTORY: usize = 32;
+
+/// A name for whichever build is current. Times are seconds since 1970.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Branch {
+    /// The builds that it has named, the oldest first, without those that were rolled back.
+    pub builds: Vec<Name>,
+    /// A move that was set for later. It needs no further edit, so it stays here after its time.
+    pub next: Option<Move>,
+}
+
+/// A branch's move at a set time.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Move {
+    /// Where to.
+    pub build: Name,
+    /// When.
+    pub at: u64,
+}
+
+impl Branch {
+    /// The build that it names.
+    pub fn current(&self, now: u64) -> Option<&Name> {
+        let made = self.next.as_ref().filter(|next| next.at <= now);
+        made.map(|made| &made.build).or(self.builds.last())
+    }
+
+    /// The move that is still to come.
+    pub fn coming(&self, now: u64) -> Option<&Move> {
+        self.next.as_ref().filter(|next| now < next.at)
+    }
+
+    /// The same branch, with a move whose time has come among its builds.
+    pub fn settled(mut self, now: u64) -> Self {
+        if let Some(Move { build, .. }) = self.next.take_if(|next| next.at <= now) {
+            let before = self.builds.iter().take_while(|other| **other != build).count();
+            self.builds.truncate(before);
+            self.builds.push(build);
+            self.builds.drain(..self.builds.len().saturating_sub(HISTORY));
+        }
+        self
+    }
+
+    /// The branch with this move, in place of any that is still to come.
+    pub fn with_move(self, next: Move, now: u64) -> Self {
+        Self { next: Some(next), ..self.settled(now) }.settled(now)
+    }
+
+    /// Whether a token for the branch is good for a title. Earlier builds count, since an update may
+    /// go through them. Of the coming build only the parts do, which is what a preload needs.
+    fn covers(&self, title: &Name, now: u64) -> bool {
+        let next = self.next.iter().filter(|next| next.at <= now || title.is_part());
+        self.builds.iter().chain(next.map(|it| &it.build)).any(|it| it.as_str() == title.whole())
+    }
+}
+
+impl Catalogue {
+    /// The title that a console gets for `asked`, if that is a branch or the preview of one.
+    pub fn through_branch(&self, asked: &Name, now: u64) -> Option<Name> {
+        if let Some(branch) = self.branches.get(asked) {
+            // A console that waits for a first release then hears its time.
+            let is_held = |it: &&Move| {
+                self.titles.get(&it.build).is_some_and(|title| title.release_at >= Some(it.at))
+            };
+            return branch
+                .current(now)
+                .or(branch.coming(now).filter(is_held).map(|it| &it.build))
+                .cloned();
+        }
+        let branch = asked.is_preview().then(|| asked.whole().parse().ok())??;
+        self.branches.get::<Name>(&branch)?.next.as_ref()?.build.preview()
+    }
+
+    /// Whether a token allows a name, by itself or through a branch that it lists.
+    pub fn check_entitled(&self, claims: &Claims, name: &Name, now: u64) -> Result<(), Refusal> {
+        claims.check_title(name).or_else(|refusal| {
+            let mut listed =
+                claims.titles.iter().flatten().filter_map(|it| it.parse::<Name>().ok());
+            let covers = |listed: Name| {
+                self.branches.get(&listed).is_some_and(|branch| branch.covers(name, now))
+                    && claims.check_title(&listed).is_ok()
+            };
+            if listed.any(covers) { Ok(()) } else { Err(refusal) }
+        })
+    }
+
+    /// Whether a title is the index of a build.
+    pub fn is_build(&self, name: &Name) -> bool {
+        // The preview's name comes before that of any other part.
+        let first = name.preview().and_then(|first| self.titles.range(first..).next());
+        first.is_some_and(|(part, _)| part.whole() == name.as_str())
+    }
+
+    /// Whether a title is the index of a preload, and so has its keys.
+    pub fn has_preload_keys(&self, name: &Name) -> bool {
+        name.preview().is_some_and(|preview| self.titles.contains_key(&preview))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::ObjectId;
+
+    fn name(text: &str) -> Name {
+        text.parse().unwrap()
+    }
+
+    fn after(moves: &[(&str, u64)], now: u64) -> Branch {
+        let moves = moves.iter().map(|&(build, at)| Move { build: name(build), at });
+        moves.fold(Branch::default(), |branch, next| branch.with_move(next, now))
+    }
+
+    #[test]
+    fn a_rollback_forgets_the_later_builds_and_the_coming_move() {
+        let branch = after(&[("a", 0), ("b", 0), ("c", 0), ("d", 99), ("b", 0)], 10);
+        assert_eq!(branch, Branch { builds: vec![name("a"), name("b")], next: None });
+    }
+
+    #[test]
+    fn the_coming_builds_index_is_neither_named_nor_allowed_before_its_time() {
+        let branches = [(name("live"), after(&[("a", 0), ("b", 0), ("c", 50)], 10))].into();
+        let catalogue = Catalogue { branches, ..Catalogue::default() };
+        let claims = Claims { titles: Some(vec!["live".into()]), ..Claims::unlimited(name("den")) };
+        let allows = |title: &Name, now| catalogue.check_entitled(&claims, title, now).is_ok();
+        let part = |build| name(build).part(ObjectId([7; 32])).unwrap();
+        for (now, current) in [(49, "b"), (50, "c")] {
+            assert_eq!(catalogue.through_branch(&name("live"), now), Some(name(current)));
+            assert_eq!(allows(&name("c"), now), current == "c");
+            assert!(allows(&part("a"), now) && allows(&part("c"), now));
+            assert!(!allows(&name("other"), now) && !allows(&part("other"), now));
+        }
+        let preview = catalogue.through_branch(&name("live").preview().unwrap(), 49);
+        assert_eq!(preview, name("c").preview());
+        let limited = Claims { title_prefix: Some(name("red-")), ..claims.clone() };
+        assert!(catalogue.check_entitled(&limited, &name("b"), 49).is_err());
+    }
+}

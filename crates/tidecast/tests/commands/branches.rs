@@ -1,0 +1,105 @@
+//! Releases and rollbacks by moving a branch, and preloads.
+
+use tidecast_console::{Event, Options, Refusal};
+
+use crate::builds::{assert_installed, damage, install, install_of, publish, titles};
+use crate::harness::{Workdir, wait_for};
+use crate::library::options_of;
+
+/// What the fleet first says to a console whose token lists only the branch `live`.
+fn refusal(work: &Workdir, name: &str) -> Option<Refusal> {
+    let token = work.run("token --fleet fleet den --title live").trim().into();
+    let install = install_of(Options { token, ..options_of(work, name) });
+    let (control, mut first) = (install.control(), None);
+    let _ = install.look_up(&mut |event| {
+        if let Event::Refused { reason, .. } = event
+            && reason != Some(Refusal::Filling)
+        {
+            first = first.or(reason);
+            control.cancel();
+        }
+    });
+    first
+}
+
+/// An edge may hear of a move a moment after the command has returned.
+fn wait_until_live(work: &Workdir, build: &str) {
+    for edge in 0..3 {
+        let profile =
+            tidecast_console::ConsoleProfile::load(work.path(&work.profile_for(edge))).unwrap();
+        let options = Options { profile, ..options_of(work, "live") };
+        let named = || install_of(options.clone()).look_up(&mut |_| {}).unwrap().full.owner;
+        wait_for("the move", || named().as_str() == build);
+    }
+}
+
+#[test]
+fn a_branch_releases_and_rolls_back_and_its_token_covers_only_its_builds() {
+    let (work, up) = Workdir::with_fleet();
+    publish(&work, 1, "--hold");
+    publish(&work, 2, "--hold");
+    work.refuse("get --fleet fleet game-1 -o game", "not released");
+    let mut waiting = work.start("get --fleet fleet live -o game --wait");
+    waiting.wait_to_print("no title has this name");
+    assert_eq!(work.run("branch set --fleet fleet live game-1"), "live is game-1\n");
+    waiting.succeed();
+    assert_installed(&work, 1);
+
+    publish(&work, 3, "");
+    assert_eq!(refusal(&work, "game-3"), Some(Refusal::NotEntitled));
+    work.run("branch set --fleet fleet live game-3 --release-in 1s");
+    wait_until_live(&work, "game-3");
+    assert!(matches!(install(&work, "live"), (1, ..10_000)));
+    assert_installed(&work, 3);
+
+    let _up = work.restart(up);
+    assert_eq!(work.run("branch back --fleet fleet live"), "live is game-1\n");
+    wait_until_live(&work, "game-1");
+    assert!(matches!(install(&work, "live"), (1, ..10_000)));
+    assert_installed(&work, 1);
+    assert_eq!(refusal(&work, "game-3"), Some(Refusal::NotEntitled));
+
+    work.publish("file", 9);
+    work.refuse("branch set --fleet fleet live file", "single file");
+    work.refuse("branch set --fleet fleet live game-9", "no title is named");
+    work.refuse("branch set --fleet fleet file game-2", "can't be named");
+    work.refuse("get --fleet fleet game-2 -o game", "not released");
+    work.refuse("publish --fleet fleet file --name live", "is a branch");
+    work.refuse("branch back --fleet fleet live", "no earlier build");
+    work.run("branch remove --fleet fleet live");
+    assert_eq!(work.run("branch list --fleet fleet --json"), "{}\n");
+}
+
+#[test]
+fn a_preload_opens_when_its_branch_moves_and_not_if_that_is_called_off() {
+    let (work, _up) = Workdir::with_fleet();
+    let held = |name: &str| {
+        titles(&work).iter().find(|it| it["name"] == name).unwrap()["release_at"].clone()
+    };
+    publish(&work, 1, "");
+    work.run("branch set --fleet fleet live game-1");
+    install(&work, "live");
+    std::fs::create_dir(work.path("v2")).unwrap();
+    work.write("v2/sequel", 3_000_000);
+    publish(&work, 2, "--preload");
+    let for_ever = held("game-2");
+
+    work.run("branch set --fleet fleet live game-2 --release-in 1d");
+    assert!(held("game-2").as_u64() < for_ever.as_u64());
+    std::fs::write(work.path("token"), work.run("token --fleet fleet den --title live")).unwrap();
+    work.run("get --fleet fleet --token-file token live -o game --preload");
+    assert_eq!(refusal(&work, "game-2"), Some(Refusal::NotEntitled));
+    work.refuse("get --fleet fleet game-2 -o game", "not released");
+    assert!(matches!(install(&work, "live"), (0, ..10_000)));
+    work.tool("diff", &["-r", "-x", ".tidecast", "v1", "game"]);
+
+    work.run("branch set --fleet fleet live game-1");
+    assert_eq!(held("game-2"), for_ever);
+    work.run("branch set --fleet fleet live game-2");
+    wait_until_live(&work, "game-2");
+    assert!(matches!(install(&work, "live"), (1, ..10_000)));
+    assert_installed(&work, 2);
+    damage(&work, "game/main.pak");
+    assert!(matches!(install(&work, "live"), (0, ..4_000_000)));
+    assert_installed(&work, 2);
+}

@@ -1,0 +1,83 @@
+//! What a studio's certificate can and can't do.
+
+use std::fs;
+
+use serde_json::Value;
+use tidecast_edge::admin::Client;
+use tidecast_trust::FleetDir;
+
+use crate::builds::{assert_installed, make};
+use crate::harness::{Running, Workdir, wait_for};
+
+/// The studio `game` has the folder `ci`, and another has an unreleased build on a branch.
+fn two_studios() -> (Workdir, Running) {
+    let (work, up) = Workdir::with_fleet();
+    (1..=3).for_each(|version| make(&work, version));
+    work.run("publish --fleet fleet v3 --name rival-1 --hold");
+    work.run("branch set --fleet fleet rival-live rival-1 --release-in 1d");
+    work.run("certificate issue-studio --fleet fleet game --dir ci");
+    work.run("publish --fleet ci v1 --name game-1 --hold");
+    (work, up)
+}
+
+#[test]
+fn a_studio_publishes_tests_releases_and_reads_its_figures() {
+    let (work, _up) = two_studios();
+    let summary = work.run("publish --fleet ci v2 --name game-2 --preload --json");
+    assert_eq!(serde_json::from_str::<Value>(&summary).unwrap()["patches"][0]["build"], "game-1");
+    for version in [1, 2] {
+        work.run(&format!("get --fleet ci game-{version} -o game"));
+        assert_installed(&work, version);
+    }
+    work.refuse("get --fleet fleet game-1 -o game", "not released");
+    work.run("get --fleet fleet game-1 -o game --early");
+    work.run("branch set --fleet ci game-live game-2");
+    work.run("get --fleet fleet game-live -o game --wait");
+    assert_installed(&work, 2);
+    wait_for("the figures", || {
+        let status: Value = serde_json::from_str(&work.run("status --fleet ci --json")).unwrap();
+        status["titles"].as_array().unwrap().iter().any(|title| title["completed"] != 0)
+    });
+    work.run("withdraw --fleet ci game-1");
+    work.run("certificate revoke --fleet fleet studio-game");
+    work.refuse("withdraw --fleet ci game-2", "revoked");
+}
+
+#[test]
+fn it_can_neither_see_nor_change_anything_else() {
+    let (work, _up) = two_studios();
+    work.publish("rival-file", 50_000);
+    for command in ["list", "list --json", "status", "status --json", "branch list"] {
+        assert!(!work.run(&format!("{command} --fleet ci")).contains("rival"), "{command}");
+    }
+    for command in [
+        "reschedule rival-1 --release-in 0s",
+        "withdraw rival-1",
+        "withdraw rival-absent",
+        "publish pack --name games",
+        "publish v1 --name rival-2",
+        "branch set rival-live game-1",
+        "branch set game-live rival-1",
+    ] {
+        work.refuse(&format!("{command} --fleet ci"), "only for names that start with \"game-\"");
+    }
+    for command in ["revoke den", "revocations", "network show", "token-key list"] {
+        work.refuse(&format!("{command} --fleet ci"), "does not allow that");
+    }
+    work.refuse("publish --fleet ci rival-file --name game-stolen", "only the operator");
+    work.refuse("get --fleet ci rival-1 -o game", "not for that name");
+    work.refuse("certificate issue-studio --fleet fleet game-two --dir two", "would overlap");
+
+    let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
+    assert!(client.status().edges.iter().all(|edge| edge.report.is_none()));
+    let hex = |text: &str| String::from_iter(text.bytes().map(|byte| format!("{byte:02x}")));
+    // "e" is how CBOR starts a text of five bytes, which only the prefix is.
+    let pass = client.pass(1).unwrap();
+    let widened = pass.replace(&hex("egame-"), &hex("erival"));
+    assert_ne!(widened, pass);
+    fs::write(work.path("token"), widened).unwrap();
+    work.refuse(
+        "get --fleet ci --token-file token rival-1 -o game --timeout 2s",
+        "does not accept",
+    );
+}
