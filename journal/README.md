@@ -126,6 +126,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | Entry | Question |
 |---|---|
 | [Tokens](tokens.md) | What can a login service issue, and what does expiry end? |
+| [Login outage](login-outage.md) | What becomes of downloads when no new tokens come? |
 | [Whose token](whose-token.md) | Which token does a download show, and what does a refused one cost? |
 | [Identities](identities.md) | When are two spellings the same console? |
 | [Revocation list](revocation-list.md) | How does the catalogue hold a million revoked consoles? |
@@ -144,6 +145,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Real lines](real-lines.md) | How was the fabric made to fail where the kernel does? |
 | [Fabric's virtual time](fabric-virtual-time.md), [Fabric across hosts](fabric-across-hosts.md) | How does the simulated network stay accurate on busy machines, and on many? |
 | [Lab consoles](lab-consoles.md), [Lab hosts](lab-hosts.md), [Packet checker](packet-checker.md), [The lab on coded channels](lab-on-coded-channels.md) | How does the lab run and check a large crowd? |
+| [Summary consoles](summary-consoles.md), [Hosts set aside](lab-hosts-set-aside.md) | How does the lab play a true-size morning, and which hosts count? |
 | [Audit](audit.md) | What did an independent checker find? |
 | [Flaky tests](flaky-tests.md) | Why did tests fail by chance? |
 | [Loosened tests](loosened-tests.md) | Which bounds were moved to land a change? |

@@ -431,7 +431,7 @@ tidecast_status tidecast_download_want(const struct tidecast_download *download,
                                        size_t count);
 
 // Replaces the token, without interrupting the download. Call it before the old one expires, or
-// within 30 seconds of its refusal.
+// within 30 seconds of its refusal. A download that has begun outwaits a mere expiry.
 tidecast_status tidecast_download_renew_token(const struct tidecast_download *download,
                                               const char *token);
 

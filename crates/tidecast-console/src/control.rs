@@ -60,6 +60,7 @@ impl Control {
 
     /// Replaces the token, without interrupting the download. Call it at any time before the old one
     /// expires, such as on [`crate::Event::TokenExpiring`], or within 30 s of hearing of its refusal.
+    /// A download that has begun waits for ever if its token has only expired.
     pub fn renew_token(&self, token: impl Into<String>) {
         self.tokens().renew(&token.into());
         self.wake();

@@ -243,8 +243,10 @@ impl<'a> Driver<'a> {
         let stands_aside = wishes.only_wanted || (has_all && channels == 0 && self.decodes > 0);
         let line_use = if self.is_asleep { LineUse::default() } else { self.client.line_use() };
         let lacks_wanted = self.client.line_use().lacks_wanted && total_bytes > 0 && !wishes.paused;
+        let lacks_token = self.client.lacks_token(now());
+        let lacks_wanted = lacks_wanted && !lacks_token;
         let claim = Claim {
-            is_ready: total_bytes > 0 && !wishes.paused && !stands_aside,
+            is_ready: total_bytes > 0 && !lacks_token && !wishes.paused && !stands_aside,
             stands_aside,
             is_waiting_for_sink: waiting_for_sink,
             is_dormant: self.is_asleep && self.idle_since.is_some(),
@@ -289,6 +291,7 @@ impl<'a> Driver<'a> {
         let needs_any = (claim.is_ready || lacks_wanted) && !has_all;
         self.report_hold_up(match () {
             () if waiting_for_sink || self.decodes > 0 => Some(Wait::Storage),
+            () if lacks_token => Some(Wait::Token),
             () if (waits || needs_any) && (is_idle || !grant.may_connect) => Some(Wait::Turn),
             () if needs_any && cap_bps.is_some_and(|cap| cap < LEAST_ALLOWED_BPS) => {
                 Some(Wait::Cap)

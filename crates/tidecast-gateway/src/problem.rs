@@ -75,6 +75,8 @@ impl Problem {
             }
             // These are the gateway's own doing, and pass.
             Event::Waiting(Wait::Turn | Wait::Storage | Wait::Cap) => None,
+            // The refusal that began this wait still stands.
+            Event::Waiting(Wait::Token) => None,
             Event::Waiting(wait) => Some(Self::Unreachable(*wait)),
             _ => None,
         }

@@ -304,6 +304,11 @@ impl Client {
         self.download.token.prolong_wait(now);
     }
 
+    /// Whether it has been waiting for a new token for over [`RENEWAL_WAIT`](crate::RENEWAL_WAIT).
+    pub fn lacks_token(&self, now: Time) -> bool {
+        self.download.token.is_overdue(now)
+    }
+
     /// When an edge last sent it a message.
     pub fn edge_heard(&self) -> Time {
         self.download.edge_heard

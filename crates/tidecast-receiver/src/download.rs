@@ -311,7 +311,7 @@ impl DownloadState {
         self.disconnected();
         self.connection = Some((now, false));
         let (token, name) = (self.token.for_hello(now), self.settings.name.clone());
-        let hello = Request::Hello { token, name };
+        let hello = Request::Hello { token, name, grace: *self.token.tokens.grace() };
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 
@@ -348,6 +348,7 @@ impl DownloadState {
             (Message::Own(Notice::TokenAccepted { mark, left }), _) => {
                 self.token.accept(now, mark, left)
             }
+            (Message::Own(Notice::Grace(proof)), _) => *self.token.tokens.grace() = Some(proof),
             (Message::Own(Notice::RenewalRefused { mark, reason }), _) => {
                 self.token.renewal_refused(mark, reason, outbox)
             }

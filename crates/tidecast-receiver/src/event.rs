@@ -147,6 +147,9 @@ pub enum Wait {
     /// The console keeps its connection, as its edge has told it to hold off or to ask again later.
     #[error("nothing comes from the edge: the way to it is jammed or down")]
     NoReply,
+    /// The download keeps its progress, and goes on when the application gives it a token.
+    #[error("the token has expired, and the download waits for another")]
+    Token,
     /// Another title has the line. Wanted ranges still come meanwhile.
     #[error("another title is being downloaded first")]
     Turn,

@@ -20,7 +20,8 @@ use self::held::{Held, Verdict};
 use crate::event::Event;
 use crate::outbox::{Command, Outbox};
 
-/// How long a download whose token was refused waits for another, without dialling any edge.
+/// How long a download whose token was refused waits for another, without dialling any edge. One that has
+/// begun waits for ever if the token only expired, since the login service may be down.
 pub const RENEWAL_WAIT: Duration = Duration::from_secs(30);
 /// An edge refuses a console that renews more often.
 const RENEWAL_GAP: Duration = Duration::from_secs(1);
@@ -28,7 +29,7 @@ const RENEWAL_GAP: Duration = Duration::from_secs(1);
 /// answers each with a short token does not spin.
 const WARNING_GAP: Duration = Duration::from_secs(15);
 /// A renewal that may become good is shown again when the accepted token has used up half of what it
-/// had left, but no sooner than this.
+/// had left, but no sooner than this. In a grace the gaps grow again.
 const LEAST_RETRY: Duration = Duration::from_secs(2);
 /// The console's clock may be wrong, so an edge has this long to judge a token before a guess counts.
 const GUESS_AFTER: Duration = Duration::from_secs(3);
@@ -54,6 +55,8 @@ pub(crate) struct Token {
     cause: Option<u64>,
     /// Why another is needed, and when the download gives up waiting for it.
     awaited: Option<(Refusal, Time)>,
+    /// Whether it goes on waiting after that.
+    outwaits: bool,
     /// The last token that no edge had judged, from when its guess counts, and that expiry.
     guess: Option<(u64, Time, Option<Time>)>,
     /// The last tokens that the application was warned of, and when.
@@ -147,6 +150,7 @@ impl Token {
         } else {
             let may_pass = reason != Revoked && (has_begun || refused_as(TokenExpired).is_some());
             self.awaited = may_pass.then_some((reason, now + RENEWAL_WAIT));
+            self.outwaits = has_begun && reason == TokenExpired;
             may_pass.then_some(RENEWAL_WAIT)
         }
     }
@@ -178,7 +182,14 @@ impl Token {
 
     /// The refusal that ends the download, once no other token has come in time.
     pub fn given_up(&self, now: Time) -> Option<Refusal> {
-        self.awaited.filter(|(_, until)| now >= *until).map(|(reason, _)| reason)
+        self.awaited.filter(|(_, until)| now >= *until && !self.outwaits).map(|(reason, _)| reason)
+    }
+
+    /// Whether no other token has come in time, and the download waits all the same.
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.outwaits
+            && self.awaited.is_some_and(|(_, until)| now >= until)
+            && self.best().is_none()
     }
 
     /// Warns once of each token, and returns when it next has to.
@@ -266,7 +277,7 @@ impl Token {
 
     fn put_off_retry(&mut self, now: Time) {
         let expires = self.accepted().and_then(|held| held.expires()).unwrap_or(now);
-        self.next_retry = now + LEAST_RETRY.max((expires - now) / 2);
+        self.next_retry = now + LEAST_RETRY.max(expires.0.abs_diff(now.0) / 2);
     }
 }
 

@@ -182,7 +182,7 @@ impl Edge {
         self.consoles.addresses.push(address(console));
         self.sessions.connect(moment.now, session);
         let name = (console % 10).saturating_sub(7).to_string().parse().unwrap();
-        let hello = Request::Hello { token: console.to_string(), name };
+        let hello = Request::Hello { token: console.to_string(), name, grace: None };
         self.say(moment, session, hello);
         self.say(moment, session, Request::Join(0));
         session

@@ -227,6 +227,10 @@ impl Console {
                 self.obey(output, &mut client, around);
             }
             self.transmit(&mut client, address, around);
+            // Its application will never have a token for it, and gives up.
+            if self.restraints.tokenless && client.lacks_token(now) {
+                self.fate = Some(Fate::Refused);
+            }
             if self.fate.is_some() {
                 client.close(now);
                 self.transmit(&mut client, address, around);

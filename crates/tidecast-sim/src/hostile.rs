@@ -124,7 +124,7 @@ impl Hostile {
             let edge = edge_address(rng.random_range(0..around.scenario.edges));
             let mut connection = self.endpoint.connect(around.now, edge).expect("it is an address");
             let (token, name) = (self.index.to_string(), title_name(0));
-            connection.send(&Message::Own(Request::Hello { token, name }));
+            connection.send(&Message::Own(Request::Hello { token, name, grace: None }));
             self.connection = Some((connection, around.now));
             return;
         };
@@ -279,7 +279,7 @@ impl Session {
                     max_joined_count: varint,
                 }));
             }
-            _ => Request::Hello { token: String::new(), name: title_name(0) },
+            _ => Request::Hello { token: String::new(), name: title_name(0), grace: None },
         })
     }
 }

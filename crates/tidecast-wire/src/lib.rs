@@ -6,6 +6,7 @@ pub mod catalogue;
 pub mod code;
 pub mod descriptor;
 pub mod frame;
+pub mod grace;
 pub mod https;
 pub mod ids;
 pub mod keys;

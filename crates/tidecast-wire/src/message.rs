@@ -10,6 +10,7 @@ use minicbor::{Decode, Encode};
 
 use crate::catalogue::{MAX_CHANNELS, Plan};
 use crate::frame::Frame;
+use crate::grace::GraceProof;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::layout::Layout;
 use crate::reception::{Obstacle, RepeaterInUse};
@@ -106,6 +107,9 @@ pub enum Request {
         /// The title that it wants.
         #[n(1)]
         name: Name,
+        /// What an edge gave it in [`Notice::Grace`] for this title.
+        #[n(3)]
+        grace: Option<GraceProof>,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
     #[n(1)]
@@ -296,6 +300,9 @@ pub enum Notice {
         #[n(1)]
         left: Duration,
     },
+    /// Follows an offer or a renewal if the token's key has a grace. The console shows it in its later hellos.
+    #[n(25)]
+    Grace(#[n(0)] GraceProof),
     /// Answers a renewal whose token is not good. The connection goes on with the token that it had.
     #[n(23)]
     RenewalRefused {

@@ -18,6 +18,9 @@ pub const EXPIRY_WARNING: Duration = Duration::from_secs(60);
 /// A token that has longer left is said to have this long.
 pub const LONGEST_LIFE: Duration = Duration::from_secs(1 << 32);
 
+/// The longest grace that a key may have.
+pub const LONGEST_GRACE: Duration = Duration::from_secs(7 * 24 * 3600);
+
 /// How an edge names a token to its console: the first 8 bytes of its BLAKE3 hash, big-endian.
 pub fn token_mark(token: &str) -> u64 {
     u64::from_be_bytes(Fingerprint::of(token.as_bytes()).0)
@@ -41,6 +44,9 @@ pub struct TokenKey {
     pub issuer: Option<String>,
     /// Its tokens are good only for titles whose names start with this.
     pub title_prefix: Option<Name>,
+    /// For so many seconds after one of its tokens has expired, a download that has begun goes on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grace: Option<u64>,
     /// Whether the fleet trusted the same public key for another issuer when this was added.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_shared: bool,
@@ -64,8 +70,8 @@ impl TokenKey {
 
 impl From<PublicKey> for TokenKey {
     fn from(public: PublicKey) -> Self {
-        let (kid, platform, audience, issuer, title_prefix, is_shared) = Default::default();
-        Self { public, kid, platform, audience, issuer, title_prefix, is_shared }
+        let (kid, platform, audience, issuer, title_prefix, grace, is_shared) = Default::default();
+        Self { public, kid, platform, audience, issuer, title_prefix, grace, is_shared }
     }
 }
 

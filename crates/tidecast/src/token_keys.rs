@@ -2,16 +2,18 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args, Subcommand};
 use jiff::Timestamp;
 use tidecast_edge::admin::{self, Client, Edit};
+use tidecast_trust::units::Span;
 use tidecast_trust::{DEFAULT_AUDIENCE, algorithm, parse_public_keys, verify_token};
 use tidecast_wire::ids::Name;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::TimeOfDay;
-use tidecast_wire::token::{Fingerprint, PublicKey, TokenKey};
+use tidecast_wire::token::{Fingerprint, LONGEST_GRACE, PublicKey, TokenKey};
 
 use crate::titles::seconds;
 use crate::token_file::TokenFile;
@@ -72,6 +74,9 @@ pub struct Add {
     /// Limit their tokens to titles whose names start with this
     #[arg(long, value_name = "TEXT")]
     title_prefix: Option<Name>,
+    /// Let downloads that have begun go on for this long after their tokens expire, 7d at most
+    #[arg(long, value_name = "TIME")]
+    grace: Option<Span>,
 }
 
 impl TokenKeys {
@@ -88,6 +93,11 @@ impl TokenKeys {
 
 impl Add {
     fn run(self) -> Result<()> {
+        ensure!(
+            self.grace.is_none_or(|it| it.0 <= LONGEST_GRACE),
+            "--grace is {} at most",
+            Span(LONGEST_GRACE)
+        );
         let bytes = fs::read(&self.file).with_context(|| self.file.display().to_string())?;
         let found = parse_public_keys(&self.file, &bytes)?;
         found.skipped.iter().for_each(|cause| note!("Skipped: {cause}"));
@@ -106,6 +116,7 @@ impl Add {
             is_shared: is_shared(&key.public, self.issuer.as_ref(), trusted.values()),
             issuer: self.issuer.clone(),
             title_prefix: self.title_prefix.clone(),
+            grace: self.grace.map(|grace| grace.0.as_secs()).filter(|seconds| *seconds > 0),
             ..key
         }));
         let is_overlapped = |key: &&TokenKey| {
@@ -190,19 +201,30 @@ fn list(fleet: &FleetOption, json: bool) -> Result<()> {
             or_dash(key.audience.as_deref()),
             or_dash(key.issuer.as_deref()),
             or_dash(key.title_prefix.as_ref().map(Name::as_str)),
+            or_dash(key.grace.map(|it| Span(Duration::from_secs(it)).to_string()).as_deref()),
         ]
     });
-    print_table(["KEY", "ALGORITHM", "KID", "PLATFORM", "AUDIENCE", "ISSUER", "TITLE PREFIX"], rows)
+    print_table(
+        ["KEY", "ALGORITHM", "KID", "PLATFORM", "AUDIENCE", "ISSUER", "TITLE PREFIX", "GRACE"],
+        rows,
+    )
 }
 
 fn verify(fleet: &FleetOption, file: &Path) -> Result<()> {
     let (token, client) = (TokenFile::open(file)?, fleet.client()?);
-    let claims = verify_token(token.token(), &client.token_keys()?)?;
+    let keys = client.token_keys()?;
+    let claims = verify_token(token.token(), &keys)?;
     let date = |seconds: u64| {
         let time = i64::try_from(seconds).ok().and_then(|at| Timestamp::from_second(at).ok());
         time.map_or("never".into(), |time| time.to_string())
     };
     say!("Console: {}\nKey: {}\nExpires: {}", claims.console, claims.key, date(claims.expires))?;
+    if let Some(grace) = keys.get(&claims.key).and_then(|key| key.grace) {
+        say!(
+            "Grace for downloads that have begun: until {}",
+            date(claims.expires.saturating_add(grace))
+        )?;
+    }
     match &claims.titles {
         Some(titles) => say!("Titles: {titles:?}")?,
         None => say!("Titles: any")?,
@@ -225,7 +247,7 @@ fn judge(
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, UNIX_EPOCH};
+    use std::time::UNIX_EPOCH;
 
     use super::*;
 

@@ -89,7 +89,7 @@ pub unsafe extern "C" fn tidecast_download_want(
 }
 
 /// Replaces the token, without interrupting the download. Call it before the old one expires, or
-/// within 30 seconds of its refusal.
+/// within 30 seconds of its refusal. A download that has begun outwaits a mere expiry.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidecast_download_renew_token(
     download: Option<&Download>,

@@ -27,6 +27,7 @@ impl DownloadState {
         let wait = match finding {
             Some(wait) if now - news >= WORTH_TELLING => wait,
             _ if now - news < OVERDUE || !self.is_owed_data() => return,
+            _ if self.token.is_awaited() => Wait::Token,
             _ if is_heard => Wait::SlowLink,
             _ => Wait::NoReply,
         };

@@ -3,6 +3,7 @@
 use std::mem::discriminant;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use tidecast_wire::grace::GraceProof;
 use tidecast_wire::message::MAX_TOKEN_LEN;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -13,7 +14,11 @@ pub(super) const KEPT: usize = 8;
 
 /// One title's tokens: the last that an edge accepted, and those given since. Clones are the same tokens.
 #[derive(Clone, Default)]
-pub struct Tokens(Arc<Mutex<Vec<Held>>>);
+pub struct Tokens {
+    held: Arc<Mutex<Vec<Held>>>,
+    /// Shows that a download of the title has begun.
+    grace: Arc<Mutex<Option<GraceProof>>>,
+}
 
 #[derive(Clone)]
 pub(super) struct Held {
@@ -42,7 +47,10 @@ impl Tokens {
     /// The same tokens for another title, with no verdict on any.
     pub fn for_another_title(&self) -> Self {
         let untried = |held: &Held| Held { verdict: Verdict::Untried, ..held.clone() };
-        Self(Arc::new(Mutex::new(self.held().iter().map(untried).collect())))
+        Self {
+            held: Arc::new(Mutex::new(self.held().iter().map(untried).collect())),
+            ..Self::default()
+        }
     }
 
     /// Adds a token, to be tried before the others. The newest one again changes nothing.
@@ -80,8 +88,12 @@ impl Tokens {
         self.held().iter().rfind(|held| is_wanted(held)).cloned()
     }
 
+    pub(crate) fn grace(&self) -> MutexGuard<'_, Option<GraceProof>> {
+        self.grace.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn held(&self) -> MutexGuard<'_, Vec<Held>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.held.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

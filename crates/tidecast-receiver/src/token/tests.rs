@@ -76,7 +76,9 @@ fn a_refused_renewal_is_shown_once_more_when_the_old_token_ends_and_hides_nothin
         assert_eq!(refuse(&mut token, end), ("of.old.key".into(), AT_ONCE));
         assert_eq!(refuse(&mut token, last_word), ("of.new.key".into(), AT_ONCE));
         assert_eq!(refuse(&mut token, end), ("of.old.key".into(), Some(RENEWAL_WAIT)));
-        assert_eq!([29, 30].map(|second| token.given_up(at(second))), [None, Some(end)]);
+        let after = |second| (token.given_up(at(second)), token.is_overdue(at(second)));
+        let last = if end == TokenExpired { (None, true) } else { (Some(end), false) };
+        assert_eq!([29, 30].map(after), [(None, false), last]);
     }
 }
 

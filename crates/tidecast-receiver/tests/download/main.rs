@@ -216,7 +216,7 @@ fn a_token_that_is_wrong_from_the_start_ends_the_download_at_once() {
 #[test]
 fn a_refused_token_ends_a_download_under_way_unless_another_comes_in_time() {
     for (reason, is_renewed) in
-        [Refusal::TokenExpired, Refusal::BadToken].into_iter().flat_map(|r| [(r, false), (r, true)])
+        [Refusal::NotEntitled, Refusal::BadToken].into_iter().flat_map(|r| [(r, false), (r, true)])
     {
         let mut download = offered(0);
         download.resume(BlockSet::empty(256).into());
@@ -227,6 +227,18 @@ fn a_refused_token_ends_a_download_under_way_unless_another_comes_in_time() {
         download.run(at(30_000));
         assert_eq!(ended(&mut download), (!is_renewed).then_some(Err(Failure::Refused(reason))));
     }
+}
+
+#[test]
+fn a_download_under_way_outwaits_a_login_outage() {
+    let mut download = offered(0);
+    download.resume(BlockSet::empty(256).into());
+    refuse(&mut download, 0, Refusal::TokenExpired);
+    download.run(at(86_400_000));
+    assert_eq!(ended(&mut download), None);
+    download.renew_token(at(86_400_000), "b");
+    download.connected(at(86_400_000));
+    assert_eq!(first(&mut download, 86_400_000, says_hello_with_b), Some(86_400_000));
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::Catalogue;
+use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::network_map::Relay;
@@ -29,6 +30,8 @@ pub(super) struct Identity {
     branch: Option<Box<Name>>,
     voucher: Voucher,
     expires: u64,
+    /// When the grace that follows ends, which is the same second if its key has none.
+    lapses: u64,
     is_warned: bool,
     renewals: Pacer,
 }
@@ -45,13 +48,14 @@ enum Voucher {
 }
 
 impl Identity {
-    /// Checks a hello's token.
+    /// Checks a hello's token. One that has expired is good during its key's grace, with the right proof.
     pub fn accept(
-        (token, name): (&str, Name),
+        (token, name, proof): (&str, Name, Option<GraceProof>),
         catalogue: &Catalogue,
         connections: &dyn Connections,
     ) -> Result<Self, Refusal> {
         let time = connections.time_of_day();
+        let mut grace = 0;
         let (console, voucher, expires) = if let Some(key) = RelayKey::of_credential(token) {
             (relay_for(key, &name, catalogue)?.identity(), Voucher::Map(key.into()), u64::MAX)
         } else if let Some(pass) = Pass::open(token, catalogue) {
@@ -61,21 +65,30 @@ impl Identity {
             }
             (pass.console, Voucher::Pass, pass.expires)
         } else {
-            let claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
+            let mut claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
+            let key = catalogue.token_keys.as_ref().and_then(|keys| keys.get(&claims.key));
+            grace = key.and_then(|key| key.grace).unwrap_or(0);
+            let expires = claims.expires;
+            let has_begun = proof.is_some_and(|proof| {
+                let named = catalogue.through_branch(&name, time.earliest);
+                let title = catalogue.titles.get(named.as_ref().unwrap_or(&name));
+                title.is_some_and(|title| proof.is_for(title, &claims.console))
+            });
+            if has_begun {
+                claims.expires = expires.saturating_add(grace);
+            }
             time.judge(|now| claims.check_time(now))?;
             catalogue.check_entitled(&claims, &name, time.earliest)?;
             // A console forgets its earlier tokens once it is told that this one is good.
             if catalogue.revoked.contains(&claims.console) {
                 return Err(Refusal::Revoked);
             }
-            (
-                claims.console,
-                Voucher::TokenKey(claims.key, catalogue.token_keys.clone()),
-                claims.expires,
-            )
+            (claims.console, Voucher::TokenKey(claims.key, catalogue.token_keys.clone()), expires)
         };
         let (branch, is_warned, renewals) = Default::default();
-        let mut identity = Self { console, name, branch, voucher, expires, is_warned, renewals };
+        let lapses = expires.saturating_add(grace);
+        let mut identity =
+            Self { console, name, branch, voucher, expires, lapses, is_warned, renewals };
         identity.follow_branch(catalogue, time);
         Ok(identity)
     }
@@ -114,11 +127,11 @@ impl Identity {
             return Err(Refusal::Overloaded);
         }
         let asked = self.branch.as_deref().unwrap_or(&self.name).clone();
-        match Self::accept((token, asked), catalogue, connections) {
+        match Self::accept((token, asked, None), catalogue, connections) {
             Ok(renewed) if renewed.console != self.console => return Err(Refusal::BadToken),
             Ok(renewed) => {
-                (self.voucher, self.expires, self.is_warned) =
-                    (renewed.voucher, renewed.expires, false);
+                (self.voucher, self.expires, self.lapses, self.is_warned) =
+                    (renewed.voucher, renewed.expires, renewed.lapses, false);
                 self.confirm(token, session_id, connections);
             }
             // An edge that is not current may have missed the key that signed it.
@@ -140,10 +153,19 @@ impl Identity {
         connections.tell(session_id, &ToConsole::Own(accepted));
     }
 
+    /// Gives a console that has been offered its title the proof of that, if its key has a grace.
+    pub fn give_proof(&self, catalogue: &Catalogue, tell: Tell<'_>) {
+        if self.lapses > self.expires
+            && let Some(title) = catalogue.titles.get(&self.name)
+        {
+            tell(ToConsole::Own(Notice::Grace(GraceProof::new(title, &self.console))));
+        }
+    }
+
     /// Whether its token is still good.
     pub fn check(&self, catalogue: &Catalogue, time: TimeOfDay) -> Result<(), Refusal> {
         let is_in_time =
-            || time.judge(|now| (now < self.expires).then_some(()).ok_or(Refusal::TokenExpired));
+            || time.judge(|now| (now < self.lapses).then_some(()).ok_or(Refusal::TokenExpired));
         let (key, then) = match &self.voucher {
             Voucher::Pass => return is_in_time(),
             Voucher::TokenKey(key, then) => (key, then),
@@ -160,9 +182,9 @@ impl Identity {
         is_in_time()
     }
 
-    /// When it is to be warned of its token's expiry, or else when that comes.
+    /// When it is to be warned of its token's expiry, or else when the token lapses.
     pub fn next_news(&self) -> u64 {
-        self.expires.saturating_sub(if self.is_warned { 0 } else { WARNING_SECONDS })
+        if self.is_warned { self.lapses } else { self.expires.saturating_sub(WARNING_SECONDS) }
     }
 
     /// Warns of its token's expiry when that is due.

@@ -194,11 +194,16 @@ impl SessionTable {
         let context = Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
         let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
-            (Some(Entry::Unadmitted { .. }), Message::Own(Request::Hello { token, name })) => {
+            (
+                Some(Entry::Unadmitted { .. }),
+                Message::Own(Request::Hello { token, name, grace }),
+            ) => {
                 self.fleet_view = self.shared.fleet_view();
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
                 in_service(moment, &self.fleet_view, connections)
-                    .and_then(|()| Identity::accept((&token, name), moment.catalogue, connections))
+                    .and_then(|()| {
+                        Identity::accept((&token, name, grace), moment.catalogue, connections)
+                    })
                     .inspect(|who| who.confirm(&token, session_id, connections))
                     .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
             }
@@ -227,7 +232,12 @@ impl SessionTable {
             }
             (Some(Entry::Waiting(waiter, rest)), _) => return waiter.hear_check(rest),
             (Some(Entry::Admitted(session)), Message::Own(Request::RenewToken(token))) => {
-                session.identity.renew(&token, moment, session_id, connections)
+                let renewed = session.identity.renew(&token, moment, session_id, connections);
+                renewed.inspect(|()| {
+                    session
+                        .identity
+                        .give_proof(moment.catalogue, &mut |it| connections.tell(session_id, &it))
+                })
             }
             (Some(Entry::Admitted(session)), Message::Own(Request::Stalled(_)))
                 if session.due().is_some() && may_be_stale(&self.fleet_view, connections) =>
@@ -413,6 +423,7 @@ impl SessionTable {
             Context { moment, shared: &self.shared, fleet_view: &self.fleet_view },
             &mut |offer| connections.tell(session_id, &offer),
         );
+        session.identity.give_proof(moment.catalogue, &mut |it| connections.tell(session_id, &it));
         self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));
     }
 

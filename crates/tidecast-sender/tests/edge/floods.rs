@@ -50,8 +50,11 @@ fn a_flood_is_refused_before_a_hello_and_during_the_wait_for_a_release() {
             Endpoint::console(fleet.console_profile().tls(), FLEET_SERVER_NAME, [2; 32]);
         let mut connection = console.connect(edge.now, at).unwrap();
         if says_hello {
-            connection
-                .send(&ToEdge::Own(Request::Hello { token: "den".into(), name: title_name(0) }));
+            connection.send(&ToEdge::Own(Request::Hello {
+                token: "den".into(),
+                name: title_name(0),
+                grace: None,
+            }));
         }
         // A hello is all that may come first, so without one these are of an unknown kind.
         for _ in 0..messages {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tidecast_sender::{Connections, Limits, SessionId, SessionTable};
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::frame::Frame;
+use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::message::{
     ChannelStatus, Measurements, Message, Notice, Request, ToConsole, ToEdge,
@@ -46,6 +47,8 @@ pub struct Transcript {
     pub sources: BTreeMap<SessionId, Vec<IpAddr>>,
     /// What tokens say. Any other text is a token for that identity, with no limits.
     pub tokens: BTreeMap<&'static str, Claims>,
+    /// The last proof that any console was given, which every hello shows.
+    pub grace: Option<GraceProof>,
     pub wall_clock: u64,
     pub clock_doubt: u64,
     pub is_stale: bool,
@@ -78,6 +81,7 @@ impl Connections for Transcript {
             Message::Own(Notice::TokenExpiring(_)) => Told::TokenExpiring,
             Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
             Message::Own(Notice::Unavailable(_)) => Told::Unavailable,
+            Message::Own(Notice::Grace(proof)) => return self.grace = Some(*proof),
             Message::Own(Notice::Relay(notice)) => return self.of_relays.push(notice.clone()),
             Message::Own(Notice::ChannelStatus(status)) => {
                 return drop(self.statuses.insert(session_id, status.clone()));
@@ -196,7 +200,14 @@ impl TestShard {
     pub fn hello_for(&mut self, title: usize, session_id: SessionId, token: &str) -> Told {
         self.consoles = self.consoles.max(session_id + 1);
         self.session_tables[session_id % 2].connect(self.edge.now, session_id);
-        self.say(session_id, Request::Hello { token: token.into(), name: title_name(title) })[0]
+        self.say(
+            session_id,
+            Request::Hello {
+                token: token.into(),
+                name: title_name(title),
+                grace: self.transcript.grace,
+            },
+        )[0]
     }
 
     /// Admits a console, puts it on the channel.

@@ -1,7 +1,9 @@
 //! What a token allows, and for how long.
 
+use tidecast_wire::grace::GraceProof;
 use tidecast_wire::message::Request;
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::secret::Secret;
 use tidecast_wire::token::{Claims, PublicKey, TokenKey, TokenKeys};
 
 use crate::room_for;
@@ -164,4 +166,53 @@ fn a_token_that_has_expired_by_one_clock_of_two_gets_nothing_but_is_not_refused_
     assert!(!Refusal::ClocksDisagree.is_final());
     shard.transcript.wall_clock = 100;
     assert_eq!(shard.hello(0, "0"), Told::Refused(Refusal::TokenExpired));
+}
+
+/// A member at second 120, whose token `new` expired at 100 under a key with a grace of 50.
+fn member_in_grace() -> TestShard {
+    let key = TokenKey { grace: Some(50), ..PublicKey::EdDSA(vec![1; 32]).into() };
+    let mut shard = member();
+    assert_eq!(shard.transcript.grace, None);
+    shard.edge.catalogue.token_keys = Some(TokenKeys::from([(key.id(), key.clone())]).into());
+    renew(&mut shard, Claims { key: key.id(), expires: 100, ..claims() });
+    shard.transcript.wall_clock = 120;
+    assert_eq!(shard.run_until(15_000), [(0, Told::TokenExpiring), (0, Told::Key(3))]);
+    shard
+}
+
+#[test]
+fn a_grace_ends_on_time_and_gives_way_to_every_ban() {
+    for reason in [Refusal::TokenExpired, Refusal::Revoked, Refusal::BadToken] {
+        let mut shard = member_in_grace();
+        match reason {
+            Refusal::TokenExpired => shard.transcript.wall_clock = 150,
+            Refusal::Revoked => _ = shard.edge.catalogue.revoked.insert_cow(claims().console),
+            _ => shard.edge.catalogue.token_keys = Some(Default::default()),
+        }
+        assert_eq!(shard.run_until(16_000), [(0, Told::Refused(reason))]);
+        assert_gets_nothing_more(&mut shard);
+        assert!(matches!(shard.hello(0, "new"), Told::Refused(why) if why.is_final()));
+    }
+}
+
+#[test]
+fn an_expired_token_needs_the_proof_for_its_own_console_and_title() {
+    let mut shard = member_in_grace();
+    let title = (**shard.edge.catalogue.titles.values().next().unwrap()).clone();
+    let mut other_title = title.clone();
+    other_title.incarnation = Secret::new([99; 32]);
+    let (given, expired) = (shard.transcript.grace, Told::Refused(Refusal::TokenExpired));
+    // The member leaves, and frees its place.
+    shard.transcript.wall_clock = 150;
+    shard.run_until(16_000);
+    shard.transcript.wall_clock = 120;
+    for (proof, answer) in [
+        (None, expired),
+        (Some(GraceProof::new(&title, &"1".parse().unwrap())), expired),
+        (Some(GraceProof::new(&other_title, &claims().console)), expired),
+        (given, Told::Offer),
+    ] {
+        shard.transcript.grace = proof;
+        assert_eq!(shard.hello(0, "new"), answer);
+    }
 }

@@ -337,6 +337,41 @@ fn start_slowly(work: &Workdir, console: &str, profile: &str) -> Running {
 }
 
 #[test]
+fn get_outwaits_a_login_outage() {
+    let (work, _up) = Workdir::with_fleet();
+    let object = work.publish("patch", 60_000_000);
+    give_token(&work, "den", "6s");
+    let mut get = start_slowly(&work, "den", "fleet/console.toml");
+    get.wait_to_print("the download waits for another");
+    give_token(&work, "den", "1h");
+    get.succeed();
+    assert_eq!(work.hash("den"), object);
+}
+
+#[test]
+fn a_keys_grace_carries_a_download_through_a_restart_of_its_edges_and_starts_no_other() {
+    let (work, up) = Workdir::with_fleet();
+    let object = work.publish("patch", 30_000_000);
+    openssl(&work, "genpkey -algorithm ed25519 -out login.key");
+    openssl(&work, "pkey -in login.key -pubout -out login.pem");
+    let add = "token-key add --fleet fleet login.pem --platform red --grace";
+    work.refuse(&format!("{add} 8d"), "--grace is 7d at most");
+    work.run(&format!("{add} 90m"));
+    assert!(work.run("token-key list --fleet fleet").contains("90m"));
+    let expiry = now() + 8;
+    issue(&work, "login.key", "EdDSA", json!({"aud": "tidecast", "exp": expiry}), json!({}));
+    let mut get = work.start(&format!("{GET} patch --max-rate 12Mbit --unicast-only"));
+    wait_for("the token to expire", || now() > expiry + 1);
+    work.refuse("token-key verify --fleet fleet token", "expired");
+    assert!(get.is_running() && refusals(&work, "TokenExpired") == 0);
+    let _up = work.restart(up);
+    get.succeed();
+    assert_eq!(work.hash("copy"), object);
+    fs::remove_file(work.path("copy")).unwrap();
+    work.refuse(&format!("{GET} patch --timeout 3s"), "expired");
+}
+
+#[test]
 fn get_takes_up_a_new_token_from_its_file_without_a_refusal() {
     let (work, _up) = Workdir::with_fleet();
     let object = work.publish("patch", 25_000_000);
