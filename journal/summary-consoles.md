@@ -29,3 +29,8 @@ The calibration has not been shown to hold at true size. In a void run of 10,000
   The true-size scenarios therefore have a backbone that the fleet must ration.
 - Inserting a half-done title's blocks one by one delayed 30,000 consoles' start, so they hold rows instead.
 - Many copies of a link cost the switch's time and the records' room. About 32 regions are enough.
+
+## What is left
+
+No large run has been valid: a baseline needs more than four quiet cores. `true-morning.toml` and its full share have never run. By the cost of each console, the former needs 22 to 25 hosts of summaries.
+A host of summaries that has no CPU to spare takes keys late, and so breaks `members_without_key_at_switch`.

@@ -364,7 +364,15 @@ fn a_keys_grace_carries_a_download_through_a_restart_of_its_edges_and_starts_no_
     wait_for("the token to expire", || now() > expiry + 1);
     work.refuse("token-key verify --fleet fleet token", "expired");
     assert!(get.is_running() && refusals(&work, "TokenExpired") == 0);
-    let _up = work.restart(up);
+    // The download's sockets are the fabric's, so that must stay up.
+    for edge in &up.children()[1..] {
+        kill_process(*edge, Signal::KILL).unwrap();
+        wait_for("an edge to end", || has_ended(*edge));
+    }
+    let parent = std::process::id();
+    let _edges = [0, 1, 2].map(|edge| {
+        work.start(&format!("lab process lab-edge {parent} fleet/edge-{edge}/edge.toml"))
+    });
     get.succeed();
     assert_eq!(work.hash("copy"), object);
     fs::remove_file(work.path("copy")).unwrap();
