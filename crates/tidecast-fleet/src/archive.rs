@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::{try_join, try_join3};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidecast_archive::{Created, Store};
 use tidecast_trust::ArchiveKey;
 
@@ -48,6 +49,11 @@ pub enum ArchiveError {
         "the archive has moved to {0}: run `tidecast seed-archive --archive {0}` if the fleet's folder does not know that"
     )]
     Moved(String),
+    /// It lacks an entry that another edge has found in its own.
+    #[error(
+        "the archive lacks entry {0}, which another edge has written to its own: this is only a copy, or it was rolled back"
+    )]
+    Lacks(u64),
     /// One of its entries can't be used.
     #[error("the archive's {0}")]
     Entry(#[from] BadEntry),
@@ -78,7 +84,7 @@ pub enum Job {
     /// Creates entries in order if the archive has the entry `after`, and stops at one that it holds differently.
     Write { after: Place, entries: Vec<(u64, Bytes)> },
     /// Claims an epoch's number for the secret with this hash.
-    Mark(u64, [u8; 32]),
+    Mark(u64, u64),
 }
 
 /// The answer to an [`ArchiveRequest`].
@@ -169,38 +175,43 @@ impl Archive {
             Some(_) => Ok(()),
             None => self.latest_id().await.and(Err(ArchiveError::Replaced)),
         };
+        let get = async |slot| {
+            try_join(is_meant(), self.store.get(&entry_name(slot)).err_into())
+                .await
+                .map(|both| both.1)
+        };
         let found = match request.job {
             Job::Read(known) => match self.read(known).await? {
                 tail if tail.archive < request.archive => return Err(ArchiveError::Replaced),
                 tail => Found::Tail(tail),
             },
-            Job::Get(slot) => {
-                is_meant().await?;
-                Found::Slot(slot, self.store.get(&entry_name(slot)).await?)
-            }
-            Job::Write { after, entries } => {
-                is_meant().await?;
-                self.write(after, entries).await?
-            }
+            Job::Get(slot) => Found::Slot(slot, get(slot).await?),
+            Job::Write { after, entries } => match get(after.slot).await? {
+                Some(held) if Place::of(after.slot, &held) == after => self.write(entries).await?,
+                other => Found::Slot(after.slot, other),
+            },
             Job::Mark(epoch, hash) => {
                 is_meant().await?;
-                let other = self.claim(&format!("epochs/{epoch:010}"), &hash.to_vec().into()).await;
-                other?.map_or(Found::Same, |_| Found::OtherMark)
+                // Each leader of a group must write the same bytes. A mark that does not open is only damaged.
+                let name = format!("epochs/{epoch:010}");
+                let other = self.claim(&name, &self.seal.close(&name, &hash, [0; 12])).await?;
+                let other = other.filter(|other| self.seal.open::<u64>(&name, other).is_ok());
+                other.map_or(Found::Same, |_| Found::OtherMark)
             }
         };
         Ok(ArchiveReply(found))
     }
 
     async fn read(&self, known: u64) -> Result<Tail, ArchiveError> {
-        if let Some(sealed) = self.store.get(MOVED).await? {
+        let first = try_join3(self.store.get(MOVED).err_into(), self.latest_id(), self.slots());
+        let (moved, id, mut slots) = first.await?;
+        if let Some(sealed) = moved {
             let unreadable = |flaw| ArchiveError::Store(format!("{MOVED} {flaw}"));
             return Err(self
                 .seal
                 .open(MOVED, &sealed)
                 .map_or_else(unreadable, ArchiveError::Moved));
         }
-        let id = self.latest_id().await?;
-        let mut slots = self.slots().await?;
         let unbroken = slots.iter().zip(1..).take_while(|(slot, n)| *slot == n).count() as u64;
         match slots.first() {
             None => return Err(ArchiveError::Empty),
@@ -208,22 +219,19 @@ impl Archive {
             Some(_) => return Err(BadEntry { slot: 1, flaw: Flaw::Missing }.into()),
         }
         slots.retain(|slot| *slot > known.min(unbroken).saturating_sub(OVERLAP));
-        let entries = self.get_all(slots).await?;
+        let (entries, sealed) =
+            try_join(self.get_all(slots), self.store.get(&id).err_into()).await?;
         // An archive under another key is reported by an entry, and not by its ID.
         if let Some((slot, sealed)) = entries.first() {
             let opened = self.seal.open::<Entry>(&entry_name(*slot), sealed);
             opened.map_err(|flaw| BadEntry { slot: *slot, flaw })?;
         }
-        let sealed = self.store.get(&id).await?.ok_or(ArchiveError::Empty)?;
+        let sealed = sealed.ok_or(ArchiveError::Empty)?;
         let archive = self.seal.open(&id, &sealed).map_err(|flaw| ArchiveError::Id(id, flaw))?;
         Ok(Tail { archive, entries, unbroken })
     }
 
-    async fn write(&self, after: Place, entries: Vec<(u64, Bytes)>) -> Result<Found, ArchiveError> {
-        let held = self.store.get(&entry_name(after.slot)).await?;
-        if held.as_ref().map(|held| Place::of(after.slot, held)) != Some(after) {
-            return Ok(Found::Slot(after.slot, held));
-        }
+    async fn write(&self, entries: Vec<(u64, Bytes)>) -> Result<Found, ArchiveError> {
         for (slot, sealed) in entries {
             if let Some(other) = self.claim(&entry_name(slot), &sealed).await? {
                 return Ok(Found::Slot(slot, Some(other)));

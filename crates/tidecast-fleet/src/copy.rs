@@ -57,21 +57,26 @@ pub struct Notes {
     pub archive: ArchiveId,
     /// Restrictions from entries that lost their slots, until the chain has them again.
     pub orphans: Vec<(Stamp, Edit)>,
+    /// Whether the copy has been level with a leader or an archive since it was last empty or damaged.
+    #[serde(default)]
+    pub vouches: bool,
 }
 
 impl CopyBytes {
     pub(crate) fn parse(mut self, key: &ArchiveKey) -> (Chain, Notes) {
-        let mut chain = Chain::new(key);
+        let (mut chain, mut is_damaged) = (Chain::new(key), false);
         while let Ok(length) = self.history.try_get_u32()
             && length as usize <= self.history.len()
         {
             let sealed = self.history.split_to(length as usize);
             if let Err(error) = chain.push(sealed) {
                 tracing::warn!(%error, "the local copy of the history ends early");
+                is_damaged = true;
                 break;
             }
         }
-        let notes = chain.seal().open(NOTES_FILE, &self.notes).unwrap_or_default();
+        let mut notes: Notes = chain.seal().open(NOTES_FILE, &self.notes).unwrap_or_default();
+        notes.vouches &= chain.head().slot > 0 && !is_damaged;
         (chain, notes)
     }
 }

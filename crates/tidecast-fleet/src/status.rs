@@ -44,6 +44,9 @@ pub struct FleetStatus {
     pub applied: u64,
     /// The last entry that it knows to be in the archive and in most voters' copies.
     pub confirmed: u64,
+    /// Whether its copy counts toward seeding an archive. One that was only filled from other copies may lack
+    /// changes that the edge had synced before it lost its disk.
+    pub vouches: bool,
     /// The latest archive that it has heard of.
     pub archive: ArchiveId,
     /// Why it can't use the archive, while that lasts.

@@ -96,7 +96,10 @@ impl Cluster {
         let mut from = from.to_vec();
         from.retain(|index| self.call(*index, Call::LeaveArchive(id)).is_ok());
         let copies = Vec::from_iter(from.iter().map(|index| self.node(*index).chain().clone()));
-        let has_answered = |edge| from.iter().any(|index| self.machines[*index].edge == edge);
+        let has_answered = |edge| {
+            from.iter()
+                .any(|index| self.machines[*index].edge == edge && self.status(*index).vouches)
+        };
         let is_enough = |chain: &&Chain| chain.state().members.voters.is_quorum(has_answered);
         let picked = from.iter().zip(&copies).find(|(it, _)| Some(**it) == pick).map(|it| it.1);
         let Some(chain) = picked.or(Chain::newest(&copies).ok()).filter(is_enough) else {

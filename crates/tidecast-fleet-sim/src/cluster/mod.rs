@@ -39,6 +39,8 @@ pub struct Cluster {
     pub store: Arc<MemoryStore>,
     /// The share of the archive's puts that meet a [`Mishap`].
     pub mishaps: f64,
+    /// What each request to the archive takes at least.
+    pub archive_latency: Duration,
     /// The rule that every node breaks, if any.
     pub broken: Option<Rule>,
     /// The answers to calls, by their numbers, until they are taken.
@@ -98,6 +100,7 @@ impl Cluster {
             network,
             store,
             mishaps,
+            archive_latency: Duration::ZERO,
             broken,
             answers,
             rng,
@@ -224,7 +227,7 @@ impl Cluster {
 
     fn archive_delay(&mut self) -> Duration {
         let most = if self.rng.random_bool(self.mishaps) { 2000 } else { 30 };
-        Duration::from_millis(self.rng.random_range(1..most))
+        self.archive_latency / 2 + Duration::from_millis(self.rng.random_range(1..most))
     }
 
     fn perform(&mut self, index: usize, process: u64, request: ArchiveRequest) {

@@ -109,6 +109,9 @@ fn voters_with_a_copy_of_the_archive_each_never_serve() {
     fleet.start_all();
     fleet.holds_for(300.0, |fleet| (0..3).all(|index| !fleet.serves(index)));
     assert!(fleet.status(0).applied < 70, "the founders must back off: {:?}", fleet.status(0));
+    let names_it =
+        |it: &Cluster| (0..3).any(|n| it.status(n).waiting_for.unwrap().contains("only a copy"));
+    assert!(fleet.run_until(s(5.0), names_it));
 }
 
 #[test]
@@ -152,4 +155,69 @@ fn edges_stop_at_a_conflicting_start_until_the_archive_is_seeded() {
         fleet.is_revoked(0, "pardoned")
     };
     assert!(!loses_a_change(None) && loses_a_change(Some(Rule::StopAtConflict)));
+}
+
+#[test]
+fn a_leader_with_a_copy_of_the_archive_confirms_nothing_there_and_gives_way() {
+    let loses_a_change = |broken| {
+        let mut fleet = fleet(3);
+        fleet.broken = broken;
+        fleet.run_for(s(30.0));
+        fleet.machines[0].store = Arc::<MemoryStore>::default();
+        *fleet.machines[0].store.contents() = fleet.store.contents().clone();
+        let mut tries = (0..3).map(|_| fleet.edit(1, revoke("thief")).unwrap().standing);
+        assert!(tries.any(|standing| standing == Standing::Confirmed));
+        wipe_all(&mut fleet);
+        fleet.stop(0);
+        fleet.settle();
+        !fleet.is_revoked(1, "thief")
+    };
+    assert!(!loses_a_change(None) && loses_a_change(Some(Rule::VotersVerify)));
+}
+
+#[test]
+fn a_leader_that_alone_cant_reach_the_archive_gives_way() {
+    let mut fleet = fleet(3);
+    fleet.confirm(revoke("pardoned"));
+    fleet.machines[0].reaches_archive = false;
+    assert_eq!(fleet.edit(0, unrevoke("pardoned")).unwrap().standing, Standing::Waiting);
+    fleet.holds_for(5.0, |fleet| (0..3).all(|index| fleet.serves(index)));
+    assert!(!fleet.is_revoked(0, "pardoned"));
+}
+
+#[test]
+fn an_archive_of_zeros_ends_no_group_even_under_a_new_leader() {
+    let mut fleet = fleet(3);
+    fleet.run_for(s(30.0));
+    fleet.store.contents().objects.values_mut().for_each(|it| *it = vec![0; it.len()].into());
+    fleet.restart(0);
+    fleet.holds_for(60.0, |fleet| fleet.serves(1) && fleet.serves(2));
+}
+
+#[test]
+fn a_slow_archive_only_slows_a_cold_start() {
+    for (seed, latency) in (0..30).zip([0.6, 2.0, 6.0].into_iter().cycle()) {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.archive_latency = s(latency);
+        wipe_all(&mut fleet);
+        assert!(fleet.run_until(s(3.0 + 7.0 * latency), Cluster::is_settled), "seed {seed}");
+        assert_eq!(fleet.status(0).group, Some(3));
+    }
+}
+
+#[test]
+fn an_empty_disk_that_is_filled_from_a_stale_copy_does_not_count_toward_seeding() {
+    let mut fleet = fleet(3);
+    fleet.stop(2);
+    fleet.confirm(revoke("thief"));
+    fleet.stop_all();
+    fleet.store.contents().objects.clear();
+    fleet.restart_with(1, Disk::default());
+    fleet.start(2);
+    fleet.run_for(s(5.0));
+    assert!(fleet.status(1).applied > 0 && !fleet.seed_archive(&[1, 2], None));
+    fleet.start(0);
+    assert!(fleet.seed_archive(&[0, 1, 2], None));
+    use_new_store(&mut fleet);
+    fleet.keeps_out("thief");
 }

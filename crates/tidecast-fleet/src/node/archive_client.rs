@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use tidecast_wire::time::Time;
+
 use super::host::{Host, Rule, within};
 use super::state::Node;
 use super::state::archive_client::Purpose;
@@ -30,11 +32,7 @@ impl Node {
         let next = match self.archive.suspect {
             Some(slot) => Some(read(slot.min(head))),
             None if self.leader.is_some() => self.next_archive_duty(host),
-            None if self.has_leader(now) => {
-                let period = if self.archive.fault.is_some() { READ_EVERY } else { CHECK_EVERY };
-                let check = (Purpose::Look { may_be_empty: true }, Job::Get(0));
-                (now - self.archive.asked_at >= period).then_some(check)
-            }
+            None if self.has_leader(now) => self.next_verification(now),
             None => self.write_start(host).or_else(|| (!is_fresh).then(|| read(head))),
         };
         if let Some((purpose, job)) = next {
@@ -47,8 +45,25 @@ impl Node {
         }
     }
 
+    fn next_verification(&self, now: Time) -> Option<(Purpose, Job)> {
+        let progress = self.member.as_ref()?.progress;
+        let slot = progress.stored.min(self.chain.head().slot);
+        let is_awaited =
+            slot > self.archived() && self.chain.state().members.voters.contains(self.id);
+        let is_in_doubt = self.archive.fault.is_some() || progress.archive_is_down;
+        let period = if is_in_doubt { READ_EVERY } else { CHECK_EVERY };
+        (is_awaited || now - self.archive.asked_at >= period)
+            .then_some((Purpose::Verify, Job::Get(slot)))
+    }
+
+    /// The last slot of its chain that this edge has found in its own archive.
+    pub(super) fn archived(&self) -> u64 {
+        if self.chain.contains(self.archive.found) { self.archive.found.slot } else { 0 }
+    }
+
     pub(super) fn hear_archive(&mut self, reply: Result<Found, ArchiveError>, host: &mut dyn Host) {
         let Some(purpose) = self.archive.pending.take() else { return };
+        self.archive.last_ended = Some(self.archive.asked_at);
         let (now, last) = (host.now(), self.archive.fault.take());
         match reply.and_then(|found| self.act_on(purpose, found, host)) {
             Ok(()) => last.iter().for_each(|_| tracing::info!("the archive answers again")),
@@ -82,6 +97,7 @@ impl Node {
                     return Ok(());
                 }
                 self.archive.suspect = None;
+                self.archive.found = self.chain.place(tail.unbroken).unwrap_or_default();
                 self.archive.agreed = Some((host.now(), tail.unbroken));
                 self.leader.iter_mut().for_each(|it| it.archiver.note_unbroken(tail.unbroken));
             }
@@ -92,6 +108,7 @@ impl Node {
             }
             (Purpose::Store(of, slot), Found::Same, Some(leader)) if of == group => {
                 leader.archiver.note_stored(slot);
+                self.archive.found = self.chain.place(slot).unwrap_or_default();
             }
             (Purpose::Mark(of, epoch), found, Some(leader)) if of == group => {
                 leader.archiver.marked = epoch;
@@ -100,8 +117,14 @@ impl Node {
                 }
             }
             (Purpose::Look { may_be_empty: true }, Found::Slot(_, None), _) => {}
-            (Purpose::Look { .. }, Found::Slot(slot, Some(sealed)), _)
-                if self.chain.contains(Place::of(slot, &sealed)) => {}
+            (Purpose::Verify, Found::Slot(0, _), _) => {}
+            (Purpose::Verify, Found::Slot(slot, None), _) => return Err(ArchiveError::Lacks(slot)),
+            (Purpose::Look { .. } | Purpose::Verify, Found::Slot(slot, Some(sealed)), _)
+                if self.chain.contains(Place::of(slot, &sealed)) =>
+            {
+                self.archive.found =
+                    self.chain.place(slot.max(self.archived())).unwrap_or_default();
+            }
             (_, Found::Slot(slot, _), _) => self.archive.suspect(slot),
             _ => {}
         }

@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+
+use super::agreed::majority_value;
 use super::host::{Host, Rule};
 use super::state::Node;
 use super::state::archive_client::Purpose;
@@ -9,14 +13,43 @@ use crate::archive::Job;
 
 /// Every other look is at the next slot, so that is read each second.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// How long a leader that gets nothing confirmed keeps the lead. The others have tried their archives by then.
+const PATIENCE: Duration = Duration::from_secs(7);
 
 impl Node {
+    /// The last slot that the leader has stored, and that most voters have found in their own archives.
+    pub(super) fn confirmable(&self, host: &dyn Host) -> u64 {
+        let Some(leader) = &self.leader else { return 0 };
+        let archived = |edge: &EdgeId| leader.ack(*edge).map_or(0, |ack| ack.holds.archived);
+        let sets =
+            self.chain.state().members.voters.sets().filter(|_| !host.breaks(Rule::VotersVerify));
+        sets.map(|set| majority_value(set.iter().map(archived)))
+            .fold(leader.archiver.stored, u64::min)
+    }
+
+    /// Whether this edge leads, and has long had nothing confirmed although most voters reach an archive.
+    pub(super) fn holds_up_confirmations(&mut self, now: Time) -> bool {
+        let (Some(member), Some(leader)) = (&self.member, &mut self.leader) else { return false };
+        let (confirmed, waiting) = (member.applied.confirmed, &mut leader.archiver.waiting);
+        // A write that is only slow must be left to finish.
+        let is_stuck = confirmed < member.progress.stored
+            || confirmed < member.progress.in_force && self.archive.fault().is_some();
+        waiting.take_if(|(_, then)| !is_stuck || *then != confirmed);
+        let is_overdue = is_stuck && now - waiting.get_or_insert((now, confirmed)).0 > PATIENCE;
+        let reaches = |edge| {
+            edge != self.id
+                && leader.recent(edge, LOOK_EVERY, now).is_some_and(|it| it.holds.reaches_archive)
+        };
+        is_overdue && self.chain.state().members.voters.is_quorum(reaches)
+    }
+
     pub(super) fn next_archive_duty(&mut self, host: &dyn Host) -> Option<(Purpose, Job)> {
         let (member, archiver) = (self.member.as_ref()?, &mut self.leader.as_mut()?.archiver);
         let (group, reaches) = (member.group, archiver.reaches);
         let mut epochs = member.applied.epochs.iter().filter(|_| !host.breaks(Rule::MarkEpochs));
         if let Some(epoch) = epochs.find(|epoch| epoch.sequence > archiver.marked) {
             let hash = blake3::derive_key("tidecast epoch mark", epoch.secret.expose());
+            let hash = u64::from_be_bytes(*hash.first_chunk().expect("it has 32 bytes"));
             return Some((Purpose::Mark(group, epoch.sequence), Job::Mark(epoch.sequence, hash)));
         }
         let in_force = member.progress.in_force.min(member.applied.head.slot);

@@ -29,10 +29,9 @@ impl Node {
 
     /// A voter takes a seat only by a `Start` that it has read in its own archive, so all have the same archive.
     pub(super) fn look_for_start(&mut self, from: EdgeId, host: &mut dyn Host) {
-        match self.cold_start.is_pledged() {
-            true => self.archive.suspect(self.chain.head().slot),
-            false => self.fetch(from, host),
-        }
+        let Some(pledge) = &mut self.cold_start.pledge else { return self.fetch(from, host) };
+        pledge.called.get_or_insert(host.now());
+        self.archive.suspect(self.chain.head().slot);
     }
 
     pub(super) fn hear_fetch(&self, from: EdgeId, after: Place, host: &mut dyn Host) {

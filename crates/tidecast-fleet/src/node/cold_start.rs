@@ -32,8 +32,6 @@ const WAIT_FOR_ABSENT: Duration = Duration::from_secs(1);
 /// How long it collects pledges. Each lasts for longer, so there is a moment at which all are out of the old group.
 const GATHER_FOR: Duration = Duration::from_millis(700);
 const PLEDGE_LASTS: Duration = Duration::from_millis(1200);
-/// How long a pledge waits for the archive to show its `Start`.
-const PLEDGE_AT_MOST: Duration = Duration::from_secs(5);
 /// How long a group whose quorum is in reach gets to elect a leader.
 const REVIVAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// An archive may be seeded from a copy that lacks reservations, so its first group skips at least so many numbers.
@@ -101,7 +99,7 @@ impl Node {
         };
         self.leave();
         self.cold_start.pledge =
-            Some(Pledge { founder, attempt, incarnation, invited: host.now() });
+            Some(Pledge { founder, attempt, incarnation, invited: host.now(), called: None });
         self.tell(founder, Message::Pledge(attempt, incarnation, self.chain.summary()), host);
     }
 
@@ -155,7 +153,7 @@ impl Node {
     }
 
     /// The voters that are ready to start a group, with this one.
-    pub(super) fn ready_voters(&self) -> BTreeSet<EdgeId> {
+    fn ready_voters(&self) -> BTreeSet<EdgeId> {
         let voters = &self.chain.state().members.voters;
         let reports = self.cold_start.reports.iter();
         let ready =
@@ -247,12 +245,11 @@ impl Node {
 
     fn end_lapsed_attempt(&mut self, now: Time) {
         let ColdStart { pledge, founding, .. } = &mut self.cold_start;
-        let limit = if self.archive.is_suspect() { PLEDGE_AT_MOST } else { PLEDGE_LASTS };
-        pledge.take_if(|pledge| now - pledge.invited > limit);
+        let has_looked = |pledge: &Pledge| pledge.called <= self.archive.last_ended;
+        pledge.take_if(|pledge| now - pledge.invited > PLEDGE_LASTS && has_looked(pledge));
         founding.take_if(|founding| {
             pledge.is_none_or(|pledge| pledge.attempt != founding.attempt)
-                || (founding.is_written || now - founding.began > PLEDGE_AT_MOST)
-                    && !self.archive.is_writing_start()
+                || founding.is_written && !self.archive.is_writing_start()
         });
     }
 

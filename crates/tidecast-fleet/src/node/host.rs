@@ -66,6 +66,8 @@ pub enum Input {
 pub enum Rule {
     /// A change is confirmed only once the archive has it.
     ArchiveBeforeConfirming,
+    /// Most voters must have found it there, since the leader's archive may be only a copy.
+    VotersVerify,
     /// A ban is in force only once most voters have synced it.
     SyncBeforeInForce,
     /// A grant has no effect until it is confirmed.

@@ -114,7 +114,7 @@ impl Node {
         let fit = self.chain.state().members.voters.new.iter().filter_map(|&edge| {
             let ack = leader.recent(edge, QUORUM_TIMEOUT, host.now())?;
             let is_fit = edge != self.id && member.accepted.agreed.seats(edge, ack.incarnation);
-            is_fit.then_some((ack.holds.accepted, ack.round, edge))
+            is_fit.then_some((ack.holds.accepted, ack.holds.reaches_archive, ack.round, edge))
         });
         if let Some((.., heir)) = fit.max() {
             host.send(heir, Message::Group(member.group, GroupMessage::TakeOver(member.term)));
@@ -208,6 +208,7 @@ impl Node {
         let applied = may_be_current.map(|edge| holds(edge).map_or(0, |holds| holds.applied));
         let progress = Progress {
             in_force: in_force.min().unwrap_or(0).max(member.progress.in_force),
+            stored: leader.archiver.stored.max(member.applied.confirmed),
             everywhere: applied.min().unwrap_or(0),
             archive_is_down: self.archive.is_down(now),
         };

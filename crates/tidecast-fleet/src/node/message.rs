@@ -69,6 +69,8 @@ pub struct Append {
 pub struct Progress {
     /// The last slot that most voters have synced.
     pub in_force: u64,
+    /// The last of those that the leader has written to its archive.
+    pub stored: u64,
     /// The last index that every edge which may be current has applied.
     pub everywhere: u64,
     /// Whether the archive has failed for so long that commands should not wait for it.
@@ -92,6 +94,9 @@ pub struct Holds {
     pub applied: u64,
     pub head: Place,
     pub synced: u64,
+    /// The last slot that it has found in its own archive, and whether that still answers.
+    pub archived: u64,
+    pub reaches_archive: bool,
     /// Whether it has a ban that the leader has yet to decide.
     pub has_bans: bool,
 }

@@ -102,12 +102,15 @@ impl Node {
         self.follow(host);
         self.read_if_due(host);
         self.lead(host);
-        if self.is_stopping && self.may_propose() {
+        if (self.holds_up_confirmations(host.now()) || self.is_stopping) && self.may_propose() {
             self.hand_over(host);
         }
         self.finish_reads();
         self.finish_calls(host);
         self.use_archive(host);
+        if self.timing().is_current(host.now()) || self.archive.agreed.is_some() {
+            self.saver.vouch(&self.chain);
+        }
         self.saver.save(&self.chain, host);
     }
 

@@ -38,7 +38,7 @@ impl Node {
         let is_started = last.confirmed >= member.group.slot;
         let confirmed = match host.breaks(Rule::ArchiveBeforeConfirming) {
             true => member.progress.in_force,
-            false => self.leader.as_ref().map_or(0, |leader| leader.archiver.confirmed()),
+            false => self.confirmable(host),
         };
         let seats = self.next_seats(host);
         if seats.as_ref().is_some_and(|all| all.iter().all(|it| !it.contains_key(&self.id))) {

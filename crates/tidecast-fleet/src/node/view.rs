@@ -10,6 +10,7 @@ use tidecast_wire::time::{FleetTime, Time};
 use super::call::Position;
 use super::reads::CURRENT_FOR;
 use super::state::Node;
+use crate::archive::ArchiveError;
 use crate::clock::{Anchor, Era};
 use crate::error::edge_list;
 use crate::history::chain::Chain;
@@ -112,6 +113,7 @@ impl Node {
             epoch: epoch.map(|epoch| epoch.sequence),
             applied: self.chain.head().slot,
             confirmed: self.confirmed().head.slot,
+            vouches: self.saver.notes().vouches,
             archive: self.saver.notes().archive,
             archive_fault: self.archive.fault().map(ToString::to_string),
             log_fault: self.saver.fault(now),
@@ -124,7 +126,8 @@ impl Node {
         if self.timing().is_current(now) {
             return None;
         }
-        let (members, ready) = (&self.chain.state().members, self.ready_voters());
+        let (members, start) = (&self.chain.state().members, self.chain.state().group.slot);
+        let is_heard = |edge| edge == self.id || self.cold_start.report(edge).is_some();
         let conflicts = |edge: &EdgeId| {
             self.cold_start.report(*edge).is_some_and(|it| !self.chain.has_start_of(&it.chain))
         };
@@ -138,16 +141,16 @@ impl Node {
             format!("a leader or the archive ({fault})")
         } else if self.chain.head().slot == 0 {
             "a leader or the archive".into()
-        } else if !self.can_start_with(|edge| ready.contains(&edge))
-            && members.voters.contains(self.id)
-        {
-            let absent =
-                Vec::from_iter(&(&members.voters.new - &ready) - &self.cold_start.given_up);
+        } else if self.archive.unbroken(now).is_some_and(|slots| slots < start) {
+            format!("the right archive ({})", ArchiveError::Lacks(start))
+        } else if !self.can_start_with(is_heard) && members.voters.contains(self.id) {
+            let awaited = &members.voters.new - &self.cold_start.given_up;
+            let absent = Vec::from_iter(awaited.into_iter().filter(|edge| !is_heard(*edge)));
             format!("a leader, or for more of the voters: {}", edge_list(&absent))
         } else if let Some(edge) = self.others().into_iter().find(conflicts) {
             format!("entries that edge {edge} has, and the archive lacks")
         } else {
-            "a leader".into()
+            "a leader, or for most voters to read the same archive".into()
         })
     }
 }

@@ -23,6 +23,10 @@ pub struct ArchiveClient {
     pub suspect: Option<u64>,
     /// When it was last found to agree with the chain, and how many slots it then had with no gap.
     pub agreed: Option<(Time, u64)>,
+    /// When the last request that has ended was made.
+    pub last_ended: Option<Time>,
+    /// The latest entry that this edge has itself found there.
+    pub found: Place,
 }
 
 #[derive(Clone)]
@@ -33,6 +37,8 @@ pub enum Purpose {
     Look {
         may_be_empty: bool,
     },
+    /// The last entry that the leader has stored.
+    Verify,
     /// A group's entries up to a slot.
     Store(Place, u64),
     /// A group's epoch.
@@ -49,12 +55,14 @@ impl ArchiveClient {
     }
 
     pub fn is_down(&self, now: Time) -> bool {
-        self.fault.as_ref().is_some_and(|(since, _)| now - *since > CALL_TIMEOUT)
+        !self.answers() && self.fault.as_ref().is_some_and(|(since, _)| now - *since > CALL_TIMEOUT)
     }
 
     /// How many slots it has with no gap, if it has just been read and the chain has all that it holds.
     pub fn unbroken(&self, now: Time) -> Option<u64> {
         let (at, slots) = self.agreed.filter(|_| self.fault.is_none())?;
+        // A read counts until the next has failed, however slow the archive is.
+        let now = if self.pending.is_some() { self.asked_at } else { now };
         (now - at < READ_LASTS).then_some(slots)
     }
 
@@ -62,8 +70,8 @@ impl ArchiveClient {
         self.suspect = Some(self.suspect.map_or(slot, |earlier| earlier.min(slot)));
     }
 
-    pub fn is_suspect(&self) -> bool {
-        self.suspect.is_some()
+    pub fn answers(&self) -> bool {
+        matches!(self.fault(), None | Some(ArchiveError::Lacks(_)))
     }
 
     pub fn is_writing_start(&self) -> bool {

@@ -35,6 +35,8 @@ pub struct Pledge {
     pub attempt: u64,
     pub incarnation: Incarnation,
     pub invited: Time,
+    /// When a new group first called. The pledge then lasts until the archive has been read again.
+    pub called: Option<Time>,
 }
 
 #[derive(Clone)]

@@ -81,7 +81,9 @@ pub struct Archiver {
     /// How far the archive is believed to reach.
     pub reaches: u64,
     /// The last slot that this leader found in the archive after most voters had synced it.
-    pub confirmed: u64,
+    pub stored: u64,
+    /// Since when an entry that is in force has waited to be confirmed, and how much was confirmed then.
+    pub waiting: Option<(Time, u64)>,
     /// The last epoch that it has marked.
     pub marked: u64,
     pub looks: u64,
@@ -93,12 +95,8 @@ impl Archiver {
         Self { reaches, ..Self::default() }
     }
 
-    pub fn confirmed(&self) -> u64 {
-        self.confirmed
-    }
-
     pub fn note_stored(&mut self, slot: u64) {
-        (self.reaches, self.confirmed) = (slot, self.confirmed.max(slot));
+        (self.reaches, self.stored) = (slot, self.stored.max(slot));
     }
 
     /// An archive that was rolled back is filled again from where it breaks off.

@@ -58,6 +58,13 @@ impl Saver {
         self.failure.as_ref().map(|(_, cause)| cause.clone()).or_else(|| hangs.then(hanging))
     }
 
+    /// Takes note that the chain is level with a leader's or an archive's.
+    pub fn vouch(&mut self, chain: &Chain) {
+        if self.synced == chain.head().slot && !self.notes.vouches {
+            (self.notes.vouches, self.are_notes_new) = (true, true);
+        }
+    }
+
     pub fn hear_of(&mut self, archive: ArchiveId) {
         if archive > self.notes.archive {
             (self.notes.archive, self.are_notes_new) = (archive, true);
