@@ -6,8 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use tidecast_wire::time::Time;
 
 use crate::deadline::Deadline;
-use crate::wait::Waker;
-use crate::{Transport, now};
+use crate::{Transport, Waker, now};
 
 /// A datagram socket that can join source-specific groups. It belongs to one thread.
 pub struct Socket {
@@ -156,6 +155,11 @@ impl Socket {
     /// How much memory the kernel lets waiting packets take, if it has such a limit for this socket.
     pub fn receive_buffer(&self) -> Option<usize> {
         self.transport.receive_buffer()
+    }
+
+    /// The first router on the way to `host`, with no port. A host on this machine or subnet has none.
+    pub fn router_toward(&self, host: IpAddr) -> Option<SocketAddr> {
+        self.transport.router_toward(host)
     }
 
     /// Asks the system about the way that multicast takes here.

@@ -20,6 +20,7 @@ mod policy;
 mod relay_link;
 mod release;
 mod reporter;
+mod routes;
 mod stall;
 #[cfg(feature = "summaries")]
 pub mod summary;
@@ -34,7 +35,7 @@ pub use client::{Client, Config};
 pub use connections::Retries;
 pub use download::{DownloadState, Settings, WORTH_TELLING};
 pub use edge_fault::EdgeFault;
-pub use event::{Event, NoMulticast, PathEstimate, Progress, TimeSpent, Wait};
+pub use event::{Event, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Wait};
 pub use https::{StreamCommand, StreamId};
 pub use outbox::{Command, Failure, Output};
 pub use policy::{LineUse, Turn};

@@ -20,6 +20,7 @@ mod real_multicast;
 mod regions;
 mod relays;
 mod releases;
+mod repeaters;
 mod revocations;
 mod rollbacks;
 mod seeding;
