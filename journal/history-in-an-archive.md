@@ -45,3 +45,14 @@ The cost is that the consensus has only our tests behind it. One proposal is in 
 - The design expected about 1,500 new lines in place of 5,400. The crate went from 10,190 lines to 7,739, both without its `tests` folders, and lost openraft and redb.
 - The boot witness also carried the settled time of day through a restart. Deleting it made two restarted edges with different clocks refuse good tokens, so that one number is now kept in `settled-time`.
 - Sending each edit to the leader by itself overran the transport's limit on streams, and 2,000 revocations at once timed out. Edits within 10 ms now share a message.
+
+## What a second reader found
+
+These were found on real processes, after the seeds had stopped finding any loss. The simulation drew none of these faults.
+
+| Fault | What happened | Fix |
+|---|---|---|
+| One host has a copy of the archive's folder, and not the mount | It got its seat from the leader, later led, and confirmed four bans into its copy. They lapsed when the edges were rolled back. Only cold starts had checked that voters share an archive | Most voters must find each entry in their own archives, which costs a change one more read and round trip. A leader that gets nothing confirmed hands over |
+| The archive is lost with one voter's disk, and another voter is stale | The empty voter fetched the stale copy, and the two counted as most voters for seeding | A copy counts only once it has been level with a leader or an archive |
+| The archive's files are zeroed, and the leader restarts | The new leader took the damaged marks for a clone's, and dissolved a healthy group | Marks are sealed, and one that does not open shows nothing |
+| The archive is 1 s away | A cold start took a minute, since reads and pledges ran out by fixed timers | Both now last until the next read has ended. A read takes two round trips, where it took five |

@@ -21,9 +21,9 @@ Where copies conflict, the simulated operator now picks one, as the manual asks.
 
 ## Planted breaches
 
-`Rule` lists 18 rules, and a node breaks one if its host says so. With every fault drawn in every run, 13 were caught within 4,000 seeds, some only after 2,000. Two changes helped: most seeds now draw from only a few kinds of fault,
-and the rate of faults varies 32-fold, since a repeated epoch needs 15 s of calm to come into use. Eleven rules are now caught by seeds of chosen faults. The other seven need three or four events in order, and have scripts:
-a small group, a change of voters, a replaced archive, a conflicting `Start`, idle clones, an edge left behind, and a machine that wakes cut off. So the sweeps say less about those seven.
+`Rule` lists 19 rules, and a node breaks one if its host says so. With every fault drawn in every run, 13 of the first 18 were caught within 4,000 seeds, some only after 2,000. Two changes helped: most seeds now draw from only a few kinds of fault,
+and the rate of faults varies 32-fold, since a repeated epoch needs 15 s of calm to come into use. Eleven rules are now caught by seeds of chosen faults. The other eight need three or four events in order, and have scripts:
+a small group, a change of voters, a replaced archive, a copied one, a conflicting `Start`, idle clones, an edge left behind, and a machine that wakes cut off. So the sweeps say less about those eight.
 
 ## The old tests
 

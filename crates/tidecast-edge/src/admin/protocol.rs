@@ -268,6 +268,8 @@ pub(super) struct OwnCopy {
     pub sealed: Vec<Bytes>,
     /// The latest archive that the edge has heard of.
     pub archive: ArchiveId,
+    /// Whether the copy counts toward most voters'.
+    pub vouches: bool,
 }
 
 /// The edge's queue of uploads has moved.

@@ -50,6 +50,7 @@ pub(super) async fn seed(
         folder,
         archives: Vec::new(),
         edges: BTreeMap::new(),
+        vouching: Vec::new(),
         latest: ArchiveId::default(),
     };
     copies.ask_edges(fleet, &key, None).await;
@@ -104,8 +105,9 @@ async fn close(old: &Archive, key: &ArchiveKey, new: ArchiveId, place: &ArchiveA
 struct Copies {
     folder: Chain,
     archives: Vec<Chain>,
-    /// An edge with an empty disk vouches for nothing, and is left out.
     edges: BTreeMap<EdgeId, Chain>,
+    /// An edge that lost its disk vouches for nothing, even once it has fetched another edge's copy.
+    vouching: Vec<EdgeId>,
     /// The latest archive that any of them knows of.
     latest: ArchiveId,
 }
@@ -135,7 +137,9 @@ impl Copies {
         let ask = async |edge| Some((edge, copy_of(fleet, edge, key, leave_for).await.ok()?));
         let answers = join_all(fleet.edges().iter().map(|edge| ask(edge.id))).await;
         self.edges.clear();
-        for (edge, (chain, archive)) in answers.into_iter().flatten() {
+        self.vouching.clear();
+        for (edge, (chain, archive, vouches)) in answers.into_iter().flatten() {
+            self.vouching.extend(vouches.then_some(edge));
             self.latest = self.latest.max(archive);
             self.edges.extend((chain.head().slot > 0).then_some((edge, chain)));
         }
@@ -169,9 +173,9 @@ impl Copies {
                 ));
             }
         };
-        let has_copy = |edge| self.edges.contains_key(&edge);
+        let has_copy = |edge| self.vouching.contains(&edge);
         if from == Seed::MostVoters && !newest.state().members.voters.is_quorum(has_copy) {
-            let edges = Vec::from_iter(self.edges.keys().map(|edge| edge.0));
+            let edges = Vec::from_iter(self.vouching.iter().map(|edge| edge.0));
             return refused(format!(
                 "it takes the copies of most voters, and only the edges {edges:?} gave one. Start the \
                  others, or go on from entry {} with --give-up-later-changes",
@@ -182,22 +186,22 @@ impl Copies {
     }
 }
 
-/// An edge's copy, and the latest archive that it knows of.
+/// An edge's copy, the latest archive that it knows of, and whether it vouches for the copy.
 async fn copy_of(
     fleet: &FleetDir,
     edge: EdgeId,
     key: &ArchiveKey,
     leave_for: Option<ArchiveId>,
-) -> Answer<(Chain, ArchiveId)> {
+) -> Answer<(Chain, ArchiveId, bool)> {
     let (link, mut chain) = (Link::connect(fleet, edge).await?, Chain::new(key));
     if let Some(next) = leave_for {
         let Done {} = link.ask(&Request::LeaveArchive { next }, FLEET_WAIT).await?;
     }
     loop {
         let request = Request::OwnCopy { after: chain.head().slot };
-        let OwnCopy { sealed, archive } = link.ask(&request, FLEET_WAIT).await?;
+        let OwnCopy { sealed, archive, vouches } = link.ask(&request, FLEET_WAIT).await?;
         if sealed.is_empty() {
-            return Ok((chain, archive));
+            return Ok((chain, archive, vouches));
         }
         let pushed = sealed.into_iter().try_for_each(|entry| chain.push(entry));
         pushed.map_err(|flaw| Failure::NotNow(flaw.to_string()))?;

@@ -17,7 +17,7 @@ pub const LEADER_TIMEOUT_MS: Range<u64> = 900..1200;
 /// How long a ballot may take.
 pub const BALLOT_TIMEOUT_MS: Range<u64> = 350..700;
 /// How long an edge that has heard its leader votes for no other.
-const LOYALTY: Duration = Duration::from_millis(600);
+pub const LOYALTY: Duration = Duration::from_millis(600);
 
 impl Node {
     pub(super) fn campaign_if_due(&mut self, host: &mut dyn Host) {

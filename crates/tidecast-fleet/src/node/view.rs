@@ -8,6 +8,8 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::call::Position;
+use super::election::LOYALTY;
+use super::host::within;
 use super::reads::CURRENT_FOR;
 use super::state::Node;
 use crate::archive::ArchiveError;
@@ -94,10 +96,12 @@ impl Node {
             && members.voters.new.len() >= MAX_VOTERS
             && self.confirmed().members.settled().any(|edge| edge.peer.id == self.id);
         let epoch = timing.fleet_time(now).and_then(|time| self.catalogue().epoch_at(time));
+        // After that, its followers may have elected another.
+        let is_sure = self.leader.as_ref().is_none_or(|it| within(it.followed_at(), LOYALTY, now));
         FleetStatus {
             edge: self.id,
             fleet_id: self.chain.place(1).map(|first| hex::encode(&first.hash[..8])),
-            leader: self.known_leader().filter(|_| self.has_leader(now)),
+            leader: self.known_leader().filter(|_| self.has_leader(now) && is_sure),
             group: member.map(|member| member.group.slot),
             term: member.map_or(0, |member| member.term),
             voters: members.voters.new.iter().copied().collect(),

@@ -170,11 +170,8 @@ impl Server {
             }
             Request::OwnCopy { after } => {
                 let sealed = agreed(fleet.copy_after(after).boxed()).await;
-                reply(
-                    send,
-                    sealed.map(|sealed| OwnCopy { sealed, archive: fleet.status().archive }),
-                )
-                .await
+                let tidecast_fleet::FleetStatus { archive, vouches, .. } = fleet.status();
+                reply(send, sealed.map(|sealed| OwnCopy { sealed, archive, vouches })).await
             }
             Request::LeaveArchive { next } => {
                 reply(send, agreed(fleet.leave_archive(next).boxed()).await.map(|()| Done {})).await

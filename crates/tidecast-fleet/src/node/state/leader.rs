@@ -57,6 +57,11 @@ impl Leader {
         self.doubt.get_or_insert((self.round + 1, why));
     }
 
+    /// When it sent the last round that a quorum has answered.
+    pub fn followed_at(&self) -> Option<Time> {
+        self.sent.get((self.round - self.answered) as usize).copied()
+    }
+
     /// An edge's last answer, if that came within `span`.
     pub fn recent(&self, edge: EdgeId, span: Duration, now: Time) -> Option<&Ack> {
         self.followers.get(&edge).filter(|it| within(it.heard, span, now))?.ack.as_ref()
