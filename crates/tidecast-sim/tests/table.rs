@@ -22,6 +22,21 @@ fn every_row_is_a_case_with_a_name_of_its_own() {
 }
 
 #[test]
+fn a_case_that_cannot_be_played_is_refused_with_its_cause() {
+    for (case, cause) in [
+        ("gb=0.001", "1 MiB"),
+        ("gb=5000", "largest title"),
+        ("disk=tape", "disk=tape"),
+        ("bbr-neighbours", "need `link`"),
+        ("lab=crowded-nodes+sample=13", "no console"),
+        ("lab=crowded-nodes+wifi", "goes only with"),
+    ] {
+        let error = case.parse::<Case>().unwrap_err();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
 fn results_depend_on_the_seeds_and_on_nothing_else() {
     let case =
         "converting-air+game+video+cubic-neighbours+disk=mixed+consoles=2+link=500+gb=1+scale=100";

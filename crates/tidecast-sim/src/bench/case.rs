@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use tidecast_fabric::DriveKind;
+use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
-use super::{Word, lab};
+use super::{Size, Word, lab};
 
 /// A kind of home, crowd and shared link. Rates are real ones, before they are scaled.
 #[derive(Clone, Debug, PartialEq)]
@@ -49,6 +50,36 @@ impl Case {
     /// Whether it has this feature.
     pub fn has(&self, word: Word) -> bool {
         self.words.contains(&word)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let parts = || self.name.split('+');
+        let suits_lab =
+            |part: &str| ["lab=", "sample=", "lower-effort"].iter().any(|it| part.starts_with(it));
+        let bytes = self.gb.map_or(Size::USUAL.bytes, |gb| gb * 1e9);
+        let is_empty = |lab, seed| {
+            lab::scenario(lab, self.sample, seed).is_ok_and(|it| it.customers.is_empty())
+        };
+        let problem = match &self.lab {
+            Some(_) if !parts().all(suits_lab) => {
+                "`lab` goes only with `sample` and `lower-effort`"
+            }
+            Some(lab) if (0..self.sample as u64).any(|seed| is_empty(lab, seed)) => {
+                "`sample` leaves some seeds no console"
+            }
+            None if self.sample > 1 => "`sample` needs `lab`",
+            _ if bytes > MAX_OBJECT_BYTES as f64 => "`gb` is more than the largest title",
+            _ if bytes / self.scale.unwrap_or(Size::USUAL.scale) <= lab::SHORTEST as f64 => {
+                "`gb` over `scale` must be more than 1 MiB"
+            }
+            _ if Word::NEIGHBOURS.iter().any(|it| self.has(*it))
+                && !parts().any(|it| it.starts_with("link=")) =>
+            {
+                "neighbours need `link`"
+            }
+            _ => return Ok(()),
+        };
+        Err(problem.into())
     }
 
     fn set(&mut self, key: &str, value: &str) -> Option<()> {
@@ -111,15 +142,7 @@ impl FromStr for Case {
                 None => case.words.push(Word::from_str(part, false)?),
             }
         }
-        let suits_lab =
-            |part: &str| ["lab=", "sample=", "lower-effort"].iter().any(|it| part.starts_with(it));
-        if case.lab.is_some() && !name.split('+').all(suits_lab)
-            || case.lab.is_none() && case.sample > 1
-        {
-            return Err(
-                "`lab` goes only with `sample` and `lower-effort`, and `sample` needs `lab`".into(),
-            );
-        }
+        case.check()?;
         if case.has(Word::Killed) {
             case.edges = case.edges.max(3);
         }

@@ -11,6 +11,8 @@ use crate::{Customer, Disk, Fault, Mode, Scenario, Trouble};
 
 /// The lab's time 0, by when the fleet has its keys.
 const READY: Duration = Duration::from_secs(6);
+/// A title of zeros must be longer than this.
+pub(super) const SHORTEST: u64 = 1 << 20;
 
 macro_rules! built_in {
     ($($name:literal),*) => {
@@ -60,7 +62,7 @@ pub(super) fn scenario(lab: &LabScenario, sample: usize, seed: u64) -> Result<Sc
             "the simulation has no sites, and only whole consoles that start with nothing".into()
         );
     }
-    if lab.objects.iter().any(|object| object.size <= 1 << 20) {
+    if lab.objects.iter().any(|object| object.size <= SHORTEST) {
         return Err("the simulation measures only titles of over 1 MiB".into());
     }
     let mut consoles = Population::new(lab).consoles;

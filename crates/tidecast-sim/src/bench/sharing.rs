@@ -82,8 +82,8 @@ impl Sharing<'_> {
 
     /// The shared link, if it has neighbours or a lower-effort class. Alone, they would fill about half of it.
     pub fn link(&mut self) -> Option<Link> {
-        let kinds = [Word::CubicNeighbours, Word::BbrNeighbours, Word::VideoNeighbours];
-        let kinds = Vec::from_iter(kinds.into_iter().filter(|kind| self.case.has(*kind)));
+        let kinds =
+            Vec::from_iter(Word::NEIGHBOURS.into_iter().filter(|kind| self.case.has(*kind)));
         let mbit = self.case.link_mbit * self.usually(0.5, &[0.35, 0.5, 0.65]) / kinds.len() as f64;
         let neighbours =
             Vec::from_iter(kinds.into_iter().flat_map(|kind| self.neighbours(kind, mbit)));

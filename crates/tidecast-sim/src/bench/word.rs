@@ -97,6 +97,11 @@ pub enum Word {
     LowerEffort,
 }
 
+impl Word {
+    pub(super) const NEIGHBOURS: [Self; 3] =
+        [Self::CubicNeighbours, Self::BbrNeighbours, Self::VideoNeighbours];
+}
+
 /// Every word and setting with its meaning, for a command's help.
 pub fn vocabulary() -> String {
     let words = Word::value_variants().iter().filter_map(Word::to_possible_value);
