@@ -1,7 +1,10 @@
 //! A download once its object is known. At each turn it measures, decides, and acts.
 
 mod fetching;
+mod figures;
+mod intake;
 mod routing;
+mod steering;
 #[cfg(feature = "summaries")]
 mod summary;
 
@@ -9,29 +12,22 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::Plan;
-use tidecast_wire::code::{ROW_BYTES, ReceivedRow};
-use tidecast_wire::ids::{BlockIndex, ChannelIndex};
-use tidecast_wire::layout::{IP_UDP_OVERHEAD, Layout};
-use tidecast_wire::message::{ChannelStatus, MAX_FETCHES, Measurements, Offer};
+use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::{ChannelStatus, MAX_FETCHES, Offer};
 use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
 use crate::account::Account;
-use crate::blocks::{Fetches, Holdings, Ledger, Source};
+use crate::blocks::{Fetches, Holdings, Ledger};
 use crate::breaker::Breaker;
-use crate::edge_fault::EdgeFault;
-use crate::event::{Event, PathEstimate, Progress, TimeSpent};
-use crate::membership::{Channel, Heard, Listener, Membership};
-use crate::outbox::{Command, Outbox, Output};
+use crate::event::PathEstimate;
+use crate::membership::Membership;
+use crate::outbox::{Outbox, Output};
 use crate::path::{Gateway, Monitor};
-use crate::policy::{
-    Conditions, LineUse, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
-};
+use crate::policy::{RateController, Wanted};
 use crate::routes::Routes;
-use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SAMPLE, SILENCE};
-
-/// Rows whose buffers are kept for later ones. A fast line's come some hundreds at a time.
-const SPARE_ROWS: usize = 512;
+use crate::tuning::{SAMPLE, SILENCE};
 
 pub(crate) struct Transfer {
     pub layout: Layout,
@@ -140,64 +136,6 @@ impl Transfer {
         self.next_turn = Time::default();
     }
 
-    /// Counts a datagram against the line.
-    pub fn count(&mut self, datagram: &[u8]) {
-        self.account.bits += 8 * (datagram.len() + IP_UDP_OVERHEAD) as u64;
-    }
-
-    /// Takes in a channel packet, and returns whether it could be read.
-    pub fn hear_channel(&mut self, at: Time, packet: &mut [u8], outbox: &mut Outbox) -> Option<()> {
-        self.count(packet);
-        self.membership.read_delay.latest = at;
-        self.listen(at, outbox, |channel, mut listener| channel.hear(at, packet, &mut listener))??;
-        self.account.channel_packets += 1;
-        Some(())
-    }
-
-    pub fn hear_block(
-        &mut self,
-        now: Time,
-        place: (Source, BlockIndex, u32),
-        piece: &[u8],
-        outbox: &mut Outbox,
-    ) -> Result<(), EdgeFault> {
-        self.account.unicast_bytes += piece.len() as u64;
-        let block = self.fetches.hear_block(now, place, piece, &self.ledger)?;
-        if let Some(block) = block.filter(|block| self.ledger.needs(block.index())) {
-            self.ledger.add_block(block.index());
-            outbox.push(Output::Block(block));
-            self.note_progress(now, outbox);
-            self.hurry();
-        }
-        Ok(())
-    }
-
-    pub fn hear_hashes(
-        &mut self,
-        now: Time,
-        first: u32,
-        piece: &[u8],
-        outbox: &mut Outbox,
-    ) -> Result<(), EdgeFault> {
-        self.account.hash_bytes += piece.len() as u64;
-        if let Some(list) = self.fetches.hear_hashes(now, first, piece)? {
-            outbox.push(Output::Hashes(list));
-            self.hurry();
-        }
-        Ok(())
-    }
-
-    pub fn recycle_row(&mut self, row: ReceivedRow) {
-        if self.spare_rows.len() < SPARE_ROWS {
-            self.spare_rows.push(row.bytes);
-        }
-    }
-
-    pub fn note_progress(&mut self, now: Time, outbox: &mut Outbox) {
-        self.last_progress = self.last_progress.max(now);
-        outbox.event(Event::Progress(self.progress()));
-    }
-
     /// Takes a turn if one is due, and returns when the next is if no packet comes first. The
     /// console has been listening since `awake_since`, and has `waited` so long for a block.
     pub fn run(
@@ -244,93 +182,6 @@ impl Transfer {
         (wants || !self.ledger.ready.is_empty()) && !self.fetches.has_hashes()
     }
 
-    pub fn progress(&self) -> Progress {
-        Progress {
-            proven_bytes: self.ledger.proven_bytes(),
-            received_bytes: self.ledger.received_bytes(),
-            total_bytes: self.layout.length(),
-            multicast_bytes: self.account.channel_packets * self.layout.symbol_size() as u64,
-            unicast_bytes: self.account.unicast_bytes,
-            hash_bytes: self.account.hash_bytes,
-            channels: self.membership.granted().map_or(0, Channel::delivering),
-        }
-    }
-
-    pub fn measurements(&self, now: Time) -> Measurements {
-        let channel = self.membership.granted();
-        let missing = (self.ledger.needed_rows() * ROW_BYTES as u64) >> self.layout.block_log2();
-        let heard_until = self.membership.read_delay.heard_until(now);
-        Measurements {
-            elapsed_ms: (now - self.started).as_millis() as u64,
-            missing_blocks: (missing as u32).max(u32::from(!self.ledger.is_complete())),
-            channel_packets: self.account.channel_packets,
-            unicast_bytes: self.account.unicast_bytes,
-            line_bps: self.rate.line_bps().unwrap_or(0.0) as u64,
-            channel_bps: channel.map_or(0.0, Channel::joined_bps) as u64,
-            layers: self.layers_in_reach,
-            jammed: self.breaker.is_open(),
-            repeater: self.repeater_in_use(),
-            obstacle: self.obstacle,
-            silent: channel.is_some_and(|channel| channel.silence(heard_until) > 2 * SILENCE),
-        }
-    }
-
-    pub fn line_use(&self, wanted: &Wanted) -> LineUse {
-        let is_on = self.membership.granted().is_some() || self.membership.released_at.is_some();
-        let is_clear = self.rate.is_steady() && self.gateway.leaves_fast == Some(true);
-        let carried_bps = self.rate.line_bps().filter(|_| wanted.has_line());
-        LineUse {
-            lacks_wanted: wanted.lacks_any(),
-            wanted_bps: wanted.asked_bps() as u64,
-            lent_bps: self.lent_bps as u64,
-            line_bps: self.rate.available_bps().max(self.lines.0) as u64,
-            clears_in: if is_on { self.known_leave_delay() } else { Duration::ZERO },
-            carried_bps: carried_bps.map(|bps| if is_clear { bps as u64 } else { 0 }),
-        }
-    }
-
-    /// The rate of its line, or its best guess at that.
-    pub fn line_bps(&self) -> f64 {
-        self.rate.line_bps().unwrap_or(0.0).max(self.rate.available_bps())
-    }
-
-    pub fn queue(&self) -> Duration {
-        Duration::from_secs_f64(self.monitor.queue().clamp(0.0, 60.0))
-    }
-
-    pub fn time_spent(&self) -> TimeSpent {
-        self.account.time_spent(&self.layout, self.ledger.received_bytes(), self.line_bps())
-    }
-
-    /// Lets `read` have the channel, and takes in what it hears.
-    fn listen<T>(
-        &mut self,
-        now: Time,
-        outbox: &mut Outbox,
-        read: impl FnOnce(&mut Channel, &mut dyn Listener) -> T,
-    ) -> Option<T> {
-        let (channel, mut has_gained) = (self.membership.granted_mut()?, false);
-        let result = read(channel, &mut |heard: Heard<'_>| match heard {
-            Heard::Arrival(arrival) => {
-                self.account.lost = (self.account.lost + arrival.advance).saturating_sub(1);
-                self.breaker.note_packet(arrival.lateness);
-                self.monitor.note(arrival);
-            }
-            Heard::Row(row) if self.ledger.add_row(row) => {
-                has_gained = true;
-                let spare = self.spare_rows.pop().unwrap_or_default();
-                let bytes = std::mem::replace(&mut row.bytes, spare);
-                outbox.push(Output::Row(ReceivedRow { bytes, ..*row }));
-            }
-            Heard::Row(_) => {}
-            Heard::Forgery => self.monitor.forget(),
-        });
-        if has_gained {
-            self.note_progress(now, outbox);
-        }
-        Some(result)
-    }
-
     /// Tells the application which generations to decode, and gets the list that proves them.
     fn hand_over(&mut self, allowed: Allowed, outbox: &mut Outbox) {
         let from = (allowed.hashes_from * self.layout.length() as f64) as u64;
@@ -358,202 +209,6 @@ impl Transfer {
         let hash_bytes = if borrows { self.fetches.awaited_hash_bytes() } else { 0 };
         wanted.ask_for_room(now, bytes + hash_bytes);
         blocks
-    }
-
-    /// Decides on a channel and its layers, and on whether unicast is to fill the line instead.
-    fn steer(
-        &mut self,
-        now: Time,
-        awake_since: Time,
-        allowed: Allowed,
-        wanted: &Wanted,
-        outbox: &mut Outbox,
-    ) {
-        if let Turn::Own { carried_bps: carried_bps @ 1.., .. } = wanted.turn
-            && self.account.channel_packets == 0
-            && self.rate.line_bps().is_none()
-        {
-            self.gateway.leaves_fast = Some(true);
-            self.rate.start_from(now, carried_bps as f64);
-        }
-        // Layers make room for wanted blocks, unless unicast already has most of the line.
-        let makes_room = self.rate.line_bps().is_some() && !self.rate.leaves_line_to_unicast();
-        let [available_bps, line_bps] =
-            [self.rate.available_bps(), self.line_bps().max(self.lines.0)]
-                .map(|it| it.min(cap(allowed)));
-        let (room_bps, extra_bps) =
-            if makes_room { wanted.split_room(available_bps, line_bps) } else { (0.0, 0.0) };
-        let most_bps = if room_bps > 0.0 { self.rate.available_bps() } else { f64::MAX };
-        let kept = if self.fetches.awaited_hash_bytes() > 0 { HASH_SHARE } else { MARGIN };
-        let is_unmeasured = self.rate.line_bps().is_none() && !self.rate.leaves_line_to_unicast();
-        let extra_bps =
-            if is_unmeasured { wanted.room(self.lines.0.min(cap(allowed))).0 } else { extra_bps };
-        self.extra_bps = if extra_bps > 0.0 { extra_bps + room_bps } else { 0.0 };
-        let layers_cap_bps = (1.0 - kept) * cap(allowed) / self.tunnel_overhead();
-        let limit_bps = most_bps.min(layers_cap_bps - extra_bps) - room_bps;
-        let menu = self.menu(now, limit_bps);
-
-        let is_active = wanted.has_line() && !allowed.paused;
-        let unproven = self.layout.length() - self.ledger.proven_bytes();
-        let is_small = self.status.spare_unicast
-            && self.account.channel_packets == 0
-            && is_small(unproven, self.lines.0);
-        let has_use = allowed.multicast && !is_small && menu.has_any();
-        let index = self.best_channel().filter(|_| has_use);
-        // Wanted blocks take the whole line for as long as no channel has been joined.
-        let goes_first = wanted.has_pending_hurry()
-            && self.account.channel_packets == 0
-            && wanted.has_budget(&self.layout, self.status.spare_unicast);
-        self.membership.choose(now, index.filter(|_| is_active && !goes_first), outbox);
-        let was_by_unicast = self.is_by_unicast;
-        // Asking for a channel is no reason to give up the block that is arriving.
-        let lacks_channel = index.is_none()
-            || self.breaker.is_resting()
-            || now < self.membership.refused_until
-            || was_by_unicast && self.membership.granted().is_none();
-        if let Some(menu) = self.pass_breaker(now, menu, outbox) {
-            self.hold_layers(now, awake_since, menu, outbox);
-        }
-        self.routes.offer(allowed.router, &self.status.repeaters);
-        self.review_routes(now, menu, outbox);
-        self.is_by_unicast = is_active && (lacks_channel || self.rate.takes_unicast());
-        if was_by_unicast && !self.is_by_unicast {
-            self.fetches.cancel(outbox);
-        }
-        let (total_bps, free_bps) = self.budget(allowed);
-        let (room_bps, others_share) = wanted.room(total_bps);
-        self.lent_bps = free_bps.min(room_bps) * others_share;
-        let reach_bps = self.rate.reach_bps().min(cap(allowed));
-        self.layers_in_reach = if has_use { menu.layers_for(reach_bps) as u8 } else { 0 };
-    }
-
-    /// What all the titles on its line may take together, and what its layers leave of that.
-    fn budget(&self, allowed: Allowed) -> (f64, f64) {
-        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
-        // Where unicast fills the line, its own congestion control finds what that takes.
-        let is_measured = joined_bps > 0.0 && !self.rate.leaves_line_to_unicast();
-        let line_bps = if is_measured { self.rate.available_bps() } else { self.lines.1 };
-        let line_bps = match self.extra_bps > 0.0 && is_measured {
-            true => joined_bps + self.extra_bps,
-            false => line_bps,
-        };
-        let total_bps = line_bps.min(cap(allowed));
-        // Layers that bring nothing may still load the line, but must not starve what does come.
-        let layers_bps =
-            if self.rate.is_silent() { joined_bps.min(total_bps / 2.0) } else { joined_bps };
-        // Only a rate that was measured has the layers in it.
-        let free_bps = if is_measured { total_bps } else { cap(allowed) } - layers_bps;
-        (total_bps, free_bps.clamp(0.0, total_bps))
-    }
-
-    /// What its layers and its loans leave of the application's cap.
-    fn unicast_cap(&self, allowed: Allowed) -> f64 {
-        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
-        (cap(allowed) - joined_bps - self.lent_bps).max(MARGIN * cap(allowed))
-    }
-
-    /// The channel that brings most of what is needed. It leaves a last trifle to unicast.
-    fn best_channel(&mut self) -> Option<ChannelIndex> {
-        let (current, channels) = (self.membership.index(), &self.membership.plan().channels);
-        if let Some(range) = current.map(|index| &channels[usize::from(index)])
-            && self.status.spare_unicast
-            && is_top_up(self.ledger.needed_from(range), range.len(), self.layout.length())
-        {
-            self.ledger.leave_to_unicast(range);
-        }
-        let needed = channels.iter().map(|range| self.ledger.needed_from(range).0);
-        let choices: Vec<_> = self.status.open_layers.iter().copied().zip(needed).collect();
-        choose_channel(&choices, current, self.gateway.leaves_fast != Some(false))
-    }
-
-    /// Every layer that it could use, if its links had them all open.
-    fn menu(&self, now: Time, limit_bps: f64) -> Menu {
-        let plan = self.membership.plan();
-        let rate = |layer: usize| plan.rate_bps(&self.layout, layer as u8).max(1) as f64;
-        let rates: Vec<_> = (0..plan.layers.len()).map(rate).collect();
-        let mut menu = Menu::new(&rates, plan.ordinary_layers(), self.gateway.max_groups(now));
-        (menu.limit_bps, menu.leave_delay) = (limit_bps, self.gateway.leave_delay().as_secs_f64());
-        menu.least_bps =
-            (FEWEST_PACKETS * self.layout.packet_bits() as f64).min(self.lines.0 / 2.0);
-        // The spare costs a shared link its whole rate, so it is only for a gateway that needs it.
-        if self.gateway.is_small() { menu } else { menu.first(plan.ordinary_layers()) }
-    }
-
-    /// What the circuit breaker leaves of a menu. While that is open, the console holds no layer.
-    /// What it has come to believe on a jammed link is wrong, so it forgets that.
-    fn pass_breaker(&mut self, now: Time, mut menu: Menu, outbox: &mut Outbox) -> Option<Menu> {
-        let packet_bits = self.layout.packet_bits() as f64;
-        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
-        let plan = self.membership.plan();
-        let lowest_bps = plan.layers.first().map_or(0, |_| plan.rate_bps(&self.layout, 0) + 1);
-        let least = menu.least_bps.max(lowest_bps as f64);
-        let heard_until = self.membership.read_delay.heard_until(now);
-        if self.breaker.review(heard_until, joined_bps / packet_bits, least / packet_bits) {
-            outbox.commands.push_back(Command::Ping);
-        }
-        if self.breaker.is_open() || self.breaker.is_resting() {
-            if self.breaker.blames_link() {
-                self.rate = RateController::new(now, self.lines.0, packet_bits);
-            }
-            self.monitor.forget();
-            self.membership.granted_mut()?.hold(now, |_| false, (&self.gateway, false), outbox);
-            return None;
-        }
-        menu.limit_bps = menu.limit_bps.min(self.breaker.limit(least / packet_bits) * packet_bits);
-        Some(menu)
-    }
-
-    fn hold_layers(&mut self, now: Time, awake_since: Time, menu: Menu, outbox: &mut Outbox) {
-        let heard_until = self.membership.read_delay.heard_until(now);
-        let is_clear = now >= self.route_clear_at
-            && self.membership.released_at.is_none_or(|at| now - at >= self.known_leave_delay());
-        let Some(channel) = self.membership.granted_mut().filter(|_| is_clear) else { return };
-        let loss = self.monitor.since(now - 2 * SILENCE).loss();
-        channel.watch(now, (heard_until, awake_since), (&mut self.gateway, loss), outbox);
-        let held = self.rate.layers();
-        let layers = self.rate.decide(Conditions {
-            now,
-            menu: menu.first(self.status.open_layers[usize::from(channel.index)]),
-            monitor: &mut self.monitor,
-            gateway: &mut self.gateway,
-            settled: channel.settled(|layer| held.contains(layer)),
-            silence: channel.time_unmeasured(heard_until),
-            unicast_bytes: self.account.unicast_bytes,
-            spare_unicast: self.status.spare_unicast,
-        });
-        let limits = (&self.gateway, self.rate.may_overfill());
-        channel.hold(now, |layer| layers.contains(layer), limits, outbox);
-    }
-
-    fn account_for(&mut self, now: Time, outbox: &mut Outbox) {
-        let (line_bps, channel) = (self.line_bps(), self.membership.granted());
-        if self.ledger.needed_rows() == 0 {
-            self.account.pause();
-            self.account.decoding = (now - self.last_needed).as_secs_f64();
-        } else {
-            self.last_needed = now;
-            let joined_bps = channel.map_or(0.0, Channel::joined_bps);
-            let taken_bps = if self.is_by_unicast { line_bps } else { joined_bps };
-            // Startup's figure for the line is not yet the line's.
-            if self.rate.line_bps().is_some() {
-                self.account.review(now, line_bps, taken_bps);
-            }
-        }
-        let estimate = PathEstimate {
-            line_bps: line_bps as u64,
-            budget_bps: self.rate.available_bps() as u64,
-            max_groups: self.gateway.max_groups(now),
-            leave_delay: self.gateway.leave_delay(),
-            falling_back: self.is_by_unicast && self.ledger.needed_rows() > 0,
-        };
-        if std::mem::replace(&mut self.estimate, estimate) != estimate {
-            outbox.event(Event::Adapted(estimate));
-        }
-    }
-
-    /// How long a leave takes, if it has been seen to be slow.
-    fn known_leave_delay(&self) -> Duration {
-        self.gateway.leaves_fast.map_or(Duration::ZERO, |_| self.gateway.leave_delay())
     }
 }
 

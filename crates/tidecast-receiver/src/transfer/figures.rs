@@ -1,0 +1,100 @@
+//! What a download tells its application, its edge and the other titles on its line.
+
+use std::time::Duration;
+
+use tidecast_wire::code::ROW_BYTES;
+use tidecast_wire::message::Measurements;
+use tidecast_wire::time::Time;
+
+use super::Transfer;
+use crate::event::{Event, PathEstimate, Progress, TimeSpent};
+use crate::membership::Channel;
+use crate::outbox::Outbox;
+use crate::policy::{LineUse, Wanted};
+use crate::tuning::SILENCE;
+
+impl Transfer {
+    pub fn progress(&self) -> Progress {
+        Progress {
+            proven_bytes: self.ledger.proven_bytes(),
+            received_bytes: self.ledger.received_bytes(),
+            total_bytes: self.layout.length(),
+            multicast_bytes: self.account.channel_packets * self.layout.symbol_size() as u64,
+            unicast_bytes: self.account.unicast_bytes,
+            hash_bytes: self.account.hash_bytes,
+            channels: self.membership.granted().map_or(0, Channel::delivering),
+        }
+    }
+
+    pub fn measurements(&self, now: Time) -> Measurements {
+        let channel = self.membership.granted();
+        let missing = (self.ledger.needed_rows() * ROW_BYTES as u64) >> self.layout.block_log2();
+        let heard_until = self.membership.read_delay.heard_until(now);
+        Measurements {
+            elapsed_ms: (now - self.started).as_millis() as u64,
+            missing_blocks: (missing as u32).max(u32::from(!self.ledger.is_complete())),
+            channel_packets: self.account.channel_packets,
+            unicast_bytes: self.account.unicast_bytes,
+            line_bps: self.rate.line_bps().unwrap_or(0.0) as u64,
+            channel_bps: channel.map_or(0.0, Channel::joined_bps) as u64,
+            layers: self.layers_in_reach,
+            jammed: self.breaker.is_open(),
+            repeater: self.repeater_in_use(),
+            obstacle: self.obstacle,
+            silent: channel.is_some_and(|channel| channel.silence(heard_until) > 2 * SILENCE),
+        }
+    }
+
+    pub fn line_use(&self, wanted: &Wanted) -> LineUse {
+        let is_on = self.membership.granted().is_some() || self.membership.released_at.is_some();
+        let is_clear = self.rate.is_steady() && self.gateway.leaves_fast == Some(true);
+        let carried_bps = self.rate.line_bps().filter(|_| wanted.has_line());
+        LineUse {
+            lacks_wanted: wanted.lacks_any(),
+            wanted_bps: wanted.asked_bps() as u64,
+            lent_bps: self.lent_bps as u64,
+            line_bps: self.rate.available_bps().max(self.lines.0) as u64,
+            clears_in: if is_on { self.known_leave_delay() } else { Duration::ZERO },
+            carried_bps: carried_bps.map(|bps| if is_clear { bps as u64 } else { 0 }),
+        }
+    }
+
+    /// The rate of its line, or its best guess at that.
+    pub fn line_bps(&self) -> f64 {
+        self.rate.line_bps().unwrap_or(0.0).max(self.rate.available_bps())
+    }
+
+    pub fn queue(&self) -> Duration {
+        Duration::from_secs_f64(self.monitor.queue().clamp(0.0, 60.0))
+    }
+
+    pub fn time_spent(&self) -> TimeSpent {
+        self.account.time_spent(&self.layout, self.ledger.received_bytes(), self.line_bps())
+    }
+
+    pub(super) fn account_for(&mut self, now: Time, outbox: &mut Outbox) {
+        let (line_bps, channel) = (self.line_bps(), self.membership.granted());
+        if self.ledger.needed_rows() == 0 {
+            self.account.pause();
+            self.account.decoding = (now - self.last_needed).as_secs_f64();
+        } else {
+            self.last_needed = now;
+            let joined_bps = channel.map_or(0.0, Channel::joined_bps);
+            let taken_bps = if self.is_by_unicast { line_bps } else { joined_bps };
+            // Startup's figure for the line is not yet the line's.
+            if self.rate.line_bps().is_some() {
+                self.account.review(now, line_bps, taken_bps);
+            }
+        }
+        let estimate = PathEstimate {
+            line_bps: line_bps as u64,
+            budget_bps: self.rate.available_bps() as u64,
+            max_groups: self.gateway.max_groups(now),
+            leave_delay: self.gateway.leave_delay(),
+            falling_back: self.is_by_unicast && self.ledger.needed_rows() > 0,
+        };
+        if std::mem::replace(&mut self.estimate, estimate) != estimate {
+            outbox.event(Event::Adapted(estimate));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Decides on a channel and its layers, and on what those leave to unicast.
+
+use std::time::Duration;
+
+use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::time::Time;
+
+use super::{Allowed, Transfer, cap};
+use crate::membership::Channel;
+use crate::outbox::{Command, Outbox};
+use crate::policy::{
+    Conditions, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
+};
+use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SILENCE};
+
+impl Transfer {
+    /// Decides on a channel and its layers, and on whether unicast is to fill the line instead.
+    pub(super) fn steer(
+        &mut self,
+        now: Time,
+        awake_since: Time,
+        allowed: Allowed,
+        wanted: &Wanted,
+        outbox: &mut Outbox,
+    ) {
+        if let Turn::Own { carried_bps: carried_bps @ 1.., .. } = wanted.turn
+            && self.account.channel_packets == 0
+            && self.rate.line_bps().is_none()
+        {
+            self.gateway.leaves_fast = Some(true);
+            self.rate.start_from(now, carried_bps as f64);
+        }
+        // Layers make room for wanted blocks, unless unicast already has most of the line.
+        let makes_room = self.rate.line_bps().is_some() && !self.rate.leaves_line_to_unicast();
+        let [available_bps, line_bps] =
+            [self.rate.available_bps(), self.line_bps().max(self.lines.0)]
+                .map(|it| it.min(cap(allowed)));
+        let (room_bps, extra_bps) =
+            if makes_room { wanted.split_room(available_bps, line_bps) } else { (0.0, 0.0) };
+        let most_bps = if room_bps > 0.0 { self.rate.available_bps() } else { f64::MAX };
+        let kept = if self.fetches.awaited_hash_bytes() > 0 { HASH_SHARE } else { MARGIN };
+        let is_unmeasured = self.rate.line_bps().is_none() && !self.rate.leaves_line_to_unicast();
+        let extra_bps =
+            if is_unmeasured { wanted.room(self.lines.0.min(cap(allowed))).0 } else { extra_bps };
+        self.extra_bps = if extra_bps > 0.0 { extra_bps + room_bps } else { 0.0 };
+        let layers_cap_bps = (1.0 - kept) * cap(allowed) / self.tunnel_overhead();
+        let limit_bps = most_bps.min(layers_cap_bps - extra_bps) - room_bps;
+        let menu = self.menu(now, limit_bps);
+
+        let is_active = wanted.has_line() && !allowed.paused;
+        let unproven = self.layout.length() - self.ledger.proven_bytes();
+        let is_small = self.status.spare_unicast
+            && self.account.channel_packets == 0
+            && is_small(unproven, self.lines.0);
+        let has_use = allowed.multicast && !is_small && menu.has_any();
+        let index = self.best_channel().filter(|_| has_use);
+        // Wanted blocks take the whole line for as long as no channel has been joined.
+        let goes_first = wanted.has_pending_hurry()
+            && self.account.channel_packets == 0
+            && wanted.has_budget(&self.layout, self.status.spare_unicast);
+        self.membership.choose(now, index.filter(|_| is_active && !goes_first), outbox);
+        let was_by_unicast = self.is_by_unicast;
+        // Asking for a channel is no reason to give up the block that is arriving.
+        let lacks_channel = index.is_none()
+            || self.breaker.is_resting()
+            || now < self.membership.refused_until
+            || was_by_unicast && self.membership.granted().is_none();
+        if let Some(menu) = self.pass_breaker(now, menu, outbox) {
+            self.hold_layers(now, awake_since, menu, outbox);
+        }
+        self.routes.offer(allowed.router, &self.status.repeaters);
+        self.review_routes(now, menu, outbox);
+        self.is_by_unicast = is_active && (lacks_channel || self.rate.takes_unicast());
+        if was_by_unicast && !self.is_by_unicast {
+            self.fetches.cancel(outbox);
+        }
+        let (total_bps, free_bps) = self.budget(allowed);
+        let (room_bps, others_share) = wanted.room(total_bps);
+        self.lent_bps = free_bps.min(room_bps) * others_share;
+        let reach_bps = self.rate.reach_bps().min(cap(allowed));
+        self.layers_in_reach = if has_use { menu.layers_for(reach_bps) as u8 } else { 0 };
+    }
+
+    /// What all the titles on its line may take together, and what its layers leave of that.
+    pub(super) fn budget(&self, allowed: Allowed) -> (f64, f64) {
+        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
+        // Where unicast fills the line, its own congestion control finds what that takes.
+        let is_measured = joined_bps > 0.0 && !self.rate.leaves_line_to_unicast();
+        let line_bps = if is_measured { self.rate.available_bps() } else { self.lines.1 };
+        let line_bps = match self.extra_bps > 0.0 && is_measured {
+            true => joined_bps + self.extra_bps,
+            false => line_bps,
+        };
+        let total_bps = line_bps.min(cap(allowed));
+        // Layers that bring nothing may still load the line, but must not starve what does come.
+        let layers_bps =
+            if self.rate.is_silent() { joined_bps.min(total_bps / 2.0) } else { joined_bps };
+        // Only a rate that was measured has the layers in it.
+        let free_bps = if is_measured { total_bps } else { cap(allowed) } - layers_bps;
+        (total_bps, free_bps.clamp(0.0, total_bps))
+    }
+
+    /// What its layers and its loans leave of the application's cap.
+    pub(super) fn unicast_cap(&self, allowed: Allowed) -> f64 {
+        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
+        (cap(allowed) - joined_bps - self.lent_bps).max(MARGIN * cap(allowed))
+    }
+
+    /// The channel that brings most of what is needed. It leaves a last trifle to unicast.
+    fn best_channel(&mut self) -> Option<ChannelIndex> {
+        let (current, channels) = (self.membership.index(), &self.membership.plan().channels);
+        if let Some(range) = current.map(|index| &channels[usize::from(index)])
+            && self.status.spare_unicast
+            && is_top_up(self.ledger.needed_from(range), range.len(), self.layout.length())
+        {
+            self.ledger.leave_to_unicast(range);
+        }
+        let needed = channels.iter().map(|range| self.ledger.needed_from(range).0);
+        let choices: Vec<_> = self.status.open_layers.iter().copied().zip(needed).collect();
+        choose_channel(&choices, current, self.gateway.leaves_fast != Some(false))
+    }
+
+    /// Every layer that it could use, if its links had them all open.
+    fn menu(&self, now: Time, limit_bps: f64) -> Menu {
+        let plan = self.membership.plan();
+        let rate = |layer: usize| plan.rate_bps(&self.layout, layer as u8).max(1) as f64;
+        let rates: Vec<_> = (0..plan.layers.len()).map(rate).collect();
+        let mut menu = Menu::new(&rates, plan.ordinary_layers(), self.gateway.max_groups(now));
+        (menu.limit_bps, menu.leave_delay) = (limit_bps, self.gateway.leave_delay().as_secs_f64());
+        menu.least_bps =
+            (FEWEST_PACKETS * self.layout.packet_bits() as f64).min(self.lines.0 / 2.0);
+        // The spare costs a shared link its whole rate, so it is only for a gateway that needs it.
+        if self.gateway.is_small() { menu } else { menu.first(plan.ordinary_layers()) }
+    }
+
+    /// What the circuit breaker leaves of a menu. While that is open, the console holds no layer.
+    /// What it has come to believe on a jammed link is wrong, so it forgets that.
+    fn pass_breaker(&mut self, now: Time, mut menu: Menu, outbox: &mut Outbox) -> Option<Menu> {
+        let packet_bits = self.layout.packet_bits() as f64;
+        let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
+        let plan = self.membership.plan();
+        let lowest_bps = plan.layers.first().map_or(0, |_| plan.rate_bps(&self.layout, 0) + 1);
+        let least = menu.least_bps.max(lowest_bps as f64);
+        let heard_until = self.membership.read_delay.heard_until(now);
+        if self.breaker.review(heard_until, joined_bps / packet_bits, least / packet_bits) {
+            outbox.commands.push_back(Command::Ping);
+        }
+        if self.breaker.is_open() || self.breaker.is_resting() {
+            if self.breaker.blames_link() {
+                self.rate = RateController::new(now, self.lines.0, packet_bits);
+            }
+            self.monitor.forget();
+            self.membership.granted_mut()?.hold(now, |_| false, (&self.gateway, false), outbox);
+            return None;
+        }
+        menu.limit_bps = menu.limit_bps.min(self.breaker.limit(least / packet_bits) * packet_bits);
+        Some(menu)
+    }
+
+    fn hold_layers(&mut self, now: Time, awake_since: Time, menu: Menu, outbox: &mut Outbox) {
+        let heard_until = self.membership.read_delay.heard_until(now);
+        let is_clear = now >= self.route_clear_at
+            && self.membership.released_at.is_none_or(|at| now - at >= self.known_leave_delay());
+        let Some(channel) = self.membership.granted_mut().filter(|_| is_clear) else { return };
+        let loss = self.monitor.since(now - 2 * SILENCE).loss();
+        channel.watch(now, (heard_until, awake_since), (&mut self.gateway, loss), outbox);
+        let held = self.rate.layers();
+        let layers = self.rate.decide(Conditions {
+            now,
+            menu: menu.first(self.status.open_layers[usize::from(channel.index)]),
+            monitor: &mut self.monitor,
+            gateway: &mut self.gateway,
+            settled: channel.settled(|layer| held.contains(layer)),
+            silence: channel.time_unmeasured(heard_until),
+            unicast_bytes: self.account.unicast_bytes,
+            spare_unicast: self.status.spare_unicast,
+        });
+        let limits = (&self.gateway, self.rate.may_overfill());
+        channel.hold(now, |layer| layers.contains(layer), limits, outbox);
+    }
+
+    /// How long a leave takes, if it has been seen to be slow.
+    pub(super) fn known_leave_delay(&self) -> Duration {
+        self.gateway.leaves_fast.map_or(Duration::ZERO, |_| self.gateway.leave_delay())
+    }
+}

@@ -1,0 +1,48 @@
+//! Counts and logs how a download ended at this edge.
+
+use tidecast_wire::refusal::Refusal;
+
+use super::Session;
+use crate::base::tuning::PATIENCE;
+use crate::channels::shared::SharedState;
+use crate::links::DownloadId;
+
+impl Session {
+    pub(super) fn count_outcome(&self, shared: &SharedState) {
+        let (map, link) = (&self.attachment.table().map, self.attachment.link());
+        let title = self.grants.title().number;
+        shared.stats.end_download(title);
+        let mut counter = shared.stats.outcome_counter();
+        if self.progress.is_complete() {
+            counter.complete(&self.identity.name, map, link);
+        } else {
+            let id = DownloadId::new(&self.identity.console, title);
+            counter.leave(id, self.began, map.clone(), link);
+        }
+    }
+
+    pub(super) fn log_outcome(&self, refusal: Option<Refusal>) {
+        let ((measured, reported), completed) =
+            (self.progress.latest(), self.progress.is_complete());
+        let outcome = match refusal {
+            _ if completed => "completed",
+            Some(_) => "refused",
+            // It has moved, and its download goes on.
+            None if self.invited.is_some_and(|at| reported - at < PATIENCE) => return,
+            None => "disconnected",
+        };
+        let symbol_size = self.grants.title().layout.symbol_size() as u64;
+        tracing::info!(
+            outcome,
+            reason = refusal.filter(|_| !completed).map(|reason| reason.to_string()),
+            console = self.identity.console.as_str(),
+            address = %self.address,
+            title = self.identity.name.as_str(),
+            link = self.attachment.link_name().as_str(),
+            seconds = measured.elapsed_ms as f64 / 1000.0,
+            multicast_bytes = measured.channel_packets.saturating_mul(symbol_size),
+            unicast_bytes = measured.unicast_bytes,
+            "a download ended"
+        );
+    }
+}

@@ -1,0 +1,168 @@
+//! Answers a console's requests and reports.
+
+use std::time::Duration;
+
+use tidecast_wire::catalogue::KEY_LEAD;
+use tidecast_wire::frame::Frame;
+use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::message::{
+    CALM_REPORTS, Measurements, Message, Notice, PROMPT_REPORTS, Request, ToConsole, ToEdge,
+};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::relay::RelayRequest;
+
+use super::{Context, Session, answer_complaint};
+use crate::base::moment::Moment;
+use crate::base::tuning::{BURST, JOIN_COST};
+use crate::links::Asking;
+use crate::sessions::connections::Tell;
+use crate::sessions::silence::hold_off;
+
+impl Session {
+    pub fn hear(
+        &mut self,
+        message: ToEdge<'_>,
+        context: Context<'_>,
+        tell: Tell<'_>,
+    ) -> Result<(), Refusal> {
+        let Context { moment: moment @ Moment { now, .. }, shared, fleet_view } = context;
+        self.contact.heard = now;
+        if self.fetches.is_empty() {
+            self.turn.since = now;
+        }
+        match message {
+            Message::Draft(Frame::State(state)) => self.grants.note_state(&state, shared),
+            Message::Draft(Frame::Limits(limits)) => self.grants.note_limits(&limits),
+            Message::Draft(Frame::Ack(ack)) => {
+                if let Some(sources) = fleet_view.sources.get(&self.grants.title().number) {
+                    let place = (&**sources, self.stack, self.attachment.link_name());
+                    self.grants.note_heard(now, ack.channel, place, shared);
+                }
+            }
+            Message::Own(Request::Join(channel)) => self.join(channel, context, tell)?,
+            Message::Own(Request::HasKeys(last)) => {
+                self.grants.note_confirmed(last, moment, shared)
+            }
+            Message::Own(Request::Report(measured)) => self.report(measured, context, tell),
+            Message::Own(Request::ReportInterval(interval)) => {
+                self.contact.expect_reports(interval)
+            }
+            Message::Own(Request::Hashes { from }) => self.fetches.push_hashes(from),
+            Message::Own(Request::CapHashes(bps)) => self.fetches.cap_hashes(now, bps),
+            Message::Own(Request::Fetch(blocks)) => self.fetches.push_all(blocks, tell)?,
+            Message::Own(Request::Relay(RelayRequest::Name { current, https })) => {
+                let (who, title) =
+                    ((&self.identity, self.address, &self.attachment), self.grants.title());
+                tell(ToConsole::Own(self.relays.name(
+                    who,
+                    (title, Asking { current, https, now }),
+                    moment,
+                    &shared.stats.relays,
+                )));
+                // The next console's ticket must allow for this one's.
+                self.attachment.update(now, self.needs(now));
+            }
+            Message::Own(Request::Allow(bps)) => self
+                .fetches
+                .allow(now, bps.min(fleet_view.links.map.description().fastest_line_bps)),
+            Message::Own(Request::CancelFetches) => self.fetches.cancel(),
+            // A console that is stalled may need the block that no edge has.
+            Message::Own(Request::Stalled(_))
+                if shared.stats.faults.is_lost(&self.identity.name) =>
+            {
+                return Err(Refusal::Lost);
+            }
+            Message::Own(Request::Stalled(_))
+                if shared.stats.faults.is_unavailable(&self.identity.name) =>
+            {
+                return Err(Refusal::Filling);
+            }
+            // It would not ask if word to hold off had reached it.
+            Message::Own(Request::Stalled(_)) if now < self.contact.jammed_until => {
+                tell(ToConsole::Own(hold_off()))
+            }
+            Message::Own(Request::Stalled(waited)) => answer_complaint(waited, shared, tell),
+            _ => return Err(Refusal::Misbehaved),
+        }
+        self.follow_links(context, tell);
+        Ok(())
+    }
+
+    fn join(
+        &mut self,
+        channel: ChannelIndex,
+        Context { moment, shared, fleet_view }: Context<'_>,
+        tell: Tell<'_>,
+    ) -> Result<(), Refusal> {
+        let title = self.grants.title();
+        if usize::from(channel) >= title.plan.channels.len() {
+            return Err(Refusal::Misbehaved);
+        }
+        let is_open = self.attachment.opening()[usize::from(channel)] > 0;
+        let granted = is_open
+            && self.joins.try_spend(moment.now, JOIN_COST, BURST)
+            && fleet_view.sources.get(&title.number).is_some_and(|sources| {
+                self.grants.grant((channel, sources.of(channel, self.stack)), moment, shared, tell)
+            });
+        if !granted {
+            shared.stats.joins_refused.add(1);
+            if !is_open {
+                self.send_channel_status(moment, tell);
+            }
+            let retry_after = if is_open { PROMPT_REPORTS } else { Duration::ZERO };
+            tell(ToConsole::Own(Notice::JoinRefused { channel, retry_after }));
+        }
+        Ok(())
+    }
+
+    fn report(&mut self, measured: Measurements, context: Context<'_>, tell: Tell<'_>) {
+        let Context { moment, shared, fleet_view } = context;
+        let (layout, open_bps) = (self.grants.title().layout, self.attachment.open_bps());
+        shared.stats.reports.add(1);
+        if measured.jammed {
+            self.answer_jam(measured.elapsed_ms, moment, tell);
+        }
+        let (by_channels, by_unicast) =
+            self.progress.report(moment.now, measured, &layout, open_bps);
+        // The edge has already counted its own unicast.
+        let by_relay = if self.needs(moment.now).relayed.is_some() { by_unicast } else { 0 };
+        shared.stats.delivered_bytes.add(by_channels + by_relay);
+        if measured.silent
+            && let Some(sources) = fleet_view.sources.get(&self.grants.title().number)
+        {
+            let place = (&**sources, self.stack, self.attachment.link_name());
+            self.grants.note_silence(moment.now, place, shared);
+        }
+        if !self.progress.is_complete() {
+            self.rotate(KEY_LEAD, context, tell);
+        }
+        if self.invited.is_none()
+            && self.progress.is_worth_moving(&layout)
+            && let Some(home) = self.attachment.better_edge(&fleet_view.loads)
+            && let Some(address) = moment.catalogue.edges_on(self.stack).get(&home)
+        {
+            self.invited = Some(moment.now);
+            shared.stats.invitations.add(1);
+            tell(ToConsole::Own(Notice::HomeEdge(*address)));
+        }
+    }
+
+    /// Tells a console whose circuit breaker is open to hold off, or else that it may start again.
+    /// That waits for its second report, by when its neighbours have had their say.
+    fn answer_jam(&mut self, elapsed_ms: u64, moment: Moment<'_>, tell: Tell<'_>) {
+        let (last, came) = self.progress.latest();
+        let is_new = !last.jammed;
+        // An edge that has been paused reads of trips that its own silence caused, long ago.
+        let sent = came
+            + Duration::from_millis(elapsed_ms.saturating_sub(last.elapsed_ms))
+                .min(moment.now - came);
+        if is_new && moment.now - sent < CALM_REPORTS {
+            self.contact.note_trip(moment.now);
+        }
+        if self.attachment.is_jammed() {
+            tell(ToConsole::Own(self.contact.hold_for_jam(moment.now)));
+        } else if !is_new {
+            self.send_channel_status(moment, tell);
+        }
+    }
+}

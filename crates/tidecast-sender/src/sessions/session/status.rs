@@ -1,0 +1,127 @@
+//! Tells a console's links what it needs, and the console what they allow.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use tidecast_wire::catalogue::EPOCH_LENGTH;
+use tidecast_wire::message::{ChannelStatus, Notice, ToConsole};
+use tidecast_wire::time::Time;
+
+use super::{Context, Session};
+use crate::base::moment::Moment;
+use crate::base::tuning::SWEEP;
+use crate::channels::shared::SharedState;
+use crate::links::{Attachment, Class, Needs, Opening, Reception, Relayed};
+use crate::sessions::connections::Tell;
+
+impl Session {
+    /// Follows changes in its address, the map, and what its links allow.
+    pub fn review_links(&mut self, address: IpAddr, context: Context<'_>, tell: Tell<'_>) {
+        let Context { moment, fleet_view, .. } = context;
+        if !Arc::ptr_eq(&fleet_view.links, self.attachment.table()) || address != self.address {
+            let (links, title) = (fleet_view.links.clone(), self.grants.title());
+            self.attachment = Attachment::new(
+                moment.now,
+                links,
+                (address, self.stack),
+                title,
+                self.needs(moment.now),
+            );
+            (self.address, self.turn.bytes) = (address, 0);
+        }
+        self.follow_links(context, tell);
+    }
+
+    pub(super) fn needs(&self, now: Time) -> Needs {
+        let lines = self.attachment.table().map.description();
+        let line_bps = self.progress.line_bps().unwrap_or(lines.fastest_line_bps);
+        let line_bps = line_bps.clamp(lines.slowest_line_bps, lines.fastest_line_bps);
+        let is_fetching = !self.fetches.is_empty();
+        let is_unreached = !self.grants.is_member() || self.progress.is_silent();
+        let relay = self.relays.link_in_use().filter(|_| {
+            !is_fetching && (is_unreached || self.progress.reception == Reception::Unreached)
+        });
+        Needs {
+            layers: self.progress.layers(),
+            channels: self.grants.channels(),
+            line_bps,
+            // A console on unicast may allow any rate, and leave the rest to congestion control.
+            demand_bps: if is_fetching { self.fetches.rate_bps().min(2 * line_bps) } else { 0 },
+            is_deaf: self.contact.shows_jam(now),
+            home: self.home,
+            relies_on_unicast: is_fetching && self.fetches.class() == Class::Bulk && is_unreached,
+            relayed: relay.map(|link| Relayed { link, rate_bps: self.progress.unicast_bps }),
+            reception: self.progress.reception,
+            repeater: self.progress.latest().0.repeater.filter(|_| self.grants.is_member()),
+            obstacle: self.progress.latest().0.obstacle,
+        }
+    }
+
+    /// Brings its links up to date, and tells the console of any change that it would act on. The
+    /// rest can wait for its next keys.
+    pub(super) fn follow_links(
+        &mut self,
+        Context { moment, shared, fleet_view }: Context<'_>,
+        tell: Tell<'_>,
+    ) {
+        self.is_edge_stuttering = fleet_view.is_stuttering;
+        let channel_bps = self.progress.latest().0.channel_bps;
+        let most_bps = if self.grants.is_member() { self.attachment.open_bps() } else { 0 };
+        self.fetches.channel_bps = channel_bps.min(most_bps);
+        self.attachment.update(moment.now, self.needs(moment.now));
+        self.contact.is_link_jammed = self.attachment.is_jammed();
+        let (layers, opening) = (self.progress.layers(), self.attachment.opening());
+        self.grants.allow(layers, opening, shared);
+        self.follow_relays(moment.now, shared);
+        self.relays.follow_share(moment.now, &self.attachment, tell);
+        let (told, told_spare, then) = self.told;
+        let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
+        let wait = match (opening, self.unicast()) {
+            // Its reports are answered, and on a jammed link there is no room for more.
+            _ if self.progress.latest().0.jammed => return,
+            _ if self.was_told_of_jam != self.attachment.is_jammed() => SWEEP,
+            _ if usable(opening) != usable(told) => SWEEP,
+            // Its first relay takes these fetches off the edge.
+            (_, (_, true)) if !told_spare.1 && !self.fetches.is_empty() => SWEEP,
+            news if news != (told, told_spare) => EPOCH_LENGTH,
+            _ => return,
+        };
+        if moment.now - then >= wait {
+            self.send_channel_status(moment, tell);
+        }
+    }
+
+    pub(super) fn follow_relays(&mut self, now: Time, shared: &SharedState) {
+        self.relays.update(
+            now,
+            (&self.identity, self.address),
+            (self.grants.title(), !self.fetches.is_empty()),
+            &shared.stats.relays,
+        );
+    }
+
+    /// Whether it may take bulk unicast, and whether a relay would send that.
+    fn unicast(&self) -> (bool, bool) {
+        let has_spare = self.attachment.has_spare_unicast() && !self.is_edge_stuttering;
+        (has_spare || self.relays.has_any, self.relays.has_any)
+    }
+
+    pub(super) fn send_channel_status(&mut self, moment: Moment<'_>, tell: Tell<'_>) {
+        tell(ToConsole::Own(Notice::ChannelStatus(self.channel_status(moment))));
+    }
+
+    pub(super) fn channel_status(&mut self, moment: Moment<'_>) -> ChannelStatus {
+        let (opening, (spare_unicast, has_relays)) = (self.attachment.opening(), self.unicast());
+        self.told = (opening, (spare_unicast, has_relays), moment.now);
+        self.was_told_of_jam = self.attachment.is_jammed();
+        let open_layers = opening[..self.grants.title().plan.channels.len()].to_vec();
+        ChannelStatus {
+            at: moment.fleet_now.unwrap_or_default(),
+            open_layers,
+            spare_unicast,
+            has_relays,
+            jammed: self.was_told_of_jam,
+            repeaters: self.attachment.repeaters().iter().map(|(_, address)| *address).collect(),
+        }
+    }
+}
