@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidecast_fleet::node::{Answer, ArchiveRequest, Input, Rule, TICK};
+use tidecast_fleet::node::{Answer, ArchiveReply, ArchiveRequest, Input, Rule, TICK};
 use tidecast_fleet::{Archive, ArchiveError, ArchiveId, Chain, Edge, Error, Genesis};
 use tidecast_trust::{ArchiveKey, Peer};
 use tidecast_wire::ids::EdgeId;
@@ -67,7 +67,7 @@ enum Event {
 enum Own {
     Tick,
     Written,
-    Input(Input),
+    Reply(Result<ArchiveReply, ArchiveError>),
 }
 
 /// An edge with made-up addresses.
@@ -158,7 +158,8 @@ impl Cluster {
             Event::Request(process, request) => self.perform(index, process, request),
             _ if machine.paused_at.is_some() => self.backlog.push((index, event)),
             Event::Own(of, _) if machine.process.as_ref().is_none_or(|it| it.number != of) => {}
-            Event::Input(input) | Event::Own(_, Own::Input(input)) => self.turn(index, input),
+            Event::Input(input) => self.turn(index, input),
+            Event::Own(_, Own::Reply(reply)) => self.turn(index, Input::Archive(reply)),
             Event::Own(process, Own::Tick) => {
                 self.schedule(index, TICK, Event::Own(process, Own::Tick));
                 self.turn(index, Input::Tick);
@@ -245,7 +246,7 @@ impl Cluster {
             self.schedule(index, delay, Event::LatePut(store.clone(), key, bytes));
         }
         let delay = self.archive_delay();
-        self.schedule(index, delay, Event::Own(process, Own::Input(Input::Archive(reply))));
+        self.schedule(index, delay, Event::Own(process, Own::Reply(reply)));
     }
 
     fn end_write(&mut self, index: usize, is_torn: bool) {

@@ -89,11 +89,11 @@ impl Cluster {
         let Some(process) = &image.process else { return };
         machine.process = Some(Process { number, ..process.clone() });
         machine.paused_at = image.paused_at;
-        let broken_off = Input::Archive(Err(ArchiveError::Store("the connection broke".into())));
+        let broken_off = Own::Reply(Err(ArchiveError::Store("the connection broke".into())));
         let unfinished = [
             Some(Own::Tick),
             process.write.as_ref().map(|_| Own::Written),
-            process.awaits_archive.then_some(Own::Input(broken_off)),
+            process.awaits_archive.then_some(broken_off),
         ];
         self.backlog
             .extend(unfinished.into_iter().flatten().map(|own| (index, Event::Own(number, own))));
