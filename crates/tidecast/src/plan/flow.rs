@@ -21,7 +21,7 @@ pub(super) struct Flow {
     cohorts: VecDeque<(f64, f64)>,
 }
 
-/// When consoles finish, in seconds from the first arrival, and their stretch.
+/// When consoles finish, in seconds from the end of any preload, and their stretch.
 #[derive(Clone, Serialize)]
 pub(super) struct Completion {
     pub finish_s: Spread,

@@ -32,12 +32,17 @@ pub(super) struct Release {
     /// The seconds over which they arrive.
     pub over: f64,
     pub shape: Shape,
+    /// The seconds before those in which some arrive, evenly, and the share that do.
+    pub preload: f64,
+    pub preloaded: f64,
     pub lines_bps: RangeInclusive<f64>,
     /// The share of consoles without multicast, and the share of the others' bytes that is unicast.
     pub without_multicast: f64,
     pub repair: f64,
     /// What the edges can send in all.
     pub ports_bps: f64,
+    /// What each repeater in the map can send.
+    pub repeater_bps: f64,
     /// Whether a link that is short of room for unicast gets the relays that it lacks.
     pub adds_relays: bool,
 }
@@ -72,14 +77,15 @@ pub(super) fn forecast(map: &NetworkMap, release: &Release) -> Result<Forecast> 
     let plan = plan::derive(&layout, &provider, None);
     let mut network = Network::new(map, (&plan, &layout), &|| release.flows(cohort));
 
-    let arrival = |nth| release.over * release.shape.time_of((nth as f64 + 0.5) / cohorts as f64);
+    let arrival = |nth| release.arrival((nth as f64 + 0.5) / cohorts as f64);
     let mut arrivals = (0..cohorts).map(arrival).peekable();
     let least_step =
         (STEP * bits / release.lines_bps.end()).max(release.over / cohorts as f64 / 2.0);
     let (mut finishes, mut stretches) = (Histogram::default(), Histogram::default());
-    let (mut now, mut consoles_at_once) = (0.0, 0.0);
+    let (mut now, mut consoles_at_once) = (-release.preload, 0.0);
     loop {
-        let step = least_step.max(STEP * (now - release.over));
+        let preload_step = (release.preload / cohorts as f64 / 2.0).min(-now / 2.0);
+        let step = least_step.max(preload_step).max(STEP * (now - release.over));
         while arrivals.next_if(|at| *at < now + step / 2.0).is_some() {
             network.flows.iter_mut().for_each(|flow| flow.arrive(now));
         }
@@ -92,7 +98,7 @@ pub(super) fn forecast(map: &NetworkMap, release: &Release) -> Result<Forecast> 
         for flow in &mut network.flows {
             let (cohort, need) = (flow.cohort, bare_bits / flow.line_bps);
             flow.advance((now, step), bits, |arrived, end| {
-                finishes.add(end + START, cohort);
+                finishes.add((end + START).max(0.0), cohort);
                 stretches.add((end + START - arrived) / need, cohort);
             });
         }
@@ -104,6 +110,14 @@ pub(super) fn forecast(map: &NetworkMap, release: &Release) -> Result<Forecast> 
 }
 
 impl Release {
+    /// When this share of the crowd has arrived. A preload's times are negative.
+    fn arrival(&self, share: f64) -> f64 {
+        if share < self.preloaded {
+            return self.preload * (share / self.preloaded - 1.0);
+        }
+        self.over * self.shape.time_of((share - self.preloaded) / (1.0 - self.preloaded))
+    }
+
     /// The flows of one link, the fastest first, where so many consoles arrive together.
     fn flows(&self, cohort: f64) -> Vec<Flow> {
         let (slowest, fastest) = self.lines_bps.clone().into_inner();

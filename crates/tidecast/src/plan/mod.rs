@@ -50,10 +50,19 @@ pub struct Plan {
     /// Have half of them arrive in the first 15% of that time, and not evenly
     #[arg(long)]
     front_loaded: bool,
-    /// The percentage of them whose homes get no multicast
+    /// How long before that the title is released for consoles to fetch by themselves
+    #[arg(long, value_name = "TIME", requires = "preloaded")]
+    preload: Option<Span>,
+    /// The percentage of consoles that do so, evenly over that time
+    #[arg(long, value_name = "PERCENT", value_parser = percentage, requires = "preload")]
+    preloaded: Option<f64>,
+    /// The percentage of consoles whose homes get no multicast
     #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = percentage)]
     without_multicast: f64,
-    /// The percentage of their bytes that the others take by unicast
+    /// The percentage of those that have a repeater on their home's router
+    #[arg(long, value_name = "PERCENT", default_value = "0", value_parser = percentage)]
+    home_repeaters: f64,
+    /// The percentage of their bytes that consoles on channels take by unicast
     #[arg(long, value_name = "PERCENT", default_value = "0.1", value_parser = percentage)]
     repair: f64,
     /// The slowest line in the crowd [default: the map's, or 25Mbit]
@@ -71,6 +80,9 @@ pub struct Plan {
     /// What the port of a relay that is yet to be added carries
     #[arg(long, value_name = "RATE", default_value = "50Gbit")]
     relay_rate: Rate,
+    /// What each repeater in the map can send
+    #[arg(long, value_name = "RATE", default_value = "10Gbit")]
+    repeater_rate: Rate,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -110,7 +122,7 @@ struct Link {
     multicast_bps: u64,
     unicast_bps: u64,
     load_bps: u64,
-    /// What the relays at its lower end send.
+    /// What the relays and repeaters at its lower end send.
     relayed_bps: u64,
     relays_to_add: u64,
 }
@@ -136,7 +148,11 @@ impl Plan {
             over: self.over.0.as_secs_f64(),
             shape: if self.front_loaded { Shape::FrontLoaded } else { Shape::Even },
             lines_bps: slowest.0 as f64..=fastest.0 as f64,
-            without_multicast: self.without_multicast,
+            preload: self.preload.map_or(0.0, |it| it.0.as_secs_f64()),
+            preloaded: self.preloaded.unwrap_or(0.0),
+            // To the provider's links, a home with its own repeater is one with multicast.
+            without_multicast: self.without_multicast * (1.0 - self.home_repeaters),
+            repeater_bps: self.repeater_rate.0 as f64,
             repair: self.repair,
             ports_bps: self.edges.map_or(f64::INFINITY, |edges| f64::from(edges) * port_bps),
             adds_relays: false,

@@ -33,6 +33,7 @@ struct Link {
     /// What the relays at its lower end can send, and how many consoles they take.
     relays_bps: f64,
     relays_places: f64,
+    repeaters: usize,
     /// The flows below it, and those of them that are on no lower link.
     below: Range<usize>,
     own: Range<usize>,
@@ -58,7 +59,7 @@ pub(super) struct Load {
     pub multicast_bps: f64,
     pub unicast_bps: f64,
     pub total_bps: f64,
-    /// What the relays at its lower end send: the map's, and those that it lacks.
+    /// What the map's relays and repeaters at its lower end send, and the relays that it lacks.
     pub relayed_bps: f64,
     pub added_bps: f64,
     /// Whether members wait for it to carry their repair.
@@ -91,15 +92,19 @@ impl Network {
             link.parent.into_iter().for_each(|parent| children[usize::from(parent)].push(place));
             let (children, end) =
                 (std::mem::take(&mut children[usize::from(index)]), network.flows.len());
-            let has_multicast = map.path(index).all(|above| map.link(above).multicast);
+            let has_multicast = map.gets_multicast(index);
             let opening = [if has_multicast { network.cost.layers() } else { 0 }, 0, 0];
             let ports_bps: f64 = map.relays_at(index).map(|relay| relay.rate_bps as f64).sum();
+            // A repeater may be listed once for each address family.
+            let listed = map.repeaters_at(index);
+            let ipv6 = listed.iter().filter(|(_, address)| address.is_ipv6()).count();
             network.links.push(Link {
                 index,
                 rate_bps: link.rate_bps,
                 has_multicast,
                 relays_bps: PORT_FILL * ports_bps,
                 relays_places: ports_bps / map.description().slowest_line_bps as f64,
+                repeaters: ipv6.max(listed.len() - ipv6),
                 below: children.first().map_or(start, |at| network.links[*at].below.start)..end,
                 own: start..end,
                 children,
@@ -128,7 +133,9 @@ impl Network {
                 *wanted_bps = if flow.rate_bps > 0.0 { 0.0 } else { line_bps };
             }
             let claims = &mut unicast[below.clone()];
-            let Link { relays_bps, relays_places, .. } = self.links[place];
+            let Link { relays_bps, relays_places, repeaters, .. } = self.links[place];
+            let repeaters_bps = repeaters as f64 * release.repeater_bps;
+            let repeated_bps = relay(&self.flows[below.clone()], claims, (repeaters_bps, 0.0));
             // To size the relays that are lacking, all that they leave unmet must count.
             let places = if release.adds_relays { 0.0 } else { relays_places };
             let relayed_bps = relay(&self.flows[below.clone()], claims, (relays_bps, places));
@@ -151,7 +158,7 @@ impl Network {
             claims.iter_mut().for_each(|claim| claim.wanted_bps = claim.wanted_bps.min(fair_bps));
             relayed_below_bps[place] = total_relayed(flows, claims);
             self.links[place].peak.raise_to(Load {
-                relayed_bps,
+                relayed_bps: relayed_bps + repeated_bps,
                 added_bps,
                 slows_repair,
                 ..Load::default()

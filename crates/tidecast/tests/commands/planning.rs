@@ -137,3 +137,39 @@ fn no_more_relays_are_advised_than_a_map_holds() {
     assert_near(&answer["relays_to_add"], 100_000.0 * 97e6 / (0.9 * 8e9));
     assert!(answer["warnings"].to_string().contains("at most 2048 relays"), "{answer}");
 }
+
+#[test]
+fn repeaters_in_the_map_or_in_homes_take_the_place_of_relays() {
+    let crowd = "--consoles 100 --over 0s --relay-rate 1Gbit --without-multicast 100";
+    let work = with_west("rate = '1Gbit'\nrepeaters = ['192.0.2.200:2268', '[2001:db8::1]:2268']");
+    let answer = plan(&work, crowd);
+    assert_near(&answer["completion"]["stretch"]["max"], 1.1);
+    assert_near(&link(&answer, "west")["relayed_bps"], 50.0 * 97e6);
+    assert_eq!(answer["relays_to_add"], 0);
+    assert_eq!(plan(&work, &format!("{crowd} --repeater-rate 2500Mbit"))["relays_to_add"], 3);
+    let answer = plan(&with_west("rate = '1Gbit'"), &format!("{crowd} --home-repeaters 50"));
+    assert_eq!(answer["relays_to_add"], 3);
+}
+
+#[test]
+fn a_preload_thins_the_crowd_of_the_release() {
+    let work = with_west("rate = '10Gbit'");
+    let crowd = "--consoles 100000 --over 2000s --repair 0.01 --preload 100000s";
+    let most = plan(&work, &format!("{crowd} --preloaded 80"));
+    assert_near(&most["consoles_at_once"], 10.0 * 880.0);
+    assert_near(&most["completion"]["finish_s"]["max"], 2000.0 + 880.0);
+    assert_eq!(most["completion"]["finish_s"]["p50"], 0.0);
+    assert_near(&plan(&work, &format!("{crowd} --preloaded 100"))["consoles_at_once"], 880.0);
+}
+
+#[test]
+fn a_repeater_that_could_not_work_is_refused_with_its_line() {
+    for (west, cause) in [
+        ("repeaters = ['192.0.2.200']", "line 15: \"192.0.2.200\" is not an address and port"),
+        ("repeaters = ['232.0.0.1:2268']", "not an address at which a repeater can be reached"),
+        ("repeaters = ['192.0.2.200:2268']\nmulticast = false", "no multicast reaches \"west\""),
+    ] {
+        with_west(&format!("{west}\nrate = '1Gbit'"))
+            .refuse("plan map.toml --size 1GB --consoles 1", cause);
+    }
+}
