@@ -28,7 +28,7 @@ const QUIET: Duration = Duration::from_secs(5);
 /// So many flows fit a packet of 1,280 bytes, even if each has an IPv6 group of its own.
 const FLOWS_PER_UPDATE: usize = 32;
 
-/// Keeps a tunnel to one relay, for groups of one address family.
+/// Keeps a tunnel to one relay.
 ///
 /// Pass it the datagrams that come from an address that it [knows](Self::knows). Send what
 /// [`Self::poll_transmit`] has after any other call, and at [`Self::poll_timeout`].
@@ -201,7 +201,7 @@ impl Gateway {
             State::Joining { .. } => *interest = Interest { state: State::Joined, report_at: None },
             State::Left(leave) => {
                 leave.last_packet = now;
-                if now >= leave.reported + REPEAT {
+                if now >= leave.reported + REPEAT && !self.ignores_leaves {
                     interest.report_at = Some(now);
                 }
                 match leave.overdue_since {
@@ -234,11 +234,14 @@ impl Gateway {
         }
     }
 
-    /// A report of the flows that are due, if any is. Leaves come first, as they make room.
+    /// A report of one family's flows that are due, if any is. Leaves come first, as they make room.
     fn report(&mut self, now: Duration) -> Option<Vec<u8>> {
         let mut records = Vec::<Record>::new();
         let due = self.flows.iter_mut().filter(|(_, it)| it.report_at.is_some_and(|at| at <= now));
         for (&Flow { group, source }, interest) in due.take(FLOWS_PER_UPDATE) {
+            if records.first().is_some_and(|first| first.group.is_ipv6() != group.is_ipv6()) {
+                break;
+            }
             interest.report_at = None;
             let action = match &mut interest.state {
                 State::Joining { tries } => {

@@ -90,6 +90,8 @@ pub struct Replicator {
 #[derive(Default)]
 struct Feed {
     subscribers: usize,
+    /// Whether any of `runs` has a message. Half of all flows are from standbys, which send none.
+    has_any: bool,
     /// For each tick, where this flow's messages are, in runs of one size.
     runs: [Vec<(Range<usize>, usize)>; TICKS_KEPT],
 }
@@ -182,13 +184,14 @@ impl Replicator {
             Some((run, size)) if run.end == start && *size == end - start => run.end = end,
             _ => runs.push((start..end, end - start)),
         }
+        self.flows[key].has_any = true;
         self.limiter.traffic.received += 1;
     }
 
     /// Serves the tunnels whose turn it is. `send` returns whether it sent the batch.
     pub fn tick(&mut self, now: Duration, mut send: impl FnMut(Batch<'_>) -> bool) {
         let Self { flows, tunnels, messages, due, slot, limiter, .. } = self;
-        let mut parts = Vec::with_capacity(BATCH.0);
+        let (mut parts, mut feeds) = (Vec::with_capacity(BATCH.0), Vec::new());
         for key in std::mem::take(&mut due[*slot]) {
             let Subscriber { tunnel, flows: held, wait, bucket } = &mut tunnels[key];
             if held.is_empty() {
@@ -196,10 +199,17 @@ impl Replicator {
                 tunnels.remove(key);
                 continue;
             }
+            feeds.clear();
+            feeds.extend(held.iter().map(|flow| &flows[*flow]).filter(|feed| feed.has_any));
+            if feeds.is_empty() {
+                *wait = TICKS_KEPT;
+                due[*slot].push(key);
+                continue;
+            }
             let slots = (0..*wait).rev().map(|age| (*slot + TICKS_KEPT - age) % TICKS_KEPT);
-            let (flows, messages, mut bytes) = (&*flows, &*messages, 0);
+            let (messages, mut bytes) = (&*messages, 0);
             let runs = slots.flat_map(|slot| {
-                let runs = held.iter().flat_map(move |flow| &flows[*flow].runs[slot]);
+                let runs = feeds.iter().flat_map(move |feed| &feed.runs[slot]);
                 runs.map(move |(run, size)| (&messages[slot][run.clone()], *size))
             });
             in_batches(runs, &mut parts, |parts, size, count| {
@@ -217,7 +227,10 @@ impl Replicator {
         }
         *slot = (*slot + 1) % TICKS_KEPT;
         messages[*slot].clear();
-        flows.iter_mut().for_each(|(_, feed)| feed.runs[*slot].clear());
+        for (_, feed) in flows.iter_mut().filter(|(_, feed)| feed.has_any) {
+            feed.runs[*slot].clear();
+            feed.has_any = feed.runs.iter().any(|runs| !runs.is_empty());
+        }
     }
 
     /// What has become of packets so far.

@@ -293,3 +293,26 @@ fn a_sender_follows_its_interface_when_that_is_made_again() {
     };
     FAMILIES.into_iter().for_each(|family| in_private_network(|| run(family)));
 }
+
+#[test]
+fn only_a_host_beyond_a_router_has_one_whatever_the_default_route_is() {
+    in_private_network(|| {
+        system("ip link add home type bridge");
+        system("ip address add 192.168.1.2/24 dev home");
+        system("ip link set home up");
+        system("ip route add default via 192.168.1.1");
+        system("ip route add 198.51.100.0/24 via 192.168.1.9");
+        let network = Network::Kernel { interface: None, ttl: 1 };
+        let socket = KernelSockets.console(&network, ([127, 0, 0, 1], 1).into()).unwrap();
+        let router =
+            |host: &str| Some(socket.router_toward(host.parse().unwrap())?.ip().to_string());
+        assert_eq!(
+            ["127.0.0.5", "::1", "192.168.1.2", "192.168.1.7"].map(router),
+            [None, None, None, None]
+        );
+        assert_eq!(
+            ["192.0.2.1", "198.51.100.1"].map(|it| router(it).unwrap()),
+            ["192.168.1.1", "192.168.1.9"]
+        );
+    });
+}

@@ -8,6 +8,8 @@ mod candidate;
 mod choice;
 mod meter;
 mod probe;
+#[cfg(test)]
+mod tests;
 
 use std::net::SocketAddr;
 

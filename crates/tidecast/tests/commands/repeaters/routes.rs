@@ -99,6 +99,17 @@ fn native_multicast_that_trickles_gives_way_to_a_repeater() {
 }
 
 #[test]
+fn status_says_why_a_home_with_no_repeater_misses_multicast() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let provider = Provider::new(bridge, "", 40);
+        let home = provider.home(10);
+        let _get = provider.get(&home, "copy");
+        let cause = "backbone: 1 missing, as no multicast gets through the home's router";
+        wait_for("the cause", || provider.work.run("status --fleet fleet --links").contains(cause));
+    });
+}
+
+#[test]
 fn a_repeater_that_ignores_leaves_is_given_only_the_lowest_layer() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let provider = Provider::new(bridge, "", 8);
