@@ -1,8 +1,8 @@
 //! Decides when a copy is known to be unwanted.
 //!
-//! That a catalogue lacks a title does not show it, since the log may have lost the publish, and the
-//! copy may then be one of the last. So a whole copy goes only if the log is sure that its title is
-//! withdrawn, or if this process saw its publish come to nothing. A restart can only keep more.
+//! That a catalogue lacks a title does not show it, since the archive may have been seeded from an old
+//! copy of the history. So a whole copy goes only once the withdrawal of its title is
+//! confirmed, or if this process saw its publish come to nothing. A restart can only keep more.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ pub(crate) enum Listing {
     Listed,
     /// Only withdrawn titles do.
     Withdrawn,
-    /// None uses it, but the log may have lost a publish of it.
+    /// None uses it, but its publish or its withdrawal is not confirmed yet.
     InDoubt,
     /// No title names it.
     Absent,
@@ -47,12 +47,12 @@ impl Retention {
     }
 
     /// Takes in what a catalogue says.
-    pub fn review(&mut self, listing: Listing, is_held: bool) {
-        self.is_pending &= listing != Listing::Listed && !is_held;
+    pub fn review(&mut self, listing: Listing) {
+        self.is_pending &= listing != Listing::Listed;
         self.unlisted_since.take_if(|_| listing == Listing::Listed);
     }
 
-    /// Whether the copy should go, by the current catalogue of a fleet that is not held.
+    /// Whether the copy should go, by the current catalogue.
     pub fn is_spent(&self, now: Instant, listing: Listing, is_whole: bool) -> bool {
         let is_unwanted = match listing {
             Listing::Listed => false,
@@ -71,28 +71,26 @@ mod tests {
     use super::Listing::{Absent, InDoubt, Listed, Withdrawn};
     use super::*;
 
-    /// Whether a whole copy goes in the end, after catalogues that list it so and are held or not.
-    fn goes(was_found: bool, catalogues: &[(Listing, bool)]) -> bool {
+    /// Whether a whole copy goes in the end, after catalogues that list it so.
+    fn goes(was_found: bool, catalogues: &[Listing]) -> bool {
         let (mut retention, start) = (Retention::new(was_found), Instant::now());
         retention.released(start);
-        catalogues.iter().for_each(|&(listing, is_held)| retention.review(listing, is_held));
-        retention.is_spent(start + WHOLE_GRACE, catalogues.last().unwrap().0, true)
+        catalogues.iter().for_each(|listing| retention.review(*listing));
+        retention.is_spent(start + WHOLE_GRACE, *catalogues.last().unwrap(), true)
     }
 
     #[test]
     fn a_whole_copy_goes_if_it_is_withdrawn_or_its_publish_came_to_nothing() {
-        assert!(goes(false, &[(Absent, false)]));
-        assert!(goes(true, &[(Withdrawn, false)]));
-        assert!(goes(true, &[(Listed, true), (Withdrawn, true), (Withdrawn, false)]));
-        assert!(goes(true, &[(Absent, true), (Listed, false), (Withdrawn, false)]));
+        assert!(goes(false, &[Absent]));
+        assert!(goes(true, &[Withdrawn]));
+        assert!(goes(true, &[Listed, InDoubt, Withdrawn]));
+        assert!(goes(true, &[Absent, Listed, Withdrawn]));
     }
 
     #[test]
-    fn a_whole_copy_stays_if_the_log_may_have_lost_its_publish() {
-        assert!(!goes(true, &[(Absent, false)]));
-        assert!(!goes(false, &[(Listed, false), (Absent, false)]));
-        assert!(!goes(false, &[(Absent, true), (Absent, false)]));
-        assert!(!goes(true, &[(InDoubt, true), (InDoubt, false)]));
-        assert!(!goes(true, &[(InDoubt, false)]) && !goes(false, &[(InDoubt, false)]));
+    fn a_whole_copy_stays_if_its_publish_may_be_lost_or_its_withdrawal_is_not_confirmed() {
+        assert!(!goes(true, &[Absent]));
+        assert!(!goes(false, &[Listed, Absent]));
+        assert!(!goes(true, &[InDoubt]) && !goes(false, &[InDoubt]));
     }
 }

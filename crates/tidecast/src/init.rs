@@ -2,20 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
+use tidecast_edge::admin::{Genesis, Members, vital_site_warning};
 use tidecast_net::Network;
 use tidecast_trust::units::Rate;
-use tidecast_trust::{
-    ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec, Peer,
-};
+use tidecast_trust::{ChannelSettings, EdgeAddress, EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::mtu::Mtu;
 
+use crate::archive::{self, ArchiveOption};
+use crate::host::Host;
 use crate::{note, say};
 
 const METRICS_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 9433);
@@ -28,9 +29,12 @@ pub struct Init {
     #[arg(long, visible_alias = "fleet")]
     dir: PathBuf,
     /// The edges' IP addresses or host names, separated by spaces or commas. To serve both IPv4 and
-    /// IPv6, give each edge one of each, as in 192.0.2.1+2001:db8::1
+    /// IPv6, give each edge one of each, as in 192.0.2.1+2001:db8::1. Add @SITE to spread the votes over sites
     #[arg(required = true, value_name = "HOST", value_delimiter = ',')]
     hosts: Vec<String>,
+    /// An edge that only votes and serves nobody, as at a third site
+    #[arg(long, value_name = "HOST")]
+    voter: Vec<String>,
     /// List these in console.toml in place of the edges' addresses, such as edges.example.net:4433
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     profile_edges: Vec<EdgeAddress>,
@@ -66,6 +70,8 @@ pub struct Init {
     dscp: u8,
     #[command(flatten)]
     ports: Ports,
+    #[command(flatten)]
+    archive: ArchiveOption,
 }
 
 /// Where on its host a new edge listens.
@@ -85,9 +91,20 @@ pub struct Ports {
 
 impl Init {
     pub fn run(self) -> Result<()> {
-        let hosts = self.hosts.iter().map(|host| host.trim()).filter(|host| !host.is_empty());
+        let named = self
+            .hosts
+            .iter()
+            .map(|it| (it.trim(), true))
+            .chain(self.voter.iter().map(|it| (it.trim(), false)));
+        let hosts = named
+            .filter(|(text, _)| !text.is_empty())
+            .map(|(text, serves)| Host::parse(text, serves));
+        let hosts = hosts.collect::<Result<Vec<_>>>()?;
         let spec = FleetSpec {
-            edges: hosts.map(|host| self.ports.on(host, None)).collect::<Result<_>>()?,
+            edges: hosts
+                .iter()
+                .map(|host| self.ports.on(host.address, None))
+                .collect::<Result<_>>()?,
             network: Network::Kernel { interface: self.interface, ttl: self.ttl },
             provider: Provider {
                 slowest_line_bps: self.slowest_line.0,
@@ -105,7 +122,12 @@ impl Init {
         );
         crate::workable::check_fleet(&spec, &channels, self.port_rate)?;
         crate::workable::check_profile_edges(&self.profile_edges)?;
-        let mut fleet = FleetDir::create_with(&self.dir, &spec, channels)?;
+        let described = (0..).map(EdgeId).zip(&spec.edges).zip(&hosts);
+        let members = Members::first(described.map(|((id, spec), host)| host.edge(spec.peer(id))));
+        let mut fleet = create(&self.dir, &spec, channels, members.clone(), &self.archive)?;
+        fleet.hide_from_consoles(
+            members.edges.values().filter(|it| !it.serves).map(|it| it.peer.id),
+        );
         for edge in fleet.edges() {
             set_port_rate(&fleet, edge.id, self.port_rate)?;
         }
@@ -113,6 +135,9 @@ impl Init {
         say!("Made a fleet in {}. Keep its *.key files secret.", fleet.path().display())?;
         for edge in fleet.edges() {
             say!("  Copy edge-{} to {}", edge.id, edge.console_address.ip())?;
+        }
+        for site in members.vital_sites() {
+            note!("Warning: {}.", vital_site_warning(site));
         }
         if fleet.edges().len() == 2 {
             note!("Warning: a fleet of 2 edges stops when either does. It takes 3 to outlast one.");
@@ -124,9 +149,10 @@ impl Init {
                 "Warning: a shared link is slower than the fastest line, so it will hold those lines back."
             );
         }
+        archive::explain(&fleet)?;
         say!("On each host, run `tidecast edge --config edge-N/edge.toml`.")?;
         say!(
-            "Then start the fleet with `tidecast status --fleet {} --wait 1m`.",
+            "Then wait for the fleet with `tidecast status --fleet {} --wait 1m`.",
             self.dir.display()
         )?;
         Ok(say!("Give each console console.toml, and a token from `tidecast token`.")?)
@@ -134,18 +160,6 @@ impl Init {
 }
 
 impl Ports {
-    /// What `add-edge` must be given to make an edge with these addresses.
-    pub fn arguments_for(edge: &Peer) -> String {
-        let (console, peer) = (edge.console_address.port(), edge.peer_address.port());
-        let words = [
-            Some(edge.console_address.ip().to_string()),
-            edge.ipv6_address.map(|address| format!("+{}", address.ip())),
-            (console != CONSOLE_PORT).then(|| format!(" --console-port {console}")),
-            (peer != PEER_PORT).then(|| format!(" --peer-port {peer}")),
-        ];
-        words.into_iter().flatten().collect()
-    }
-
     /// An edge on `host`. Unless told otherwise, it serves metrics the way that `sibling` does.
     pub fn on(&self, host: &str, sibling: Option<&EdgeConfig>) -> Result<EdgeSpec> {
         let (ip, ipv6) = resolve(host)?;
@@ -165,6 +179,25 @@ impl Ports {
             peer_address: (ip, self.peer_port).into(),
             metrics_listen: Some(metrics),
         })
+    }
+}
+
+/// Makes a fleet's folder, and begins its history. If the archive is unfit, it leaves no fleet.
+pub fn create(
+    dir: &Path,
+    spec: &FleetSpec,
+    channels: ChannelSettings,
+    members: Members,
+    archive: &ArchiveOption,
+) -> Result<FleetDir> {
+    let archive = archive.for_fleet_in(dir)?;
+    let fleet = FleetDir::create_with(dir, spec, channels, archive.clone())?;
+    match archive::found(&fleet, &archive, Genesis { members, ..Genesis::default() }) {
+        Ok(()) => Ok(fleet),
+        Err(error) => {
+            fleet.undo_create()?;
+            Err(error.context("no fleet was made, as it needs an --archive that works"))
+        }
     }
 }
 
@@ -195,17 +228,5 @@ fn resolve(hosts: &str) -> Result<(IpAddr, Option<IpAddr>)> {
         ref several => {
             bail!("{hosts} has the addresses {several:?}: give the one to use, or IPV4+IPV6")
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_advice_to_add_an_edge_again_has_all_its_addresses() {
-        let ports = Ports { console_port: 443, peer_port: PEER_PORT, metrics_listen: None };
-        let edge = ports.on("192.0.2.1+2001:db8::1", None).unwrap().peer(EdgeId(3));
-        assert_eq!(Ports::arguments_for(&edge), "192.0.2.1+2001:db8::1 --console-port 443");
     }
 }

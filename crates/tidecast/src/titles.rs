@@ -8,14 +8,13 @@ use clap::{ArgGroup, Args};
 use indicatif::DecimalBytes;
 use jiff::{SignedDuration, Timestamp};
 use tidecast_edge::admin::{
-    self, Client, Fact, Lift, PublishOptions, Published, Stage, Subject, TimeOfDay, TitleStatus,
+    self, Client, PublishOptions, Published, Stage, TimeOfDay, TitleStatus,
 };
 use tidecast_trust::units::Span;
 use tidecast_wire::ids::{Name, ObjectId};
 
 use crate::meter::Meter;
 use crate::output::counted;
-use crate::record::{Intent, Recording};
 use crate::source::Source;
 use crate::{FleetOption, builds, note, print_json, print_table, say};
 
@@ -84,20 +83,18 @@ pub struct Withdraw {
 impl Publish {
     pub fn run(self) -> Result<()> {
         if self.folder.applies_to(&self.source)? {
-            let release_at = self.release.time(&self.fleet.client()?, &self.name)?;
-            let options = PublishOptions { channels: self.channels, release_at };
-            let (fleet, source, name) = (&self.fleet, &self.source, &self.name);
-            let put = &|path: &Path, name: &Name, options| {
-                put(Recording::begin_lifting(fleet)?, (path, None), name, options)
-            };
-            return builds::Publisher { fleet, source, name, options, put }
-                .run(&self.folder, self.json);
+            return self.fleet.change(|client| {
+                let (fleet, source, name, options) =
+                    (&self.fleet, &self.source, &self.name, self.options(client)?);
+                let put =
+                    &|path: &Path, name: &Name, options| put(client, (path, None), name, options);
+                builds::Publisher { fleet, source, name, options, put }.run(&self.folder, self.json)
+            });
         }
-        let recording = Recording::begin_lifting(&self.fleet)?;
-        let release_at = self.release.time(&recording.client, &self.name)?;
-        let published =
-            self.publish(recording, PublishOptions { channels: self.channels, release_at });
-        let published = published.with_context(|| format!("can't publish {}", self.source))?;
+        let published = self.fleet.change(|client| {
+            let published = self.publish(client, self.options(client)?);
+            published.with_context(|| format!("can't publish {}", self.source))
+        })?;
         if self.json {
             return print_json(&published);
         }
@@ -116,18 +113,24 @@ impl Publish {
         Ok(say!("{}  {}", title.object, title.name)?)
     }
 
-    fn publish(&self, recording: Recording, options: PublishOptions) -> Result<Published> {
+    fn options(&self, client: &Client) -> Result<PublishOptions> {
+        Ok(PublishOptions {
+            channels: self.channels,
+            release_at: self.release.time(client, &self.name)?,
+        })
+    }
+
+    fn publish(&self, client: &Client, options: PublishOptions) -> Result<Published> {
         let (name, expected) = (self.name.clone(), self.source.expect_hash);
         // A fleet that is down, or a name that is taken, should not cost a download to find out.
         if self.source.is_spooled()
-            && let Some(title) =
-                recording.client.list()?.into_iter().find(|title| title.name == name)
+            && let Some(title) = client.list()?.into_iter().find(|title| title.name == name)
             && expected.is_some_and(|hash| hash.to_string() != title.object)
         {
             return Err(admin::Error::NameTaken { name, object: title.object }.into());
         }
         let local = self.source.open(&mut Meter::new())?;
-        let outcome = put(recording, (&local.path(), expected), &name, options);
+        let outcome = put(client, (&local.path(), expected), &name, options);
         let error = outcome.as_ref().err().map(|error| error.downcast_ref());
         if matches!(error, None | Some(Some(admin::Error::UnexpectedHash { .. }))) {
             local.discard();
@@ -137,52 +140,31 @@ impl Publish {
 }
 
 fn put(
-    mut recording: Recording,
+    client: &Client,
     (path, expected): (&Path, Option<ObjectId>),
     name: &Name,
     options: PublishOptions,
 ) -> Result<Published> {
-    let [withdrawals, embargoes] =
-        recording.bans([Subject::Title(name.clone()), Subject::Release(name.clone())])?;
-    let mut intent = Intent::undoing(&[&withdrawals[..], &embargoes].concat());
-    let (mut meter, client) = (Meter::new(), recording.client_for(&intent));
+    let mut meter = Meter::new();
     let outcome = client.publish_expecting(path, expected, name.clone(), options, &mut |step| {
         let stage = match step.stage {
             Stage::Hashing => "hashing",
             Stage::Storing => "storing on the edges",
             Stage::Precoding => "precoding on the edges",
-            Stage::Listing(layout) => {
-                let listing =
-                    Lift::Publish(name.clone(), layout.object(), Some(layout.block_log2()));
-                let mut facts = Fact::release(name, options.release_at, intent.mark, &embargoes);
-                facts.push(Fact::lift(listing, &withdrawals));
-                return recording.write(&mut intent, facts);
-            }
+            Stage::Listing => return,
         };
         meter.show(step.done_bytes, step.total_bytes, stage.into());
     });
-    recording.conclude(intent, outcome.as_ref().err());
-    recording.end();
     Ok(outcome?)
 }
 
 impl Reschedule {
     pub fn run(self) -> Result<()> {
-        let (recording, name) = (Recording::begin_lifting(&self.fleet)?, &self.name);
-        let time = self.release.time(&recording.client, name)?.expect("one of the two is required");
-        let reschedule = |recording: Recording, name: &Name| {
-            let [embargoes] = recording.bans([Subject::Release(name.clone())])?;
-            recording
-                .make(
-                    |mark| Fact::release(name, Some(time), mark, &embargoes),
-                    |client| client.reschedule(name.clone(), time),
-                )
-                .map_err(anyhow::Error::from)
-        };
-        let title = reschedule(recording, name)?;
-        for part in builds::parts_of(&self.fleet.client()?, name)? {
-            reschedule(Recording::begin_lifting(&self.fleet)?, &part)?;
-        }
+        let name = &self.name;
+        let title = self.fleet.change(|client| {
+            let time = self.release.time(client, name)?.expect("one of the two is required");
+            with_parts(client, name, |name| client.reschedule(name, time))
+        })?;
         Ok(say!("{name} is {}", state(&title, now(&self.fleet.client()?)))?)
     }
 }
@@ -227,18 +209,26 @@ impl List {
 
 impl Withdraw {
     pub fn run(self) -> Result<()> {
-        let withdraw = |name: &Name| {
-            Recording::begin(&self.fleet)?
-                .make(
-                    |mark| vec![Fact::ban(Subject::Title(name.clone()), mark)],
-                    |client| client.withdraw(name.clone()),
-                )
-                .map_err(anyhow::Error::from)
-        };
-        withdraw(&self.name)?;
-        builds::parts_of(&self.fleet.client()?, &self.name)?.iter().try_for_each(withdraw)?;
+        self.fleet.change(|client| with_parts(client, &self.name, |name| client.withdraw(name)))?;
         Ok(say!("Withdrew {}", self.name)?)
     }
+}
+
+/// Changes a title, and then any parts that it has as a build, even if the archive is down.
+fn with_parts<T>(
+    client: &Client,
+    name: &Name,
+    change: impl Fn(Name) -> Result<T, admin::Error>,
+) -> Result<T> {
+    let taken = |name| match change(name) {
+        Err(error) if !error.is_unconfirmed() => Err(error),
+        outcome => Ok(outcome),
+    };
+    let mut outcome = taken(name.clone())?;
+    for part in builds::parts_of(client, name)? {
+        outcome = taken(part)?.and(outcome);
+    }
+    Ok(outcome?)
 }
 
 pub fn print_titles(titles: &[TitleStatus], client: &Client) -> Result<()> {
@@ -271,13 +261,13 @@ pub fn seconds(time: SystemTime) -> u64 {
 fn state(title: &TitleStatus, now: u64) -> String {
     match held_until(title.release_at, now) {
         _ if title.withdrawn => "withdrawn".into(),
-        _ if title.lost => "lost: publish it again".into(),
+        _ if title.lost => "missing or lost: publish it again".into(),
         held => held.unwrap_or_else(|| "released".into()),
     }
 }
 
 /// Says so, if a release time is still to come.
-pub fn held_until(release_at: Option<u64>, now: u64) -> Option<String> {
+fn held_until(release_at: Option<u64>, now: u64) -> Option<String> {
     let time = Timestamp::from_second(release_at.filter(|at| *at > now)?.try_into().ok()?).ok()?;
     Some(format!("held until {time}"))
 }

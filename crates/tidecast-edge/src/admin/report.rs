@@ -53,22 +53,20 @@ pub struct EdgeReport {
 pub enum Health {
     /// It does, and it has every title.
     Serving,
+    /// It is meant only to vote, and does.
+    Voting,
     /// It has every title, but it has a fault, and leaves to other edges what it can't do.
     Degraded,
     /// It serves the titles that it has, and is still fetching others.
     Filling,
     /// It has not caught up with the fleet since it started, or has no vote yet.
     CatchingUp,
-    /// The fleet went on without changes that it had confirmed. It serves no more until the operator acts.
-    Contradicted,
     /// It is out of touch with a majority, so it admits no console.
     NoQuorum,
     /// Its certificate has expired, so no console will connect to it.
     Expired,
     /// A thread that serves consoles is not running.
     Stalled,
-    /// The fleet is held, as it may have been restored from a backup. It serves no console until the operator says.
-    Restored,
     /// It is sending its consoles to other edges.
     Draining,
     /// It runs a later version, and is in a state that this one doesn't know.
@@ -109,7 +107,7 @@ impl EdgeReport {
     pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats, draining: bool) -> Self {
         // In this order, since the catalogue is empty until the edge has caught up.
         let (status, catalogue) = (fleet.status(), fleet.catalogue().borrow().clone());
-        let live = catalogue.titles.values().filter(|title| !title.withdrawn);
+        let live = catalogue.titles.values().filter(|title| !title.withdrawn && !status.only_votes);
         let titles_lacking = live
             .map(|title| store.object(&title.layout.stored()))
             .filter(|copy| !copy.as_ref().is_some_and(|copy| copy.is_precoded()))
@@ -119,13 +117,11 @@ impl EdgeReport {
         let is_cut_off = !status.current || stats.admissions.any_refuses(Refusal::NoQuorum);
         let health = match () {
             () if draining => Health::Draining,
-            () if status.contradicted => Health::Contradicted,
             () if certificate.time_left(*fleet.wall_clock().end()).is_none() => Health::Expired,
-            () if !status.caught_up && status.hold.is_some() => Health::Restored,
             () if !status.caught_up => Health::CatchingUp,
             () if status.epoch.is_none() => Health::NoQuorum,
-            () if !status.votes => Health::CatchingUp,
-            () if catalogue.held => Health::Restored,
+            () if !status.is_settled => Health::CatchingUp,
+            () if status.only_votes && status.current => Health::Voting,
             () if stats.admissions.longest_stall(tidecast_net::now()) >= STALL => Health::Stalled,
             () if is_cut_off => Health::NoQuorum,
             () if titles_lacking > 0 => Health::Filling,
@@ -154,15 +150,10 @@ impl EdgeReport {
             titles => Some(format!("it lacks {titles} titles")),
         };
         let waiting = self.fleet.waiting_for.iter().map(|what| format!("waiting for {what}"));
-        let hold = self
-            .fleet
-            .hold
-            .map(|why| format!("the fleet is held, as {why}: run `tidecast restore`"));
         let expiry = (self.health == Health::Expired)
             .then(|| "its certificate has run out: run `tidecast certificate renew`".into());
         let reasons: Vec<_> = expiry
             .into_iter()
-            .chain(hold)
             .chain(self.faults.values().cloned())
             .chain(lacking)
             .chain(waiting)
@@ -176,25 +167,22 @@ impl EdgeReport {
 }
 
 impl Health {
-    /// Whether the edge takes consoles.
+    /// Whether the edge takes any consoles that it is meant to.
     pub fn takes_consoles(self) -> bool {
         self.is_ready() || self == Self::Filling
     }
 
     /// Whether the edge votes and has every title, so that work on the next edge can begin.
     pub fn is_ready(self) -> bool {
-        matches!(self, Self::Serving | Self::Degraded)
+        matches!(self, Self::Serving | Self::Voting | Self::Degraded)
     }
 }
 
 impl TitleStatus {
-    /// Every title in this edge's catalogue, held by this edge or by none, if that catalogue is the fleet's.
+    /// Every title in this edge's catalogue, held by this edge or by none.
     pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats) -> Vec<Self> {
-        let (FleetStatus { edge, contradicted, .. }, catalogue) =
+        let (FleetStatus { edge, .. }, catalogue) =
             (fleet.status(), fleet.catalogue().borrow().clone());
-        if contradicted {
-            return Vec::new();
-        }
         let missing = store.missing_objects().borrow().clone();
         let completed = stats.outcomes().titles;
         let is_readable = store.disk_health().failing.is_none();
@@ -243,14 +231,13 @@ impl fmt::Display for Health {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::Serving => "serving",
+            Self::Voting => "voting",
             Self::Degraded => "degraded",
             Self::Filling => "filling",
             Self::CatchingUp => "catching up",
-            Self::Contradicted => "contradicted",
             Self::NoQuorum => "no quorum",
             Self::Expired => "expired",
             Self::Stalled => "stalled",
-            Self::Restored => "restored",
             Self::Draining => "draining",
             Self::Unknown => "unknown",
         })

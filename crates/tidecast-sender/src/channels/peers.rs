@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use super::fitness::Standing;
 use crate::base::moment::Moment;
+use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -23,6 +24,8 @@ const CUT_OFF: Duration = Duration::from_millis(1500);
 pub(super) struct Peers {
     me: EdgeId,
     heard: BTreeMap<EdgeId, Peer>,
+    /// When each edge was last heard, if it heard this one too.
+    last_mutual: BTreeMap<EdgeId, Option<Time>>,
     /// Edges that this one does not hear, but that most of its peers hear and find ready.
     vouched: Vec<EdgeId>,
     in_touch: bool,
@@ -51,6 +54,7 @@ impl Peers {
         Self {
             me,
             heard: BTreeMap::new(),
+            last_mutual: BTreeMap::new(),
             vouched: Vec::new(),
             in_touch: false,
             ready_since: None,
@@ -67,24 +71,34 @@ impl Peers {
 
     pub fn forget_all(&mut self) {
         self.heard.clear();
+        self.last_mutual.clear();
     }
 
-    /// Forgets the silent, and works out whether this edge is in touch with a majority both ways.
+    /// Forgets the silent, and works out whether this edge is in touch with most voters both ways.
     pub fn review(&mut self, moment: Moment<'_>) {
-        let (now, edges) = (moment.now, &moment.catalogue.edges);
+        let (now, Catalogue { edges, voters, .. }) = (moment.now, moment.catalogue);
+        // A voter that serves no console counts here, and for nothing else.
+        let mutual = self.heard.iter().map(|(edge, it)| (*edge, it.hears_me.then_some(it.heard)));
+        self.last_mutual.extend(mutual);
         self.heard.retain(|edge, peer| now - peer.heard < SILENCE && edges.contains_key(edge));
-        let within = |window| {
-            1 + self.heard.values().filter(|p| p.hears_me && now - p.heard < window).count()
+        let is_majority = |window| {
+            let heard = |edge| self.last_mutual.get(edge).copied().flatten();
+            let all = voters.iter().chain(edges.keys().filter(|_| voters.is_empty()));
+            let near = all
+                .clone()
+                .filter(|it| **it == self.me || heard(*it).is_some_and(|at| now - at < window));
+            2 * near.count() > all.count()
         };
-        let (mutual, recent) = (within(SILENCE), within(RECENT));
-        self.in_touch = 2 * mutual > edges.len() && edges.contains_key(&self.me);
+        let (is_in_touch, is_recent) = (is_majority(SILENCE), is_majority(RECENT));
+        self.in_touch = is_in_touch && edges.contains_key(&self.me);
         self.last_in_touch = self.in_touch.then_some(now).or(self.last_in_touch);
         let ready = self.in_touch && moment.lease().is_some();
         self.ready_since = ready.then(|| self.ready_since.unwrap_or(now));
-        let all_ready = mutual == edges.len() && self.heard.values().all(|peer| peer.ready);
+        let all_ready = self.heard.len() + 1 == edges.len()
+            && self.heard.values().all(|peer| peer.hears_me && peer.ready);
         // Without a wait, the first edge back from an outage would take every channel.
         let waited = self.ready_since.is_some_and(|since| all_ready || now - since >= RECENT);
-        self.certain = waited && 2 * recent > edges.len();
+        self.certain = waited && is_recent;
         if self.heard.is_empty() {
             self.last_alone = now;
         }

@@ -127,7 +127,7 @@ impl SessionTable {
                     return Err(Refusal::NoQuorum);
                 }
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
-                session.identity.tell_news(moment.catalogue, time, tell);
+                session.identity.warn_of_expiry(time, tell);
                 // Multiples of the golden ratio spread evenly, however many there are.
                 let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
                 session.review(turn, self.strain == Strain::Swamped, context, tell);

@@ -1,0 +1,196 @@
+//! One seed's run: faults under load, then healing, after which the fleet must serve.
+
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tidecast_fleet::node::{Rule, TICK};
+use tidecast_fleet::{Edge, Edit, Genesis, Members, Standing};
+use tidecast_wire::time::Time;
+
+use crate::checks::{Breach, Checks};
+use crate::cluster::{Cluster, edge};
+use crate::faults::{Backup, Episode, Fault};
+use crate::mix::{Kind, Mix};
+use crate::operator::Operators;
+
+/// The chance of a backup in each tick.
+const BACKUP_RATE: f64 = 0.005;
+const TROUBLED_FOR: Duration = Duration::from_secs(70);
+/// How soon a healed fleet must serve. An edge that has failed to found several groups waits up to 16 s more.
+const HEALS_WITHIN: Duration = Duration::from_secs(10 + 16);
+/// A clone reads the archive's next slot each second, and then makes a quorum read.
+const CLONE_GRACE: Duration = Duration::from_secs(3);
+
+/// What happened in runs that broke no promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Faults that were played.
+    pub faults: u64,
+    /// Commands that were told that their change is confirmed.
+    pub confirmed: u64,
+    /// Commands that were told that the archive lacks it.
+    pub unconfirmed: u64,
+    /// Epochs that came into use.
+    pub epochs: u64,
+    /// Runs whose archive was harmed, and had to be seeded again at the end.
+    pub seeded: u64,
+    /// Runs in which the healed fleet took over 10 s to serve on every edge.
+    pub slow: u64,
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.faults += other.faults;
+        self.confirmed += other.confirmed;
+        self.unconfirmed += other.unconfirmed;
+        self.epochs += other.epochs;
+        self.seeded += other.seeded;
+        self.slow += other.slow;
+    }
+}
+
+struct Trial {
+    kind: Kind,
+    cluster: Cluster,
+    operators: Operators,
+    checks: Checks,
+    tally: Tally,
+}
+
+/// Plays a seed on nodes that keep every rule but `broken`.
+pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> {
+    let mut trial = Trial::new(seed, mix);
+    trial.cluster.broken = broken;
+    trial.cluster.start_all();
+    if !matches!(trial.kind, Kind::Crashes | Kind::HarmedDisks) {
+        trial.settle()?;
+    }
+    let first_group = trial.cluster.status(0).group;
+    trial.play_faults(&mix.faults)?;
+    trial.heal()?;
+    if trial.kind == Kind::Gentle && trial.cluster.status(0).group != first_group {
+        return Err(Breach::NeedlessStart);
+    }
+    let outcomes = &mut trial.operators.outcomes;
+    let confirmed = outcomes.remove(&Standing::Confirmed).unwrap_or(0);
+    let (unconfirmed, epochs) = (outcomes.values().sum(), trial.checks.epochs_used());
+    Ok(Tally { confirmed, unconfirmed, epochs, ..trial.tally })
+}
+
+impl Trial {
+    fn new(seed: u64, mix: &Mix) -> Self {
+        tracing::info!(?mix);
+        let (mut rng, kind) = (SmallRng::seed_from_u64(seed), mix.kind);
+        let in_site = |id| Edge { site: format!("site-{}", id % 3).parse().ok(), ..edge(id) };
+        let genesis =
+            Genesis { members: Members::first((0..mix.edges).map(in_site)), ..Genesis::default() };
+        let mut cluster = Cluster::new(rng.random(), genesis, Time(Duration::from_secs(1000)));
+        let distance = Duration::from_millis(if rng.random() { 15 } else { 0 });
+        cluster.machines.iter_mut().for_each(|machine| machine.distance = distance);
+        let mut checks = Checks::default();
+        checks.grace = if kind == Kind::Clones { CLONE_GRACE } else { Duration::ZERO };
+        Self { kind, cluster, operators: Operators::default(), checks, tally: Tally::default() }
+    }
+
+    fn play_faults(&mut self, faults: &[Fault]) -> Result<(), Breach> {
+        let end = self.cluster.now + TROUBLED_FOR;
+        // Some breaches need faults to pile up, and others need half a minute of calm after one.
+        let fault_rate = 0.06 / 2f64.powf(self.cluster.rng.random_range(0.0..5.0));
+        // An idle fleet is a case of its own, as its clones never contend for a slot.
+        let command_rate = if self.cluster.rng.random_bool(0.1) { 0.0 } else { 0.06 };
+        let (mut episodes, mut backups) = (Vec::<Episode>::new(), Vec::<Backup>::new());
+        while self.cluster.now < end {
+            self.step()?;
+            let (now, cluster) = (self.cluster.now, &mut self.cluster);
+            episodes.extract_if(.., |episode| episode.until <= now).for_each(|it| it.end(cluster));
+            if cluster.rng.random_bool(command_rate) {
+                self.operators.begin_command(cluster);
+            }
+            if cluster.rng.random_bool(BACKUP_RATE) {
+                backups.push(Backup::of(cluster));
+            }
+            if !cluster.rng.random_bool(fault_rate) {
+                continue;
+            }
+            let fault = *faults.choose(&mut cluster.rng).expect("each kind has some");
+            episodes.push(Episode::begin(fault, cluster, &backups));
+            self.tally.faults += 1;
+            if fault.harms_disks() {
+                // Two fleets go on taking bans that the other lacks, for as long as both run.
+                let until = if fault == Fault::CloneFleet { end } else { now };
+                self.operators.harmed_at = self.operators.harmed_at.max(Some(until));
+                self.checks.excuse_unconfirmed_bans();
+            }
+        }
+        episodes.into_iter().for_each(|episode| episode.end(&mut self.cluster));
+        Ok(())
+    }
+
+    fn heal(&mut self) -> Result<(), Breach> {
+        let cluster = &mut self.cluster;
+        for index in 0..cluster.machines.len() {
+            cluster.machines[index].store = cluster.store.clone();
+            if cluster.machines[index].fleet > 0 {
+                cluster.stop(index);
+            }
+        }
+        if self.kind == Kind::Gentle {
+            cluster.set_archive_up(false);
+            self.settle()?;
+            self.cluster.set_archive_up(true);
+        }
+        match self.confirm_a_change() {
+            Err(Breach::Stuck(_)) if self.kind == Kind::HarmedArchive => {
+                let cluster = &mut self.cluster;
+                // If copies conflict, the operator must know which fleet has been taking the commands.
+                let is_true = |it: &usize| self.checks.is_true_history(cluster.node(*it).chain());
+                let (all, pick) =
+                    (Vec::from_iter(cluster.running()), cluster.running().find(is_true));
+                _ = cluster.seed_archive(&all, None) || cluster.seed_archive(&all, pick);
+                cluster.machines.iter_mut().for_each(|it| it.store = cluster.store.clone());
+                self.tally.seeded = 1;
+                self.confirm_a_change()
+            }
+            other => other,
+        }
+    }
+
+    /// A late put or a clone's last entry can still end a group that has settled, so this may take several tries.
+    fn confirm_a_change(&mut self) -> Result<(), Breach> {
+        let deadline = self.cluster.now + HEALS_WITHIN;
+        loop {
+            self.settle()?;
+            let leader = self.cluster.leader().expect("a settled fleet has one");
+            match self.cluster.edit(leader, Edit::Revoke(Vec::new())) {
+                Ok(outcome) if outcome.standing == Standing::Confirmed => return self.step(),
+                other if self.cluster.now > deadline => {
+                    return Err(Breach::Stuck(format!("{other:?}")));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn settle(&mut self) -> Result<(), Breach> {
+        let began = self.cluster.now;
+        self.step()?;
+        while !self.cluster.is_settled() {
+            self.step()?;
+            if self.cluster.now - began > HEALS_WITHIN {
+                let waits = self.cluster.running().map(|it| self.cluster.status(it).waiting_for);
+                return Err(Breach::Stuck(format!("{:?}", Vec::from_iter(waits))));
+            }
+        }
+        self.tally.slow |= u64::from(self.cluster.now - began > Duration::from_secs(10));
+        Ok(())
+    }
+
+    fn step(&mut self) -> Result<(), Breach> {
+        self.cluster.run_for(TICK);
+        self.operators.step(&mut self.cluster, &mut self.checks);
+        self.checks.look(&self.cluster)
+    }
+}

@@ -1,0 +1,160 @@
+//! The application's calls, from when they are made until they are answered.
+//!
+//! An edge sends an edit to each leader in turn until its own chain shows a verdict, and gives up when the call does.
+
+use std::time::Duration;
+
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+
+use super::call::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
+use super::host::{Host, within};
+use super::message::{GroupMessage, Request};
+use super::reads::STOPPED_AFTER;
+use super::state::Node;
+use super::state::calls::{Sent, Shown, Waiting};
+use crate::error::{Error, Rejection, edge_list};
+use crate::history::edit::Edit;
+use crate::history::entry::Stamp;
+
+/// Edits that follow each other more closely share a message.
+const BATCH_FOR: Duration = Duration::from_millis(10);
+/// The orphans that are sent at a time.
+const ORPHANS_AT_ONCE: usize = 64;
+/// How long the voters that the operator gives up get to show that they are running.
+const LISTEN_FOR_GIVEN_UP: Duration = Duration::from_secs(1);
+/// How long the rest then get to start a group.
+const GO_ON_TIMEOUT: Duration = Duration::from_secs(8);
+
+impl Node {
+    pub(super) fn begin_call(&mut self, number: u64, call: Call, now: Time) {
+        match call {
+            Call::CatchUp => self.member.iter_mut().for_each(|member| member.reads.due = now),
+            Call::LeaveArchive(archive) => self.saver.hear_of(archive),
+            Call::Edit(..) | Call::ContinueWithout(_) => {}
+        }
+        let waiting = Waiting { call, began: now, sent: Sent::default(), shown: None };
+        self.calls.waiting.insert(number, waiting);
+    }
+
+    pub(super) fn send_edits(&mut self, host: &mut dyn Host) {
+        let (Some(member), Some(_)) = (&self.member, self.known_leader()) else { return };
+        let (term, now, mut requests) = (member.term, host.now(), Vec::new());
+        if within(self.calls.sent_at, BATCH_FOR, now) {
+            return;
+        }
+        let is_open = |stamp: &Stamp| self.chain.state().decided.get(&stamp.id).is_none();
+        let orphans = &self.saver.notes().orphans;
+        if !orphans.is_empty() && self.calls.orphans_sent.renew(term, now) {
+            let open = orphans.iter().filter(|(stamp, _)| is_open(stamp)).take(ORPHANS_AT_ONCE);
+            requests.extend(open.cloned().map(|(stamp, edit)| Request {
+                stamp,
+                edit,
+                is_orphan: true,
+            }));
+        }
+        for Waiting { call, sent, .. } in self.calls.waiting.values_mut() {
+            if let Call::Edit(stamp, edit) = call
+                && is_open(stamp)
+                && sent.renew(term, now)
+            {
+                requests.push(Request { stamp: *stamp, edit: Edit::clone(edit), is_orphan: false });
+            }
+        }
+        if !requests.is_empty() {
+            self.calls.sent_at = Some(now);
+            self.tell_leader(GroupMessage::Propose(requests), host);
+        }
+    }
+
+    pub(super) fn finish_calls(&mut self, host: &mut dyn Host) {
+        let (mut calls, now) = (std::mem::take(&mut self.calls.waiting), host.now());
+        self.cold_start.given_up.clear();
+        calls.retain(|number, waiting| {
+            self.answer(waiting, now).map(|answer| host.answer(*number, answer)).is_none()
+        });
+        self.calls.waiting = calls;
+    }
+
+    fn answer(&mut self, waiting: &mut Waiting, now: Time) -> Option<Result<Answer, Error>> {
+        let (waited, is_late) = (now - waiting.began, now - waiting.began > CALL_TIMEOUT);
+        let current_at = self.member.as_ref().and_then(|member| member.reads.current_at);
+        let has_read = current_at >= Some(waiting.began);
+        match &waiting.call {
+            Call::Edit(stamp, edit) => match self.progress(stamp, edit, &mut waiting.shown, now) {
+                Some(Ok((outcome, is_everywhere))) => {
+                    let is_final = outcome.standing == Standing::Confirmed
+                        || is_late
+                        || self.member.as_ref()?.progress.archive_is_down;
+                    (is_final && is_everywhere).then_some(Ok(Some(outcome)))
+                }
+                Some(Err(rejection)) => Some(Err(rejection.into())),
+                None => is_late.then_some(Err(Error::NoQuorum)),
+            },
+            Call::CatchUp if has_read => Some(Ok(None)),
+            Call::CatchUp => is_late.then_some(Err(Error::NoQuorum)),
+            Call::LeaveArchive(_) if self.saver.are_notes_synced() => Some(Ok(None)),
+            Call::LeaveArchive(_) => {
+                self.saver.fault(now).map(|cause| Err(Error::NotSynced(cause)))
+            }
+            Call::ContinueWithout(edges) => {
+                let voters = &self.chain.state().members.voters;
+                let runs =
+                    |edge: &EdgeId| *edge == self.id || self.cold_start.report(*edge).is_some();
+                let running = Vec::from_iter(edges.iter().copied().filter(runs));
+                let refusal = if !edges.iter().any(|edge| voters.contains(*edge)) && has_read {
+                    return Some(Ok(None));
+                } else if has_read {
+                    "the fleet has a quorum, so use `tidecast remove-edge` instead".into()
+                } else if !running.is_empty() {
+                    format!("turn off {} first", edge_list(&running))
+                } else if waited > GO_ON_TIMEOUT {
+                    format!("the fleet is still waiting for {}", self.waiting_for(now)?)
+                } else {
+                    let is_sure = waited > LISTEN_FOR_GIVEN_UP;
+                    self.cold_start.given_up.extend(edges.iter().filter(|_| is_sure));
+                    return None;
+                };
+                Some(Err(Error::CantGoOn(refusal)))
+            }
+        }
+    }
+
+    /// How an edit stands once most voters have synced its verdict, and whether no edge can still serve without it.
+    fn progress(
+        &self,
+        stamp: &Stamp,
+        edit: &Edit,
+        shown: &mut Option<Shown>,
+        now: Time,
+    ) -> Option<Result<(Outcome, bool), Rejection>> {
+        let member = self.member.as_ref().filter(|member| member.reads.has_caught_up())?;
+        let (applied, &(slot, ref refusal)) =
+            (&member.applied, self.chain.state().decided.get(&stamp.id)?);
+        let last = applied.epochs.last().filter(|_| slot <= applied.head.slot)?;
+        let is_put_off = matches!(edit, Edit::Reschedule(name, at)
+            if self.served.shown().titles.get(name).is_some_and(|it| it.release_at == Some(*at)));
+        let standing = match slot <= applied.confirmed {
+            true => Standing::Confirmed,
+            false if edit.is_ban() || is_put_off => Standing::InForce,
+            false => Standing::Waiting,
+        };
+        let here = Position { slot, next_epoch: last.sequence + 1, last_epoch_start: last.start };
+        let position = shown.map_or(here, |earlier| earlier.position);
+        shown.take_if(|shown| shown.standing != standing);
+        let shown = shown.get_or_insert(Shown {
+            at: now,
+            index: applied.version.index,
+            standing,
+            position,
+        });
+        if slot > member.progress.in_force.max(applied.confirmed) {
+            return None;
+        } else if let Some(refusal) = refusal {
+            return Some(Err(Rejection::clone(refusal)));
+        }
+        let is_everywhere =
+            member.progress.everywhere >= shown.index || now - shown.at >= STOPPED_AFTER;
+        Some(Ok((Outcome { standing, position: shown.position }, is_everywhere)))
+    }
+}

@@ -1,0 +1,115 @@
+//! Asking the archive one thing at a time, and acting on its answers.
+//!
+//! Any answer that was not expected leads to a read of the archive's last entries, and `reconcile` decides from those.
+
+use std::time::Duration;
+
+use super::host::{Host, Rule, within};
+use super::state::Node;
+use super::state::archive_client::Purpose;
+use crate::archive::{ArchiveError, ArchiveRequest, Found, Job};
+use crate::history::entry::{ArchiveId, Place};
+
+/// How often an edge with no leader reads the archive.
+const READ_EVERY: Duration = Duration::from_secs(1);
+/// How often a follower checks that it could, so that a missing mount shows before a power cut does.
+const CHECK_EVERY: Duration = Duration::from_secs(10);
+/// The pause after a request has failed.
+const RETRY: Duration = Duration::from_millis(500);
+/// The same after a bad entry was found, which takes many reads and seldom mends itself.
+const RETRY_BAD_ENTRY: Duration = Duration::from_secs(3);
+
+impl Node {
+    pub(super) fn use_archive(&mut self, host: &mut dyn Host) {
+        let (now, head) = (host.now(), self.chain.head().slot);
+        if self.archive.pending.is_some() || now < self.archive.retry_at {
+            return;
+        }
+        let read = |known| (Purpose::Read { is_whole: known == 0 }, Job::Read(known));
+        let is_fresh = within(self.archive.agreed.map(|(at, _)| at), READ_EVERY, now);
+        let next = match self.archive.suspect {
+            Some(slot) => Some(read(slot.min(head))),
+            None if self.leader.is_some() => self.next_archive_duty(host),
+            None if self.has_leader(now) => {
+                let period = if self.archive.fault.is_some() { READ_EVERY } else { CHECK_EVERY };
+                let check = (Purpose::Look { may_be_empty: true }, Job::Get(0));
+                (now - self.archive.asked_at >= period).then_some(check)
+            }
+            None => self.write_start(host).or_else(|| (!is_fresh).then(|| read(head))),
+        };
+        if let Some((purpose, job)) = next {
+            let archive = match host.breaks(Rule::RefuseOldArchive) {
+                true => ArchiveId::default(),
+                false => self.saver.notes().archive,
+            };
+            (self.archive.pending, self.archive.asked_at) = (Some(purpose), now);
+            host.ask_archive(ArchiveRequest { archive, job });
+        }
+    }
+
+    pub(super) fn hear_archive(&mut self, reply: Result<Found, ArchiveError>, host: &mut dyn Host) {
+        let Some(purpose) = self.archive.pending.take() else { return };
+        let (now, last) = (host.now(), self.archive.fault.take());
+        match reply.and_then(|found| self.act_on(purpose, found, host)) {
+            Ok(()) => last.iter().for_each(|_| tracing::info!("the archive answers again")),
+            Err(error) => {
+                if last.as_ref().is_none_or(|(_, last)| is_news(last, &error)) {
+                    tracing::warn!("{error}");
+                }
+                let is_bad_entry = matches!(error, ArchiveError::Entry(_));
+                self.archive.retry_at = now + if is_bad_entry { RETRY_BAD_ENTRY } else { RETRY };
+                if error == ArchiveError::Replaced {
+                    // It may be a later archive that this edge has not heard of.
+                    self.archive.suspect(self.chain.head().slot);
+                }
+                self.archive.fault = Some((last.map_or(now, |(since, _)| since), error));
+            }
+        }
+    }
+
+    fn act_on(
+        &mut self,
+        purpose: Purpose,
+        found: Found,
+        host: &mut dyn Host,
+    ) -> Result<(), ArchiveError> {
+        let group = self.chain.state().group;
+        match (purpose, found, &mut self.leader) {
+            (Purpose::Read { is_whole }, Found::Tail(tail), _) => {
+                self.archive.agreed = None;
+                if !self.reconcile(&tail, is_whole, host)? {
+                    self.archive.suspect(0);
+                    return Ok(());
+                }
+                self.archive.suspect = None;
+                self.archive.agreed = Some((host.now(), tail.unbroken));
+                self.leader.iter_mut().for_each(|it| it.archiver.note_unbroken(tail.unbroken));
+            }
+            (Purpose::Start(start), Found::Same, _) => {
+                // It fails only if the pledge has lapsed, and the chain has moved on.
+                self.chain.push(start).ok();
+                self.review_group(true, host);
+            }
+            (Purpose::Store(of, slot), Found::Same, Some(leader)) if of == group => {
+                leader.archiver.note_stored(slot);
+            }
+            (Purpose::Mark(of, epoch), found, Some(leader)) if of == group => {
+                leader.archiver.marked = epoch;
+                if matches!(found, Found::OtherMark) {
+                    leader.doubt("a clone of the group has used its epoch numbers");
+                }
+            }
+            (Purpose::Look { may_be_empty: true }, Found::Slot(_, None), _) => {}
+            (Purpose::Look { .. }, Found::Slot(slot, Some(sealed)), _)
+                if self.chain.contains(Place::of(slot, &sealed)) => {}
+            (_, Found::Slot(slot, _), _) => self.archive.suspect(slot),
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+/// A store words each of its failures differently.
+fn is_news(last: &ArchiveError, next: &ArchiveError) -> bool {
+    last != next && !matches!((last, next), (ArchiveError::Store(_), ArchiveError::Store(_)))
+}
