@@ -117,6 +117,7 @@ fn an_old_build_goes_through_others_if_its_token_allows() {
 fn a_dry_run_or_a_repeat_publishes_nothing_new() {
     let (work, _up) = Workdir::with_fleet();
     publish(&work, 1, "");
+    fs::create_dir_all(work.path("cache/tidecast/.tidecast-build-killed/earlier")).unwrap();
     let planned = publish(&work, 2, "--dry-run");
     assert_eq!(titles(&work).len(), 2);
     assert_eq!(publish(&work, 2, "")["patches"], planned["patches"]);
