@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::Value;
 use tidecast_edge::admin::Client;
 use tidecast_trust::FleetDir;
+use tidecast_wire::layout::Layout;
 
 use crate::builds::{assert_installed, make};
 use crate::harness::{Running, Workdir, wait_for};
@@ -80,4 +81,18 @@ fn it_can_neither_see_nor_change_anything_else() {
         "get --fleet ci --token-file token rival-1 -o game --timeout 2s",
         "does not accept",
     );
+}
+
+/// An open bug. An edge does not know who uploaded an object that is not listed yet.
+#[test]
+#[should_panic(expected = "it listed another's upload")]
+fn a_hash_is_not_enough_to_list_anothers_upload() {
+    let (work, _up) = two_studios();
+    let hash = work.write("secret", 50_000);
+    // This stops between the upload and the listing.
+    work.refuse("publish --fleet fleet secret --name rival-live", "is a branch");
+    let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
+    let layout = Layout::new(hash.parse().unwrap(), 50_000, 14).unwrap();
+    let listed = client.publish_held(layout, "game-stolen".parse().unwrap(), Default::default());
+    assert!(listed.is_err(), "it listed another's upload");
 }
