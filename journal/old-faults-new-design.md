@@ -27,3 +27,4 @@ Three tests of certificates moved from `records` to `certificates`. The test of 
 - Edges of two versions no longer run together, so the test of `status` in the middle of an upgrade is gone.
 
 The test of a full disk revokes a longer list, since an edge now keeps 4 MiB free for its history. `check` prints one more line.
+The test of a block that is bad on every edge now asks by unicast. On a busy machine, channels once delivered the right bytes from the sound precoded rows before the block was read.

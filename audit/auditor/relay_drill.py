@@ -68,6 +68,11 @@ def ask_relay(path: str, fields: dict[str, str]) -> tuple[int, bytes]:
     return 502, b""
 
 
+def secret_of(key: Path) -> bytes:
+    """The archive's key is in hex, and the others are in PEM."""
+    return bytes.fromhex(key.read_text()) if key.name == "archive.key" else signing_key(key).private_bytes_raw()
+
+
 def signing_key(path: Path) -> Ed25519PrivateKey:
     key = load_pem_private_key(path.read_bytes(), None)
     assert isinstance(key, Ed25519PrivateKey)
@@ -182,7 +187,7 @@ class RelayDrill:
             self.findings.breach("served-while-banned", what)
         own_key, keys = self.folder / "relay/relay.key", self.fleet.folder.rglob("*.key")
         files = [path for path in self.folder.glob("relay/**/*") if path.is_file() and path != own_key]
-        check_leaks(files, [(str(path), signing_key(path).private_bytes_raw()) for path in keys], self.findings)
+        check_leaks(files, [(str(path), secret_of(path)) for path in keys], self.findings)
         check_private([own_key, self.folder / "cache/cache.key"], self.findings)
 
     def ban(self) -> None:

@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -344,19 +345,26 @@ pub fn revoke(
     }
     client.still_spare()?;
     fleet.revoke(serials)?;
-    let uninformed = client.spread_revocations(shut_out).context(
+    // Each of the two waits a few seconds for an edge that is down.
+    let leaves_majority = 2 * shut_out.len() < fleet.edges().len();
+    let (spread, archived) = thread::scope(|scope| {
+        let archived = leaves_majority.then(|| scope.spawn(|| client.archive_revocations()));
+        (
+            client.spread_revocations(shut_out),
+            archived.map(|it| it.join().expect("it does not panic")),
+        )
+    });
+    let uninformed = spread.context(
         "the folder has the revocation, but the fleet has not confirmed it. `status` passes it on too",
     )?;
     for edge in uninformed {
         note!("Edge {edge} has not confirmed this. It learns from the first edge that it reaches");
     }
-    if 2 * shut_out.len() >= fleet.edges().len() {
+    let Some(archived) = archived else {
         note!("The archive gets this once the fleet has a majority again");
         return Ok(());
-    }
-    client
-        .archive_revocations()
-        .context("the edges have the revocation, but their history does not: run this again")
+    };
+    archived.context("the edges have the revocation, but their history does not: run this again")
 }
 
 impl Life {

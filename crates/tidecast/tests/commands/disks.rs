@@ -31,7 +31,11 @@ fn a_block_that_is_bad_on_every_edge_ends_a_download_until_it_is_published_again
         let data = File::options().write(true).open(copy.join("data")).unwrap();
         data.write_all_at(b"rot, rot, rot", 1_000_000).unwrap();
     }
-    work.refuse("get --fleet fleet patch -o copy --wait", "its operator must publish it again");
+    // Channels are sent from the precoded rows, which are sound, and could finish first.
+    work.refuse(
+        "get --fleet fleet patch -o copy --wait --unicast-only",
+        "its operator must publish it again",
+    );
     assert!(work.run("status --fleet fleet").contains("lost: publish it again"));
 
     work.publish("patch", 3_000_000);
