@@ -26,7 +26,7 @@ compares the kernel's counts for the process:
 | Keeping rows | 4, 184 | 0, 184 |
 | Decoding and reading back | 214, 406 | 208, 405 |
 
-Bytes agree within 1%. The test can't see syncs, or the order of the calls.
+Bytes agree within 1%. With a second read-back planted in the sink, the test failed, at 273 reads against 208. The test can't see syncs, or the order of the calls.
 
 ## Against real downloads
 
@@ -55,3 +55,8 @@ follows from the rig's 5,700 extents in 48 GB, and the decoder's 1.24 s a GB is 
 - The model is up to a quarter too slow on the hard disk. Its guess at ext4's layout may cost more seeks than the real one, which was not looked into.
 - It is too fast on NVMe at 940. The rig gave one reader 750 to 1,400 MB/s of the drive's 3,000, and its one core also did the receiving, which the model doesn't charge. Judge that row on real processes.
 - Unicast to a hard disk takes 1.39 to 1.50 at 300 Mbit/s. A real one took 1.4 times as long as plain TCP.
+
+## In the lab
+
+A lab console runs the real threads and back-pressure, and sleeps for as long as the same `Files` says. On one seed of `console-disks`, the lab and the simulation gave the same medians for each kind of drive:
+3.33 on a hard disk, 3.09 on eMMC, 1.35 on SATA and 1.16 on NVMe. That checks the simulation's model of the threads, but not the model of the disk, which both share.

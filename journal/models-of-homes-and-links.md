@@ -61,6 +61,8 @@ Pairs are median and p99 stretch. The best possible was also worked out by an ea
 | `many-builds` | 1.12, 2.58 | 1.10, **3.32** | 1.08, 1.35 and 1.07, 1.32 |
 | `small-morning` | 1.10, 1.20 | 1.09, 1.22 | |
 | `shared-homes-access` | 2.14, 2.35 | 2.10, 2.25 | |
+| `console-disks`, one seed | 1.88, 9.21 | 1.89, 7.80 | |
+| `neighbours`, one seed | 1.44, 1.94 | 1.55, 2.12 | |
 | `collapsing-links` | 40 of 120 unfinished at 180 s in one run. In another 4, with a median of 2.51 | **None** in eight seeds; 2.10, 2.87 | |
 
 The simulation is kinder than the lab after a collapse, and I did not find why. That second lab run had 120 consoles on three cores. A fix for the collapse must be shown in the lab too.
