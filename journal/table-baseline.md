@@ -87,3 +87,4 @@ Its runs took 18 minutes in all, spread over three cores of a busy AMD EPYC. A r
 - It has no relays, so the rows that send a slow disk to one need the lab or real processes.
 - It charges no CPU for receiving, and `100MB-at-1Gbit` has no disk and no start of a process.
 - A lone console's row has two to six downloads, so its p99 is its worst. Use `--times` before trusting a small change in one row.
+- The map can't yet say that a link has a lower-effort class. Once it can, the simulation's `Scenario::network_map` and the lab's `fabric/map.rs` must pass that on.

@@ -1,5 +1,6 @@
-//! Known issues in real homes. Each test asserts the right behaviour, and is expected to fail.
+//! Known issues in real homes and on crowded links. Each test asserts the right behaviour, and is expected to fail.
 
+use tidecast_sim::bench::table::rows;
 use tidecast_sim::bench::{Figures, Size, play};
 
 fn figures(home: &str) -> Figures {
@@ -44,4 +45,49 @@ fn probes_give_a_game_no_lag() {
 fn a_stopped_console_frees_its_line_within_a_minute() {
     let seconds = figures("stopped+consoles=2+gb=4+scale=50").downloads[1].unheard_seconds;
     assert!(seconds < 60.0, "channels kept the line for {seconds} s");
+}
+
+/// Each seed of a row of the table.
+fn runs(name: &str) -> impl Iterator<Item = Figures> {
+    let row = rows().into_iter().find(|row| row.name == name).unwrap();
+    (0..row.seeds).map(move |seed| play(&row.case, Size::USUAL, seed, false))
+}
+
+fn assert_near_the_best(name: &str) {
+    for download in runs(name).flat_map(|run| run.downloads) {
+        assert!(
+            download.line_stretch < 1.25 * download.best_stretch,
+            "far from the best: {download:?}"
+        );
+    }
+}
+
+fn assert_neighbours_keep_their_share(name: &str) {
+    for kept in runs(name).map(|run| run.neighbours_keep.unwrap()) {
+        assert!(kept > 0.95, "the neighbours kept {kept}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "far from the best")]
+fn unicast_fills_uneven_wifi() {
+    assert_near_the_best("homes/air-by-unicast");
+}
+
+#[test]
+#[should_panic(expected = "far from the best")]
+fn two_consoles_of_a_home_get_one_title_as_fast_as_one_does() {
+    assert_near_the_best("homes/second-console");
+}
+
+#[test]
+#[should_panic(expected = "the neighbours kept")]
+fn neighbours_keep_what_they_would_beside_tcp() {
+    assert_neighbours_keep_their_share("links/one-among-neighbours");
+}
+
+#[test]
+#[should_panic(expected = "the neighbours kept")]
+fn a_lower_effort_class_costs_neighbours_nothing() {
+    assert_neighbours_keep_their_share("links/lower-effort");
 }
