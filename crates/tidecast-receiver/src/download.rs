@@ -294,7 +294,6 @@ impl DownloadState {
             self.transfer.insert(Transfer::new(now, layout, &offer, holdings, self.settings.seed));
         transfer.last_progress = self.stall.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();
-        transfer.started = self.started;
         self.outbox.event(Event::Progress(transfer.progress()));
         // If the application took long, the offer may be an earlier edge's.
         if self.connection.is_some_and(|(since, _)| since <= now) {

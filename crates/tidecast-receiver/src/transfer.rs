@@ -56,7 +56,8 @@ pub(crate) struct Transfer {
     next_turn: Time,
     /// Why multicast last failed to come, if the application has found that out.
     pub obstacle: Option<Obstacle>,
-    pub started: Time,
+    /// When the title was first offered. A wait for its release is no part of what it reports.
+    started: Time,
     pub last_progress: Time,
     /// When it last needed any packet.
     last_needed: Time,
