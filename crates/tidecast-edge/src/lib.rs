@@ -19,6 +19,7 @@ mod relay_metrics;
 mod run;
 mod sender;
 mod shard;
+mod title_metrics;
 mod traffic;
 
 pub use block_cache::BlockCache;

@@ -3,12 +3,11 @@
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry};
 use tidecast_sender::links::LinkStatus;
 
-/// The most links that get series, however large the map.
-const WORST_LINKS: usize = 50;
+use crate::admin::WORST_LINKS;
 
 type Figure<T> = (&'static str, &'static str, fn(&LinkStatus) -> T);
 
-const GAUGES: [Figure<f64>; 9] = [
+const GAUGES: [Figure<f64>; 12] = [
     ("consoles", "Consoles below the link, on any edge.", |link| link.consoles.into()),
     ("consoles_receiving_multicast", "Those that get most bytes from channels.", |link| {
         link.receiving_multicast.into()
@@ -26,6 +25,15 @@ const GAUGES: [Figure<f64>; 9] = [
     ("multicast_bps", "The channels with members below it.", |link| link.multicast_bps as f64),
     ("unicast_bps", "Unicast sent down it, by any edge.", |link| link.unicast_bps as f64),
     ("relay_bps", "What relays and repeaters send down it.", |link| link.relay_bps as f64),
+    ("own_waiting", "This edge's consoles below it that wait for a release.", |link| {
+        link.crowd.waiting as f64
+    }),
+    ("own_missing_bytes", "What this edge's consoles below it have yet to receive.", |link| {
+        link.crowd.missing_bytes as f64
+    }),
+    ("own_delivered_bps", "The rate at which they receive it.", |link| {
+        link.crowd.delivered_bps.total() as f64
+    }),
 ];
 const COUNTERS: [Figure<u64>; 2] = [
     ("completed_total", "Downloads below it that finished on this edge.", |link| link.completed),
@@ -58,12 +66,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ten_thousand_links_make_500_series() {
+    fn ten_thousand_links_make_series_for_fifty() {
         let link = |n: u32| LinkStatus::idle(format!("\"{n}\\").parse().unwrap(), 1, 1, 0);
         let registry = Registry::new();
         register(&registry, &(0..10_000).map(link).collect::<Vec<_>>()).unwrap();
         let text = prometheus::TextEncoder::new().encode_to_string(&registry.gather()).unwrap();
-        assert_eq!(text.lines().filter(|line| line.starts_with("link_")).count(), 500);
+        assert_eq!(
+            text.lines().filter(|line| line.starts_with("link_")).count(),
+            50 * (GAUGES.len() + COUNTERS.len())
+        );
         assert!(text.contains(r#"link_completed_total{link="\"49\\"} 1"#), "{text}");
     }
 }

@@ -90,12 +90,13 @@ impl Edge {
                 let mut titles = TitleStatus::gather(&self.fleet, &self.store, &self.stats);
                 for title in &mut titles {
                     title.completed = outcomes.titles.get(&title.name).copied().unwrap_or(0);
+                    title.failed = outcomes.failed_titles.get(&title.name).copied().unwrap_or(0);
                 }
                 let catalogue = self.fleet.catalogue().borrow().clone();
                 match render(
                     &report,
                     &titles,
-                    &self.stats.links.statuses(&outcomes),
+                    &self.stats.link_statuses(&outcomes),
                     &self.stats.relays.statuses(&catalogue, *self.fleet.wall_clock().start()),
                 ) {
                     Ok(text) => (StatusCode::OK, text),
@@ -150,18 +151,14 @@ fn render(
     for title in titles.iter().filter(|title| !title.withdrawn) {
         held.with_label_values(&[title.name.as_str()]).set(title.held_by.len() as i64);
     }
-    let consoles = labelled("title_consoles", "Consoles downloading the title here.", "title")?;
-    let completed = IntCounterVec::new(
-        Opts::new("title_completed_total", "Those that have finished."),
-        &["title"],
-    )?;
-    for title in
-        titles.iter().filter(|title| !title.withdrawn && title.consoles + title.completed > 0)
-    {
-        consoles.with_label_values(&[title.name.as_str()]).set(title.consoles as i64);
-        completed.with_label_values(&[title.name.as_str()]).inc_by(title.completed);
+    let all = labelled("site_edges", "The fleet's edges at the site.", "site")?;
+    let heard = labelled("site_edges_reachable", "Those that this edge hears, or is.", "site")?;
+    for (edge, site) in &report.fleet.sites {
+        let site = [site.as_ref().map_or("", |site| site.as_str())];
+        let is_heard = *edge == report.fleet.edge || report.fleet.reachable.contains(edge);
+        all.with_label_values(&site).inc();
+        heard.with_label_values(&site).add(is_heard.into());
     }
-    registry.register(Box::new(completed))?;
     let faults = labelled("fault", "1 while this edge has the fault.", "fault")?;
     for name in Fault::ALL.iter().map(|fault| fault.name()) {
         faults.with_label_values(&[name]).set(report.faults.contains_key(name).into());
@@ -176,7 +173,8 @@ fn render(
     build.with_label_values(&[&report.version]).set(1);
     crate::link_metrics::register(&registry, links)?;
     crate::relay_metrics::register(&registry, relays)?;
-    TextEncoder::new().encode_to_string(&registry.gather())
+    let histograms = crate::title_metrics::register(&registry, titles)?;
+    TextEncoder::new().encode_to_string(&[registry.gather(), histograms].concat())
 }
 
 fn figures(report: &EdgeReport) -> Vec<(&'static str, &'static str, Kind, u64)> {

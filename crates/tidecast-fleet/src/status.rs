@@ -28,6 +28,9 @@ pub struct FleetStatus {
     pub only_votes: bool,
     /// Edges that were added, and have yet to be seen with the history.
     pub joining: Vec<EdgeId>,
+    /// Every edge of the fleet, and its site.
+    #[serde(default)]
+    pub sites: Vec<(EdgeId, Option<Name>)>,
     /// The sites whose loss would stop the fleet.
     pub vital_sites: Vec<Name>,
     /// The other edges that answer this one.

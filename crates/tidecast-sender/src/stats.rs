@@ -11,7 +11,8 @@ pub use crate::base::admissions::Admissions;
 pub use crate::base::count::Count;
 use crate::base::faults::Faults;
 use crate::base::lock::lock;
-use crate::links::{LiveLinks, OutcomeCounter, Outcomes, Relays};
+use crate::census::Census;
+use crate::links::{LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays};
 
 /// Whether a figure only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +39,8 @@ macro_rules! stats {
             max_revoked: Mutex<BTreeMap<EdgeId, Option<u64>>>,
             outcomes: Mutex<OutcomeCounter>,
             refusals_by_reason: Mutex<BTreeMap<String, u64>>,
+            /// How its own consoles are getting on.
+            pub census: Census,
             /// How its consoles' links fare.
             pub links: LiveLinks,
             /// The relays that are up.
@@ -134,6 +137,11 @@ impl Stats {
     /// How downloads have ended, through restarts. A failure is taken back if its console returns.
     pub fn outcomes(&self) -> Outcomes {
         self.outcome_counter().total()
+    }
+
+    /// Every link that has had consoles on this edge, worst first.
+    pub fn link_statuses(&self, outcomes: &Outcomes) -> Vec<LinkStatus> {
+        self.links.statuses(outcomes, &self.census)
     }
 
     /// The outcomes since the edge started that can no longer change.

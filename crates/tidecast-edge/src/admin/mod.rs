@@ -13,6 +13,7 @@ mod seeding;
 mod server;
 mod spread;
 mod status;
+mod watch;
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ pub use client::{BATCH, Client};
 pub use disk_faults::watch_disk;
 pub use history::check_archive_of;
 pub use maintenance::Step;
+pub(crate) use protocol::WORST_LINKS;
 pub use protocol::{PublishOptions, TimeOfDay};
 pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
@@ -29,6 +31,7 @@ pub use status::{EdgeStatus, Status, vital_site_warning};
 pub use tidecast_fleet::{Edge, Edit, Genesis, MAX_REVOKED, Members, Outcome, Standing};
 pub use tidecast_sender::links::{LinkStatus, RelayStatus};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
+pub use watch::{Look, Watcher};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 

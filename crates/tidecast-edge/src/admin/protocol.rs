@@ -21,6 +21,9 @@ use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
 
+/// The most links that get metrics, or go to a live page, however large the map.
+pub(crate) const WORST_LINKS: usize = 50;
+
 /// Every call is safe to repeat. Each comment names the `T` of its [`Answer`].
 ///
 /// A call that edits the catalogue has a [`Stamp`], which says what its command knew.
@@ -223,6 +226,8 @@ pub(super) enum Detail {
     Full,
     /// What it knows once it has tested its copies.
     Probed,
+    /// What a live page needs: no withdrawn titles, and only the worst links.
+    Live,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{Fleet, FleetStatus};
+use tidecast_sender::census::Crowd;
 use tidecast_store::{Missing, Store, StoreStatus};
 use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::Title;
@@ -101,6 +102,15 @@ pub struct TitleStatus {
     /// Downloads that have finished.
     #[serde(default)]
     pub completed: u64,
+    /// Downloads that left an edge unfinished, and have not come to any edge since.
+    #[serde(default)]
+    pub failed: u64,
+    /// How its consoles are getting on, if it has had any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crowd: Option<Box<Crowd>>,
+    /// The time until 99% of the downloads that have begun will have finished, if that can be told.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seconds_left: Option<u64>,
 }
 
 impl EdgeReport {
@@ -184,13 +194,15 @@ impl TitleStatus {
         let (FleetStatus { edge, .. }, catalogue) =
             (fleet.status(), fleet.catalogue().borrow().clone());
         let missing = store.missing_objects().borrow().clone();
-        let completed = stats.outcomes().titles;
+        let outcomes = stats.outcomes();
         let is_readable = store.disk_health().failing.is_none();
         let titles = catalogue.titles.iter().map(|(name, title)| {
             let copy = store.object(&title.layout.stored());
             Self {
                 consoles: stats.downloads(title.number),
-                completed: completed.get(name).copied().unwrap_or(0),
+                completed: outcomes.titles.get(name).copied().unwrap_or(0),
+                failed: outcomes.failed_titles.get(name).copied().unwrap_or(0),
+                crowd: stats.census.title(name).map(Box::new),
                 held_by: copy.iter().map(|_| edge).collect(),
                 damaged_on: copy
                     .iter()
@@ -218,7 +230,29 @@ impl TitleStatus {
             lost: false,
             consoles: 0,
             completed: 0,
+            failed: 0,
+            crowd: None,
+            seconds_left: None,
         }
+    }
+
+    /// Consoles that wait for its release.
+    pub fn waiting(&self) -> u64 {
+        self.crowd.as_ref().map_or(0, |crowd| crowd.waiting)
+    }
+
+    /// Adds another edge's consoles.
+    pub(super) fn add_consoles(&mut self, other: &Self) {
+        self.consoles += other.consoles;
+        self.completed += other.completed;
+        self.failed += other.failed;
+        other.crowd.iter().for_each(|crowd| self.crowd.get_or_insert_default().add(crowd));
+    }
+
+    /// Works out the time left, once every edge's consoles have been added.
+    pub(super) fn forecast(&mut self) {
+        let until_most = |crowd: &Crowd| crowd.seconds_until(0.99, self.completed, self.consoles);
+        self.seconds_left = self.crowd.as_deref().and_then(until_most);
     }
 
     /// The edges with a whole copy in which no bad block is known.

@@ -240,17 +240,23 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Sta
     let ask = async |(edge, link): (EdgeId, Answer<Link>)| {
         (edge, async { link?.ask::<Report>(request, EDGE_WAIT).await }.await)
     };
-    let mut replies =
-        BTreeMap::from_iter(join_all(connect(fleet).await.into_iter().map(ask)).await);
+    let replies = join_all(connect(fleet).await.into_iter().map(ask)).await;
+    assemble(fleet, &BTreeMap::from_iter(replies), links)
+}
 
+pub(super) fn assemble(
+    fleet: &FleetDir,
+    replies: &BTreeMap<EdgeId, Answer<Report>>,
+    links: bool,
+) -> Status {
     let warnings = certificates::review(fleet, &Vec::from_iter(replies.values().flatten()));
     let titles = merge_titles(replies.values().flatten().collect());
     let relays = best_known_relays(replies.values().flatten());
-    let lists = replies.values_mut().flatten().map(|report| std::mem::take(&mut report.links));
+    let lists = replies.values().flatten().map(|report| report.links.clone());
     let links = links.then(|| LinkStatus::merge(lists));
     let edges = fleet.admin_addresses().into_iter().map(|(id, address)| {
-        let (report, error) = match replies.remove(&id) {
-            Some(Ok(report)) => (Some(report.edge), None),
+        let (report, error) = match replies.get(&id) {
+            Some(Ok(report)) => (Some(report.edge.clone()), None),
             Some(Err(failure)) => (None, Some(failure.to_string())),
             None => (None, Some("no answer".into())),
         };
@@ -312,7 +318,7 @@ pub(super) async fn figures(fleet: &FleetDir) -> Vec<TitleStatus> {
 }
 
 /// The titles of the last list, with the copies and counts of all.
-fn add_up(mut lists: Vec<&Vec<TitleStatus>>) -> Vec<TitleStatus> {
+pub(super) fn add_up(mut lists: Vec<&Vec<TitleStatus>>) -> Vec<TitleStatus> {
     let listed = lists.pop().into_iter().flatten();
     let mut titles: BTreeMap<Name, _> = listed.map(|it| (it.name.clone(), it.clone())).collect();
     for title in lists.into_iter().flatten() {
@@ -320,13 +326,13 @@ fn add_up(mut lists: Vec<&Vec<TitleStatus>>) -> Vec<TitleStatus> {
             known.held_by.extend(&title.held_by);
             known.damaged_on.extend(&title.damaged_on);
             known.lost |= title.lost;
-            known.consoles += title.consoles;
-            known.completed += title.completed;
+            known.add_consoles(title);
         }
     }
     for title in titles.values_mut() {
         title.held_by.sort();
         title.damaged_on.sort();
+        title.forecast();
         // An edge that could not reach the last good copy is wrong.
         title.lost = title.lost && title.sound_on().count() == 0;
     }

@@ -109,6 +109,7 @@ impl Node {
             is_settled: caught_up && (votes || needs_no_seat),
             only_votes: members.edges.get(&self.id).is_some_and(|edge| !edge.serves),
             joining: members.joining.iter().copied().collect(),
+            sites: members.settled().map(|edge| (edge.peer.id, edge.site.clone())).collect(),
             vital_sites: members.vital_sites().into_iter().cloned().collect(),
             reachable: Vec::new(),
             caught_up,

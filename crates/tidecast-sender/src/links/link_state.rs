@@ -20,6 +20,7 @@ use super::status::LinkStatus;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tally::Tally;
 use crate::base::tuning::{BURST, BUSY_REVIEW, EVEN_SHARE, HOLD, IDLE_REVIEW, MINORITY_SHARE};
+use crate::census::Crowd;
 
 /// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
 const HANDSHAKE_BITS: u64 = 8 * 4000;
@@ -219,13 +220,20 @@ impl LinkState {
     }
 
     /// How the link fares, unless this edge has never had a console below it.
-    pub fn status(&self, name: &Name, outcomes: &Outcomes) -> Option<LinkStatus> {
+    pub fn status(
+        &self,
+        name: &Name,
+        outcomes: &Outcomes,
+        crowd: Option<Crowd>,
+    ) -> Option<LinkStatus> {
         let Self { rate_bps, total, .. } = *self;
         let [completed, failed] = [&outcomes.completed, &outcomes.failed]
             .map(|counts| counts.get(name).copied().unwrap_or(0));
         let idle = LinkStatus::idle(name.clone(), rate_bps, completed, failed);
+        let has_had_any = completed > 0 || failed > 0 || crowd.is_some();
+        let idle = LinkStatus { crowd: crowd.unwrap_or_default(), ..idle };
         if self.own.consoles == 0 {
-            return (completed > 0 || failed > 0).then_some(idle);
+            return has_had_any.then_some(idle);
         }
         Some(LinkStatus {
             consoles: total.consoles,

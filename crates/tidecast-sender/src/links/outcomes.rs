@@ -53,6 +53,8 @@ pub struct Outcomes {
     pub completed: BTreeMap<Name, u64>,
     /// Those that failed, below each link.
     pub failed: BTreeMap<Name, u64>,
+    /// Those that failed, for each title.
+    pub failed_titles: BTreeMap<Name, u64>,
 }
 
 /// Works out an edge's [`Outcomes`].
@@ -73,6 +75,7 @@ pub(crate) struct OutcomeCounter {
 
 #[derive(Debug)]
 struct Awaited {
+    title: Name,
     began: Time,
     left: Time,
     map: Arc<NetworkMap>,
@@ -102,9 +105,15 @@ impl OutcomeCounter {
     }
 
     /// Notes that a download which `began` here has left unfinished.
-    pub fn leave(&mut self, id: DownloadId, began: Time, map: Arc<NetworkMap>, link: LinkIndex) {
+    pub fn leave(
+        &mut self,
+        (id, title): (DownloadId, Name),
+        began: Time,
+        map: Arc<NetworkMap>,
+        link: LinkIndex,
+    ) {
         if self.turns.len() < MOST_DOWNLOADS && !self.has_begun_since(id, began) {
-            self.awaited.insert(id, Awaited { began, left: self.now, map, link, rounds: 0 });
+            self.awaited.insert(id, Awaited { title, began, left: self.now, map, link, rounds: 0 });
             self.turns.push_back((id, self.now));
         }
     }
@@ -147,10 +156,11 @@ impl OutcomeCounter {
 
     /// Every outcome as it stands, through restarts.
     pub fn total(&self) -> Outcomes {
-        let (mut total, Outcomes { titles, completed, failed }) =
+        let (mut total, Outcomes { titles, completed, failed, failed_titles }) =
             (self.earlier.clone(), self.settled.clone());
-        let sums = [&mut total.titles, &mut total.completed, &mut total.failed];
-        for (sums, counts) in sums.into_iter().zip([titles, completed, failed]) {
+        let sums =
+            [&mut total.titles, &mut total.completed, &mut total.failed, &mut total.failed_titles];
+        for (sums, counts) in sums.into_iter().zip([titles, completed, failed, failed_titles]) {
             for (name, count) in counts {
                 let sum = sums.entry(name).or_default();
                 *sum = sum.saturating_add(count);
@@ -169,6 +179,8 @@ impl Awaited {
     fn count_if_failed(&self, outcomes: &mut Outcomes) {
         if self.rounds >= ROUNDS {
             count_on_path(&mut outcomes.failed, &self.map, self.link);
+            let count = outcomes.failed_titles.entry(self.title.clone()).or_default();
+            *count = count.saturating_add(1);
         }
     }
 }
@@ -198,7 +210,8 @@ mod tests {
         let (mut counter, start) = (OutcomeCounter::default(), Time(Duration::from_hours(9)));
         counter.ask(start, true);
         (0..1000).for_each(|id| {
-            counter.leave(DownloadId { hash: !id }, Time::default(), map.clone(), 0)
+            let download = (DownloadId { hash: !id }, "patch".parse().unwrap());
+            counter.leave(download, Time::default(), map.clone(), 0)
         });
         for second in 0..=AWAITED.as_secs() {
             let asked = counter.ask(start + Duration::from_secs(second), true);

@@ -103,7 +103,7 @@ impl LinkReview {
                 table.note_news(link);
             }
             let Some((usage, titles)) = word else { continue };
-            tracing::debug!(?now, edge = me.0, status = ?state.status(&table.map.link(link).name, &Default::default()), "reviewed a link");
+            tracing::debug!(?now, edge = me.0, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
             let edges = catalogue.edges.keys().copied();
             if state.is_shared() || table.homes.first(link, edges) != Some(*me) {
                 told += 1;

@@ -6,10 +6,12 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::Name;
 use tidecast_wire::reception::Obstacle;
 
+use crate::census::Crowd;
+
 /// A link with this many consoles, all missing multicast, ranks as half as bad as a large one.
 const FEW_CONSOLES: f64 = 2.0;
 
-/// One link. All but the last two fields count the consoles of every edge.
+/// One link. All but the last three fields count the consoles of every edge.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkStatus {
     /// Its name in the map.
@@ -42,6 +44,9 @@ pub struct LinkStatus {
     pub completed: u64,
     /// Downloads that left this edge unfinished, and have not come to any edge since.
     pub failed: u64,
+    /// This edge's consoles below it.
+    #[serde(default)]
+    pub crowd: Crowd,
 }
 
 impl LinkStatus {
@@ -54,6 +59,7 @@ impl LinkStatus {
             if same {
                 kept.completed += other.completed;
                 kept.failed += other.failed;
+                kept.crowd.add(&other.crowd);
             }
             same
         });
@@ -64,6 +70,11 @@ impl LinkStatus {
     /// The share of its rate that is in use.
     pub fn fill(&self) -> f64 {
         (self.multicast_bps as f64 + self.unicast_bps as f64) / self.rate_bps.max(1) as f64
+    }
+
+    /// The consoles that miss multicast, or those that have just ceased to hear it, if they are more.
+    pub fn without_multicast(&self) -> u64 {
+        self.crowd.silent.min(self.consoles.into()).max(self.missing_multicast.into())
     }
 
     /// A link with no consoles below it.
@@ -82,6 +93,7 @@ impl LinkStatus {
             relay_bps: 0,
             completed,
             failed,
+            crowd: Crowd::default(),
         }
     }
 
@@ -93,7 +105,7 @@ impl LinkStatus {
 
     /// The share of its consoles that miss multicast or are slowed.
     fn trouble(&self) -> f64 {
-        let troubled = f64::from(self.missing_multicast) + f64::from(self.slowed);
+        let troubled = self.without_multicast() as f64 + f64::from(self.slowed);
         troubled / (f64::from(self.consoles) + FEW_CONSOLES)
     }
 }

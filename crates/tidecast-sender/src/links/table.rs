@@ -15,6 +15,7 @@ use super::link_state::LinkState;
 use super::outcomes::Outcomes;
 use super::status::LinkStatus;
 use crate::base::lock::lock;
+use crate::census::Census;
 
 /// A channel with members on both stacks crosses a link twice. So to a link, a title on the added
 /// stack is another title, whose number has this bit set.
@@ -38,10 +39,9 @@ pub(crate) struct LinkTable {
 pub struct LiveLinks(Mutex<Weak<LinkTable>>);
 
 impl LiveLinks {
-    /// Every link that has had consoles on this edge, worst first.
-    pub fn statuses(&self, outcomes: &Outcomes) -> Vec<LinkStatus> {
+    pub(crate) fn statuses(&self, outcomes: &Outcomes, census: &Census) -> Vec<LinkStatus> {
         let table = lock(&self.0).upgrade();
-        table.map(|table| table.statuses(outcomes)).unwrap_or_default()
+        table.map(|table| table.statuses(outcomes, census)).unwrap_or_default()
     }
 
     pub(crate) fn set(&self, table: &Arc<LinkTable>) {
@@ -69,9 +69,11 @@ impl LinkTable {
     }
 
     /// Every link that has had consoles on this edge, worst first.
-    pub fn statuses(&self, outcomes: &Outcomes) -> Vec<LinkStatus> {
-        let status = |index| self.state(index).status(&self.map.link(index).name, outcomes);
-        let mut statuses: Vec<_> = self.map.indices().filter_map(status).collect();
+    pub fn statuses(&self, outcomes: &Outcomes, census: &Census) -> Vec<LinkStatus> {
+        let crowds = self.map.indices().zip(census.links(&self.map));
+        let mut statuses = Vec::from_iter(crowds.filter_map(|(index, crowd)| {
+            self.state(index).status(&self.map.link(index).name, outcomes, crowd)
+        }));
         LinkStatus::sort_worst_first(&mut statuses);
         statuses
     }

@@ -29,6 +29,7 @@ use super::turn::Turn;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
 use crate::base::tuning::{HOLD, LEAST_KEY_LEAD, SWEEP, UNASKED_KEY_LEAD};
+use crate::census::Counted;
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
 use crate::links::{Attachment, Branch, DownloadId, Needs, Opening};
@@ -47,6 +48,8 @@ pub(super) struct Session {
     fetches: Fetches,
     progress: Progress,
     attachment: Attachment,
+    /// A relay that fills its store is not counted.
+    counted: Option<Box<Counted>>,
     relays: NearRelays,
     turn: Turn,
     pub contact: Contact,
@@ -95,6 +98,11 @@ impl Session {
         let (stack, progress) = (moment.catalogue.stack_of(address), Progress::new(now));
         let needs = Needs { layers: progress.layers(), ..Needs::default() };
         let lines = fleet_view.links.map.description();
+        let attachment = Attachment::new(now, links, (address, stack), title, needs);
+        let counted = (!identity.is_relay()).then(|| {
+            Counted::downloading(&shared.stats.census, &identity.name, attachment.link_name())
+                .into()
+        });
         let mut session = Self {
             home: Branch::named(identity.console.as_str()),
             identity,
@@ -105,7 +113,8 @@ impl Session {
             stack,
             fetches: Fetches::new(title.layout, lines.slowest_line_bps),
             progress,
-            attachment: Attachment::new(now, links, (address, stack), title, needs),
+            attachment,
+            counted,
             grants: Grants::new(keyring),
             relays: NearRelays::default(),
             turn: Turn::default(),

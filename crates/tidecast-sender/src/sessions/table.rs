@@ -355,7 +355,9 @@ impl SessionTable {
             }
             Err(reason @ (Refusal::UnknownTitle | Refusal::NotReleased)) => {
                 let place = shared.places.take(&identity.console, room).ok_or(reason)?;
-                let waiter = Waiter::new(identity, place, shared);
+                let map = &self.fleet_view.links.map;
+                let link = map.link(map.link_of(address_of(session_id, connections)));
+                let waiter = Waiter::new(identity, place, &link.name, shared);
                 self.entries[session_id] = Some(Entry::Waiting(Box::new(waiter), Rest::default()));
                 self.review(moment, session_id, blocks, connections)
             }

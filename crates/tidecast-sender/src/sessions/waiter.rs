@@ -6,6 +6,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidecast_wire::ids::Name;
 use tidecast_wire::message::{Notice, Release, ToConsole};
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
@@ -18,11 +19,13 @@ use super::silence::hold_off;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
 use crate::base::tuning::{OFFER_OVERDUE, WAITING_FILL};
+use crate::census::Counted;
 use crate::channels::shared::{FleetView, SharedState};
 
 pub(super) struct Waiter {
     pub identity: Identity,
     place: Arc<Place>,
+    _counted: Counted,
     /// The release time that it was last told, which is `None` for a title that is unknown.
     told: Option<Option<u64>>,
     /// Since when its title has been released, and how often it has been told to hold off.
@@ -69,9 +72,10 @@ impl Rest {
 }
 
 impl Waiter {
-    pub fn new(identity: Identity, place: Arc<Place>, shared: &SharedState) -> Self {
+    pub fn new(identity: Identity, place: Arc<Place>, link: &Name, shared: &SharedState) -> Self {
         shared.stats.waiting.add(1);
-        Self { identity, place, told: None, due: None }
+        let _counted = Counted::waiting(&shared.stats.census, &identity.name, link);
+        Self { identity, place, _counted, told: None, due: None }
     }
 
     /// Starts to load what it keeps elsewhere in memory.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidecast_sender::SessionId;
+use tidecast_sender::census::{ByRoute, Crowd, Histogram};
 use tidecast_sender::links::LinkStatus;
 use tidecast_wire::message::{Measurements, Request};
 use tidecast_wire::network_map::{Description, Link, NetworkMap};
@@ -54,7 +55,7 @@ fn fetch(fleet: &mut Fleet, console: SessionId) {
 
 fn status(fleet: &mut Fleet) -> Vec<LinkStatus> {
     let stats = fleet.shards.iter().map(|shard| &shard.edge.stats);
-    LinkStatus::merge(stats.map(|stats| stats.links.statuses(&stats.outcomes())))
+    LinkStatus::merge(stats.map(|stats| stats.link_statuses(&stats.outcomes())))
 }
 
 fn status_of(fleet: &mut Fleet, name: &str) -> LinkStatus {
@@ -152,6 +153,51 @@ fn downloads_are_counted_on_their_links_as_they_end() {
     set_map(&mut fleet, LINE_BPS);
     let ended = ["west", "east", "backbone"].map(|name| status_of(&mut fleet, name));
     assert_eq!(ended.map(|link| (link.completed, link.failed)), [(2, 0), (0, 1), (2, 1)]);
+}
+
+/// Each console gets 4 of the 64 blocks a second in the west, and 8 in the east.
+#[test]
+fn reports_add_up_to_each_links_crowd_and_the_titles_and_leave_with_their_consoles() {
+    let mut fleet = fleet(100 * LINE_BPS);
+    let report = |fleet: &mut Fleet, console: usize, second: u64| {
+        let blocks = second * if console < EAST { 4 } else { 8 };
+        let measurements = Measurements {
+            elapsed_ms: 1000 * second,
+            missing_blocks: 64 - blocks as u32,
+            unicast_bytes: blocks << 14,
+            ..Measurements::default()
+        };
+        fleet.shards[console % 3].say(console, Request::Report(measurements));
+    };
+    let title = |fleet: &mut Fleet| {
+        let (mut all, name) = (Crowd::default(), crate::title_name(0));
+        (0..3).for_each(|edge| all.add(&fleet.edge(edge).stats.census.title(&name).unwrap()));
+        all
+    };
+    (0..8).for_each(|console| fetch(&mut fleet, console));
+    fleet.run(2000);
+    (0..8).for_each(|console| report(&mut fleet, console, 2));
+    let crowds = ["west", "east", "backbone"].map(|name| status_of(&mut fleet, name).crowd);
+    let in_blocks = |it: Crowd| (it.missing_bytes >> 14, it.delivered_bps.edge >> 17, it.silent);
+    assert_eq!(crowds.map(in_blocks), [(224, 16, 4), (192, 32, 4), (416, 48, 8)]);
+    assert_eq!(title(&mut fleet).seconds_left.buckets, [(6, 4), (14, 4)].into());
+    let until = [0, 492, 792].map(|completed| title(&mut fleet).seconds_until(0.99, completed, 8));
+    assert_eq!(until, [14, 6, 0].map(Some));
+
+    for second in [4, 6, 8] {
+        fleet.run(1000);
+        set_map(&mut fleet, second * LINE_BPS);
+        (0..8).for_each(|console| report(&mut fleet, console, second));
+    }
+    (0..8).for_each(|console| {
+        fleet.shards[console % 3].session_tables[console % 2].disconnect(console)
+    });
+    let left = Crowd {
+        seconds_taken: Histogram { buckets: [(8, 4)].into(), sum: 32 },
+        delivered_bytes: ByRoute { edge: (4 * (32 + 64)) << 14, ..ByRoute::default() },
+        ..Crowd::default()
+    };
+    assert_eq!([&title(&mut fleet), &status_of(&mut fleet, "backbone").crowd], [&left; 2]);
 }
 
 /// The failures in the west, as an operator would see them every 100 ms for 5 s.

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
     Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, OwnCopy,
-    Report, Request, Revocations, TimeOfDay, TrustedKeys,
+    Report, Request, Revocations, TimeOfDay, TrustedKeys, WORST_LINKS,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
@@ -143,19 +143,23 @@ impl Server {
                 }
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
-                let links = if links {
-                    self.stats.links.statuses(&self.stats.outcomes())
+                let mut links = if links {
+                    self.stats.link_statuses(&self.stats.outcomes())
                 } else {
                     Vec::new()
                 };
                 let catalogue = self.fleet.catalogue().borrow().clone();
-                let (titles, relays) = match detail {
+                let (mut titles, relays) = match detail {
                     Detail::Brief => Default::default(),
-                    Detail::Full | Detail::Probed => (
+                    Detail::Full | Detail::Probed | Detail::Live => (
                         TitleStatus::gather(fleet, &self.store, &self.stats),
                         self.stats.relays.statuses(&catalogue, *fleet.wall_clock().start()),
                     ),
                 };
+                if detail == Detail::Live {
+                    titles.retain(|title| !title.withdrawn);
+                    links.truncate(WORST_LINKS);
+                }
                 reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
             }
             Request::Head {} => {

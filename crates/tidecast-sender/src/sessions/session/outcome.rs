@@ -8,16 +8,18 @@ use crate::channels::shared::SharedState;
 use crate::links::DownloadId;
 
 impl Session {
-    pub(super) fn count_outcome(&self, shared: &SharedState) {
+    pub(super) fn count_outcome(&mut self, shared: &SharedState) {
         let (map, link) = (&self.attachment.table().map, self.attachment.link());
         let title = self.grants.title().number;
         shared.stats.end_download(title);
         let mut counter = shared.stats.outcome_counter();
         if self.progress.is_complete() {
+            let elapsed_ms = self.progress.latest().0.elapsed_ms;
+            self.counted.iter_mut().for_each(|counted| counted.complete(elapsed_ms));
             counter.complete(&self.identity.name, map, link);
         } else {
             let id = DownloadId::new(&self.identity.console, title);
-            counter.leave(id, self.began, map.clone(), link);
+            counter.leave((id, self.identity.name.clone()), self.began, map.clone(), link);
         }
     }
 

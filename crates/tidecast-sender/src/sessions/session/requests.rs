@@ -127,6 +127,9 @@ impl Session {
         // The edge has already counted its own unicast.
         let by_relay = if self.needs(moment.now).relayed.is_some() { by_unicast } else { 0 };
         shared.stats.delivered_bytes.add(by_channels + by_relay);
+        if let Some(counted) = &mut self.counted {
+            counted.report((&measured, &layout), (by_channels, by_unicast), by_relay > 0, open_bps);
+        }
         if measured.silent
             && let Some(sources) = fleet_view.sources.get(&self.grants.title().number)
         {

@@ -17,7 +17,7 @@ use crate::sessions::connections::Tell;
 impl Session {
     /// Follows changes in its address, the map, and what its links allow.
     pub fn review_links(&mut self, address: IpAddr, context: Context<'_>, tell: Tell<'_>) {
-        let Context { moment, fleet_view, .. } = context;
+        let Context { moment, shared, fleet_view } = context;
         if !Arc::ptr_eq(&fleet_view.links, self.attachment.table()) || address != self.address {
             let (links, title) = (fleet_view.links.clone(), self.grants.title());
             self.attachment = Attachment::new(
@@ -28,6 +28,9 @@ impl Session {
                 self.needs(moment.now),
             );
             (self.address, self.turn.bytes) = (address, 0);
+            if let Some(counted) = &mut self.counted {
+                counted.move_to(&shared.stats.census, self.attachment.link_name());
+            }
         }
         self.follow_links(context, tell);
     }

@@ -1,0 +1,151 @@
+//! One console's part in its title's crowd and its link's.
+
+use tidecast_wire::ids::Name;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::message::Measurements;
+
+use super::crowd::{ByRoute, Crowd};
+use super::histogram::Histogram;
+use super::table::{Census, SharedCrowd};
+use crate::base::lock::lock;
+use crate::base::tuning::SMALL_FETCH_BLOCKS;
+
+/// The binary digits of a title's buckets and a link's: 16 to each doubling, and 2. Links are many.
+const DIGITS: [u32; 2] = [5, 2];
+/// A console's rate is an average over about this long, or the latter half of a younger download.
+const MEMORY_MS: u64 = 20_000;
+/// Reports that are closer than this say too little of a rate.
+const LEAST_SPAN_MS: u64 = 1500;
+
+/// Counts a console for as long as it lives.
+pub(crate) struct Counted {
+    crowds: [SharedCrowd; 2],
+    part: Part,
+    /// The report that its rate was last worked out from: its time, channel packets and unicast bytes.
+    measured: [u64; 3],
+}
+
+#[derive(Clone, Copy)]
+enum Part {
+    Waiting,
+    Unmeasured,
+    Measured { missing_bytes: u64, bps: ByRoute, is_silent: bool },
+}
+
+impl Counted {
+    pub fn waiting(census: &Census, title: &Name, link: &Name) -> Self {
+        let mut counted = Self::downloading(census, title, link);
+        counted.count_as(Part::Waiting, |_, _| {});
+        counted
+    }
+
+    pub fn downloading(census: &Census, title: &Name, link: &Name) -> Self {
+        let title = lock(&census.titles).named(title);
+        let link = lock(&census.links).named(link);
+        Self { crowds: [title, link], part: Part::Unmeasured, measured: [0; 3] }
+    }
+
+    pub fn move_to(&mut self, census: &Census, link: &Name) {
+        let part = self.part;
+        self.count_as(Part::Unmeasured, |_, _| {});
+        self.crowds[1] = lock(&census.links).named(link);
+        self.count_as(part, |_, _| {});
+    }
+
+    /// Takes in a report, which tells of so many `new_bytes` from channels and by unicast.
+    pub fn report(
+        &mut self,
+        (report, layout): (&Measurements, &Layout),
+        new_bytes: (u64, u64),
+        is_relayed: bool,
+        open_bps: u64,
+    ) {
+        let by_route = |(channels, unicast)| {
+            let repeater = if report.repeater.is_some() { channels } else { 0 };
+            let relay = if is_relayed { unicast } else { 0 };
+            ByRoute { channel: channels - repeater, repeater, relay, edge: unicast - relay }
+        };
+        // The totals cover earlier connections too, so one that has just moved here has a rate at once.
+        let totals = [report.elapsed_ms, report.channel_packets, report.unicast_bytes];
+        let [span_ms, packets, unicast_bytes] =
+            std::array::from_fn(|at| totals[at].saturating_sub(self.measured[at]));
+        let mut part = self.part;
+        if span_ms >= LEAST_SPAN_MS {
+            let rate = |bytes: u64| (bytes.saturating_mul(8000) / span_ms).min(Histogram::MAX);
+            let channel_bytes = packets.saturating_mul(layout.symbol_size() as u64);
+            let mut bps = by_route((rate(channel_bytes), rate(unicast_bytes)));
+            if let Part::Measured { bps: earlier, .. } = part {
+                let memory_ms = MEMORY_MS.min(report.elapsed_ms / 2);
+                let new_ms = span_ms.min(memory_ms);
+                bps.combine(earlier, |new, old| {
+                    (new * new_ms + old * (memory_ms - new_ms)) / memory_ms
+                });
+            }
+            let missing_bytes = u64::from(report.missing_blocks) * layout.block_size() as u64;
+            // The last few blocks come by unicast in any case.
+            let needs_channels =
+                open_bps > 0 && report.missing_blocks as usize > SMALL_FETCH_BLOCKS;
+            let is_silent =
+                needs_channels && (report.silent || report.channel_bps == 0 || packets == 0);
+            part = Part::Measured {
+                missing_bytes: missing_bytes.min(layout.length()),
+                bps,
+                is_silent,
+            };
+            self.measured = totals;
+        }
+        let new_bytes = by_route(new_bytes);
+        self.count_as(part, |crowd, _| {
+            crowd.delivered_bytes.combine(new_bytes, u64::saturating_add)
+        });
+    }
+
+    pub fn complete(&mut self, elapsed_ms: u64) {
+        let seconds = elapsed_ms.div_ceil(1000);
+        self.count_as(Part::Unmeasured, |crowd, digits| {
+            crowd.seconds_taken.insert(seconds, digits)
+        });
+    }
+
+    /// Replaces its part in each crowd, and does `more` under the same lock.
+    fn count_as(&mut self, part: Part, more: impl Fn(&mut Crowd, u32)) {
+        let before = std::mem::replace(&mut self.part, part);
+        for (crowd, digits) in self.crowds.iter().zip(DIGITS) {
+            let crowd = &mut *lock(crowd);
+            before.apply(crowd, u64::wrapping_sub, |it, value| it.remove(value, digits));
+            part.apply(crowd, u64::wrapping_add, |it, value| it.insert(value, digits));
+            more(crowd, digits);
+        }
+    }
+}
+
+impl Part {
+    fn apply(
+        self,
+        crowd: &mut Crowd,
+        sum: fn(u64, u64) -> u64,
+        tally: impl Fn(&mut Histogram, u64),
+    ) {
+        match self {
+            Self::Waiting => crowd.waiting = sum(crowd.waiting, 1),
+            Self::Unmeasured => {}
+            Self::Measured { missing_bytes, bps, is_silent } => {
+                crowd.silent = sum(crowd.silent, is_silent.into());
+                crowd.missing_bytes = sum(crowd.missing_bytes, missing_bytes);
+                crowd.delivered_bps.combine(bps, sum);
+                tally(&mut crowd.rates_bps, bps.total());
+                let seconds = match bps.total() {
+                    0 if missing_bytes > 0 => Histogram::MAX,
+                    bps => (8 * missing_bytes).div_ceil(bps.max(1)),
+                };
+                tally(&mut crowd.seconds_left, seconds);
+            }
+        }
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.count_as(Part::Unmeasured, |_, _| {});
+    }
+}

@@ -1,0 +1,76 @@
+//! An edge's crowds, by name.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use tidecast_wire::ids::Name;
+use tidecast_wire::network_map::NetworkMap;
+
+use super::crowd::Crowd;
+use crate::base::lock::lock;
+
+/// The crowds of one edge, since it started.
+#[derive(Debug, Default)]
+pub struct Census {
+    pub(super) titles: Mutex<Crowds>,
+    pub(super) links: Mutex<Crowds>,
+}
+
+pub(super) type SharedCrowd = Arc<Mutex<Crowd>>;
+
+#[derive(Debug, Default)]
+pub(super) struct Crowds {
+    by_name: HashMap<Name, SharedCrowd>,
+    prune_at: usize,
+}
+
+impl Census {
+    /// The consoles of a title, if it has had any.
+    pub fn title(&self, name: &Name) -> Option<Crowd> {
+        read(&self.titles, name)
+    }
+
+    /// The consoles below each link of a map, in its order.
+    pub(crate) fn links(&self, map: &NetworkMap) -> Vec<Option<Crowd>> {
+        let mut below = vec![None::<Crowd>; map.indices().len()];
+        for link in map.indices() {
+            if let Some(own) = read(&self.links, &map.link(link).name) {
+                for above in map.path(link) {
+                    below[usize::from(above)].get_or_insert_default().add(&own);
+                }
+            }
+        }
+        below
+    }
+}
+
+impl Crowds {
+    pub fn named(&mut self, name: &Name) -> SharedCrowd {
+        // Consoles can wait for any name, so those that came to nothing are forgotten.
+        if self.by_name.len() > self.prune_at {
+            self.by_name.retain(|_, it| Arc::strong_count(it) > 1 || *lock(it) != Crowd::default());
+            self.prune_at = 2 * self.by_name.len();
+        }
+        self.by_name.entry(name.clone()).or_default().clone()
+    }
+}
+
+fn read(crowds: &Mutex<Crowds>, name: &Name) -> Option<Crowd> {
+    let crowd = lock(crowds).by_name.get(name)?.clone();
+    Some(lock(&crowd).clone()).filter(|crowd| *crowd != Crowd::default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_that_nobody_waits_for_any_more_are_forgotten() {
+        let (census, name) = (Census::default(), |n: u32| n.to_string().parse().unwrap());
+        let stays = lock(&census.titles).named(&name(0));
+        (1..1000).for_each(|n| drop(lock(&census.titles).named(&name(n))));
+        assert!(lock(&census.titles).by_name.len() < 10);
+        lock(&stays).waiting = 1;
+        assert_eq!(census.title(&name(0)).unwrap().waiting, 1);
+    }
+}
