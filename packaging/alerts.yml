@@ -35,6 +35,23 @@ groups:
           action: >-
             Restart no other edge. Bring back one that `tidecast status` shows as down, or put
             another machine in its place with `tidecast replace-edge`.
+      - alert: TidecastSiteLost
+        # A site that is cut off still hears itself, so only edges that serve have a say.
+        expr: >-
+          max by (job, site) (tidecast_site_edges_reachable{site!=""} and on (job, instance) tidecast_serving == 1) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: '{{ $labels.job }} has lost every edge at the site {{ $labels.site }}.'
+          action: Check that site's power and network, and restart no edge elsewhere. Its consoles move by themselves.
+      - alert: TidecastManyEdgesDown
+        expr: >-
+          3 * sum by (job) (tidecast_serving) <= 2 * max by (job) (sum by (job, instance) (tidecast_site_edges))
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: A third or more of the edges of {{ $labels.job }} are not serving.
+          action: Run `tidecast status` to see which, and bring them back before the rest are overloaded.
       - alert: TidecastTitleLost
         expr: max by (job) (tidecast_fault{fault="title_lost"}) == 1
         labels: { severity: page }
@@ -197,6 +214,13 @@ groups:
         annotations:
           summary: The relay {{ $labels.relay }} reports to no edge, or is a cache that can't serve.
           action: Read `journalctl -u tidecast-relay` on its host, or its origin's. Its consoles use other relays or the edges meanwhile.
+      - alert: TidecastLinkLostRelays
+        expr: max by (job, link) (tidecast_relay_up) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: Every relay at the link {{ $labels.link }} is down, so its homes' unicast loads the links above.
+          action: Bring one back. If they are gone for good, take them out of the map with `tidecast network set`.
       - alert: TidecastRelayLacksTitles
         expr: max by (job, relay) (tidecast_relay_titles_lacking) > 0
         for: 2h

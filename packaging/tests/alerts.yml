@@ -219,3 +219,45 @@ tests:
           - { labels: '{alertname="TidecastRelayLacksTitles",job="tidecast",relay="ill"}', value: 1 }
           - { labels: '{alertname="TidecastRelayDiskFailing",job="tidecast",relay="ill"}', value: 1 }
           - { labels: '{alertname="TidecastRelayFull",job="tidecast",relay="ill"}', value: 1 }
+
+  - name: one link loses one of its relays, and another all of them
+    interval: 1m
+    input_series:
+      - { series: 'tidecast_relay_up{job="tidecast",instance="a",link="north",relay="n1"}', values: 0x5 }
+      - { series: 'tidecast_relay_up{job="tidecast",instance="a",link="north",relay="n2"}', values: 1x5 }
+      - { series: 'tidecast_relay_up{job="tidecast",instance="a",link="south",relay="s1"}', values: 0x5 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="TidecastRelayDown",job="tidecast",relay="n1"}', value: 1 }
+          - { labels: '{alertname="TidecastRelayDown",job="tidecast",relay="s1"}', value: 1 }
+          - { labels: '{alertname="TidecastLinkLostRelays",job="tidecast",link="south"}', value: 1 }
+
+  - name: a site with one of six edges is cut off, and then an edge elsewhere stops
+    interval: 1m
+    input_series:
+      - { series: 'tidecast_serving{job="tidecast",instance="a"}', values: 1x30 }
+      - { series: 'tidecast_serving{job="tidecast",instance="b"}', values: 1x30 }
+      - { series: 'tidecast_serving{job="tidecast",instance="c"}', values: 1x30 }
+      - { series: 'tidecast_serving{job="tidecast",instance="d"}', values: 1x30 }
+      - { series: 'tidecast_serving{job="tidecast",instance="e"}', values: 1x19 stale }
+      - { series: 'tidecast_serving{job="tidecast",instance="w"}', values: 1x4 0x25 }
+      - { series: 'tidecast_site_edges{job="tidecast",instance="a",site="east"}', values: 5x30 }
+      - { series: 'tidecast_site_edges{job="tidecast",instance="a",site="west"}', values: 1x30 }
+      - { series: 'tidecast_site_edges_reachable{job="tidecast",instance="a",site="east"}', values: 5x19 4x10 }
+      - { series: 'tidecast_site_edges_reachable{job="tidecast",instance="a",site="west"}', values: 1x4 0x25 }
+      - { series: 'tidecast_site_edges_reachable{job="tidecast",instance="w",site="east"}', values: 5x4 0x25 }
+      - { series: 'tidecast_site_edges_reachable{job="tidecast",instance="w",site="west"}', values: 1x30 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="TidecastEdgeDown",job="tidecast",instance="w"}', value: 1 }
+          - { labels: '{alertname="TidecastSiteLost",job="tidecast",site="west"}', value: 1 }
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - { labels: '{alertname="TidecastEdgeDown",job="tidecast",instance="w"}', value: 1 }
+          - { labels: '{alertname="TidecastSiteLost",job="tidecast",site="west"}', value: 1 }
+          - { labels: '{alertname="TidecastManyEdgesDown",job="tidecast"}', value: 1 }
