@@ -30,7 +30,9 @@ const LOG_BYTES: usize = 4 << 20;
 const HOST_LOG_BYTES: usize = 100_000;
 /// Every run makes this file, so a folder that has it is the lab's to clear.
 const FABRIC_LOG: &str = "logs/fabric.log";
-const OUTPUT_FOLDERS: [&str; 4] = ["scratch", "objects", "files", "logs"];
+const SCRATCH: &str = "scratch";
+const FLEET: &str = "fleet";
+const OUTPUT_FOLDERS: [&str; 4] = [SCRATCH, "objects", "files", "logs"];
 const OUTPUT_FILES: [&str; 7] = [
     Record::FILE_NAME,
     "report.json",
@@ -67,6 +69,11 @@ impl RunOptions {
     pub fn new(scenario: Scenario, out: PathBuf) -> Self {
         let (unicast_only, capture, keep_files, console_logs, scratch, place) = Default::default();
         Self { scenario, out, unicast_only, capture, keep_files, console_logs, scratch, place }
+    }
+
+    /// The fleet's folder while a plain run lasts.
+    pub fn fleet_in(out: &Path) -> PathBuf {
+        out.join(SCRATCH).join(FLEET)
     }
 }
 
@@ -125,7 +132,7 @@ pub fn run(
     };
     let peers = (0..scenario.fleet.edges)
         .map(|edge| hosts.peer_address(fabric.host_of_edge(edge.into()), edge));
-    let fleet = bundle::unpack(&bundle, &scratch.path().join("fleet"), &scenario, peers)?;
+    let fleet = bundle::unpack(&bundle, &scratch.path().join(FLEET), &scenario, peers)?;
     let record =
         Record::new(&scenario, options.unicast_only, hosts.me as u32, hosts.count() as u32);
     let agreed = postcard::to_stdvec(&(&record.run, &fabric.placement));
@@ -242,7 +249,7 @@ fn make_scratch(elsewhere: Option<&Path>, out: &Path) -> Result<TempDir, Error> 
     std::fs::create_dir_all(parent).at(parent)?;
     let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
     tempfile::Builder::new()
-        .prefix("scratch")
+        .prefix(SCRATCH)
         .rand_bytes(random)
         .permissions(private)
         .tempdir_in(parent)

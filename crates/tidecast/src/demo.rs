@@ -13,6 +13,7 @@ use tidecast_trust::units::{Rate, Size};
 
 use crate::meter::Meter;
 use crate::say;
+use crate::watch::Page;
 
 const SAMPLE_BYTES: u64 = 24 << 20;
 /// What two cores deliver with ease in the demo's time. A larger file gets fewer consoles.
@@ -85,7 +86,7 @@ loss = 0.002
             "Lines carry {slowest} to {fastest} and lose 0.2%. They share a backbone of {backbone}."
         )?;
         say!(
-            "Consoles arrive over 5 s, and the slowest line needs {seconds} s for the bare bytes.\n"
+            "Consoles arrive over 5 s, and the slowest line needs {seconds} s for the bare bytes."
         )?;
 
         let report = play(Scenario::load(&path)?, out)?;
@@ -109,10 +110,13 @@ fn describe(file: &Path) -> Result<(u64, String)> {
 }
 
 fn play(scenario: Scenario, out: &Path) -> Result<Report> {
+    let page = Page::local(RunOptions::fleet_in(out))?;
+    say!("Watch it at {}\n", page.url)?;
     let mut meter = Meter::new();
     let record = tidecast_lab::run(
         &RunOptions::new(scenario, out.to_owned()),
         Some(&mut |now| {
+            page.start_asking();
             let remark = format!(
                 "{} on channels, {} done, {} on the backbone",
                 now.members,

@@ -23,6 +23,7 @@ mod init;
 mod interrupt;
 mod lab;
 mod logging;
+mod map_changes;
 mod membership;
 mod memory;
 mod meter;
@@ -41,6 +42,7 @@ mod token;
 mod token_file;
 mod token_keys;
 mod up;
+mod watch;
 mod workable;
 
 use std::io::{self, Write};
@@ -76,6 +78,8 @@ enum Command {
     Gateway(gateway::Gateway),
     /// Show edges, titles and traffic. Exits 0 if the fleet can serve
     Status(status::Status),
+    /// Serve a live page about a release, until Ctrl-C
+    Watch(watch::Watch),
     /// List the titles
     List(titles::List),
     /// Change when a title is released
@@ -170,6 +174,7 @@ impl Command {
             Self::Discard(command) => command.run()?,
             Self::Gateway(command) => command.run()?,
             Self::Status(command) => return command.run(),
+            Self::Watch(command) => command.run()?,
             Self::List(command) => command.run()?,
             Self::Reschedule(command) => command.run()?,
             Self::Branch(command) => command.run()?,

@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use tidecast_edge::admin::LinkStatus;
+use tidecast_edge::admin::{Client, LinkStatus};
 use tidecast_trust::{parse_map, read_text, spell_map};
 
+use crate::map_changes::changes;
 use crate::{FleetOption, print_table, say};
 
 #[derive(Args)]
@@ -23,6 +24,9 @@ enum Command {
         fleet: FleetOption,
         /// The map, in TOML
         file: PathBuf,
+        /// Only print what would change
+        #[arg(long)]
+        dry_run: bool,
     },
     /// Print the map that is in effect, in the form that `set` reads
     Show {
@@ -37,18 +41,35 @@ impl Network {
             Command::Show { fleet } => {
                 say!("{}", spell_map(fleet.client()?.network()?.as_ref()).trim_end())?
             }
-            Command::Set { fleet, file } => {
+            Command::Set { fleet, file, dry_run } => {
                 let text = read_text(&file)?;
                 // Its own mistakes are named first, with any lines, so that they need no fleet.
                 parse_map(&file, &text, (1, u64::MAX))?;
-                let map = fleet.change(|client| {
+                let compare = |client: &Client| -> Result<_> {
                     let present = client.network()?;
                     let lines = present.description();
                     let map =
                         parse_map(&file, &text, (lines.slowest_line_bps, lines.fastest_line_bps))?;
-                    client.set_network(map.clone())?;
-                    Ok(map)
-                })?;
+                    Ok((changes(&present, &map), map))
+                };
+                let (changes, map) = match dry_run {
+                    true => compare(&fleet.client()?)?,
+                    false => fleet.change(|client| {
+                        let (changes, map) = compare(client)?;
+                        if !changes.is_empty() {
+                            client.set_network(map.clone())?;
+                        }
+                        Ok((changes, map))
+                    })?,
+                };
+                if changes.is_empty() {
+                    return Ok(say!("The map is in effect already, so nothing changes.")?);
+                } else if dry_run {
+                    return Ok(say!(
+                        "{}\nThis was a dry run, so nothing has changed.",
+                        changes.join("\n")
+                    )?);
+                }
                 let links = &map.description().links;
                 let prefixes: usize = links.iter().map(|link| link.prefixes.len()).sum();
                 let (links, relays) = (links.len(), map.relays().len());

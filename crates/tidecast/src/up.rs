@@ -20,6 +20,7 @@ use crate::archive::ArchiveOption;
 use crate::children::{Children, this_program};
 use crate::interrupt::Interrupt;
 use crate::migrate::migrate;
+use crate::watch::Page;
 use crate::{init, note, say};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -99,6 +100,8 @@ impl Up {
             sleep(TICK);
         }
         let dir = self.dir.display();
+        let page = Page::local(self.dir.clone())?;
+        say!("watch: {}", page.url)?;
         say!("The fleet is up until Ctrl-C. In another terminal:")?;
         say!("  tidecast publish --fleet {dir} FILE --name NAME")?;
         say!("  tidecast get --fleet {dir} NAME -o COPY")?;

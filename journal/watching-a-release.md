@@ -1,0 +1,34 @@
+# Watching a release
+
+An operator ran `status` again and again, and no metric gave progress or time left. The aim was that someone with only a page can say, within ten seconds of each, that an edge died, that a link lost multicast, and when 99% will finish.
+
+## Where the figures are added up
+
+| Option | Verdict |
+|---|---|
+| In heartbeats, as links' usage is | Not built. Histograms would multiply the size of each link's item, and no edge acts on them. |
+| By walking the sessions for each request | Not built. Sessions belong to their shards, and the cost would grow with the members and the readers. |
+| Each report moves its console between buckets, and the reader adds up the edges | Chosen. It adds no packet and no byte to a heartbeat, and costs two short locks a report. |
+
+A console is counted for its title and for its own link, not for each pair of them. The links above are added up when they are read, so shards don't contend for the root. A title's lock is shared by all shards, and that contention has not been measured.
+
+`status` waits 400 ms for stragglers, and calls the rest down. A page that did so each second would flicker, so the watcher keeps one question open to each edge, with 3 s for its handshake.
+
+## What a real run showed
+
+The lab ran 6 edges, a relay and 100 consoles of 4 to 12 Mbit/s, which fetched 24 MiB. The release was at 8 s. One of five links lost multicast at 36 s, and an edge was killed at 44 s. Chromium read the page, on a busy machine.
+
+- **A wrong guess: that `elapsed_ms` is the time spent downloading.** It included the wait for a release. So the first forecasts were 3 minutes where the truth was about one, and the slowest 1% took 62 s by the page and 54 s by the consoles.
+  Edges also took a waiter's first report for one from an earlier connection, and left its bytes out of `delivered_bytes`. Consoles now count from their first offer. The page then gave 32 and 56 s, where the consoles had 32.1 and 53.6.
+- `missing_multicast` weighs 30 s of bytes, which is too slow for the aim. `silent` goes by the latest report alone. The page named the link after 7 to 8 s, and the dead edge after 3 to 5 s, in the two runs that were timed.
+- Once all had arrived, the forecast for 99% was from 0 to 8 s late. Reports are up to 5 s old, and buckets round up.
+- **The page counted 97, 94 and 96 of the 100 downloads in three runs**, which misses the aim of 1%. A member takes seconds to notice that its edge is dead, and one that finishes meanwhile tells nobody. Bytes between its last report to one edge and its first to the next are lost too.
+  By arithmetic, one death among 24 edges in a release of 90 minutes would lose about 0.01%. The remedy is for a console to connect again only to say that it has finished, which is load at the worst time. It is a known issue.
+
+## Left to do
+
+- The dashboard's queries are tested in Prometheus, but the file has not been loaded in Grafana.
+- Each part of a build is shown as a title of its own.
+- The lab does not tell its fleet of a scenario's sites, so its page does not group the edges.
+- An edge sends every live title and relay in each answer, which has not been tried with thousands of them.
+- `network set` compares maps by name. One that equals the map made by `init` is not written either.
