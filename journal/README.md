@@ -120,6 +120,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Proofs on disk](proofs-on-disk.md) | How are an object's proofs stored? |
 | [Sick disks](sick-disks.md) | How does an edge judge its disk? |
 | [What an operator reads](true-status.md) | How does an edge tell a failed download from one that moved, and when is a fleet ready? |
+| [Watching a release](watching-a-release.md) | Where is a release's progress added up, and how true is it? |
 
 ## Trust
 
@@ -139,6 +140,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [QUIC without a runtime](quic-without-a-runtime.md), [One client and one server](sans-io-client-and-server.md) | Why does the protocol do no I/O of its own? |
 | [Simulation](simulation.md) | What did seeded faults find? |
 | [Simulating layers](simulating-layers.md) | How are recovery, extreme values and forgeries tested, and what did that find? |
+| [The table's baseline](table-baseline.md) | How slow was each line, home, disk and link before any work on their speed? |
 | [Models of homes and links](models-of-homes-and-links.md), [Console disks](console-disks.md) | How near are the models of Wi-Fi, queues, neighbours and disks to real runs? |
 | [The real length](real-length.md) | How is a 48 GB download judged in seconds, and how did 0.2.0 fare? |
 | [Old against new](old-against-new.md) | Does the fountain still win with real processes? |

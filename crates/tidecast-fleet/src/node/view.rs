@@ -8,8 +8,11 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::call::Position;
+use super::election::LOYALTY;
+use super::host::within;
 use super::reads::CURRENT_FOR;
 use super::state::Node;
+use crate::archive::ArchiveError;
 use crate::clock::{Anchor, Era};
 use crate::error::edge_list;
 use crate::history::chain::Chain;
@@ -93,10 +96,12 @@ impl Node {
             && members.voters.new.len() >= MAX_VOTERS
             && self.confirmed().members.settled().any(|edge| edge.peer.id == self.id);
         let epoch = timing.fleet_time(now).and_then(|time| self.catalogue().epoch_at(time));
+        // After that, its followers may have elected another.
+        let is_sure = self.leader.as_ref().is_none_or(|it| within(it.followed_at(), LOYALTY, now));
         FleetStatus {
             edge: self.id,
             fleet_id: self.chain.place(1).map(|first| hex::encode(&first.hash[..8])),
-            leader: self.known_leader().filter(|_| self.has_leader(now)),
+            leader: self.known_leader().filter(|_| self.has_leader(now) && is_sure),
             group: member.map(|member| member.group.slot),
             term: member.map_or(0, |member| member.term),
             voters: members.voters.new.iter().copied().collect(),
@@ -104,6 +109,7 @@ impl Node {
             is_settled: caught_up && (votes || needs_no_seat),
             only_votes: members.edges.get(&self.id).is_some_and(|edge| !edge.serves),
             joining: members.joining.iter().copied().collect(),
+            sites: members.settled().map(|edge| (edge.peer.id, edge.site.clone())).collect(),
             vital_sites: members.vital_sites().into_iter().cloned().collect(),
             reachable: Vec::new(),
             caught_up,
@@ -112,6 +118,7 @@ impl Node {
             epoch: epoch.map(|epoch| epoch.sequence),
             applied: self.chain.head().slot,
             confirmed: self.confirmed().head.slot,
+            vouches: self.saver.notes().vouches,
             archive: self.saver.notes().archive,
             archive_fault: self.archive.fault().map(ToString::to_string),
             log_fault: self.saver.fault(now),
@@ -124,7 +131,8 @@ impl Node {
         if self.timing().is_current(now) {
             return None;
         }
-        let (members, ready) = (&self.chain.state().members, self.ready_voters());
+        let (members, start) = (&self.chain.state().members, self.chain.state().group.slot);
+        let is_heard = |edge| edge == self.id || self.cold_start.report(edge).is_some();
         let conflicts = |edge: &EdgeId| {
             self.cold_start.report(*edge).is_some_and(|it| !self.chain.has_start_of(&it.chain))
         };
@@ -138,16 +146,16 @@ impl Node {
             format!("a leader or the archive ({fault})")
         } else if self.chain.head().slot == 0 {
             "a leader or the archive".into()
-        } else if !self.can_start_with(|edge| ready.contains(&edge))
-            && members.voters.contains(self.id)
-        {
-            let absent =
-                Vec::from_iter(&(&members.voters.new - &ready) - &self.cold_start.given_up);
+        } else if self.archive.unbroken(now).is_some_and(|slots| slots < start) {
+            format!("the right archive ({})", ArchiveError::Lacks(start))
+        } else if !self.can_start_with(is_heard) && members.voters.contains(self.id) {
+            let awaited = &members.voters.new - &self.cold_start.given_up;
+            let absent = Vec::from_iter(awaited.into_iter().filter(|edge| !is_heard(*edge)));
             format!("a leader, or for more of the voters: {}", edge_list(&absent))
         } else if let Some(edge) = self.others().into_iter().find(conflicts) {
             format!("entries that edge {edge} has, and the archive lacks")
         } else {
-            "a leader".into()
+            "a leader, or for most voters to read the same archive".into()
         })
     }
 }

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
     Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, OwnCopy,
-    Report, Request, Revocations, TimeOfDay, TrustedKeys,
+    Report, Request, Revocations, TimeOfDay, TrustedKeys, WORST_LINKS,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
@@ -143,19 +143,23 @@ impl Server {
                 }
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
-                let links = if links {
-                    self.stats.links.statuses(&self.stats.outcomes())
+                let mut links = if links {
+                    self.stats.link_statuses(&self.stats.outcomes())
                 } else {
                     Vec::new()
                 };
                 let catalogue = self.fleet.catalogue().borrow().clone();
-                let (titles, relays) = match detail {
+                let (mut titles, relays) = match detail {
                     Detail::Brief => Default::default(),
-                    Detail::Full | Detail::Probed => (
+                    Detail::Full | Detail::Probed | Detail::Live => (
                         TitleStatus::gather(fleet, &self.store, &self.stats),
                         self.stats.relays.statuses(&catalogue, *fleet.wall_clock().start()),
                     ),
                 };
+                if detail == Detail::Live {
+                    titles.retain(|title| !title.withdrawn);
+                    links.truncate(WORST_LINKS);
+                }
                 reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
             }
             Request::Head {} => {
@@ -172,11 +176,8 @@ impl Server {
             }
             Request::OwnCopy { after } => {
                 let sealed = agreed(fleet.copy_after(after).boxed()).await;
-                reply(
-                    send,
-                    sealed.map(|sealed| OwnCopy { sealed, archive: fleet.status().archive }),
-                )
-                .await
+                let tidecast_fleet::FleetStatus { archive, vouches, .. } = fleet.status();
+                reply(send, sealed.map(|sealed| OwnCopy { sealed, archive, vouches })).await
             }
             Request::LeaveArchive { next } => {
                 reply(send, agreed(fleet.leave_archive(next).boxed()).await.map(|()| Done {})).await
