@@ -28,6 +28,7 @@ pub use fleet::Fleet;
 pub use history::chain::{BadEntry, Chain};
 pub use history::edit::Edit;
 pub use history::entry::{ArchiveId, Genesis, Place, Stamp};
+pub use history::releases::HELD;
 pub use history::roster::{Edge, MAX_VOTERS, Members, Voters};
 pub use history::seal::Flaw;
 pub use history::state::State;

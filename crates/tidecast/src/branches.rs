@@ -7,8 +7,7 @@ use tidecast_edge::admin::Client;
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::Name;
 
-use crate::builds::{self, HELD};
-use crate::titles::{Release, seconds};
+use crate::titles::Release;
 use crate::{FleetOption, print_json, print_table, say};
 
 #[derive(Subcommand)]
@@ -78,38 +77,14 @@ impl OneBranch {
         let name = &self.name;
         let changed = self.fleet.change(|client| {
             let old = client.branches()?.remove(name);
-            let next = choose(client, old.as_ref())?;
-            // First, so that a move which is refused releases nothing.
-            client.set_branch(name.clone(), next.clone())?;
-            let mut branches = client.branches()?;
-            for Move { build, .. } in next.into_iter().chain(old.and_then(|old| old.next)) {
-                release_with_branches(client, &build, branches.values())?;
-            }
-            Ok(branches.remove(name))
+            client.set_branch(name.clone(), choose(client, old.as_ref())?)?;
+            Ok(client.branches()?.remove(name))
         });
         match changed.with_context(|| format!("can't change the branch {name}"))? {
             Some(branch) => Ok(say!("{name} is {}", describe(&branch))?),
             None => Ok(say!("Removed {name}")?),
         }
     }
-}
-
-/// Has a build that is still held be released when the first branch comes to it, and not before.
-fn release_with_branches<'a>(
-    client: &Client,
-    build: &Name,
-    branches: impl Iterator<Item = &'a Branch>,
-) -> Result<()> {
-    let now = seconds(client.time_of_day()?.earliest);
-    let arrivals = branches.filter_map(|branch| match branch.builds.last() == Some(build) {
-        true => Some(now),
-        false => branch.next.as_ref().filter(|next| next.build == *build).map(|next| next.at),
-    });
-    let at = arrivals.min().unwrap_or(HELD);
-    let held =
-        builds::timed_titles(client, build)?.into_iter().filter(|it| it.release_at > Some(now));
-    // The index sorts first, and must be the last to be released.
-    held.rev().try_for_each(|title| Ok(client.reschedule(title.name, at).map(drop)?))
 }
 
 fn describe(branch: &Branch) -> String {

@@ -290,7 +290,7 @@ fn state(title: &TitleStatus, now: u64) -> String {
 
 /// Says so, if a release time is still to come.
 fn held_until(release_at: Option<u64>, now: u64) -> Option<String> {
-    if release_at == Some(builds::HELD) {
+    if release_at == Some(tidecast_fleet::HELD) {
         return Some("held until a branch names it".into());
     }
     let time = Timestamp::from_second(release_at.filter(|at| *at > now)?.try_into().ok()?).ok()?;

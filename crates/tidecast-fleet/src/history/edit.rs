@@ -43,8 +43,17 @@ pub enum Edit {
     MoveEdge(Peer),
     /// Takes an edge out for good.
     RemoveEdge(EdgeId),
-    /// Replaces a branch, or removes it.
-    SetBranch(Name, Option<Branch>),
+    /// Replaces a branch or removes it, and reschedules the builds that wait for it in the same step.
+    SetBranch {
+        /// The branch's name.
+        name: Name,
+        /// What it becomes.
+        branch: Option<Branch>,
+        /// The time by which a build counts as released already.
+        now: u64,
+        /// The new release times of titles, which the leader fills in.
+        releases: Vec<(Name, u64)>,
+    },
 }
 
 impl Edit {
@@ -64,6 +73,7 @@ impl Edit {
         match self {
             Self::Publish(name, Title { release_at: Some(at), .. })
             | Self::Reschedule(name, at) => Some(Self::Reschedule(name.clone(), *at)),
+            Self::SetBranch { releases, .. } => (!releases.is_empty()).then(|| self.clone()),
             _ => self.is_ban().then(|| self.clone()),
         }
     }

@@ -43,7 +43,10 @@ pub fn subjects(edit: &Edit) -> Vec<Subject> {
         }
         Edit::AddTokenKeys(keys) => keys.iter().map(|key| Subject::TokenKey(key.id())).collect(),
         Edit::RemoveTokenKey(key) => vec![Subject::TokenKey(*key)],
-        Edit::SetBranch(name, _) => vec![Subject::Branch(name.clone())],
+        Edit::SetBranch { name, releases, .. } => {
+            let titles = releases.iter().map(|(title, _)| Subject::Title(title.clone()));
+            std::iter::once(Subject::Branch(name.clone())).chain(titles).collect()
+        }
         Edit::SetNetwork(_) => vec![Subject::Network],
         Edit::SeedNetwork(_)
         | Edit::SeedTokenKeys(_)

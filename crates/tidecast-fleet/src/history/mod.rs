@@ -4,6 +4,7 @@ pub mod chain;
 pub mod edit;
 pub mod entry;
 mod guard;
+pub mod releases;
 pub mod roster;
 mod rules;
 pub mod seal;

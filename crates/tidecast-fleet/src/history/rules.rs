@@ -6,6 +6,7 @@ use tidecast_wire::token::{MAX_TOKEN_KEYS, TokenKey};
 
 use super::edit::Edit;
 use super::guard::{Subject, subjects};
+use super::releases;
 use super::state::State;
 use crate::error::Rejection;
 use crate::limits::{MAX_BRANCHES, MAX_REVOKED, MAX_TITLES};
@@ -15,6 +16,10 @@ impl State {
     pub(crate) fn judge(&self, edit: Edit, seen: u64) -> Result<Edit, Rejection> {
         let edit = match edit {
             Edit::Publish(name, title) => Edit::Publish(name.clone(), self.listing(name, title)?),
+            Edit::SetBranch { name, branch, now, .. } => {
+                let releases = releases::after_move(&self.catalogue, &name, branch.as_ref(), now);
+                Edit::SetBranch { name, branch, now, releases }
+            }
             other => other,
         };
         self.check(&edit)?;
@@ -63,7 +68,7 @@ impl State {
             Edit::Publish(name, _) => {
                 refuse_if(catalogue.branches.contains_key(name), Rejection::IsABranch(name.clone()))
             }
-            Edit::SetBranch(name, Some(branch)) => self.check_branch(name, branch),
+            Edit::SetBranch { name, branch: Some(branch), .. } => self.check_branch(name, branch),
             Edit::Withdraw(name) => title(name).map(drop),
             Edit::Reschedule(name, _) => {
                 refuse_if(title(name)?.withdrawn, Rejection::Withdrawn(name.clone()))

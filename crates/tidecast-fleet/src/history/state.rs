@@ -78,8 +78,9 @@ impl State {
     /// Makes an edit's [restriction](Edit::restriction), which brings no release forward.
     pub(crate) fn restrict(&mut self, restriction: &Edit) {
         match restriction {
-            Edit::Reschedule(name, at) => {
-                self.edit_title(name, |title| title.release_at = title.release_at.max(Some(*at)));
+            Edit::Reschedule(name, at) => self.put_off(name, *at),
+            Edit::SetBranch { releases, .. } => {
+                releases.iter().for_each(|(title, at)| self.put_off(title, *at));
             }
             ban => self.make(ban),
         }
@@ -92,10 +93,15 @@ impl State {
             }
             Edit::Withdraw(name) => self.edit_title(name, |title| title.withdrawn = true),
             Edit::Reschedule(name, at) => self.edit_title(name, |it| it.release_at = Some(*at)),
-            Edit::SetBranch(name, Some(branch)) => {
-                self.catalogue().branches.insert(name.clone(), branch.clone());
+            Edit::SetBranch { name, branch, releases, .. } => {
+                match branch {
+                    Some(branch) => self.catalogue().branches.insert(name.clone(), branch.clone()),
+                    None => self.catalogue().branches.remove(name),
+                };
+                for (title, at) in releases {
+                    self.edit_title(title, |it| it.release_at = Some(*at));
+                }
             }
-            Edit::SetBranch(name, None) => _ = self.catalogue().branches.remove(name),
             Edit::Revoke(consoles) => {
                 let revoked = &mut self.catalogue().revoked;
                 consoles.iter().for_each(|console| _ = revoked.insert_cow(console.clone()));
@@ -132,6 +138,10 @@ impl State {
                 members.removed.extend(members.edges.get(edge).map(|edge| edge.peer.id));
             }),
         }
+    }
+
+    fn put_off(&mut self, name: &Name, at: u64) {
+        self.edit_title(name, |title| title.release_at = title.release_at.max(Some(at)));
     }
 
     fn catalogue(&mut self) -> &mut Catalogue {

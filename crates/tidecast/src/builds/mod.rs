@@ -13,6 +13,7 @@ use clap::Args;
 use tempfile::TempDir;
 use tidecast_builds::{Build, Error, Index, OutwardLinks, Part, Release, Report, Task};
 use tidecast_edge::admin::{self, Client, PublishOptions, Published, TitleStatus};
+use tidecast_fleet::HELD;
 use tidecast_wire::ids::{Name, ObjectId};
 
 use self::earlier::Shelf;
@@ -21,9 +22,6 @@ use crate::meter::Meter;
 use crate::output::counted;
 use crate::source::Source;
 use crate::{FleetOption, note};
-
-/// The release time of a build that waits for a branch: the start of the year 9999.
-pub const HELD: u64 = 253_370_764_800;
 
 #[derive(Args)]
 #[command(next_help_heading = "For a folder")]

@@ -1,6 +1,10 @@
 //! Releases and rollbacks by moving a branch, and preloads.
 
 use tidecast_console::{Event, Options, Refusal};
+use tidecast_edge::admin::Client;
+use tidecast_fleet::HELD;
+use tidecast_trust::FleetDir;
+use tidecast_wire::catalogue::Move;
 
 use crate::builds::{assert_installed, damage, install, install_of, publish, titles};
 use crate::harness::{Workdir, wait_for};
@@ -102,4 +106,30 @@ fn a_preload_opens_when_its_branch_moves_and_not_if_that_is_called_off() {
     damage(&work, "game/main.pak");
     assert!(matches!(install(&work, "live"), (0, ..4_000_000)));
     assert_installed(&work, 2);
+}
+
+/// Each call here is one edit of the history, so it is all or nothing for a command that is killed.
+#[test]
+fn the_edit_that_calls_off_a_move_also_holds_its_build_again() {
+    let (work, up) = Workdir::with_fleet();
+    publish(&work, 1, "");
+    publish(&work, 2, "--hold");
+    work.run("branch set --fleet fleet live game-2 --release-in 1d");
+    work.run("branch set --fleet fleet late game-2 --release-in 2d");
+    let client = || Client::new(&FleetDir::open(work.path("fleet")).unwrap()).unwrap();
+    // The index, the full title and the patch.
+    let times = || {
+        let titles = client().list().unwrap().into_iter();
+        Vec::from_iter(titles.filter(|it| it.name.whole() == "game-2").map(|it| it.release_at))
+    };
+    let late = "late".parse().unwrap();
+    let later = client().branches().unwrap()[&late].next.as_ref().unwrap().at;
+
+    let stay = Move { build: "game-1".parse().unwrap(), at: 0 };
+    client().set_branch("live".parse().unwrap(), Some(stay)).unwrap();
+    assert_eq!(times(), [Some(later); 3]);
+    client().set_branch(late, None).unwrap();
+    assert_eq!(times(), [Some(HELD); 3]);
+    let _up = work.restart(up);
+    assert_eq!(times(), [Some(HELD); 3]);
 }

@@ -27,8 +27,10 @@ impl Server {
         to: Option<Move>,
     ) -> Answer<Done> {
         let old = self.fleet.catalogue().borrow().branches.get(&name).cloned().unwrap_or_default();
-        let new = to.clone().map(|next| old.with_move(next, self.seconds()));
-        confirmed(self.edit(stamp, Edit::SetBranch(name.clone(), new))).await?;
+        let now = self.seconds();
+        let branch = to.clone().map(|next| old.with_move(next, now));
+        let edit = Edit::SetBranch { name: name.clone(), branch, now, releases: Vec::new() };
+        confirmed(self.edit(stamp, edit)).await?;
         tracing::info!(name = name.as_str(), ?to, "set a branch");
         Ok(Done {})
     }
