@@ -11,7 +11,10 @@ A session keeps the title that it began with. A move at a set time is stored wit
 Only a build can be on a branch, because the gateway relies on a file's name never changing its bytes. A token for a branch covers the branch's earlier builds, since an update may go through their patches.
 A rollback drops the later builds from that list.
 
-The command sets the branch first and releases the build second. In the other order, a move that the log refused would have released the build.
+At first the command set the branch, and then rescheduled the build's titles with an edit each. That order kept a refused move from releasing anything, but a command that was killed while it called a move off left the build
+scheduled, and a second run no longer knew which build that was. Now the leader works out the new times when it judges the move, and they are stored in the same edit. Only a time that is put off takes effect before the archive confirms it, as with `reschedule`.
+
+We weighed two other mends. Rescheduling first when calling off would still have raced with a move of a second branch to the same build. Working the times out whenever an entry is applied would have made the rule part of the stored format.
 
 ## A preload's key is in its index
 
@@ -33,5 +36,14 @@ A pass is a token that an edge makes for the certificate's prefix, so CI runs th
 ## What a hash would give away
 
 Edges store an object once, and `publish` sends nothing if they have it. So a studio that knew the hash of another's embargoed title could have listed it under its own name. An edge now refuses a studio an object that only others' names have,
-and one that it has no whole copy of. Two things remain. A studio can learn whether an object with a given hash is published. And it can list another's object in the time between that one's upload and its listing, if it knows the hash by then.
-A build's parts are safe from that, as their hashes are first told by its index.
+and one that it has no whole copy of. That left the time between another's upload and its listing, in which the hash was still enough.
+
+| Option | Why not, or why |
+|---|---|
+| Edges remember who uploaded an object | They fill from each other and restart, so that needs a new stored record. A studio could also send the one block that it knows, and be an uploader |
+| A studio always uploads every byte | A publish that is cut short could not resume |
+| It proves that it has a few blocks | Most blocks of an update are public already |
+| It sends a hash of all the bytes, keyed by the title's name | Chosen. It stores nothing, and the object's own hash tree tells nothing of it |
+
+The proof travels with the hold, which already reports progress and returns after an edge restarts. In the call that lists the title, a large object would have outlasted the 30 s that a call has.
+It costs a studio's machine and each edge one more read of the object, on one core. We have not timed that. A studio can still learn whether the edges have an object with a given hash.

@@ -1,18 +1,18 @@
 //! The operator's file, as the first copy of an object.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Seek};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use quinn::SendStream;
-use tidecast_wire::ids::BlockIndex;
+use tidecast_wire::ids::{BlockIndex, Name};
 use tidecast_wire::layout::Layout;
 
 use crate::files::{BlockFiles, prove};
-use crate::{Error, ReadError, index, transfer};
+use crate::{Error, Possession, ReadError, index, possession, transfer};
 
 /// A hashed file, whose proofs are in an unnamed temporary file.
 #[derive(Debug)]
@@ -68,6 +68,17 @@ impl SourceFile {
     /// The file as an object.
     pub fn layout(&self) -> Layout {
         self.files.layout
+    }
+
+    /// Reads the file again, for the proof that whoever wants to list it as `name` has its bytes.
+    pub async fn possession(&self, name: &Name) -> Result<Possession, Error> {
+        let (files, mut hasher) = (self.files.clone(), possession::hasher(name));
+        let hashed = tokio::task::spawn_blocking(move || {
+            (&files.data).rewind()?;
+            io::Result::Ok(hasher.update_reader(&files.data)?.finalize())
+        });
+        let hash = hashed.await.expect("hashing does not panic").map_err(Error::at(&self.path))?;
+        self.check_unchanged().map(|()| Possession(hash.into()))
     }
 
     /// Fails if the file has been written to since hashing began, even where it was already read.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
 use tidecast_fleet::{Edge, Edit, Genesis, Members, Outcome, Place, Position, Stamp, Standing};
-use tidecast_trust::{ArchiveAddress, FleetDir, KeyAndCertificate, Role};
+use tidecast_trust::{ArchiveAddress, FleetDir, KeyAndCertificate};
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
@@ -237,7 +237,7 @@ impl Client {
 
     /// Whether its certificate is a studio's, which sees only its own titles and branches.
     pub fn is_studio(&self) -> bool {
-        self.fleet.admin_certificate().is_ok_and(|own| own.role() == Some(Role::Studio))
+        publish::is_studio(&self.fleet)
     }
 
     /// The branches, each with the moves whose times have come among its builds.

@@ -12,6 +12,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{ArchiveId, Edge, Edit, Place, Position, Stamp};
+use tidecast_store::Possession;
 use tidecast_trust::KeyAndCertificate;
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{BlockIndex, ConsoleId, EdgeId, Name, ObjectId};
@@ -64,8 +65,8 @@ pub(super) enum Request {
     /// [`Prepared`].
     Prepare { name: Name, length: u64, channels: Option<u32> },
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
-    /// the stream ends or the log lists the name.
-    Hold { name: Name, layout: Layout },
+    /// the stream ends or the log lists the name. A studio may list it only while a hold with a true `proof` is open.
+    Hold { name: Name, layout: Layout, proof: Option<Possession> },
     /// [`Done`], once these runs of blocks, which follow the call, are written. The caller
     /// first gets [`Queued`] until it may send them.
     Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },

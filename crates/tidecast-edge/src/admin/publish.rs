@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tidecast_fleet::Stamp;
 use tidecast_store::SourceFile;
-use tidecast_trust::FleetDir;
+use tidecast_trust::{FleetDir, Role};
 use tidecast_wire::ids::{Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
@@ -87,6 +87,10 @@ pub(super) async fn held(
     publish.finish(stamp, layout, None, &mut |_| {}).await
 }
 
+pub(super) fn is_studio(fleet: &FleetDir) -> bool {
+    fleet.admin_certificate().is_ok_and(|own| own.role() == Some(Role::Studio))
+}
+
 async fn hash(
     path: &Path,
     total_bytes: u64,
@@ -149,8 +153,12 @@ impl Publish {
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
         self.check_name(|existing| existing.object == layout.object().to_string())?;
+        let proof = match source.filter(|_| is_studio(&self.fleet)) {
+            Some(source) => Some(source.possession(&self.name).await?),
+            None => None,
+        };
         // The edges keep the object while `spread` lives, which is until the log has answered.
-        let start = |edges| Spread::start(&self.fleet, &self.name, layout, edges);
+        let start = |edges| Spread::start(&self.fleet, &self.name, layout, proof, edges);
         let mut spread = start(&self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidecast_store::{CopyState, SourceFile};
+use tidecast_store::{CopyState, Possession, SourceFile};
 use tidecast_trust::FleetDir;
 use tidecast_wire::code::Coding;
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name};
@@ -36,14 +36,20 @@ pub(super) struct Spread<'a> {
 }
 
 impl<'a> Spread<'a> {
-    pub fn start(fleet: &'a FleetDir, name: &Name, layout: Layout, edges: &[EdgeId]) -> Self {
+    pub fn start(
+        fleet: &'a FleetDir,
+        name: &Name,
+        layout: Layout,
+        proof: Option<Possession>,
+        edges: &[EdgeId],
+    ) -> Self {
         let unheard = |&edge| (edge, Err("no answer".to_owned()));
         let copies =
             Copies { layout, edges: edges.iter().map(unheard).collect(), grew: Instant::now() };
         let copies = watch::Sender::new(copies);
-        let holds = edges
-            .iter()
-            .map(|&edge| keep_holding(fleet.clone(), edge, name.clone(), copies.clone()));
+        let hold = || Request::Hold { name: name.clone(), layout, proof };
+        let holds =
+            edges.iter().map(|&edge| keep_holding(fleet.clone(), edge, hold(), copies.clone()));
         Self { fleet, _holds: holds.collect(), copies }
     }
 
@@ -137,8 +143,12 @@ pub(super) async fn is_kept(fleet: &FleetDir, layout: Layout, edges: &[EdgeId]) 
 }
 
 /// Follows one edge's copy, through restarts of the edge.
-async fn keep_holding(fleet: FleetDir, edge: EdgeId, name: Name, copies: watch::Sender<Copies>) {
-    let request = Request::Hold { name, layout: copies.borrow().layout };
+async fn keep_holding(
+    fleet: FleetDir,
+    edge: EdgeId,
+    request: Request,
+    copies: watch::Sender<Copies>,
+) {
     let note = |copy| copies.send_modify(|copies| copies.note(edge, copy));
     loop {
         let followed: Answer<String> = async {

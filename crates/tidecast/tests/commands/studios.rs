@@ -3,7 +3,7 @@
 use std::fs;
 
 use serde_json::Value;
-use tidecast_edge::admin::Client;
+use tidecast_edge::admin::{Client, Progress, Stage};
 use tidecast_trust::FleetDir;
 use tidecast_wire::layout::Layout;
 
@@ -83,9 +83,7 @@ fn it_can_neither_see_nor_change_anything_else() {
     );
 }
 
-/// An open bug. An edge does not know who uploaded an object that is not listed yet.
 #[test]
-#[should_panic(expected = "it listed another's upload")]
 fn a_hash_is_not_enough_to_list_anothers_upload() {
     let (work, _up) = two_studios();
     let hash = work.write("secret", 50_000);
@@ -94,5 +92,29 @@ fn a_hash_is_not_enough_to_list_anothers_upload() {
     let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
     let layout = Layout::new(hash.parse().unwrap(), 50_000, 14).unwrap();
     let listed = client.publish_held(layout, "game-stolen".parse().unwrap(), Default::default());
-    assert!(listed.is_err(), "it listed another's upload");
+    let refusal = listed.expect_err("it listed another's upload").to_string();
+    assert!(refusal.contains("no proof that you have the file"), "{refusal}");
+}
+
+#[test]
+fn nor_is_all_but_one_byte_of_the_file() {
+    let (work, _up) = two_studios();
+    work.write("secret", 500_000);
+    work.refuse("publish --fleet fleet secret --name rival-live", "is a branch");
+    let (guess, mut bytes) = (work.path("guess"), fs::read(work.path("secret")).unwrap());
+    fs::write(&guess, &bytes).unwrap();
+    bytes[333_333] ^= 1;
+    let written = guess.metadata().unwrap().modified().unwrap();
+    // This leaves the client with the right hash and the wrong bytes.
+    let mut swap = |step: Progress| {
+        if step.stage == Stage::Hashing && step.done_bytes == step.total_bytes {
+            fs::write(&guess, &bytes).unwrap();
+            fs::File::open(&guess).unwrap().set_modified(written).unwrap();
+        }
+    };
+    let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
+    let listed = client.publish(&guess, "game-x".parse().unwrap(), Default::default(), &mut swap);
+    let refusal = listed.expect_err("it listed another's upload").to_string();
+    assert!(refusal.contains("not those of its hash"), "{refusal}");
+    work.run("publish --fleet ci secret --name game-x");
 }

@@ -26,6 +26,7 @@ use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
 
 mod branches;
+mod claims;
 mod network;
 mod studios;
 mod titles;
@@ -62,6 +63,7 @@ pub async fn serve(
         first_token_keys,
         drain,
         maintenance,
+        claims: Default::default(),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
@@ -85,6 +87,7 @@ struct Server {
     first_token_keys: TokenKeys,
     drain: watch::Sender<bool>,
     maintenance: Mutex<()>,
+    claims: claims::Claims,
 }
 
 impl Server {
@@ -217,9 +220,9 @@ impl Server {
             Request::Prepare { name, length, channels } => {
                 reply(send, self.prepare(name, length, channels).await).await;
             }
-            Request::Hold { name, layout } => {
+            Request::Hold { name, layout, proof } => {
                 tokio::select! {
-                    () = self.hold(&name, layout, send) => {}
+                    () = self.hold(&name, layout, proof, send) => {}
                     _ = receive.read_to_end(0) => {}
                 }
             }

@@ -36,10 +36,12 @@ impl Server {
             Request::Upload { layout, .. } | Request::Keep { layout } => {
                 self.check_object(prefix, layout)
             }
-            Request::Hold { name, layout } => own(name).and(self.check_object(prefix, layout)),
+            Request::Hold { name, layout, .. } => own(name).and(self.check_object(prefix, layout)),
             Request::Publish { name, layout, .. } => {
                 own(name).and(self.check_object(prefix, layout))?;
-                // It could otherwise list a hash, and get the bytes once another studio uploads them.
+                // Another edge may have judged the claim already.
+                let unproven = || Failure::NotNow("it has no proof that you have the file".into());
+                self.claims.is_proven(name, layout).then_some(()).ok_or_else(unproven)?;
                 let absent = || Failure::NotNow("it has no whole copy".into());
                 self.store.object(layout).map(drop).ok_or_else(absent)
             }
@@ -47,7 +49,7 @@ impl Server {
         }
     }
 
-    /// Edges store an object once, so to know the hash of another's would be enough to list it.
+    /// Edges store an object once, and a studio has no business with one that only others list.
     fn check_object(&self, prefix: &str, layout: &Layout) -> Answer<()> {
         let catalogue = self.fleet.catalogue().borrow().clone();
         let same = catalogue.titles.iter().filter(|it| it.1.layout.object() == layout.object());

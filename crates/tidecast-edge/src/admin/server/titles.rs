@@ -5,9 +5,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::OptionFuture;
 use quinn::{RecvStream, SendStream};
 use tidecast_fleet::{Edit, Error, Rejection, Stamp};
 use tidecast_sender::plan;
+use tidecast_store::Possession;
 use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
@@ -40,16 +42,24 @@ impl Server {
         Ok(Prepared { block_log2, edges: self.edges(), existing, revoked })
     }
 
-    pub(super) async fn hold(&self, name: &Name, layout: Layout, send: &mut SendStream) {
+    pub(super) async fn hold(
+        &self,
+        name: &Name,
+        layout: Layout,
+        proof: Option<Possession>,
+        send: &mut SendStream,
+    ) {
         let hold = match self.store.hold(layout).await {
             Ok(hold) => hold,
             Err(error) => return reply::<Done>(send, Err(refused(error))).await,
         };
         let check = hold.check();
+        let claim = proof.map(|proof| self.claims.open(name.clone(), layout, proof));
+        let judge = OptionFuture::from(claim.as_ref().map(|claim| claim.judge(&self.store)));
         let report = async {
             let mut told = None;
             loop {
-                let state = check.state();
+                let state = claim.iter().fold(check.state(), |copy, claim| claim.qualify(copy));
                 if told.as_ref() != Some(&state) {
                     reply(send, Ok(told.insert(state))).await;
                 }
@@ -63,7 +73,7 @@ impl Server {
             let _ = catalogues.wait_for(|now| now.titles.get(name).is_some_and(listed)).await;
             drop(hold);
         };
-        tokio::join!(check.run(), report, release);
+        tokio::join!(check.run(), judge, report, release);
     }
 
     pub(super) async fn upload(
