@@ -1,0 +1,62 @@
+# How a console chooses between multicast and repeaters
+
+## The problem
+
+An estimated 35 to 70% of homes get little or no multicast. With a [repeater](repeater.md) a console has up to five routes for the same packets: native multicast, its router, and three repeaters that its edge names.
+Nobody tells it which work. Native multicast may be absent, or may trickle, as on Wi-Fi. A repeater may be missing, dead or full. Linux's own AMT relay ignores leaves for about 260 s, which is fatal to a console
+that sets its rate by leaving: an earlier trial through it had not finished at a stretch of 2.7.
+
+## Options
+
+Only the chosen ones were built. The others lost on the reasoning given here, and have no numbers.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Where does the tunnel go? | Under the socket, so that joins pass through it unseen | No. Rate control would take a change of route for a change of its line, the portable C calls would lack it, and nothing could be tested on a virtual clock |
+| | In the receiver, on the console's one unicast port | Chosen. Every interface gets it, and a program with its own loop gets the edge's repeaters with no change |
+| How are routes compared? | Take layers by both at once | No. They share the line or the air, so each would measure the other |
+| | Always prefer a router's repeater | No. A weak router copies more slowly than it forwards, and the tunnel costs 2.2% |
+| | One at a time, by the median of three seconds of packets | Chosen. It needs none of rate control's beliefs, which are least sound on bad Wi-Fi |
+| Who tries the provider's repeater? | Every console below the fastest line | No. At 370 arrivals a second, trials of 4 s at 200 Mbit/s are 300 Gbit/s |
+| | Only those below the slowest line | No. Wi-Fi that sends multicast at 24 Mbit/s looks like a line of 25 |
+| | Those that are poor, and once those under 54 Mbit/s, the highest such rate | Chosen |
+| How is a relay that ignores leaves found? | When a layer that was left keeps coming | Too late alone, as the first leave comes when the line is already over full. It is kept as a second check |
+| | Join and leave the lowest layer first | Chosen. It costs about 0.1 s, and a bad relay then wastes 0.5 Mbit/s |
+| Where is the home's router? | The default gateway | No. It is wrong under a VPN, and every fleet on loopback would write to the machine's real router |
+| | The next hop toward the edge that has answered | Chosen. An edge on the same machine or subnet has none |
+
+## Details that mattered
+
+- **A crowd.** When a sender fails, every console's native route falls silent. A console whose native route has ever delivered therefore waits 1.2 s, which outlasts a failover, before it writes to any repeater.
+- **Lost leaves are not ignored leaves.** A repeater is shunned only if packets still come 2 s after it has answered a request, which was itself sent 2 s after the leave.
+- **A wrong first plan.** A trial was to start once the old route's packets had stopped. But the kernel hides a group's packets as soon as it is left, while they still load the line. So a trial waits out the leave delay, unless leaves are known to be fast. That is up to 2.1 s of the cost of `trickle` below.
+- **The map.** A repeater has no name, key or rate, so it is an address in its link's table. The largest map was within about 10 kB of its 4 MiB, and 4,096 repeaters took it to 4,302,582 bytes. Each now counts as two prefixes.
+
+## Measured
+
+These are stretches from `scripts/repeater-homes`, whose first lines name the routes. The build was the tests' own, and not a release. Four such scripts shared three cores, on a machine that was
+running the whole test suite, so the spread is wide. Titles took the line 40 s, but only 12 s at 940 Mbit/s, for want of memory.
+
+| Route | 50 Mbit/s, first run | 50 Mbit/s | 250 Mbit/s | 940 Mbit/s |
+|---|---|---|---|---|
+| `native` | 1.116 | 1.106, 1.114, 1.127 | 1.112, 1.117, 1.145 | 1.212, 1.212, 1.216 |
+| `router` | 1.130 | 1.123, 1.129, 1.177 | 1.132, 1.148, 1.153 | 1.276, 1.287, 1.298 |
+| `provider` | 1.160 | 1.184, 1.206, 1.218 | 1.183, 1.192, 1.201 | |
+| `failover` | 1.190 | 1.182, 1.186, 1.211 | | |
+| `last` | 1.152 | 1.148, 1.156, 1.166 | | |
+| `trickle` | 1.234 | 1.249, 1.251, 1.294 | | |
+| Our console, and GrumpyOldTroll/amt's relay with `-q 2000` in the map | 1.203 | 1.169, 1.176, 1.230 | | |
+| Its gateway, and our repeater | 1.160 | 1.174, 1.183, 1.223 | | |
+
+The target was 1.15. The router's repeater is at about that up to 250 Mbit/s. The provider's misses it, and by more than the tunnel's 2.2% and the first 0.6 s explain. The cause was not traced.
+Its first run took 1.9 MB by unicast, against 0.3 MB through the router, so one guess is that rate control reaches its state Silent, at 0.8 s, just before the change of route, and then climbs beside unicast.
+
+In the first runs, a repeater's death cost 1.2 s with another to turn to, and 0.9 s with none. In the later ones the cost is within the spread: the slowest run with a death was 1.7 s behind the fastest without.
+
+## Not done
+
+- The lab and the simulation have no repeaters, so no crowd has used one, and nothing has been measured with a delay on the line or on real Wi-Fi.
+- An edge counts a repeater's copies on the links below it, but gives consoles no share of those links to keep within, as it does for relays.
+- A console below a link with `multicast = false` still gives the native route 0.6 s. Its edge could tell it not to.
+- The C library has not been run through a repeater. It has the same driver as `get` and the gateway, which have.
+- Linux's relay was not run. The tests stand in for it with a filter that drops leaves.
