@@ -20,7 +20,7 @@ NAMES = {
     r"u\d+|usize|BlockIndex|ChannelIndex|LayerIndex|LinkIndex|EdgeId|Generation": "integer",
     r"bool": "boolean",
     r"String|Name": "text",
-    r"ObjectId|ChannelId|RelayKey|Secret": "bytes",
+    r"ObjectId|ChannelId|RelayKey|Secret|GraceProof": "bytes",
     r"Duration|FleetTime|Time": "time",
     r"IpAddr": "address",
     r"SocketAddr": "endpoint",
