@@ -399,7 +399,7 @@ pub(super) mod tests {
                 "edge": id, "term": 1, "voters": voters, "votes": true, "joining": [],
                 "reachable": others, "caught_up": true, "current": true,
                 "applied": 10, "confirmed": 10, "is_settled": true, "vital_sites": [],
-                "only_votes": false, "archive": { "generation": 0, "random": 0 },
+                "only_votes": false, "vouches": true, "archive": { "generation": 0, "random": 0 },
             });
             let report = json!({
                 "health": "serving", "faults": {}, "titles_lacking": 0, "version": "",
