@@ -60,3 +60,11 @@ changed in place. They show how the bookkeeping grows. They don't show the publi
 | A first install | 2.5, 16 | 30.7, 109 | Not run | Not run |
 
 Ten times the files took twelve times as long to apply, which is a little worse than in step. I have not looked for the cause.
+
+## A player's file under a name that a build adds
+
+A trial with only the manual lost a save. The update overwrote it, since the new build had a file of that name, and the rollback then deleted that. To refuse the update would have stopped every player at once
+when a studio starts to ship a file that its game used to write, so the player's file is renamed instead. The rename is synced before the journal is written, because afterwards a half-made file of the build's can have that name.
+
+On a disk that ignores case, a build's own file whose name changes only in case should look like a player's, and be set aside if its bytes changed too. That would waste room and lose nothing. We have not tried it.
+No test cuts the power during the rename yet.

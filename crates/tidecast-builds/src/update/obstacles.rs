@@ -1,26 +1,54 @@
 //! What must stop an update before it changes anything.
 
-use super::survey::{Standing, Survey};
-use crate::disk::{Disk, Stat, Walk};
+use super::survey::{Checker, Standing, Survey};
+use super::work::JOURNAL;
+use crate::disk::{Change, Disk, Stat, Walk};
 use crate::error::{Error, Result};
-use crate::manifest::{Manifest, join};
+use crate::manifest::{Entry, Kind, Manifest, join};
 
-/// Fails if the new build needs the place of something that is in neither manifest.
-pub fn check_paths(
+/// How much of a name leaves room for the suffix of a file that is set aside.
+const STEM_BYTES: usize = 230;
+
+/// Fails if the new build needs the place of something that is in neither manifest, unless that is
+/// a file which can be [set aside](set_aside). Returns the entries that displace such files.
+pub fn check_paths<'a>(
     disk: &mut dyn Disk,
-    (base, target): (&Manifest, &Manifest),
+    (base, target): (&Manifest, &'a Manifest),
     survey: &Survey,
-) -> Result<()> {
-    let mut walk = Walk::default();
+) -> Result<Vec<Entry<'a>>> {
+    // With no record or between two builds, a file that the base lacks may well be a build's.
+    let can_tell = base.entries().len() > 0 && disk.stat(JOURNAL)?.is_none();
+    let (mut walk, mut checker, mut displacing) =
+        (Walk::default(), Checker::new(target), Vec::new());
     for entry in survey.wrong(target) {
         match (entry.kind.is_folder(), walk.stat(disk, entry)?) {
             (_, None) | (true, Some(Stat::Folder(_))) => {}
             (true, Some(_)) => check_is_ours(disk, base, entry.path)?,
             (false, Some(Stat::Folder(_))) => check_contents(disk, base, entry.path)?,
+            (false, Some(found)) if can_tell && base.find(entry.path).is_none() => {
+                let is_same = matches!((entry.kind, found), (Kind::File { size, .. }, Stat::File(it)) if it.size == size)
+                    && entry.pieces().all(|piece| checker.is_in(disk, entry.path, piece));
+                displacing.extend((!is_same).then_some(entry));
+            }
             (false, Some(_)) => {}
         }
     }
-    Ok(())
+    Ok(displacing)
+}
+
+/// Gives a player's file the first free name of the form `NAME.yours-1`.
+pub fn set_aside(disk: &mut dyn Disk, builds: (&Manifest, &Manifest), path: &str) -> Result<()> {
+    let name_at = path.rfind('/').map_or(0, |slash| slash + 1);
+    let stem = &path[..path.floor_char_boundary(name_at + STEM_BYTES)];
+    let mut number = 1;
+    loop {
+        let aside = format!("{stem}.yours-{number}");
+        if builds.0.find(&aside).or(builds.1.find(&aside)).is_none() && disk.stat(&aside)?.is_none()
+        {
+            return disk.change(path, Change::MoveTo(&aside));
+        }
+        number += 1;
+    }
 }
 
 /// Fails if a file that is to be changed or removed is open, mapped or running.

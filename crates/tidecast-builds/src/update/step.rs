@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A piece counts as present only by its hash, so no note of progress has to survive a crash.
 //! - Nothing outside the work folder changes until the download is whole and checked, no file that
-//!   will change is in use, and the journal is durable.
+//!   will change is in use, and the journal is durable. Only a player's files are renamed before the journal.
 //! - Bytes are freed only once every piece that is made from them is durable.
 
 use super::commit::Commit;
@@ -55,7 +55,9 @@ impl<'a> Step<'a> {
     ) -> Result<Self> {
         let presume = |piece: Piece, _| presume(piece);
         let mut survey = Survey::take(disk, (source, Stage::Checking), target, &presume)?;
-        obstacles::check_paths(disk, (base, target), &survey)?;
+        for entry in obstacles::check_paths(disk, (base, target), &survey)? {
+            entry.pieces().for_each(|piece| survey.places[piece.number] = Place::Missing);
+        }
         survey.add_staged(disk, source, (target, &work))?;
         Ok(Self { disk, source, survey, base, target, work, download: None, has_begun: false })
     }
@@ -186,9 +188,17 @@ impl<'a> Step<'a> {
     /// Makes what is staged durable, and allows changes to the old build.
     fn begin(&mut self) -> Result<()> {
         if !std::mem::replace(&mut self.has_begun, true) {
-            obstacles::check_paths(self.disk, (self.base, self.target), &self.survey)?;
-            obstacles::check_users(self.disk, (self.base, self.target), &self.survey)?;
+            let builds = (self.base, self.target);
+            let displacing = obstacles::check_paths(self.disk, builds, &self.survey)?;
+            obstacles::check_users(self.disk, builds, &self.survey)?;
             self.work.make(self.disk)?;
+            for entry in &displacing {
+                obstacles::set_aside(self.disk, builds, entry.path)?;
+            }
+            if !displacing.is_empty() {
+                // Under a journal, whatever has those names is taken for the build's.
+                self.disk.sync()?;
+            }
             if self.disk.stat(JOURNAL)?.is_none() {
                 let journal = Record::encode(self.target, &[], self.download.as_ref());
                 let written = self.disk.change(JOURNAL, Change::Write(0, &journal));

@@ -82,3 +82,23 @@ fn a_players_file_that_is_in_the_way_stops_the_update_before_any_change() {
         assert_eq!(player.tree(), before);
     }
 }
+
+#[test]
+fn a_players_file_is_set_aside_when_a_build_takes_its_name() {
+    let (old, long) = (Tree::of(&[("game", 90_000)]), "é".repeat(127));
+    let new = old.clone().file("save", "new").file("same", "same").file(&long, "new");
+    for patches in [0, 1] {
+        let studio = Studio::publish(&[&old, &new], patches);
+        let mut player = Player::with(&studio, 0);
+        let own = Tree::default().file("save", "newer").file("save.yours-1", "older");
+        own.file("same", "same").file(&long, "mod").write_to(&mut player.disk);
+        let with_own = |build: &Tree| {
+            let saves = build.clone().file("save.yours-1", "older").file("save.yours-2", "newer");
+            saves.file(&format!("{}.yours-1", "é".repeat(115)), "mod")
+        };
+        for (number, build) in [(1, &new), (0, &old)] {
+            player.get(&studio, number);
+            assert_eq!(player.tree(), with_own(build));
+        }
+    }
+}
