@@ -56,3 +56,11 @@ under 16 KiB, and only a title of such a length is fetched and looked at first.
 
 The Debian packages have 58 absolute links to the system's fonts, which no build may have. Refusing them with no way forward would have refused the pair, hence `--omit-outward-links`.
 An old test that expected `publish` to refuse a folder happened to name the fleet's own folder. With folders allowed, that would have published the fleet's private keys, so that is now refused by name.
+
+## What is still to do
+
+- Applying misses its 3 CPU seconds a GB on small files, and has not been profiled. We suspect a stat of each file in each of several passes, and the repeated encoding of the manifest.
+- The fleet's simulation moves no branch, and no test calls a move off while the archive is down. The manifest, the table, the index and the pass have no fuzz target.
+- `withdraw` and `reschedule` take one edit for each of a build's titles, the index first. One that is cut short must be run again.
+- `publish` refuses the folder that `--fleet` names, but not a copy of it inside the build.
+- A studio has no disk quota. A console that asks for a held build is told that it is released in about 8,000 years.

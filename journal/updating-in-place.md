@@ -67,4 +67,3 @@ A trial with only the manual lost a save. The update overwrote it, since the new
 when a studio starts to ship a file that its game used to write, so the player's file is renamed instead. The rename is synced before the journal is written, because afterwards a half-made file of the build's can have that name.
 
 On a disk that ignores case, a build's own file whose name changes only in case should look like a player's, and be set aside if its bytes changed too. That would waste room and lose nothing. We have not tried it.
-No test cuts the power during the rename yet.

@@ -106,3 +106,22 @@ fn losing_the_work_folder_halfway_costs_only_bytes() {
         copy.get_exactly(&studio, 1);
     }
 }
+
+#[test]
+fn a_players_file_is_set_aside_once_whenever_the_crash_comes() {
+    let old = Tree::of(&[("game", 90_000)]).file("saves/readme", "old");
+    let new = old.clone().file("saves/slot", "new");
+    let (studio, random) = (Studio::publish(&[&old, &new], 1), &mut StdRng::seed_from_u64(0));
+    let mut start = Player::with(&studio, 0);
+    Tree::default().file("saves/slot", "level 9").write_to(&mut start.disk);
+    start.disk.sync().unwrap();
+    let expected = new.file("saves/slot.yours-1", "level 9");
+    for trial in 0..300 {
+        let mut player = start.clone();
+        for _ in 0..2 {
+            crash(&mut player, &studio, 1, random);
+        }
+        player.try_get(&studio, 1).unwrap();
+        assert_eq!(player.tree().without(".tidecast"), expected, "trial {trial}");
+    }
+}
