@@ -62,3 +62,12 @@ fn a_late_forgery_can_still_pass_in_a_trickle_of_multicast() {
     let breach = |seed| run(&Scenario { seed, ..scenario.clone() }, false).err();
     assert!((32..300).any(|seed| matches!(breach(seed), Some(Breach::WrongRow { .. }))));
 }
+
+/// A known issue: the damaged renewal is the first token to be refused, so it is taken for the cause.
+#[test]
+#[should_panic(expected = "Refused(BadToken)")]
+fn a_damaged_renewal_does_not_hide_that_its_console_is_revoked() {
+    for seed in [7001031, 7002256] {
+        Trial::Mixed.run(seed, false).unwrap_or_else(|breach| panic!("{breach}"));
+    }
+}
