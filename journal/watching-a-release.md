@@ -24,9 +24,12 @@ The lab ran 6 edges, a relay and 100 consoles of 4 to 12 Mbit/s, which fetched 2
 - Once all had arrived, the forecast for 99% was from 0 to 8 s late. Reports are up to 5 s old, and buckets round up.
 - **The page counted 97, 94 and 96 of the 100 downloads in three runs**, which misses the aim of 1%. A member takes seconds to notice that its edge is dead, and one that finishes meanwhile tells nobody. Bytes between its last report to one edge and its first to the next are lost too.
   By arithmetic, one death among 24 edges in a release of 90 minutes would lose about 0.01%. The remedy is for a console to connect again only to say that it has finished, which is load at the worst time. It is a known issue.
+- With no edge killed it counted 100 of 100, and gave 32 and 54 s where the consoles had 32.2 and 53.9. The run with the death had 2.8% fewer bytes than this one.
 
 ## Left to do
 
+- The cost at 16,000 links and 500,000 members is not settled. An edge adds up all its links for each answer, and only then keeps the worst 50. If that is slow, rank first. `link_scale` could time `Stats::link_statuses`, but needs over 150 s at that size.
+- Two runs of `network set` that race can both succeed if one finds its map in effect already, as it then writes nothing.
 - The dashboard's queries are tested in Prometheus, but the file has not been loaded in Grafana.
 - Each part of a build is shown as a title of its own.
 - The lab does not tell its fleet of a scenario's sites, so its page does not group the edges.
