@@ -45,7 +45,11 @@ impl Transfer {
 
     /// How many times its own size a channel packet takes of the line.
     pub(super) fn tunnel_overhead(&self) -> f64 {
-        let added = |repeater: SocketAddr| tidecast_amt::overhead(repeater.ip());
+        // Inlined, it tests an absent address's family, which Valgrind reports in applications.
+        #[inline(never)]
+        fn added(repeater: SocketAddr) -> usize {
+            tidecast_amt::overhead(repeater.ip())
+        }
         let bytes = self.routes.current().repeater().map_or(0, added);
         1.0 + (8 * bytes) as f64 / self.layout.packet_bits() as f64
     }
