@@ -1,6 +1,6 @@
 //! How an edge's own consoles are getting on, for each title and each link. Only operators go by this.
 //!
-//! Each console's [`Counted`] changes two [`Crowd`]s when a report comes: its title's, and its own
+//! Each console's `Counted` changes two [`Crowd`]s when a report comes: its title's, and its own
 //! link's. So reading them looks at no console. Edges tell each other nothing of them: whoever asks
 //! adds up the answers.
 
