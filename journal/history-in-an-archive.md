@@ -40,6 +40,11 @@ The cost is that the consensus has only our tests behind it. One proposal is in 
 | Unknown fields | An edge stops at such an entry | 0.4's leader asked every edge first. With one format there is nothing to ask. The build that adds a second must do so |
 | A new map | Waits for the archive, like a grant | A map can admit one relay and drop another, and half a map is not valid |
 
+## The price of nine voters
+
+With every edge voting, 24 edges outlasted any 11 deaths. They now outlast any 4, and up to 19 if most voters live. Of all the ways for 8 of 24 to die at once, 9% take five voters and stop the fleet until one returns.
+Within a site the lowest IDs vote, so `audit/scenarios/many-down.toml`, which kills edges 0 to 6 of 15, no longer has the majority that it was written for.
+
 ## Wrong guesses
 
 - The design expected about 1,500 new lines in place of 5,400. The crate went from 10,190 lines to 7,739, both without its `tests` folders, and lost openraft and redb.
@@ -55,4 +60,4 @@ These were found on real processes, after the seeds had stopped finding any loss
 | One host has a copy of the archive's folder, and not the mount | It got its seat from the leader, later led, and confirmed four bans into its copy. They lapsed when the edges were rolled back. Only cold starts had checked that voters share an archive | Most voters must find each entry in their own archives, which costs a change one more read and round trip. A leader that gets nothing confirmed hands over |
 | The archive is lost with one voter's disk, and another voter is stale | The empty voter fetched the stale copy, and the two counted as most voters for seeding | A copy counts only once it has been level with a leader or an archive |
 | The archive's files are zeroed, and the leader restarts | The new leader took the damaged marks for a clone's, and dissolved a healthy group | Marks are sealed, and one that does not open shows nothing |
-| The archive is 1 s away | A cold start took a minute, since reads and pledges ran out by fixed timers | Both now last until the next read has ended. A read takes two round trips, where it took five |
+| The archive is 1 s away | A cold start took a minute, since reads and pledges ran out by fixed timers | Both now last until the next read has ended. A read takes two round trips, where it took five. A start now takes 21 s there, and 7.0 to 8.5 s at 300 ms, where it took 8.7 to 10.9 s |
