@@ -76,6 +76,8 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | Entry | Question |
 |---|---|
 | [Relays](relays.md) | Where do homes without multicast get their bytes, and how do the promises hold there? |
+| [The repeater](repeater.md) | How can one small program copy multicast for a home, and for 10,000? |
+| [Routes](repeater-routes.md) | How does a console choose between multicast and repeaters? |
 | [HTTPS](https.md) | How does a home without UDP download, and which transport should a relay use? |
 
 ## Overload and scale
@@ -113,6 +115,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Archive stores](archive-stores.md) | Where is a fleet's history kept, and what do the commands do about it? |
 | [Migrating to the archive](migrating-to-the-archive.md) | How do fleets of 0.1 to 0.4 keep their titles and bans? |
 | [Old faults, new design](old-faults-new-design.md) | Which test now plays each fault that `restore` was tested with? |
+| [Checking the archive](checking-the-archive.md) | What did an independent check of the archive and of its replaced tests find? |
 | [Old commands](old-commands.md) | How is a paused or cut-off edge kept from undoing or ignoring a change? |
 | [Taking edges out](taking-edges-out.md) | When is it safe to stop an edge? |
 | [Publishing](publishing.md) | How does a file get to every edge? |
@@ -120,6 +123,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Proofs on disk](proofs-on-disk.md) | How are an object's proofs stored? |
 | [Sick disks](sick-disks.md) | How does an edge judge its disk? |
 | [What an operator reads](true-status.md) | How does an edge tell a failed download from one that moved, and when is a fleet ready? |
+| [Watching a release](watching-a-release.md) | Where is a release's progress added up, and how true is it? |
 
 ## Trust
 
@@ -138,6 +142,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [QUIC without a runtime](quic-without-a-runtime.md), [One client and one server](sans-io-client-and-server.md) | Why does the protocol do no I/O of its own? |
 | [Simulation](simulation.md) | What did seeded faults find? |
 | [Simulating layers](simulating-layers.md) | How are recovery, extreme values and forgeries tested, and what did that find? |
+| [The table's baseline](table-baseline.md) | How slow was each line, home, disk and link before any work on their speed? |
 | [Models of homes and links](models-of-homes-and-links.md), [Console disks](console-disks.md) | How near are the models of Wi-Fi, queues, neighbours and disks to real runs? |
 | [The real length](real-length.md) | How is a 48 GB download judged in seconds, and how did 0.2.0 fare? |
 | [Old against new](old-against-new.md) | Does the fountain still win with real processes? |

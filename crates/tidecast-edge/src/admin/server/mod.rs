@@ -20,12 +20,13 @@ use tokio::time::timeout;
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
     Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, OwnCopy,
-    Report, Request, Revocations, TimeOfDay, TrustedKeys,
+    Report, Request, Revocations, TimeOfDay, TrustedKeys, WORST_LINKS,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
 
 mod branches;
+mod claims;
 mod network;
 mod studios;
 mod titles;
@@ -62,6 +63,7 @@ pub async fn serve(
         first_token_keys,
         drain,
         maintenance,
+        claims: Default::default(),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
@@ -85,6 +87,7 @@ struct Server {
     first_token_keys: TokenKeys,
     drain: watch::Sender<bool>,
     maintenance: Mutex<()>,
+    claims: claims::Claims,
 }
 
 impl Server {
@@ -143,19 +146,23 @@ impl Server {
                 }
                 let draining = *self.drain.borrow();
                 let edge = EdgeReport::gather(fleet, &self.store, &self.stats, draining);
-                let links = if links {
-                    self.stats.links.statuses(&self.stats.outcomes())
+                let mut links = if links {
+                    self.stats.link_statuses(&self.stats.outcomes())
                 } else {
                     Vec::new()
                 };
                 let catalogue = self.fleet.catalogue().borrow().clone();
-                let (titles, relays) = match detail {
+                let (mut titles, relays) = match detail {
                     Detail::Brief => Default::default(),
-                    Detail::Full | Detail::Probed => (
+                    Detail::Full | Detail::Probed | Detail::Live => (
                         TitleStatus::gather(fleet, &self.store, &self.stats),
                         self.stats.relays.statuses(&catalogue, *fleet.wall_clock().start()),
                     ),
                 };
+                if detail == Detail::Live {
+                    titles.retain(|title| !title.withdrawn);
+                    links.truncate(WORST_LINKS);
+                }
                 reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
             }
             Request::Head {} => {
@@ -213,9 +220,9 @@ impl Server {
             Request::Prepare { name, length, channels } => {
                 reply(send, self.prepare(name, length, channels).await).await;
             }
-            Request::Hold { name, layout } => {
+            Request::Hold { name, layout, proof } => {
                 tokio::select! {
-                    () = self.hold(&name, layout, send) => {}
+                    () = self.hold(&name, layout, proof, send) => {}
                     _ = receive.read_to_end(0) => {}
                 }
             }
