@@ -19,6 +19,20 @@ Until 0.5 the real log had never run on seeds. The simulation had a model of it,
 Some failures were the checker's. An edge that follows a leader in the 100 ms before that notices its pause gets the leader's 2 s. A fleet whose archive is lost before any edge has read it has nothing to seed from.
 Where copies conflict, the simulated operator now picks one, as the manual asks.
 
+## The long sweep
+
+Of 90,000 fresh seeds from 880000000, run on b0dedfbe, 5 failed. They are open. Any fix changes every seed's run, so write a script for each before mending it.
+
+| Seed | What happens | Likely fix |
+|---|---|---|
+| 880037350 | A fleet is cloned between its `Start` and its first epoch. That epoch begins at once, so both clones use its number, one of them for 0.1 s until its mark fails | Mark an epoch that begins at once before proposing it |
+| 880056848 | A displaced clone with slow disks serves for over 3 s. Its own chain has probably run past the archive's end, which is where it looks | Also look at the first slot that it has not stored |
+| 880031953 | After most edges are suspended several times in a few seconds, a new edge gets an old key from a new leader | Not found |
+| 880042484 | An edge that read from a leader just as that woke keeps an old key a moment past 2 s, it seems | Trust a read's time for 1.9 s |
+| 880064559 | Machine 0 serves without the confirmed entry 13 | Not looked into |
+
+The seeds draw only revocations and changes of edges. Titles, keys, maps and branches are not drawn, nor is `continue-without`.
+
 ## Planted breaches
 
 `Rule` lists 19 rules, and a node breaks one if its host says so. With every fault drawn in every run, 13 of the first 18 were caught within 4,000 seeds, some only after 2,000. Two changes helped: most seeds now draw from only a few kinds of fault,
