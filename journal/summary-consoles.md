@@ -19,6 +19,7 @@ through held its generations unevenly. With both fixed, 16 pairs were 0.010 apar
 
 That missed the first bound, of 0.03 for every pair. The bound was then changed to 0.03 for each crowd's mean and for the median pair, because twins lose different packets.
 How far two whole consoles differ for that reason has not been measured, and should be.
+A third run, of a release build, missed the new bound too: the median pair was 0.011 apart, but the worst crowd 0.053.
 
 The calibration has not been shown to hold at true size. In a void run of 10,000 with a 48 GB title on overloaded cores, all three summary twins were faster, by 0.02 to 0.10.
 
@@ -33,4 +34,5 @@ The calibration has not been shown to hold at true size. In a void run of 10,000
 ## What is left
 
 No large run has been valid: a baseline needs more than four quiet cores. `true-morning.toml` and its full share have never run. By the cost of each console, the former needs 22 to 25 hosts of summaries.
+`takeover.toml` shows its fault, with 37% evicted, but swamps four cores and is void on them.
 A host of summaries that has no CPU to spare takes keys late, and so breaks `members_without_key_at_switch`.
