@@ -156,13 +156,15 @@ impl Token {
     }
 
     /// The token in use is the cause if it was accepted, or is the first to be refused. An expiry also
-    /// says more than a damaged token does, or an earlier expiry.
+    /// says more than a damaged token does, or an earlier expiry. A fresh token's revocation says most,
+    /// since asking the application for yet another would only repeat it.
     fn note_cause(&mut self, reason: Refusal) {
-        use Refusal::{BadToken, TokenExpired};
+        use Refusal::{BadToken, Revoked, TokenExpired};
         let verdict = |mark| self.tokens.newest(|held| held.mark == mark).map(|held| held.verdict);
         self.cause = match (self.cause.and_then(verdict), verdict(self.in_use), reason) {
             (None, ..)
             | (_, Some(Verdict::Accepted { .. }), _)
+            | (_, Some(Verdict::Untried), Revoked)
             | (
                 Some(Verdict::Refused(BadToken | TokenExpired)),
                 Some(Verdict::Untried),
@@ -259,7 +261,7 @@ impl Token {
             .or_else(|| self.tokens.newest(|it| has_a_chance(it) && !self.tried.contains(&it.mark)))
     }
 
-    /// The token that it lost is shown last, so that no refused renewal decides how a download ends.
+    /// The cause is shown last, so that its refusal decides how a download ends.
     fn last_to_try(&self) -> Option<Held> {
         self.tokens
             .newest(|it| Some(it.mark) == self.cause)

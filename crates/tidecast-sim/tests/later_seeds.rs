@@ -34,6 +34,20 @@ fn a_queued_console_on_a_lossy_line_finds_its_lone_edge_again_in_time() {
     assert_eq!(Trial::Faults.run(169850906, false).err(), None);
 }
 
+#[test]
+fn a_revoked_console_is_told_so_after_a_damaged_token() {
+    for seed in [7001031, 7002256] {
+        assert_eq!(Trial::Mixed.run(seed, false).err(), None, "{seed}");
+    }
+}
+
+#[test]
+fn a_revoked_console_stops_renewing_its_expired_token() {
+    for seed in [7001391, 7002436] {
+        assert_eq!(Trial::Mixed.run(seed, false).err(), None, "{seed}");
+    }
+}
+
 /// Fails once all the seeds of a known issue pass, or if any has another kind of breach.
 fn assert_still_fails(trial: Trial, seeds: &[u64], is_known: fn(&Breach) -> bool) {
     let breaches = Vec::from_iter(seeds.iter().filter_map(|seed| trial.run(*seed, false).err()));

@@ -92,6 +92,28 @@ fn a_revocation_ends_a_download_only_if_it_has_no_other_identitys_token() {
 }
 
 #[test]
+fn no_earlier_refusal_hides_that_a_fresh_token_is_revoked() {
+    for earlier in [BadToken, TokenExpired, NotEntitled] {
+        for was_accepted in [false, true] {
+            let mut token = renewed(&["first"]);
+            was_accepted.then(|| accept(&mut token, 0, 60));
+            assert_eq!(refuse(&mut token, earlier).1, Some(RENEWAL_WAIT));
+            token.tokens.renew("a.fresh.one");
+            assert_eq!(refuse(&mut token, Revoked), ("a.fresh.one".into(), None));
+        }
+    }
+}
+
+#[test]
+fn a_revoked_renewal_of_a_good_token_does_not_end_the_wait_for_another() {
+    let mut token = renewed(&["the.first.one"]);
+    accept(&mut token, 0, 60);
+    token.tokens.renew("of.a.thief");
+    assert_eq!(refuse(&mut token, Revoked), ("of.a.thief".into(), AT_ONCE));
+    assert_eq!(refuse(&mut token, TokenExpired), ("the.first.one".into(), Some(RENEWAL_WAIT)));
+}
+
+#[test]
 fn a_bad_token_is_shown_again_once_an_edge_has_accepted_it_for_another_download() {
     let mut token = renewed(&["only"]);
     assert_eq!(refuse(&mut token, BadToken).1, Some(RENEWAL_WAIT));
