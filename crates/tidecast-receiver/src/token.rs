@@ -135,7 +135,7 @@ impl Token {
         if self.pending.is_some() {
             return Some(Duration::ZERO);
         }
-        self.note_cause(reason);
+        self.note_cause(reason, has_begun);
         self.tokens.judge(self.in_use, Verdict::Refused(reason));
         self.tried.insert(self.in_use);
         let refused_as = |reason| self.tokens.newest(|held| held.refusal() == Some(reason));
@@ -157,8 +157,9 @@ impl Token {
 
     /// The token in use is the cause if it was accepted, or is the first to be refused. An expiry also
     /// says more than a damaged token does, or an earlier expiry. A fresh token's revocation says most,
-    /// since asking the application for yet another would only repeat it.
-    fn note_cause(&mut self, reason: Refusal) {
+    /// since asking the application for yet another would only repeat it. One that was refused
+    /// before counts too, unless that would cost a download under way its wait.
+    fn note_cause(&mut self, reason: Refusal, has_begun: bool) {
         use Refusal::{BadToken, Revoked, TokenExpired};
         let verdict = |mark| self.tokens.newest(|held| held.mark == mark).map(|held| held.verdict);
         self.cause = match (self.cause.and_then(verdict), verdict(self.in_use), reason) {
@@ -170,6 +171,7 @@ impl Token {
                 Some(Verdict::Untried),
                 TokenExpired,
             ) => Some(self.in_use),
+            (.., Revoked) if !has_begun => Some(self.in_use),
             _ => self.cause,
         };
     }

@@ -34,20 +34,6 @@ fn a_queued_console_on_a_lossy_line_finds_its_lone_edge_again_in_time() {
     assert_eq!(Trial::Faults.run(169850906, false).err(), None);
 }
 
-#[test]
-fn a_revoked_console_is_told_so_after_a_damaged_token() {
-    for seed in [7001031, 7002256] {
-        assert_eq!(Trial::Mixed.run(seed, false).err(), None, "{seed}");
-    }
-}
-
-#[test]
-fn a_revoked_console_stops_renewing_its_expired_token() {
-    for seed in [7001391, 7002436] {
-        assert_eq!(Trial::Mixed.run(seed, false).err(), None, "{seed}");
-    }
-}
-
 /// Fails once all the seeds of a known issue pass, or if any has another kind of breach.
 fn assert_still_fails(trial: Trial, seeds: &[u64], is_known: fn(&Breach) -> bool) {
     let breaches = Vec::from_iter(seeds.iter().filter_map(|seed| trial.run(*seed, false).err()));
@@ -77,20 +63,23 @@ fn a_late_forgery_can_still_pass_in_a_trickle_of_multicast() {
     assert!((32..300).any(|seed| matches!(breach(seed), Some(Breach::WrongRow { .. }))));
 }
 
-/// A known issue: the damaged renewal is the first token to be refused, so it is taken for the cause.
 #[test]
-#[should_panic(expected = "Refused(BadToken)")]
 fn a_damaged_renewal_does_not_hide_that_its_console_is_revoked() {
     for seed in [7001031, 7002256] {
         Trial::Mixed.run(seed, false).unwrap_or_else(|breach| panic!("{breach}"));
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "did not complete once the faults had healed")]
-fn every_console_completes_after_mixed_faults() {
+fn a_revoked_console_stops_renewing_its_expired_token() {
     for seed in [7001391, 7002436] {
         Trial::Mixed.run(seed, false).unwrap_or_else(|breach| panic!("{breach}"));
     }
+}
+
+/// A known issue: late in a search, a console asks the one edge that it can reach only five times in 10 s.
+#[test]
+#[should_panic(expected = "no block and no refusal")]
+fn the_one_edge_of_two_that_returns_is_found_in_time_through_heavy_loss() {
+    Trial::Mixed.run(7000021, false).unwrap_or_else(|breach| panic!("{breach}"));
 }

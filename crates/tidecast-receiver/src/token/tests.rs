@@ -105,6 +105,17 @@ fn no_earlier_refusal_hides_that_a_fresh_token_is_revoked() {
 }
 
 #[test]
+fn a_damaged_renewal_hides_a_revocation_from_no_later_download() {
+    let token = renewed(&["its.own.one", "damaged"]);
+    for _ in 0..2 {
+        let mut later = another_download(&token);
+        let answers = [BadToken, Revoked]
+            .map(|reason| (later.for_hello(at(0)), later.refused(at(0), reason, false)));
+        assert_eq!(answers, [("damaged".into(), AT_ONCE), ("its.own.one".into(), None)]);
+    }
+}
+
+#[test]
 fn a_revoked_renewal_of_a_good_token_does_not_end_the_wait_for_another() {
     let mut token = renewed(&["the.first.one"]);
     accept(&mut token, 0, 60);
