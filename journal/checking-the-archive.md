@@ -53,8 +53,8 @@ The test of an edge that stops at an entry which it can't read now covers only t
 
 Tokens by header and by file, four refused renewals on one connection, three caches on a store for one title, and a full disk beside a paused title all behaved as documented. [A title's own rows](own-files.md#a-titles-own-rows) no longer go on a guess.
 
-Seed 7001031 of `mixed` shows a wrong refusal, which is a known issue. `Token::note_cause` keeps the first token that is refused, which may be a damaged renewal. Preferring an older, untried token should mend it, and was not tried.
-Seeds 7001391 and 7002436 never complete, and are not diagnosed.
+Seed 7001031 of `mixed` shows a wrong refusal, which was a known issue. `Token::note_cause` keeps the first token that is refused, which may be a damaged renewal. Preferring an older, untried token should mend it, and was not tried.
+Seeds 7001391 and 7002436 never completed. [Both kinds are now mended](whose-token.md#a-revocation-that-was-hidden).
 
 One difference is open. Of 400 random ranges beside a whole download, on a line of 8 Mbit/s while an edge died, 5 and then 1 got the documented 503 for a late first byte. Version 0.4 gave none in two runs. The load differed, so it may be no regression.
 

@@ -42,3 +42,18 @@ So the token that it lost is shown once more, as in 0.4, and the edge has the la
 | `a_hello_and_a_renewal_are_held_to_the_same_rules` expected a bad renewal to end the session | It expects the session to end when the first token does |
 
 The two tests of an untrusted key's successor became one. `no_run_of_untried_renewals_pushes_out_the_accepted_token_or_a_likely_one` expects two more hellos, since error texts now have their own eight places.
+
+## A revocation that was hidden
+
+Of 3,600 seeds of `mixed` from 7000000, 11 failed. Eight ended with `BadToken`, two never completed, and one was silent.
+The refusal check and the new rules on silence were suspects, but the checkers and the edges were right. In the four traces of the first two kinds that were read, the console had been revoked, and `Token::note_cause` ranked an earlier refusal above that.
+After a damaged token, the download ended with `BadToken`. After an expiry it never ended: each fresh token got `Revoked`, the expired one was shown again, and the application was asked for another. That cost two handshakes and a login about every 5 s.
+
+A revocation is now the cause if no edge had judged that token before, or if the download has not begun. The second rule is for a gateway's next request, which shares tokens that are already judged. No seed found that, and a unit test shows it.
+Letting every revocation win was weighed and not built, since a stranger's renewal that was refused long before would again end a download with no wait.
+The price is that a download with no good token ends at once if it is given another identity's revoked one. The console reads no claims, so it can't tell that from its own.
+
+The same seeds now have one failure, 7000021. Its console loses 20% on the backbone and 3% on its line, so its connection is not [live](live-connections.md), and its application is told so about every 4 s.
+Only one of two edges can be reached. In 10 s it sent that edge five packets, and had no answer. The checker is stricter than the promise there, and stays so. The seed joins the known issue of the lone edge.
+
+The two expected failures in `later_seeds.rs` are now ordinary tests, with the same seeds. `every_console_completes_after_mixed_faults` is renamed `a_revoked_console_stops_renewing_its_expired_token`.
