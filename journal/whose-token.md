@@ -54,6 +54,7 @@ Letting every revocation win was weighed and not built, since a stranger's renew
 The price is that a download with no good token ends at once if it is given another identity's revoked one. The console reads no claims, so it can't tell that from its own.
 
 The same seeds now have one failure, 7000021. Its console loses 20% on the backbone and 3% on its line, so its connection is not [live](live-connections.md), and its application is told so about every 4 s.
-Only one of two edges can be reached. In 10 s it sent that edge five packets, and had no answer. The checker is stricter than the promise there, and stays so. The seed joins the known issue of the lone edge.
+Only one of two edges can be reached. In 10 s it sent that edge five packets, and had no answer. The checker is stricter than the promise there, and stays so. It joins the known issue of the lone edge.
+Other changes then let that seed pass, with no change to the search. So its test gives the home 30 twins and tries 30 seeds, of which the ninth shows the same silence.
 
 The two expected failures in `later_seeds.rs` are now ordinary tests, with the same seeds. `every_console_completes_after_mixed_faults` is renamed `a_revoked_console_stops_renewing_its_expired_token`.

@@ -81,5 +81,11 @@ fn a_revoked_console_stops_renewing_its_expired_token() {
 #[test]
 #[should_panic(expected = "no block and no refusal")]
 fn the_one_edge_of_two_that_returns_is_found_in_time_through_heavy_loss() {
-    Trial::Mixed.run(7000021, false).unwrap_or_else(|breach| panic!("{breach}"));
+    // It takes a run of lost packets, so the home that had one gets 30 twins, and many seeds.
+    let mut scenario = Scenario::calm(7000021).with_faults().with_other_faults();
+    scenario.customers.extend(vec![scenario.customers[0].clone(); 30]);
+    for seed in 0..30 {
+        run(&Scenario { seed, ..scenario.clone() }, false)
+            .unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
+    }
 }
