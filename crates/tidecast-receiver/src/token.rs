@@ -135,7 +135,7 @@ impl Token {
         if self.pending.is_some() {
             return Some(Duration::ZERO);
         }
-        self.note_cause(reason);
+        self.note_cause(reason, has_begun);
         self.tokens.judge(self.in_use, Verdict::Refused(reason));
         self.tried.insert(self.in_use);
         let refused_as = |reason| self.tokens.newest(|held| held.refusal() == Some(reason));
@@ -156,18 +156,22 @@ impl Token {
     }
 
     /// The token in use is the cause if it was accepted, or is the first to be refused. An expiry also
-    /// says more than a damaged token does, or an earlier expiry.
-    fn note_cause(&mut self, reason: Refusal) {
-        use Refusal::{BadToken, TokenExpired};
+    /// says more than a damaged token does, or an earlier expiry. A fresh token's revocation says most,
+    /// since asking the application for yet another would only repeat it. One that was refused
+    /// before counts too, unless that would cost a download under way its wait.
+    fn note_cause(&mut self, reason: Refusal, has_begun: bool) {
+        use Refusal::{BadToken, Revoked, TokenExpired};
         let verdict = |mark| self.tokens.newest(|held| held.mark == mark).map(|held| held.verdict);
         self.cause = match (self.cause.and_then(verdict), verdict(self.in_use), reason) {
             (None, ..)
             | (_, Some(Verdict::Accepted { .. }), _)
+            | (_, Some(Verdict::Untried), Revoked)
             | (
                 Some(Verdict::Refused(BadToken | TokenExpired)),
                 Some(Verdict::Untried),
                 TokenExpired,
             ) => Some(self.in_use),
+            (.., Revoked) if !has_begun => Some(self.in_use),
             _ => self.cause,
         };
     }
@@ -259,7 +263,7 @@ impl Token {
             .or_else(|| self.tokens.newest(|it| has_a_chance(it) && !self.tried.contains(&it.mark)))
     }
 
-    /// The token that it lost is shown last, so that no refused renewal decides how a download ends.
+    /// The cause is shown last, so that its refusal decides how a download ends.
     fn last_to_try(&self) -> Option<Held> {
         self.tokens
             .newest(|it| Some(it.mark) == self.cause)

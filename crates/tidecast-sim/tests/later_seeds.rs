@@ -63,20 +63,29 @@ fn a_late_forgery_can_still_pass_in_a_trickle_of_multicast() {
     assert!((32..300).any(|seed| matches!(breach(seed), Some(Breach::WrongRow { .. }))));
 }
 
-/// A known issue: the damaged renewal is the first token to be refused, so it is taken for the cause.
 #[test]
-#[should_panic(expected = "Refused(BadToken)")]
 fn a_damaged_renewal_does_not_hide_that_its_console_is_revoked() {
     for seed in [7001031, 7002256] {
         Trial::Mixed.run(seed, false).unwrap_or_else(|breach| panic!("{breach}"));
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "did not complete once the faults had healed")]
-fn every_console_completes_after_mixed_faults() {
+fn a_revoked_console_stops_renewing_its_expired_token() {
     for seed in [7001391, 7002436] {
         Trial::Mixed.run(seed, false).unwrap_or_else(|breach| panic!("{breach}"));
+    }
+}
+
+/// A known issue: late in a search, a console asks the one edge that it can reach only five times in 10 s.
+#[test]
+#[should_panic(expected = "no block and no refusal")]
+fn the_one_edge_of_two_that_returns_is_found_in_time_through_heavy_loss() {
+    // It takes a run of lost packets, so the home that had one gets 30 twins, and many seeds.
+    let mut scenario = Scenario::calm(7000021).with_faults().with_other_faults();
+    scenario.customers.extend(vec![scenario.customers[0].clone(); 30]);
+    for seed in 0..30 {
+        run(&Scenario { seed, ..scenario.clone() }, false)
+            .unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
     }
 }
