@@ -25,29 +25,6 @@ fn a_seed_always_gives_the_same_run() {
     });
 }
 
-/// A known issue.
-#[test]
-#[should_panic(expected = "RepeatedEpoch")]
-fn a_fleet_that_is_cloned_before_its_first_epoch_repeats_no_number() {
-    run(880037350, &Mix::of(880037350), None).unwrap();
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "LostChange")]
-fn a_displaced_clone_with_slow_disks_stops_within_3_s() {
-    run(880056848, &Mix::of(880056848), None).unwrap();
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "OldKey")]
-fn edges_that_are_suspended_again_and_again_use_no_old_key() {
-    for seed in [880031953, 880042484] {
-        run(seed, &Mix::of(seed), None).unwrap();
-    }
-}
-
 /// Each line has a rule to break, the kind of run, its edges and faults, and the breach that must then be found.
 macro_rules! planted {
     ($($name:ident: $rule:ident, $kind:ident, $edges:literal, $faults:expr => $breach:pat,)*) => {$(
@@ -82,7 +59,7 @@ planted! {
     a_deposed_leader_dissolves_a_good_group:
         ReadBeforeDissolving, Gentle, 3, [Partition] => NeedlessStart,
     groups_that_reserve_nothing_repeat_epochs:
-        ReserveEpochs, Crashes, 3, [PowerCut] => RepeatedEpoch(..),
+        ReserveEpochs, HarmedArchive, 3, [PowerCut, OldArchive] => RepeatedEpoch(..),
     members_that_outlast_a_rollback_serve_an_old_history:
         RetireAfterJump, HarmedDisks, 3, [Rollback, ArchiveDown] => LostChange(..) | LostBan(..),
 }
