@@ -21,15 +21,16 @@ Where copies conflict, the simulated operator now picks one, as the manual asks.
 
 ## The long sweep
 
-Of 90,000 fresh seeds from 880000000, run on b0dedfbe, 5 failed. They are open. Any fix changes every seed's run, so write a script for each before mending it.
+Of 100,000 fresh seeds from 880000000, run on b0dedfbe, five failed. Any fix changes every seed's run, so their passing now shows little. Three scripts in `faults/clocks.rs` failed before these fixes, and pass after them.
 
-| Seed | What happens | Likely fix |
+| Seed | What happened | Fix |
 |---|---|---|
-| 880037350 | A fleet is cloned between its `Start` and its first epoch. That epoch begins at once, so both clones use its number, one of them for 0.1 s until its mark fails | Mark an epoch that begins at once before proposing it |
-| 880056848 | A displaced clone with slow disks serves for over 3 s. Its own chain has probably run past the archive's end, which is where it looks | Also look at the first slot that it has not stored |
-| 880031953 | After most edges are suspended several times in a few seconds, a new edge gets an old key from a new leader | Not found |
-| 880042484 | An edge that read from a leader just as that woke keeps an old key a moment past 2 s, it seems | Trust a read's time for 1.9 s |
-| 880064559 | Machine 0 serves without the confirmed entry 13 | Not looked into |
+| 880037350 | A fleet was cloned between its `Start` and its first epoch. That epoch begins at once, so both clones used its number | The first epoch is marked before any edge is current. One that follows a gap is not, since keys can't wait for the archive |
+| 880056848 | A displaced clone with slow disks served on. Its chain had run past the archive's end, which is where it looked | It also looks at the first slot that it has not stored |
+| 880031953, 880042484 | An edge read the time from a leader that had just woken, and kept it a moment past 2 s, or was elected and passed it on | A read's time lasts 1.8 s, and a new leader drops a time that nothing has borne out since |
+| 880064559 | By its trace, the same for admissions. It has no script | An edge's first read keeps it current for 1.8 s |
+
+After the fixes, one of 50,000 fresh seeds from 990000000 failed, with nothing lost or repeated. In 990030463 all 11 edges are current, but the healed fleet never counts as settled. That is not diagnosed.
 
 The seeds draw only revocations and changes of edges. Titles, keys, maps and branches are not drawn, nor is `continue-without`.
 

@@ -22,3 +22,10 @@ fn no_clone_uses_an_epoch_number_again() {
 fn no_key_is_used_for_too_long_after_machines_were_suspended() {
     play(&[880031953, 880042484]);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the healed fleet does not work")]
+fn every_healed_fleet_settles() {
+    play(&[990030463]);
+}
