@@ -153,6 +153,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Lab consoles](lab-consoles.md), [Lab hosts](lab-hosts.md), [Packet checker](packet-checker.md), [The lab on coded channels](lab-on-coded-channels.md) | How does the lab run and check a large crowd? |
 | [Summary consoles](summary-consoles.md), [Hosts set aside](lab-hosts-set-aside.md) | How does the lab play a true-size morning, and which hosts count? |
 | [Audit](audit.md) | What did an independent checker find? |
+| [Checks side by side](checks-side-by-side.md) | Where did the time of CI go, and what did running its steps at once break? |
 | [Flaky tests](flaky-tests.md) | Why did tests fail by chance? |
 | [Loosened tests](loosened-tests.md) | Which bounds were moved to land a change? |
 | [Faults from outside](faults-from-outside.md) | What did ICMP, a new interface, a signal and a bad token break? |
