@@ -166,6 +166,7 @@ impl Publisher<'_> {
         } else if !unchecked {
             ensure!(build.files() > 0, "it has no files. --unchecked publishes it all the same");
             build.check_finished().context("it may not be whole. --unchecked takes that risk")?;
+            crate::source::writers::check_folder(&folder)?;
         }
         if let Some(expected) = expect_size {
             ensure!(size == expected, "it has {size} bytes, and {expected} were expected");

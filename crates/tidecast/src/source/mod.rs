@@ -7,7 +7,7 @@ mod http;
 mod page;
 mod response;
 mod spool;
-mod writers;
+pub mod writers;
 
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Read, Seek, Write};
@@ -150,16 +150,11 @@ impl Source {
 
     fn check_finished(&self, file: &File) -> Result<()> {
         // A size is not enough, since many programs give a file its length before its bytes.
-        if self.expect_hash.is_none()
-            && !self.unchecked
-            && let Some(doubt) = writers::doubt(file)?
-        {
-            bail!(
-                "{doubt}, so it may not be whole. Wait for that to end, or give --expect-hash, \
-                 or --unchecked to take that risk"
-            );
+        if self.expect_hash.is_some() || self.unchecked {
+            Ok(())
+        } else {
+            writers::check_file(file)
         }
-        Ok(())
     }
 
     pub fn spool_folder(&self) -> Result<PathBuf> {

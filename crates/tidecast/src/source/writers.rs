@@ -1,15 +1,16 @@
 //! Whether a file is still being written, as by a copy or an upload that has paused.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::path::Path;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use anyhow::{Context, Result, bail};
+
 /// How long a writer has to finish.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// Where writers can't be seen, a file counts as finished once it has not changed for this long.
-const LONGEST_PAUSE: Duration = Duration::from_mins(15);
 /// From `<fcntl.h>`. The `libc` crate lacks it.
 const F_SETSIG: libc::c_int = 10;
 /// The file systems whose every writer this kernel sees, by the numbers that `statfs` gives. Others, such
@@ -28,31 +29,53 @@ const LOCAL: [u32; 12] = [
     0x2011_bab0, // exFAT
     0x7366_746e, // NTFS
 ];
+/// Those that nothing can write: ISO 9660, SquashFS and EROFS.
+const READ_ONLY: [u32; 3] = [0x9660, 0x7371_7368, 0xe0f5_e1e2];
 
-/// Why `file` may not be finished.
-pub fn doubt(file: &File) -> io::Result<Option<String>> {
+/// Fails unless the kernel says that no program is writing `file`. Its age shows nothing, as an
+/// upload can pause for any time, and can set the file's times.
+pub fn check_file(file: &File) -> Result<()> {
     let began = Instant::now();
-    while has_writer(file) == Some(true) {
-        if began.elapsed() > PATIENCE {
-            return Ok(Some("a program has it open for writing".into()));
+    loop {
+        match has_writer(file) {
+            Some(false) => return Ok(()),
+            Some(true) if began.elapsed() < PATIENCE => sleep(Duration::from_millis(50)),
+            Some(true) => bail!(
+                "a program has it open for writing, so it may not be whole. Wait for that to end, \
+                 or give --expect-hash, or --unchecked to take that risk"
+            ),
+            None => bail!(
+                "it may not be whole, since only its owner, on a local disk, can see whether a \
+                 program is still writing it. Give --expect-hash with the original's hash, or \
+                 --unchecked if you know that it is finished"
+            ),
         }
-        sleep(Duration::from_millis(50));
     }
-    let age = file.metadata()?.modified()?.elapsed().unwrap_or_default();
-    Ok((has_writer(file).is_none() && age < LONGEST_PAUSE).then(|| {
-        format!(
-            "it changed in the last {} minutes, and only its owner, on a local disk, can see \
-             whether a program is still writing it",
-            LONGEST_PAUSE.as_secs() / 60
-        )
-    }))
+}
+
+/// The same for every file below a folder.
+pub fn check_folder(folder: &Path) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let (path, kind) = (entry.path(), entry.file_type()?);
+        if kind.is_dir() {
+            check_folder(&path)?;
+        } else if kind.is_file() {
+            let check = || check_file(&File::open(&path)?);
+            check().with_context(|| format!("it holds {path:?}"))?;
+        }
+    }
+    Ok(())
 }
 
 /// A read lease is refused while there is a writer. Linux gives leases only to the file's owner and
 /// root, so others get no answer. Nor does anyone on a file system that is not [`LOCAL`].
 #[allow(unsafe_code, reason = "no library that we use wraps leases")]
 fn has_writer(file: &File) -> Option<bool> {
-    rustix::fs::fstatfs(file).ok().filter(|disk| LOCAL.contains(&(disk.f_type as u32)))?;
+    let kind = rustix::fs::fstatfs(file).ok()?.f_type as u32;
+    if !LOCAL.contains(&kind) {
+        return READ_ONLY.contains(&kind).then_some(false);
+    }
     // SAFETY: the descriptor is open, and each of these commands takes one integer.
     let control = |command, argument: libc::c_int| unsafe {
         libc::fcntl(file.as_raw_fd(), command, argument)

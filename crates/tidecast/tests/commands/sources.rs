@@ -381,24 +381,26 @@ fn a_file_is_not_published_while_a_program_is_writing_it() {
 }
 
 #[test]
-fn another_users_file_is_published_only_once_it_has_long_been_left_alone() {
+fn another_users_file_is_published_only_on_the_operators_word_however_old_it_is() {
     let (work, _up) = Workdir::with_fleet();
     work.write("patch", 1000);
     if chown(work.path("patch"), Some(65534), None).is_err() {
         return assert!(std::env::var_os("CI").is_none(), "this test needs root");
     }
     // Without that capability, root is told of writers no more than any other user is.
-    let publish = || {
+    let publish = |options: &[&str]| {
         let mut command = Command::new("setpriv");
         command.args(["--bounding-set=-lease", env!("CARGO_BIN_EXE_tidecast")]);
-        command.args("publish --fleet fleet patch --name patch".split(' '));
+        command.args("publish --fleet fleet patch --name patch".split(' ')).args(options);
         let mut publish = work.spawn(command.current_dir(work.path("")));
         (publish.end().success(), publish.printed())
     };
-    let (published, printed) = publish();
-    assert!(!published && printed.contains("still writing it"), "{printed}");
-    work.tool("touch", &["-d", "16 minutes ago", "patch"]);
-    assert!(publish().0);
+    for age in ["now", "16 minutes ago", "1 year ago"] {
+        work.tool("touch", &["-d", age, "patch"]);
+        let (published, printed) = publish(&[]);
+        assert!(!published && printed.contains("still writing it"), "{printed}");
+    }
+    assert!(publish(&["--unchecked"]).0);
 }
 
 #[test]
@@ -415,9 +417,14 @@ fn a_file_that_is_being_written_is_not_published_through_fuse() {
         crate::harness::wait_for("the mount", || work.path("shared/patch").exists());
         work.refuse("publish --fleet fleet shared/patch --name patch", "still writing it");
 
-        drop(upload);
         work.tool("touch", &["-d", "16 minutes ago", "shared/patch"]);
-        work.run("publish --fleet fleet shared/patch --name patch");
+        work.refuse("publish --fleet fleet shared/patch --name patch", "still writing it");
+        work.refuse("publish --fleet fleet shared --name build", "still writing it");
+
+        upload.write_all(b"and the second").unwrap();
+        drop(upload);
+        let hash = work.hash("incoming/patch");
+        work.run(&format!("publish --fleet fleet shared/patch --name patch --expect-hash {hash}"));
         bindfs.stop(rustix::process::Signal::TERM);
     });
 }
