@@ -51,6 +51,10 @@ Only `init` and `check` refuse them. Refusing them when a config is read would s
 
 Linux grants a lease on FUSE without asking the file system's server, and a granted lease was taken to mean that there is no writer. Only a refusal had been checked against a list of three network file systems. The list now names the local ones, and a lease counts nowhere else.
 
+Elsewhere, a file at first still counted as finished after 15 minutes with no change. An upload can pause for longer, or die, or set the file's time, so that guess could spend a name on half a file. No longer wait would be safe, and a size shows nothing.
+The operator must now give the hash, or say `--unchecked`. That also costs a flag for another user's file on a local disk. File systems that can't be written need none. A folder had been checked only against this machine's processes, and now each of its files gets the same check.
+Two tests ended by publishing a file that had been aged by 16 minutes. They now expect a refusal there: `a_file_that_is_being_written_is_not_published_through_fuse`, and `another_users_file_is_published_only_once_it_has_long_been_left_alone`, renamed `…_only_on_the_operators_word_however_old_it_is`.
+
 ## A channel that paused
 
 A dead edge's members counted for 8 s. But a console whose channel flows looks for another edge only when it needs a key, so its channel stopped first, for 1.5 to 2.3 s. They now count for the 24 s that their keys can last.
@@ -66,4 +70,8 @@ So it is done only on channels of under 500 packets a second. On faster ones the
 
 Every edge holds the whole list, so a check by the edge that takes the call would not protect the others. Each edge's heartbeat says how many revoked consoles its limit leaves room for, and any edge refuses a batch that would pass the least.
 It allows 2 kB for each. Under a limit of 1,000 MiB on two cores, an edge took 360,448 identities of 128 bytes, refused the next batch, and peaked at 512 MiB.
-An edge that is started under a new limit, with a list that is already too long, is not covered.
+
+An edge that was started under a new limit, with 750,000 in its history, aborted in its first second. It now replays its copy an entry at a time, and stops with an error at the first that passes its room. One that learns of them from the others drains, and gives the same error.
+The size of the history's file was no use for this, as short identities cost far more memory for each byte. One entry is still opened whole, so a migrated fleet's first entry, which has the entire list, is not covered.
+
+The 2 kB came from the old log. On three edges with 750,000 identities of 128 bytes, in one run, peak address space grew for each by 516 bytes as they were revoked, 604 at a restart, 708 in catching up from nothing, and 721 in a cold start after a third had been let back in and revoked again. The allowance is now 1 kB.

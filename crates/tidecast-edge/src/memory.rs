@@ -11,7 +11,7 @@ use crate::Stats;
 /// An edge with few consoles takes this much, and the second for each core, mostly to precode.
 const LEAST: (u64, u64) = (256 << 20, 40 << 20);
 /// That leaves room for so many revoked consoles, and each further one takes so many bytes at its peak.
-const REVOKED: (u64, u64) = (20_000, 2000);
+const REVOKED: (u64, u64) = (20_000, 1000);
 
 /// The memory that this process may use, if that is limited.
 pub fn limit() -> Option<u64> {
@@ -26,8 +26,8 @@ pub fn least(threads: Option<usize>) -> u64 {
 }
 
 /// How many revoked consoles fit in this process, if its memory is limited.
-pub(crate) fn max_revoked(threads: Option<usize>) -> Option<u64> {
-    Some(REVOKED.0 + limit()?.saturating_sub(least(threads)) / REVOKED.1)
+pub(crate) fn max_revoked(threads: Option<usize>) -> Option<usize> {
+    (REVOKED.0 + limit()?.saturating_sub(least(threads)) / REVOKED.1).try_into().ok()
 }
 
 /// Refuses revocations that would abort some edge. Each edge holds them all, so the smallest decides.

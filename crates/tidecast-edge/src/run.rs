@@ -98,9 +98,10 @@ async fn serve(
         }
     });
     let store = Store::open(config)?;
-    let (fleet, inbox) = Fleet::start(config).await?;
+    let max_revoked = crate::memory::max_revoked(config.threads);
+    let (fleet, inbox) = Fleet::start_within(config, max_revoked).await?;
     let stats = Arc::new(Stats::default());
-    stats.set_max_revoked(config.id, crate::memory::max_revoked(config.threads));
+    stats.set_max_revoked(config.id, max_revoked.map(|most| most as u64));
     traffic::load(&config.data_dir, &stats);
     tokio::spawn(traffic::keep_saved(config.data_dir.as_path().into(), stats.clone()));
     let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();
@@ -146,7 +147,9 @@ async fn serve(
         ready();
     });
 
+    let mut failure = None;
     tokio::select! {
+        Some(error) = fleet.outgrown(max_revoked) => failure = Some(error),
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
         () = until(|| *drain.borrow()) => {}
@@ -161,7 +164,8 @@ async fn serve(
     traffic::save(&config.data_dir, &stats).await;
     context.stop.store(true, Relaxed);
     let mut outcomes = threads.into_iter().map(|thread| thread.join().expect("a thread panicked"));
-    outcomes.try_for_each(|outcome| outcome.map_err(cannot("serve consoles")))
+    outcomes.try_for_each(|outcome| outcome.map_err(cannot("serve consoles")))?;
+    failure.map_or(Ok(()), |error| Err(error.into()))
 }
 
 type Thread = JoinHandle<io::Result<()>>;

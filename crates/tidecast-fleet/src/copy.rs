@@ -63,9 +63,20 @@ pub struct Notes {
 }
 
 impl CopyBytes {
-    pub(crate) fn parse(mut self, key: &ArchiveKey) -> (Chain, Notes) {
+    pub(crate) fn parse(self, key: &ArchiveKey) -> (Chain, Notes) {
+        self.parse_while(key, |_| true)
+    }
+
+    /// Fails, before it has taken the memory for them, if the entries revoke over `most` consoles.
+    pub(crate) fn check_room(self, key: &ArchiveKey, most: usize) -> Result<(), Error> {
+        let fits = |chain: &Chain| chain.state().catalogue.revoked.len() <= most;
+        if fits(&self.parse_while(key, fits).0) { Ok(()) } else { Err(Error::NoRoom(most)) }
+    }
+
+    fn parse_while(mut self, key: &ArchiveKey, goes_on: impl Fn(&Chain) -> bool) -> (Chain, Notes) {
         let (mut chain, mut is_damaged) = (Chain::new(key), false);
-        while let Ok(length) = self.history.try_get_u32()
+        while goes_on(&chain)
+            && let Ok(length) = self.history.try_get_u32()
             && length as usize <= self.history.len()
         {
             let sealed = self.history.split_to(length as usize);

@@ -30,6 +30,12 @@ pub enum Error {
     /// A write to the local copy has failed or hangs, for this reason.
     #[error("{0}")]
     NotSynced(String),
+    /// The history has more revoked consoles than the so many for which this edge has room.
+    #[error(
+        "the limit on this edge's memory leaves room for {0} revoked consoles, and the fleet's \
+         history has more. Raise the limit"
+    )]
+    NoRoom(usize),
     /// There is no working connection to an edge.
     #[error("edge {0} does not answer")]
     Unreachable(EdgeId),

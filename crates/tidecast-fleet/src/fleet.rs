@@ -50,9 +50,23 @@ impl Fleet {
     ///
     /// The calling runtime drives bulk streams. The node and datagrams have a thread of their own.
     pub async fn start(config: &EdgeConfig) -> Result<(Self, Inbox), Error> {
+        Self::start_within(config, None).await
+    }
+
+    /// As [`Self::start`], for an edge whose memory holds only so many revoked consoles.
+    pub async fn start_within(
+        config: &EdgeConfig,
+        max_revoked: Option<usize>,
+    ) -> Result<(Self, Inbox), Error> {
         let (stop, stopping) = watch::channel(false);
-        let (node, inbox) = thread::spawn(config.clone(), stopping).await?;
+        let (node, inbox) = thread::spawn(config.clone(), max_revoked, stopping).await?;
         Ok((Self { node, stop }, inbox))
+    }
+
+    /// Resolves if the node stops because it has learnt of more than that `max_revoked`.
+    pub async fn outgrown(&self, max_revoked: Option<usize>) -> Option<Error> {
+        let (most, mut view) = (max_revoked?, self.node.view.clone());
+        view.wait_for(|view| !view.has_room(most)).await.ok().map(|_| Error::NoRoom(most))
     }
 
     /// What the fleet has agreed on. It is empty until this edge has caught up with a leader.

@@ -35,15 +35,16 @@ impl Driver {
         Self { node, machine, mesh, callers, calls_made, catalogue, view }
     }
 
-    /// Runs until it is dropped.
+    /// Runs until it is dropped, or has come to hold over `max_revoked` revoked consoles.
     pub async fn run(
         mut self,
         mut events: mpsc::Receiver<Event>,
         mut arrivals: mpsc::Receiver<Arrival>,
+        max_revoked: Option<usize>,
     ) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
+        while max_revoked.is_none_or(|most| self.view.borrow().has_room(most)) {
             let input = tokio::select! {
                 _ = ticks.tick() => {
                     self.follow_members();

@@ -49,6 +49,10 @@ pub struct View {
 }
 
 impl View {
+    pub fn has_room(&self, max_revoked: usize) -> bool {
+        self.committed.catalogue.revoked.len() <= max_revoked
+    }
+
     pub fn of(node: &Node) -> Self {
         let (committed, confirmed) = (node.chain().state().clone(), node.confirmed().clone());
         Self { status: node.status(tidecast_net::now()), committed, confirmed }

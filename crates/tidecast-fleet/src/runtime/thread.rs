@@ -31,6 +31,7 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_millis(700);
 /// receiver once the socket is closed.
 pub async fn spawn(
     config: EdgeConfig,
+    max_revoked: Option<usize>,
     mut stop: watch::Receiver<bool>,
 ) -> Result<(Running, Inbox), Error> {
     let (application, (started, outcome)) = (Handle::current(), oneshot::channel());
@@ -42,7 +43,7 @@ pub async fn spawn(
             Err(error) => return drop(started.send(Err(cant_start(error)))),
         };
         runtime.block_on(async {
-            let outcome = start(&config, application);
+            let outcome = start(&config, max_revoked, application);
             let running = outcome.as_ref().ok().map(|(running, _)| running.clone());
             started.send(outcome).ok();
             if let Some(running) = running {
@@ -57,11 +58,17 @@ pub async fn spawn(
     outcome.await.map_err(cant_start)?
 }
 
-fn start(config: &EdgeConfig, application: Handle) -> Result<(Running, Inbox), Error> {
+fn start(
+    config: &EdgeConfig,
+    max_revoked: Option<usize>,
+    application: Handle,
+) -> Result<(Running, Inbox), Error> {
     let key = config.archive_key()?;
     let mesh = Arc::new(Mesh::bind(config, application, Arc::new(Clocks::new(config)))?);
     let copy = LocalCopy::open(&config.data_dir)?;
-    let node = Node::new(config.id, &key, copy.read()?);
+    let bytes = copy.read()?;
+    max_revoked.map_or(Ok(()), |most| bytes.clone().check_room(&key, most))?;
+    let node = Node::new(config.id, &key, bytes);
     let store = tidecast_archive::for_edge(&config.archive, mesh.gatekeeper.credentials.clone());
     let archive = Archive::new(with_deadlines(store.map_err(cant_start)?), &key);
     let (events, queue) = mpsc::channel(EVENT_QUEUE);
@@ -70,7 +77,7 @@ fn start(config: &EdgeConfig, application: Handle) -> Result<(Running, Inbox), E
     let (catalogue, view) = (driver.catalogue.subscribe(), driver.view.subscribe());
     let (arrivals, inbox) = listen(mesh.clone());
     pause_watch::start(events.clone()).map_err(cant_start)?;
-    tokio::spawn(driver.run(queue, arrivals));
+    tokio::spawn(driver.run(queue, arrivals, max_revoked));
     tokio::spawn(certificates::spread(mesh.clone()));
     tokio::spawn(certificates::store(mesh.clone()));
     tokio::spawn(upkeep::remember_time(mesh.clocks.clone()));

@@ -4,7 +4,7 @@ use std::process::Command;
 use rustix::process::{Signal, kill_process};
 use tidecast_trust::EdgeConfig;
 
-use crate::harness::Workdir;
+use crate::harness::{Running, Workdir};
 
 #[test]
 fn a_list_is_revoked_from_a_file_and_listed_and_undone() {
@@ -46,12 +46,7 @@ fn commands_do_their_work_when_their_remarks_go_to_a_full_disk() {
 fn a_list_that_would_abort_any_edge_under_its_limit_on_memory_is_refused() {
     let (work, up) = Workdir::with_fleet();
     kill_process(up.children()[3], Signal::KILL).unwrap();
-    let config = "fleet/edge-2/edge.toml";
-    let least = tidecast_edge::memory::least(EdgeConfig::load(work.path(config)).unwrap().threads);
-    let mut limited = Command::new("prlimit");
-    limited.arg(format!("--as={least}")).arg(env!("CARGO_BIN_EXE_tidecast"));
-    let mut limited =
-        work.spawn(limited.args(["edge", "--config", config]).current_dir(work.path("")));
+    let mut limited = start_in_least_memory(&work);
     limited.wait_to_print("ready, with every title");
 
     let list = String::from_iter((0..100_000).map(|number| format!("console-{number:06}\n")));
@@ -59,4 +54,32 @@ fn a_list_that_would_abort_any_edge_under_its_limit_on_memory_is_refused() {
     work.refuse("revoke --fleet fleet --file list", "the limit on edge 2's memory");
     work.run("revoke --fleet fleet thief");
     assert!(limited.is_running());
+}
+
+#[test]
+fn an_edge_whose_limit_is_too_low_for_the_list_says_so_whether_it_has_the_list_or_learns_it() {
+    let (work, up) = Workdir::with_fleet();
+    kill_process(up.children()[3], Signal::KILL).unwrap();
+    let list = String::from_iter((0..100_000).map(|number| format!("console-{number:06}\n")));
+    fs::write(work.path("list"), list).unwrap();
+    work.run("revoke --fleet fleet --file list");
+    for has_list in [false, true] {
+        let mut limited = start_in_least_memory(&work);
+        let (status, printed) = (limited.end(), limited.printed());
+        assert_eq!(status.code(), Some(1), "{printed}");
+        assert!(printed.contains("leaves room for 20000 revoked consoles"), "{printed}");
+        assert_eq!(printed.contains("draining"), !has_list, "{printed}");
+
+        let mut unlimited = work.start("edge --config fleet/edge-2/edge.toml");
+        unlimited.wait_to_print("ready, with every title");
+        unlimited.stop(Signal::TERM);
+    }
+}
+
+fn start_in_least_memory(work: &Workdir) -> Running {
+    let config = "fleet/edge-2/edge.toml";
+    let least = tidecast_edge::memory::least(EdgeConfig::load(work.path(config)).unwrap().threads);
+    let mut limited = Command::new("prlimit");
+    limited.arg(format!("--as={least}")).arg(env!("CARGO_BIN_EXE_tidecast"));
+    work.spawn(limited.args(["edge", "--config", config]).current_dir(work.path("")))
 }
