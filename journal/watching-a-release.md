@@ -23,8 +23,28 @@ The lab ran 6 edges, a relay and 100 consoles of 4 to 12 Mbit/s, which fetched 2
 - `missing_multicast` weighs 30 s of bytes, which is too slow for the aim. `silent` goes by the latest report alone. The page named the link after 7 to 8 s, and the dead edge after 3 to 5 s, in the two runs that were timed.
 - Once all had arrived, the forecast for 99% was from 0 to 8 s late. Reports are up to 5 s old, and buckets round up.
 - **The page counted 97, 94 and 96 of the 100 downloads in three runs**, which misses the aim of 1%. A member takes seconds to notice that its edge is dead, and one that finishes meanwhile tells nobody. Bytes between its last report to one edge and its first to the next are lost too.
-  By arithmetic, one death among 24 edges in a release of 90 minutes would lose about 0.01%. The remedy is for a console to connect again only to say that it has finished, which is load at the worst time. It is a known issue.
+  By arithmetic, one death among 24 edges in a release of 90 minutes would lose about 0.01%. The next section has the remedy.
 - With no edge killed it counted 100 of 100, and gave 32 and 54 s where the consoles had 32.2 and 53.9. The run with the death had 2.8% fewer bytes than this one.
+
+## Counting through an edge's death
+
+| Option for a download that ends on a dead edge | Verdict |
+|---|---|
+| Estimate from its last report that it has finished | Not built. It is a guess, and the reports die with the edge. |
+| A datagram to a second edge, with no handshake | Not built. It needs its own authentication, and every completion would then come twice. |
+| Return to the application only once an edge has answered | Not built. Each download would wait a round trip, and seconds after a death. |
+| Hand over the copy, and keep the connection until an edge says `Counted` | Chosen. It adds one message to a download. |
+
+With no answer, the console moves by the same rules as one that has not finished, so a death brings no more handshakes than the edge had consoles. It gives up after 8 s, or when the fleet is full, and it does not leave an edge that is congested.
+The library does this on a thread of its own. `get` prints its result first, and then waits before it exits. The edge ends the session at the report, so a program that exits at once holds no place.
+
+The edge had guessed from a report's age whether its bytes were counted already. A console that moves now says what its last acknowledged report held.
+
+A paused edge reads its reports after their consoles have told another. The later edge asks about such a completion in its heartbeats, as it does for failures, and takes its own back. Counters of links in Prometheus, and the histogram of times, keep such a repeat.
+A report that is read over 2 s late has its bytes counted only once a timely one follows, and a last report that is 5 s late not at all.
+
+With 24 consoles on three edges, one of which was killed or was paused for 11 s, a watcher counted all 24 downloads and exactly the consoles' own totals of bytes.
+A first comparison gave 93.8% in both runs. That was the test's mistake: the lab's rows count what a line carried, with its headers.
 
 ## Left to do
 

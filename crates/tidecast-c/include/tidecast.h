@@ -170,7 +170,7 @@ enum tidecast_action_kind
     TIDECAST_ACTION_KIND_DISCARD_ROWS = 9,
     // Something has happened that needs no answer: see `event`.
     TIDECAST_ACTION_KIND_EVENT = 10,
-    // Every block has been proven and handed over.
+    // The download is complete, and its connections are closed.
     TIDECAST_ACTION_KIND_DONE = 11,
     // Begin a TCP `connection` to `address`, with no Nagle delay, and don't wait for it. Call
     // `tidecast_receiver_tcp_connected` once it is made.
@@ -179,6 +179,9 @@ enum tidecast_action_kind
     TIDECAST_ACTION_KIND_TCP_SEND = 13,
     // Close a `connection`. This comes for each, even if it has failed or ended.
     TIDECAST_ACTION_KIND_TCP_CLOSE = 14,
+    // Every block has been proven and handed over, so the copy can be used. `DONE` follows once the
+    // fleet has counted the download: mostly in a round trip, and always within 8 s.
+    TIDECAST_ACTION_KIND_VERIFIED = 15,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -388,6 +391,10 @@ extern "C" {
 
 // The library's version, such as "0.2.0". The text lasts for ever.
 const char *tidecast_version(void);
+
+// Waits until the fleet has counted this process's finished downloads: mostly for a round trip, and
+// never over 8 s. Call it before you exit or unload the library. Receivers don't need it.
+void tidecast_flush_reports(void);
 
 // Makes a client from the `length` bytes of a profile, which need not end in a zero byte. It opens
 // no socket and starts no thread. On failure, `*client` is NULL.

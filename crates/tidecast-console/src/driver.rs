@@ -17,6 +17,7 @@ use crate::backlog::Backlog;
 use crate::control::Wishes;
 use crate::diagnosis::Diagnosis;
 use crate::intake::Intake;
+use crate::last_report;
 use crate::line::{Claim, Grant, Place, TINY_BYTES};
 use crate::resolver::Resolver;
 use crate::streams::Streams;
@@ -133,20 +134,15 @@ impl<'a> Driver<'a> {
         let outcome = self.until_finished(&mut socket, control);
         self.client.abandon(now());
         self.transmit(&mut socket);
-        self.client.close(now());
-        self.transmit(&mut socket);
         socket.flush();
         let client = self.client;
         let (progress, time) = (client.progress(), client.time_spent());
+        let dropped_packets = client.dropped_packets();
+        last_report::close(client, socket, self.streams);
         control.exchange(progress, true);
         control.set_waiting_for_turn(false);
         control.set_decoding(false);
-        Ok(Summary {
-            layout: outcome?.stored(),
-            progress,
-            time,
-            dropped_packets: client.dropped_packets(),
-        })
+        Ok(Summary { layout: outcome?.stored(), progress, time, dropped_packets })
     }
 
     fn until_finished(&mut self, socket: &mut Socket, control: &Control) -> Result<Layout, Error> {
@@ -488,10 +484,6 @@ impl<'a> Driver<'a> {
             socket.send(transmit.to, &self.buffer, transmit.segment_size);
             self.diagnosis.sent(now(), socket.counters());
         }
-        while let Some(command) = self.client.poll_stream() {
-            if let Err(stream) = self.streams.obey(command) {
-                self.client.handle_stream(now(), stream, None);
-            }
-        }
+        self.streams.serve(&mut self.client);
     }
 }

@@ -13,7 +13,7 @@ use rustix::net::sockopt::set_tcp_user_timeout;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 use rustls::{ClientConfig, ClientConnection};
 use tidecast_net::Waker;
-use tidecast_receiver::{StreamCommand, StreamId};
+use tidecast_receiver::{Client, StreamCommand, StreamId};
 
 /// How long a connection may take to open, or leave its bytes unacknowledged.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -111,6 +111,15 @@ impl Streams {
             pump.owners_waker.wake();
         })?;
         Ok(Stream { sent: sent.0, waker, received: received.1 })
+    }
+
+    /// Carries out all that a client asks of its streams.
+    pub fn serve(&mut self, client: &mut Client) {
+        while let Some(command) = client.poll_stream() {
+            if let Err(stream) = self.obey(command) {
+                client.handle_stream(tidecast_net::now(), stream, None);
+            }
+        }
     }
 }
 

@@ -56,7 +56,8 @@ pub struct Config {
 /// 3. Wait for datagrams until [`Self::poll_timeout`], and pass each to [`Self::handle_unicast`] or
 ///    [`Self::handle_multicast`]. Taking outputs after each one stores a block while it is in cache.
 ///
-/// It then calls [`Self::close`], and sends what is left.
+/// The application can then have its copy. The caller goes on while [`Self::is_reporting`], with no
+/// more outputs, and then calls [`Self::close`] and sends what is left.
 pub struct Client {
     download: DownloadState,
     connections: Connections,
@@ -180,20 +181,33 @@ impl Client {
     /// Acts on what has arrived, and does what is due.
     pub fn handle_timeout(&mut self, now: Time) {
         let Self { download, connections, relay, due, .. } = self;
-        if download.is_finished() {
+        if download.is_finished() && !download.is_reporting() {
             return;
         }
         connections.read(now, download);
-        relay.read(now, download);
-        download.finish_if_complete(now);
         if !download.is_finished() {
-            *due = download.run(now);
-            connections.obey(now, download);
-            connections.dial(now, download);
-            if self.streams.are_allowed {
-                self.tunnels.run(now, connections, &mut self.streams);
-            }
+            relay.read(now, download);
+            download.finish_if_complete(now);
         }
+        *due = if download.is_finished() {
+            download.close_repeaters(now);
+            relay.close(now, &mut self.streams);
+            let Some(until) = download.keep_reporting(now) else { return };
+            until
+        } else {
+            download.run(now)
+        };
+        connections.obey(now, download);
+        connections.dial(now, download);
+        if self.streams.are_allowed {
+            self.tunnels.run(now, connections, &mut self.streams);
+        }
+    }
+
+    /// Whether it is complete, and still waits to hear that an edge has counted it. That takes a
+    /// round trip, or up to [`LAST_REPORT_PATIENCE`](crate::LAST_REPORT_PATIENCE) if its edge has died.
+    pub fn is_reporting(&self) -> bool {
+        self.download.is_reporting()
     }
 
     /// The next thing for the caller to do.
@@ -212,7 +226,9 @@ impl Client {
             return Some(Transmit { to, segment_size: buffer.len() });
         }
         connections.obey(now, download);
-        relay.obey(now, download, (streams, tunnels.doubts_udp));
+        if !download.is_finished() {
+            relay.obey(now, download, (streams, tunnels.doubts_udp));
+        }
         while let Some(transmit) = connections.poll_transmit(now, buffer) {
             if !tunnels.send(transmit.to, buffer.chunks(transmit.segment_size), streams) {
                 return Some(transmit);

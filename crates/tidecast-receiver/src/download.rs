@@ -5,6 +5,7 @@
 //! for as long as its keys last.
 
 mod dispatch;
+mod last_report;
 mod offers;
 mod relays;
 mod routes;
@@ -19,6 +20,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use self::dispatch::{LONGEST_RETRY, OUT_OF_TURN, dispatch};
+pub use self::last_report::LAST_REPORT_PATIENCE;
+use self::last_report::LastReport;
 use crate::blocks::Holdings;
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::{Event, Progress, TimeSpent, Wait};
@@ -72,6 +75,7 @@ pub struct DownloadState {
     paused: bool,
     wanted: Wanted,
     finished: bool,
+    last_report: Option<LastReport>,
     outbox: Outbox,
     /// The first offer, until the application has said what it holds.
     offer: Option<(Time, Box<Offer>)>,
@@ -121,6 +125,7 @@ impl DownloadState {
             paused: false,
             wanted: Wanted::default(),
             finished: false,
+            last_report: None,
             outbox,
             offer: None,
             opened: None,
@@ -162,10 +167,11 @@ impl DownloadState {
 
     /// Finishes if every block is proven.
     pub fn finish_if_complete(&mut self, now: Time) {
-        if let Some(layout) =
-            self.transfer.as_ref().filter(|t| t.ledger.is_complete()).map(|t| t.layout)
-        {
+        let complete =
+            self.transfer.as_ref().filter(|it| it.ledger.is_complete() && !self.finished);
+        if let Some((layout, measured)) = complete.map(|it| (it.layout, it.measurements(now))) {
             self.leave_channels(now);
+            self.await_count(now, measured);
             self.finish(Ok(layout));
         }
     }
@@ -175,18 +181,21 @@ impl DownloadState {
     pub(crate) fn leave_channels(&mut self, now: Time) {
         if let Some(transfer) = self.transfer.as_mut().filter(|_| !self.finished) {
             transfer.membership.choose(now, None, &mut self.outbox);
+            self.reporter.tell_of_earlier_edges(0, &mut self.outbox);
             self.outbox.send(Request::Report(transfer.measurements(now)));
         }
     }
 
     pub(crate) fn fail(&mut self, failure: Failure) {
         self.disconnected();
+        self.last_report = None;
         self.finish(Err(failure));
     }
 
     fn finish(&mut self, result: Result<Layout, Failure>) {
         if !std::mem::replace(&mut self.finished, true) {
             self.outbox.push(Output::Finished(result));
+            self.outbox.has_ended = true;
         }
     }
 
@@ -320,6 +329,9 @@ impl DownloadState {
         self.end_release_wait(self.last_run);
         self.note_unanswered(None);
         self.reporter.disconnected();
+        if self.outbox.connected {
+            self.reporter.left_edge();
+        }
         self.stall.disconnected();
         self.outbox.disconnect();
         self.forget_fetches();
@@ -341,6 +353,14 @@ impl DownloadState {
     pub fn hear_edge(&mut self, now: Time, message: ToConsole<'_>) -> Result<(), EdgeFault> {
         let Some((_, offered)) = self.connection else { return Ok(()) };
         self.edge_heard = now;
+        // A periodic report can be the first to say that the download is complete.
+        if matches!(message, Message::Own(Notice::Counted)) {
+            self.finish_if_complete(now);
+        }
+        if self.finished {
+            self.hear_when_finished(message);
+            return Ok(());
+        }
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
@@ -439,6 +459,10 @@ impl DownloadState {
         self.transfer.iter_mut().for_each(|transfer| transfer.breaker.unanswered_since = since);
     }
 
+    pub(crate) fn note_acknowledged(&mut self) {
+        self.reporter.acknowledged();
+    }
+
     pub(crate) fn is_path_full(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.breaker.is_path_full())
     }
@@ -465,6 +489,8 @@ impl DownloadState {
     /// An edge has said, without a handshake, that it has no room, and to ask again after `rest`.
     /// With no rest, the console is asking another at once.
     pub(crate) fn turned_away(&mut self, now: Time, rest: Option<Duration>) {
+        // What room there is belongs to consoles that still need blocks.
+        self.last_report.take_if(|_| rest.is_some());
         let last_block = self.transfer.as_ref().map_or(self.started, |t| t.last_progress);
         // The slow probes that follow a rest take most of the time that a silence may last.
         let is_news = rest.is_some() || now - last_block >= 2 * WORTH_TELLING;
@@ -477,6 +503,7 @@ impl DownloadState {
 
     /// An edge had no time for a handshake.
     pub(crate) fn handshake_refused(&mut self, now: Time) {
+        self.last_report = None;
         if !self.is_told_to_wait(now) {
             self.outbox.event(Event::Refused { reason: None, retry_after: None });
             self.stall.wait(now, Duration::ZERO);
@@ -501,6 +528,7 @@ impl DownloadState {
 
     fn run_transfer(&mut self, now: Time) -> Option<Time> {
         let has_relay = self.sources().is_some_and(|sources| sources.is_independent(now));
+        self.reporter.note_relay(has_relay);
         let allowed = Allowed {
             multicast: self.settings.multicast,
             hashes: self.settings.hashes,

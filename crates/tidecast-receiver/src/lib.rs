@@ -33,7 +33,7 @@ pub use client::{Client, Config};
 // For the edge's load generator, whose stand-ins must load it as consoles do.
 #[doc(hidden)]
 pub use connections::Retries;
-pub use download::{DownloadState, Settings, WORTH_TELLING};
+pub use download::{DownloadState, LAST_REPORT_PATIENCE, Settings, WORTH_TELLING};
 pub use edge_fault::EdgeFault;
 pub use event::{Event, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Wait};
 pub use https::{StreamCommand, StreamId};

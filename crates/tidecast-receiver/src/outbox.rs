@@ -88,13 +88,17 @@ pub(crate) struct Outbox {
     /// The last edge that it connected to.
     pub edge: Option<IpAddr>,
     pub reveal_channel_keys: bool,
+    /// Whether the last output has been put out.
+    pub has_ended: bool,
     /// While a repeater is in use: the groups whose sources it has yet to be told. None is a leave.
     pub tunnelled: Option<Vec<(IpAddr, Vec<IpAddr>)>>,
 }
 
 impl Outbox {
     pub fn push(&mut self, output: Output) {
-        self.outputs.push_back(output);
+        if !self.has_ended {
+            self.outputs.push_back(output);
+        }
     }
 
     /// Joins a group by the route that is in use.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_wire::catalogue::KEY_LEAD;
-use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Request};
+use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reported, Request};
 use tidecast_wire::time::Time;
 
 use crate::outbox::Outbox;
@@ -22,6 +22,10 @@ pub(crate) struct Reporter {
     confirmed: Option<u64>,
     declared: Duration,
     told: Option<Measurements>,
+    /// What edges are known to have been told.
+    reported: Reported,
+    /// Whether it has had an edge before the present one, which has yet to hear so.
+    has_moved: bool,
     next_report: Time,
     /// The end of the keys about which the edge was last checked on.
     nudged_for: Time,
@@ -34,6 +38,8 @@ impl Reporter {
             confirmed: None,
             declared: CALM_REPORTS,
             told: None,
+            reported: Reported::default(),
+            has_moved: false,
             next_report: now,
             nudged_for: now,
             rng: SmallRng::seed_from_u64(seed),
@@ -43,6 +49,30 @@ impl Reporter {
     /// Forgets what the last edge was told.
     pub fn disconnected(&mut self) {
         (self.confirmed, self.declared, self.told) = (None, CALM_REPORTS, None);
+    }
+
+    /// Notes that an edge which had made an offer is lost.
+    pub fn left_edge(&mut self) {
+        self.has_moved = true;
+    }
+
+    /// The edge has acknowledged what was sent.
+    pub fn acknowledged(&mut self) {
+        if let Some(Measurements { channel_packets, unicast_bytes, .. }) = self.told {
+            self.reported = Reported { channel_packets, unicast_bytes, ..Reported::default() };
+        }
+    }
+
+    /// Notes whether a relay serves it now.
+    pub fn note_relay(&mut self, has_relay: bool) {
+        self.reported.relayed |= has_relay;
+    }
+
+    /// Tells a new edge where to count from. Call it before any report.
+    pub fn tell_of_earlier_edges(&mut self, completions: u8, outbox: &mut Outbox) {
+        if outbox.connected && std::mem::take(&mut self.has_moved) {
+            outbox.send(Request::Moved(Reported { completions, ..self.reported }));
+        }
     }
 
     /// Starts reporting to a new edge.
@@ -92,6 +122,7 @@ impl Reporter {
         if std::mem::replace(&mut self.declared, interval) != interval {
             outbox.send(Request::ReportInterval(interval));
         }
+        self.tell_of_earlier_edges(0, outbox);
         outbox.send(Request::Report(*self.told.insert(transfer.measurements(now))));
         self.next_report = now + interval.mul_f32(self.rng.random_range(0.95..1.05));
     }

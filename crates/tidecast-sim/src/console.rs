@@ -133,7 +133,8 @@ impl Console {
         let is_idle = lacks_line && !self.application.lacks_wanted();
         let is_held_up = self.disk.as_ref().is_some_and(ConsoleDisk::holds_up);
         let paused = paused || is_idle || is_held_up || self.application.lacks_token;
-        self.process.is_some() && self.meddler.is_none() && !(frozen || paused || cut_off)
+        let is_running = self.process.is_some() && self.fate.is_none();
+        is_running && self.meddler.is_none() && !(frozen || paused || cut_off)
     }
 
     pub fn change_address(&mut self) {
@@ -147,7 +148,9 @@ impl Console {
         if self.meddler.is_some() && now > START + customer.arrives + MEDDLING {
             self.fate.get_or_insert(Fate::Misled);
         }
-        if self.restraints.dead || self.fate.is_some() || now < START + customer.arrives {
+        let has_ended =
+            self.fate.is_some() && !self.process.as_ref().is_some_and(|it| it.is_reporting());
+        if self.restraints.dead || has_ended || now < START + customer.arrives {
             if self.process.take().is_some() {
                 self.disk.iter_mut().for_each(ConsoleDisk::close);
                 self.streams.close();
@@ -229,9 +232,9 @@ impl Console {
             self.transmit(&mut client, address, around);
             // Its application will never have a token for it, and gives up.
             if self.restraints.tokenless && client.lacks_token(now) {
-                self.fate = Some(Fate::Refused);
+                self.fate.get_or_insert(Fate::Refused);
             }
-            if self.fate.is_some() {
+            if self.fate.is_some() && !client.is_reporting() {
                 client.close(now);
                 self.transmit(&mut client, address, around);
             }

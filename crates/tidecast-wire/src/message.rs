@@ -145,6 +145,9 @@ pub enum Request {
     /// Sets the most at which the edge may send the hash list, in bits a second.
     #[n(12)]
     CapHashes(#[n(0)] u64),
+    /// Comes before the first report to any edge but the download's first.
+    #[n(14)]
+    Moved(#[n(0)] Reported),
     /// Replaces the hello's token with another for the same identity.
     #[n(20)]
     RenewToken(#[n(0)] String),
@@ -190,6 +193,24 @@ pub struct Measurements {
     /// Why multicast last failed to reach it, if it has found that out.
     #[n(10)]
     pub obstacle: Option<Obstacle>,
+}
+
+/// What a download's earlier edges have been told, so that the next counts the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(map)]
+pub struct Reported {
+    /// The channel packets in the last report that was acknowledged.
+    #[n(0)]
+    pub channel_packets: u64,
+    /// The unicast bytes in that report.
+    #[n(1)]
+    pub unicast_bytes: u64,
+    /// Whether its unicast has come from a relay since then.
+    #[n(2)]
+    pub relayed: bool,
+    /// How often it has reported its completion, with no [`Notice::Counted`] in return.
+    #[n(3)]
+    pub completions: u8,
 }
 
 /// What an edge says beyond the draft.
@@ -287,6 +308,9 @@ pub enum Notice {
     /// The console keeps its connection. It is told again of any change, and then gets the offer.
     #[n(11)]
     Wait(#[n(0)] Option<Release>),
+    /// Answers a report of completion, and ends the session.
+    #[n(14)]
+    Counted,
     /// Says that the console's token expires this long from now, by the fleet's time of day.
     #[n(20)]
     TokenExpiring(#[n(0)] Duration),

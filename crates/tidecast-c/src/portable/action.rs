@@ -83,7 +83,7 @@ pub enum ActionKind {
     DiscardRows = 9,
     /// Something has happened that needs no answer: see `event`.
     Event = 10,
-    /// Every block has been proven and handed over.
+    /// The download is complete, and its connections are closed.
     Done = 11,
     /// Begin a TCP `connection` to `address`, with no Nagle delay, and don't wait for it. Call
     /// `tidecast_receiver_tcp_connected` once it is made.
@@ -92,6 +92,9 @@ pub enum ActionKind {
     TcpSend = 13,
     /// Close a `connection`. This comes for each, even if it has failed or ended.
     TcpClose = 14,
+    /// Every block has been proven and handed over, so the copy can be used. `DONE` follows once the
+    /// fleet has counted the download: mostly in a round trip, and always within 8 s.
+    Verified = 15,
 }
 
 // SAFETY: integers and nullable pointers that fill whole words, and a kind that may be 0.

@@ -396,7 +396,7 @@ impl Receiver {
         if let Some(generation) = self.discards.pop_front() {
             return Ok(Action { generation, ..Action::of(ActionKind::DiscardRows) });
         }
-        if !mem::replace(&mut self.has_run, true) && self.outcome.is_none() {
+        if !mem::replace(&mut self.has_run, true) && self.goes_on() {
             self.client.handle_timeout(now);
         }
         while self.outcome.is_none()
@@ -411,7 +411,7 @@ impl Receiver {
         {
             return Ok(action);
         }
-        match self.outcome.clone() {
+        match self.outcome.clone().filter(|_| !self.goes_on()) {
             Some(_) if !mem::replace(&mut self.is_closed, true) => {
                 self.client.close(now);
                 self.poll(now)
@@ -473,7 +473,8 @@ impl Receiver {
             }
             Output::Finished(outcome) => {
                 self.end(now, outcome.map(drop).map_err(Failure::from));
-                return None;
+                self.outcome.as_ref()?.as_ref().ok()?;
+                Action::of(ActionKind::Verified)
             }
         })
     }
@@ -504,6 +505,10 @@ impl Receiver {
             address: transmit.to.into(),
             ..Action::with_bytes(ActionKind::Send, datagram)
         })
+    }
+
+    fn goes_on(&self) -> bool {
+        self.outcome.as_ref().is_none_or(|it| it.is_ok() && self.client.is_reporting())
     }
 
     fn end(&mut self, now: Time, outcome: Result<()>) {

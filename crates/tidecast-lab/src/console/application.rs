@@ -84,6 +84,7 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
 
     recorder.note(&LogEntry::Ended(result.as_ref().ok().map(|summary| Box::new(summary.time))));
     recorder.read_memory();
+    tidecast_console::flush_reports();
     recorder.check().at(path)?;
     eavesdrop(path, &network, edge).to("listen after being revoked")?;
     result.map(drop).map_err(cannot("download"))

@@ -185,6 +185,7 @@ impl Connections {
         let fault = read_events(now, connection, download);
         if connection.take_acknowledged() {
             self.retries.answered();
+            download.note_acknowledged();
             *has_lost_tunnel = false;
             if let Some(sources) = download.sources() {
                 sources.round_trip = connection.round_trip();

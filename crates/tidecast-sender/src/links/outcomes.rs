@@ -3,6 +3,9 @@
 //! An edge can't see why a console left unfinished: it may have given up, or gone on at another edge.
 //! So the edge asks the others, in its heartbeats, whether that console has asked for that title
 //! again. The download counts as failed only while none says that it has.
+//!
+//! A console that gets no answer to its report of completion repeats that to another edge, which
+//! counts it. That edge asks in the same way whether the first did too, and if so takes its own back.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -64,6 +67,8 @@ pub(crate) struct OutcomeCounter {
     pub earlier: Outcomes,
     /// Those since, but for failures that may yet be taken back. These counts only rise.
     pub settled: Outcomes,
+    /// The completions among those that another edge has counted too.
+    repeated: Outcomes,
     /// When downloads last began here, in the present period and the one before.
     began: [HashMap<DownloadId, Time>; 2],
     period_ends: Time,
@@ -81,11 +86,19 @@ struct Awaited {
     map: Arc<NetworkMap>,
     link: LinkIndex,
     rounds: u32,
+    /// Whether it is a completion that another edge may have counted, and so no failure.
+    is_complete: bool,
 }
 
 impl DownloadId {
     pub(crate) fn new(console: &ConsoleId, title: u32) -> Self {
         Self { hash: xxh3_64_with_seed(console.as_str().as_bytes(), title.into()) }
+    }
+
+    /// Names the report of its completion that followed so many `tries`.
+    pub(crate) fn of_completion(self, elapsed_ms: u64, tries: u8) -> Self {
+        let report = [elapsed_ms, tries.into()].map(u64::to_le_bytes);
+        Self { hash: xxh3_64_with_seed(report.as_flattened(), self.hash) }
     }
 }
 
@@ -99,9 +112,27 @@ impl OutcomeCounter {
         self.awaited.remove(&id);
     }
 
-    pub fn complete(&mut self, title: &Name, map: &NetworkMap, link: LinkIndex) {
-        *self.settled.titles.entry(title.clone()).or_default() += 1;
-        count_on_path(&mut self.settled.completed, map, link);
+    /// Counts a `report` of completion, unless this edge has had the `previous` try. Returns whether it did.
+    pub fn complete(
+        &mut self,
+        now: Time,
+        (report, previous): (DownloadId, Option<DownloadId>),
+        title: &Name,
+        (map, link): (&Arc<NetworkMap>, LinkIndex),
+    ) -> bool {
+        let (began, left) = (now - AWAITED, self.now);
+        self.begin(now, report);
+        if previous.is_some_and(|id| self.has_begun_since(id, began)) {
+            return false;
+        }
+        self.settled.count_completed(title, map, link);
+        if let Some(id) = previous.filter(|_| self.turns.len() < MOST_DOWNLOADS) {
+            let (title, map) = (title.clone(), map.clone());
+            let awaited = Awaited { title, began, left, map, link, rounds: 0, is_complete: true };
+            self.awaited.insert(id, awaited);
+            self.turns.push_back((id, left));
+        }
+        true
     }
 
     /// Notes that a download which `began` here has left unfinished.
@@ -113,7 +144,9 @@ impl OutcomeCounter {
         link: LinkIndex,
     ) {
         if self.turns.len() < MOST_DOWNLOADS && !self.has_begun_since(id, began) {
-            self.awaited.insert(id, Awaited { title, began, left: self.now, map, link, rounds: 0 });
+            let left = self.now;
+            let awaited = Awaited { title, began, left, map, link, rounds: 0, is_complete: false };
+            self.awaited.insert(id, awaited);
             self.turns.push_back((id, self.now));
         }
     }
@@ -151,7 +184,11 @@ impl OutcomeCounter {
 
     /// Notes that another edge has taken these downloads on.
     pub fn note_found(&mut self, found: &[DownloadId]) {
-        found.iter().for_each(|id| _ = self.awaited.remove(id));
+        for download in found.iter().filter_map(|id| self.awaited.remove(id)) {
+            if download.is_complete {
+                self.repeated.count_completed(&download.title, &download.map, download.link);
+            }
+        }
     }
 
     /// Every outcome as it stands, through restarts.
@@ -166,6 +203,12 @@ impl OutcomeCounter {
                 *sum = sum.saturating_add(count);
             }
         }
+        let repeats = [&self.repeated.titles, &self.repeated.completed];
+        for (sums, repeats) in [&mut total.titles, &mut total.completed].into_iter().zip(repeats) {
+            for (name, count) in repeats {
+                sums.entry(name.clone()).and_modify(|sum| *sum -= count);
+            }
+        }
         self.awaited.values().for_each(|download| download.count_if_failed(&mut total));
         total
     }
@@ -175,9 +218,16 @@ impl OutcomeCounter {
     }
 }
 
+impl Outcomes {
+    fn count_completed(&mut self, title: &Name, map: &NetworkMap, link: LinkIndex) {
+        *self.titles.entry(title.clone()).or_default() += 1;
+        count_on_path(&mut self.completed, map, link);
+    }
+}
+
 impl Awaited {
     fn count_if_failed(&self, outcomes: &mut Outcomes) {
-        if self.rounds >= ROUNDS {
+        if self.rounds >= ROUNDS && !self.is_complete {
             count_on_path(&mut outcomes.failed, &self.map, self.link);
             let count = outcomes.failed_titles.entry(self.title.clone()).or_default();
             *count = count.saturating_add(1);
@@ -198,15 +248,43 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_crowd_that_never_returns_is_asked_about_a_heartbeat_at_a_time_and_then_forgotten() {
+    fn simplest_map() -> Arc<NetworkMap> {
         let provider = Provider {
             slowest_line_bps: 1,
             fastest_line_bps: 1,
             backbone_bps: 1,
             narrowest_link_bps: 1,
         };
-        let map = Arc::new(NetworkMap::simplest(&provider).unwrap());
+        Arc::new(NetworkMap::simplest(&provider).unwrap())
+    }
+
+    #[test]
+    fn a_completion_that_is_reported_again_counts_once() {
+        let (map, now) = (simplest_map(), Time(Duration::from_hours(9)));
+        let title: Name = "patch".parse().unwrap();
+        let report = |tries| DownloadId { hash: 7 }.of_completion(5000, tries);
+        // The first report is lost, or reaches the same edge as the second, or another.
+        for first_edge in [None, Some(0), Some(1)] {
+            let mut edges = [(); 2].map(|()| OutcomeCounter { now, ..Default::default() });
+            if let Some(edge) = first_edge {
+                edges[edge].complete(now, (report(0), None), &title, (&map, 0));
+            }
+            edges[0].complete(now, (report(1), Some(report(0))), &title, (&map, 0));
+            for _ in 0..2 * ROUNDS {
+                let asked = edges[0].ask(now, true);
+                let found = Vec::from_iter(edges[1].find(now, &asked));
+                edges[0].note_found(&found);
+            }
+            let totals = edges.map(|edge| edge.total());
+            assert_eq!(totals.iter().flat_map(|it| it.titles.values()).sum::<u64>(), 1);
+            assert_eq!(totals.iter().flat_map(|it| it.completed.values()).sum::<u64>(), 1);
+            assert!(totals.iter().all(|it| it.failed.is_empty()));
+        }
+    }
+
+    #[test]
+    fn a_crowd_that_never_returns_is_asked_about_a_heartbeat_at_a_time_and_then_forgotten() {
+        let map = simplest_map();
         let (mut counter, start) = (OutcomeCounter::default(), Time(Duration::from_hours(9)));
         counter.ask(start, true);
         (0..1000).for_each(|id| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::LayerIndex;
 use tidecast_wire::layout::Layout;
-use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS};
+use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reported};
 use tidecast_wire::time::Time;
 
 use crate::base::tuning::SMALL_FETCH_BLOCKS;
@@ -14,11 +14,17 @@ use crate::links::Reception;
 const MEMORY: Duration = Duration::from_secs(30);
 /// A move can cost half a second, so a download with less than this to go stays where it is.
 const WORTH_MOVING: Duration = Duration::from_secs(60);
+/// One report may cover a whole download, which takes in somewhat more than its title.
+const MOST_COPIES: u64 = 2;
 
 pub(super) struct Progress {
     /// The latest report, and when it came or the console did.
     latest: Option<Measurements>,
     at: Time,
+    /// What its earlier edges were told, if it has had any.
+    pub earlier: Option<Reported>,
+    /// Bytes of reports that were read too late to be counted yet.
+    withheld: (u64, u64),
     /// What it has got in about the last [`MEMORY`], from channels and by unicast.
     recent_bytes: [f64; 2],
     /// The rate at which bytes came between its last two reports.
@@ -33,6 +39,8 @@ impl Progress {
         Self {
             latest: None,
             at: now,
+            earlier: None,
+            withheld: (0, 0),
             recent_bytes: [0.0; 2],
             rate_bps: 0,
             unicast_bps: 0,
@@ -41,7 +49,7 @@ impl Progress {
     }
 
     /// Takes in a report of a console that has had layers of `open_bps` open to it. Returns the bytes
-    /// that channels and unicast have brought since the last.
+    /// of channels and of unicast that this edge is now to count.
     pub fn report(
         &mut self,
         now: Time,
@@ -49,16 +57,46 @@ impl Progress {
         layout: &Layout,
         open_bps: u64,
     ) -> (u64, u64) {
+        // A console whose report goes unanswered moves, and has the next edge count those bytes. One
+        // that has stayed shows so by its next report, if it has another to make.
+        let patience = if new.missing_blocks == 0 { CALM_REPORTS } else { PROMPT_REPORTS };
+        let is_late = self.lateness(now, new.elapsed_ms) > patience;
+        let (by_channels, by_unicast) = self.measure(now, new, layout, open_bps);
+        // A false report can only flatter this figure.
+        let add = |sum: u64, bytes| sum.saturating_add(bytes).min(MOST_COPIES * layout.length());
+        self.withheld = (add(self.withheld.0, by_channels), add(self.withheld.1, by_unicast));
+        if is_late { (0, 0) } else { std::mem::take(&mut self.withheld) }
+    }
+
+    /// How much longer a report has taken to be read than the last one did.
+    pub fn lateness(&self, now: Time, elapsed_ms: u64) -> Duration {
+        let between = elapsed_ms.saturating_sub(self.latest().0.elapsed_ms);
+        (now - self.at).saturating_sub(Duration::from_millis(between))
+    }
+
+    /// Returns the bytes that channels and unicast have brought since the last report to any edge.
+    fn measure(
+        &mut self,
+        now: Time,
+        new: Measurements,
+        layout: &Layout,
+        open_bps: u64,
+    ) -> (u64, u64) {
         let elapsed = now - std::mem::replace(&mut self.at, now);
-        // Totals that go back to an earlier connection were counted there.
-        let is_first_stay = Duration::from_millis(new.elapsed_ms) < elapsed + PROMPT_REPORTS;
+        let since = |channel_packets, unicast_bytes| {
+            let packets = new.channel_packets.saturating_sub(channel_packets);
+            let by_channels = packets.saturating_mul(layout.symbol_size() as u64);
+            (by_channels, new.unicast_bytes.saturating_sub(unicast_bytes))
+        };
+        // Totals that go back to an earlier connection show no rate.
+        let is_first_stay = self.earlier.is_none()
+            && Duration::from_millis(new.elapsed_ms) < elapsed + PROMPT_REPORTS;
         let Some(old) = self.latest.replace(new).or(is_first_stay.then(Measurements::default))
         else {
-            return (0, 0);
+            let uncounted = |it: Reported| since(it.channel_packets, it.unicast_bytes);
+            return self.earlier.map(uncounted).unwrap_or_default();
         };
-        let packets = new.channel_packets.saturating_sub(old.channel_packets);
-        let by_channels = packets.saturating_mul(layout.symbol_size() as u64);
-        let by_unicast = new.unicast_bytes.saturating_sub(old.unicast_bytes);
+        let (by_channels, by_unicast) = since(old.channel_packets, old.unicast_bytes);
         let bits = 8.0 * (by_channels as f64 + by_unicast as f64);
         self.rate_bps = (bits / elapsed.max(PROMPT_REPORTS).as_secs_f64()) as u64;
         self.unicast_bps = (self.rate_bps as f64 * 8.0 * by_unicast as f64 / bits.max(1.0)) as u64;
@@ -74,8 +112,12 @@ impl Progress {
             _ if new.channel_bps < new.line_bps.min(open_bps) / 2 => Reception::Slowed,
             _ => Reception::Channels,
         };
-        // A false report can only flatter this figure.
-        (by_channels.min(layout.length()), by_unicast.min(layout.length()))
+        (by_channels, by_unicast)
+    }
+
+    /// Whether its next report tells of what a relay gave it before it came here.
+    pub fn was_relayed(&self) -> bool {
+        self.latest.is_none() && self.earlier.is_some_and(|earlier| earlier.relayed)
     }
 
     /// Whether it has come or reported so lately that no report need be due yet.

@@ -260,7 +260,13 @@ impl SessionTable {
                 })
             }
         };
+        let is_complete =
+            matches!(&self.entries[session_id], Some(Entry::Admitted(it)) if it.is_complete());
         match outcome {
+            Ok(()) if is_complete => {
+                self.dismiss(moment.now, session_id, None);
+                connections.tell(session_id, &ToConsole::Own(Notice::Counted));
+            }
             Ok(()) => self.queue(moment.now, session_id),
             Err(reason) => self.refuse(moment, session_id, reason, connections),
         }
@@ -298,9 +304,7 @@ impl SessionTable {
             }
             _ => {}
         }
-        self.remove(session_id, Some(reason));
-        self.entries[session_id] =
-            Some(Entry::Unadmitted { until: moment.now + HELLO_PATIENCE, refused: true });
+        self.dismiss(moment.now, session_id, Some(reason));
         self.shared.stats.count_refusal(reason);
         self.shared.stats.dropped_messages.add((reason == Refusal::Misbehaved).into());
         let retry_after = Duration::from_millis(self.rng.random_range(millis));
@@ -331,6 +335,13 @@ impl SessionTable {
             false => self.serve_fetches(moment.now, blocks, connections),
         };
         next_turn.into_iter().chain(self.silence.deadline()).fold(self.last_sweep + tick, Time::min)
+    }
+
+    /// Ends a session, and leaves its console time to read a last word.
+    fn dismiss(&mut self, now: Time, session_id: SessionId, refusal: Option<Refusal>) {
+        self.remove(session_id, refusal);
+        self.entries[session_id] =
+            Some(Entry::Unadmitted { until: now + HELLO_PATIENCE, refused: true });
     }
 
     fn remove(&mut self, session_id: SessionId, refusal: Option<Refusal>) {

@@ -124,7 +124,9 @@ impl Get {
             DecimalBytes(got.progress.multicast_bytes),
             DecimalBytes(got.progress.unicast_bytes),
         );
-        Ok(say!("{}  {}", got.hash, self.output.display())?)
+        say!("{}  {}", got.hash, self.output.display())?;
+        tidecast_console::flush_reports();
+        Ok(())
     }
 
     fn try_by(

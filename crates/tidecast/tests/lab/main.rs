@@ -1,5 +1,6 @@
 //! Scenarios played on real processes, through the command line.
 
+mod counting;
 mod faults;
 mod harness;
 mod many_hosts;

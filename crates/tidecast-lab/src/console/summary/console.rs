@@ -105,7 +105,7 @@ impl SummaryConsole {
         if self.eavesdropper.until.is_some_and(|until| now >= until) {
             return None;
         }
-        if !self.has_returned {
+        if !self.has_ended() {
             self.receive(now, lines, &mut buffers.summary);
             while let Some((_, generation)) = self.decodes.pop_front_if(|next| next.0 <= now) {
                 self.client.decoded(now, generation, Decoded::Proven);
@@ -115,8 +115,7 @@ impl SummaryConsole {
                 self.obey(now, output, lines);
             }
             self.transmit(now, lines, &mut buffers.datagrams);
-            if self.has_returned {
-                // Its last report has gone first, so its edge knows how the download ended.
+            if self.has_ended() {
                 self.client.close(now);
                 self.transmit(now, lines, &mut buffers.datagrams);
             }
@@ -124,7 +123,7 @@ impl SummaryConsole {
                 self.builder.waited_with(lines.counters(self.place).upstream_packets);
             }
         }
-        if self.has_returned {
+        if self.has_ended() {
             return self.eavesdropper.listen(now, (lines, self.place), &mut self.builder);
         }
         let decoded = self.decodes.back().map(|(at, _)| *at);
@@ -133,6 +132,10 @@ impl SummaryConsole {
         }
         let due = [decoded, lines.next_due(self.place)].into_iter().flatten();
         Some(due.fold(self.client.poll_summary(now), Time::min))
+    }
+
+    fn has_ended(&self) -> bool {
+        self.has_returned && !self.client.is_reporting()
     }
 
     fn transmit(&mut self, now: Time, lines: &mut SummaryLines, buffer: &mut Vec<u8>) {

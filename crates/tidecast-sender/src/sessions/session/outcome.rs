@@ -8,17 +8,25 @@ use crate::channels::shared::SharedState;
 use crate::links::DownloadId;
 
 impl Session {
+    pub fn is_complete(&self) -> bool {
+        self.progress.is_complete()
+    }
+
     pub(super) fn count_outcome(&mut self, shared: &SharedState) {
         let (map, link) = (&self.attachment.table().map, self.attachment.link());
         let title = self.grants.title().number;
         shared.stats.end_download(title);
         let mut counter = shared.stats.outcome_counter();
+        let id = DownloadId::new(&self.identity.console, title);
         if self.progress.is_complete() {
-            let elapsed_ms = self.progress.latest().0.elapsed_ms;
-            self.counted.iter_mut().for_each(|counted| counted.complete(elapsed_ms));
-            counter.complete(&self.identity.name, map, link);
+            let (measured, came) = self.progress.latest();
+            let tries = self.progress.earlier.map_or(0, |earlier| earlier.completions);
+            let report = |tries| id.of_completion(measured.elapsed_ms, tries);
+            let reports = (report(tries), tries.checked_sub(1).map(report));
+            if counter.complete(came, reports, &self.identity.name, (map, link)) {
+                self.counted.iter_mut().for_each(|counted| counted.complete(measured.elapsed_ms));
+            }
         } else {
-            let id = DownloadId::new(&self.identity.console, title);
             counter.leave((id, self.identity.name.clone()), self.began, map.clone(), link);
         }
     }

@@ -44,6 +44,7 @@ impl Session {
                 self.grants.note_confirmed(last, moment, shared)
             }
             Message::Own(Request::Report(measured)) => self.report(measured, context, tell),
+            Message::Own(Request::Moved(earlier)) => self.progress.earlier = Some(earlier),
             Message::Own(Request::ReportInterval(interval)) => {
                 self.contact.expect_reports(interval)
             }
@@ -122,10 +123,12 @@ impl Session {
         if measured.jammed {
             self.answer_jam(measured.elapsed_ms, moment, tell);
         }
+        let was_relayed = self.progress.was_relayed();
         let (by_channels, by_unicast) =
             self.progress.report(moment.now, measured, &layout, open_bps);
         // The edge has already counted its own unicast.
-        let by_relay = if self.needs(moment.now).relayed.is_some() { by_unicast } else { 0 };
+        let is_relayed = was_relayed || self.needs(moment.now).relayed.is_some();
+        let by_relay = if is_relayed { by_unicast } else { 0 };
         shared.stats.delivered_bytes.add(by_channels + by_relay);
         if let Some(counted) = &mut self.counted {
             counted.report((&measured, &layout), (by_channels, by_unicast), by_relay > 0, open_bps);
@@ -153,13 +156,9 @@ impl Session {
     /// Tells a console whose circuit breaker is open to hold off, or else that it may start again.
     /// That waits for its second report, by when its neighbours have had their say.
     fn answer_jam(&mut self, elapsed_ms: u64, moment: Moment<'_>, tell: Tell<'_>) {
-        let (last, came) = self.progress.latest();
-        let is_new = !last.jammed;
+        let is_new = !self.progress.latest().0.jammed;
         // An edge that has been paused reads of trips that its own silence caused, long ago.
-        let sent = came
-            + Duration::from_millis(elapsed_ms.saturating_sub(last.elapsed_ms))
-                .min(moment.now - came);
-        if is_new && moment.now - sent < CALM_REPORTS {
+        if is_new && self.progress.lateness(moment.now, elapsed_ms) < CALM_REPORTS {
             self.contact.note_trip(moment.now);
         }
         if self.attachment.is_jammed() {

@@ -1,0 +1,71 @@
+//! Sees to it that some edge counts a finished download, even if its own has died.
+//!
+//! The application has its copy by then, and hears nothing of this. Another edge is sought by the
+//! rules of any move, so a crowd that has finished costs the fleet no more than one that has not.
+
+use std::time::Duration;
+
+use tidecast_wire::message::{Measurements, Message, Notice, Request, ToConsole};
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
+
+use super::DownloadState;
+use crate::outbox::Command;
+
+/// The longest that a finished download tries to get itself counted. That is time to find its edge
+/// silent, to go once round the fleet, and to shake hands.
+pub const LAST_REPORT_PATIENCE: Duration = Duration::from_secs(8);
+
+/// A report of completion that no edge has confirmed.
+pub(super) struct LastReport {
+    measured: Measurements,
+    /// The connections on which it has gone.
+    tries: u8,
+    until: Time,
+}
+
+impl DownloadState {
+    /// Whether it is complete, and still waits to hear that an edge has counted it.
+    pub fn is_reporting(&self) -> bool {
+        self.last_report.is_some()
+    }
+
+    /// Gives up if it is time to, and otherwise returns when it will be.
+    pub(crate) fn keep_reporting(&mut self, now: Time) -> Option<Time> {
+        self.last_report.take_if(|report| now >= report.until);
+        self.last_report.as_ref().map(|report| report.until)
+    }
+
+    /// Keeps the report that has just gone to its edge, if it has one.
+    pub(super) fn await_count(&mut self, now: Time, measured: Measurements) {
+        let tries = self.outbox.connected.into();
+        self.last_report = Some(LastReport { measured, tries, until: now + LAST_REPORT_PATIENCE });
+    }
+
+    pub(super) fn hear_when_finished(&mut self, message: ToConsole<'_>) {
+        let (Some(report), Message::Own(notice)) = (&mut self.last_report, message) else { return };
+        match notice {
+            Notice::Offer(_) if !self.outbox.connected => {
+                self.outbox.connected = true;
+                self.reporter.tell_of_earlier_edges(report.tries, &mut self.outbox);
+                self.outbox.send(Request::Report(report.measured));
+                report.tries = report.tries.saturating_add(1);
+            }
+            Notice::Refused { reason, retry_after, .. } => {
+                let retry_after = retry_after.min(LAST_REPORT_PATIENCE);
+                match reason {
+                    Refusal::Draining | Refusal::Filling | Refusal::NoQuorum => {
+                        self.hang_up(retry_after)
+                    }
+                    Refusal::Congested => {
+                        self.outbox.commands.push_back(Command::HoldOff(LAST_REPORT_PATIENCE))
+                    }
+                    _ if reason.keeps_connection() => {}
+                    _ => self.last_report = None,
+                }
+            }
+            Notice::Counted | Notice::Wait(_) => self.last_report = None,
+            _ => {}
+        }
+    }
+}
