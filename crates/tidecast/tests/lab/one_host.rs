@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use tidecast_testing::{system, with_private_mounts};
+
 use crate::harness::{Lab, events, small_scenario, wait_until};
 
 #[test]
@@ -29,11 +31,16 @@ fn a_stalled_console_breaks_a_promise_and_exits_1() {
     let stall =
         events(&["at = '2s'; do = 'stall-reader'; crowd = 'homes'; share = 0.1; for = '20s'"]);
     let lab = Lab::new(&(small_scenario(1, "4MiB", "14s") + &stall));
-    lab.expect(1, "run scenario.toml --out out --capture");
-    assert!(lab.figure("promises.longest_silence_s") > 10.0);
-    assert_eq!(lab.rows_with("unfinished").len(), 1);
-    assert!(fs::metadata(lab.path("out/channels.pcap")).unwrap().len() > 4 << 20);
-    assert!(fs::read_to_string(lab.path("out/keys.jsonl")).unwrap().contains("header_secret"));
+    with_private_mounts(|| {
+        // Time that a hypervisor steals would excuse the silence, so the lab is shown none.
+        fs::write(lab.path("stat"), fs::read("/proc/stat").unwrap()).unwrap();
+        system(&format!("mount --bind {} /proc/stat", lab.path("stat").display()));
+        lab.expect(1, "run scenario.toml --out out --capture");
+        assert!(lab.figure("promises.longest_silence_s") > 10.0);
+        assert_eq!(lab.rows_with("unfinished").len(), 1);
+        assert!(fs::metadata(lab.path("out/channels.pcap")).unwrap().len() > 4 << 20);
+        assert!(fs::read_to_string(lab.path("out/keys.jsonl")).unwrap().contains("header_secret"));
+    });
 }
 
 #[test]
