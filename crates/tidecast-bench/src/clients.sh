@@ -8,6 +8,13 @@ get() { exec "$TIDECAST" get "${console[@]}" "$TITLE" -o copy "$@"; }
 
 unicast() { get --unicast-only; }
 
+rust() { exec "${TIDECAST%/*}/rust-client" "$PROVIDER/fleet/console.toml" "$TOKEN" "$TITLE" copy; }
+
+c() {
+    "${TIDECAST%/*}/c-client" "$PROVIDER/fleet/console.toml" "$TOKEN" 0 "$TITLE"
+    mv "$TITLE" copy
+}
+
 gateway() {
     "$TIDECAST" gateway "${console[@]}" --store store &
     until (: </dev/tcp/127.0.0.1/4480) 2>/dev/null; do kill -0 $!; sleep 0.01; done

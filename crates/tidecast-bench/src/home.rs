@@ -9,6 +9,7 @@ use xshell::{Cmd, Shell, cmd};
 use crate::drive::Drive;
 use crate::game::Game;
 use crate::line::Line;
+use crate::meter::Meter;
 use crate::process::{Daemon, MemoryLimit, pin};
 use crate::provider::{Provider, SERVER};
 use crate::results::Figures;
@@ -47,6 +48,14 @@ pub fn measure(
     sh.set_var("TOKEN", folder.join("token"));
     sh.set_var("TITLE", home.size.0.to_string());
 
+    if home.stock_buffer {
+        let (source, library) = (include_str!("stock_buffer.c"), folder.join("stock_buffer.so"));
+        cmd!(sh, "cc -shared -fPIC -x c - -o {library}").stdin(source).read()?;
+        provider.bridge.enter();
+        cmd!(sh, "ip link set {port} gso_max_segs 1").read()?;
+        sh.set_var("LD_PRELOAD", library);
+    }
+
     let ideal_s = size * 8.0 / home.line.0 as f64;
     let limit = (30.0 + WORST_STRETCH * ideal_s).to_string();
     let game = Game::start(&provider.server, &line.home, &address)?;
@@ -63,6 +72,7 @@ pub fn measure(
             )
         })
         .transpose()?;
+    let meter = Meter::start();
 
     pin(&cores[..home.cores.min(cores.len())])?;
     let memory = MemoryLimit::new(MEMORY)?;
@@ -76,6 +86,8 @@ pub fn measure(
     let name = match client {
         Client::Get => "get",
         Client::Unicast => "unicast",
+        Client::Rust => "rust",
+        Client::C => "c",
         Client::Gateway => "gateway",
         Client::Curl => "peer",
     };
@@ -83,6 +95,7 @@ pub fn measure(
     let began = Instant::now();
     let output = script(confined, name).ignore_status().output()?;
     let (took, disk, lag) = (began.elapsed(), drive.stop_timing(), game.end());
+    let reading = meter.end()?;
     let line_time = home.emulate.as_ref().map_or(took, |emulation| emulation.line_time(took));
 
     let said = String::from_utf8_lossy(&output.stderr);
@@ -92,7 +105,7 @@ pub fn measure(
         output.status,
         said.lines().last().unwrap_or("")
     );
-    let received = received_bytes(&sh)? / size;
+    let received = reading.bytes as f64 / size;
     ensure!(
         received >= 1.0,
         "only {received:.2} of the title crossed the line, so its zeros were not fetched"
@@ -111,17 +124,12 @@ pub fn measure(
         ("Read", disk.read as f64 / size),
         ("Disk busy", disk.busy.div_duration_f64(took)),
     ];
+    let wait = (began + took).saturating_duration_since(reading.last_busy);
+    figures.extend(home.beside.is_none().then_some(("Last wait, s", wait.as_secs_f64())));
     figures.extend(lag.map(|lag| ("Lag, ms", lag * 1e3)));
     Ok(figures)
 }
 
 fn script<'a>(wrapper: Cmd<'a>, function: &str) -> Cmd<'a> {
     wrapper.args(["bash", "-c", include_str!("clients.sh"), "clients.sh", function])
-}
-
-/// All that this thread's `eth0` has taken in, for the neighbours too.
-fn received_bytes(sh: &Shell) -> Result<f64> {
-    let link: serde_json::Value =
-        serde_json::from_str(&cmd!(sh, "ip -json -stats link show eth0").read()?)?;
-    link[0]["stats64"]["rx"]["bytes"].as_f64().context("ip gave no count of bytes")
 }

@@ -5,6 +5,7 @@ mod drive;
 mod game;
 mod home;
 mod line;
+mod meter;
 mod process;
 mod provider;
 mod results;

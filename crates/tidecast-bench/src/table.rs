@@ -29,6 +29,9 @@ pub struct Home {
     /// Without this the line is the kernel's token bucket, which has no delay and keeps up with any rate.
     pub emulate: Option<Emulation>,
     pub beside: Option<Neighbour>,
+    /// Whether sockets get only Linux's stock receive buffer, and packets arrive one by one.
+    #[serde(default)]
+    pub stock_buffer: bool,
 }
 
 impl Home {
@@ -67,6 +70,10 @@ pub enum Client {
     Get,
     /// `tidecast get --unicast-only`
     Unicast,
+    /// The Rust library: the program `rust-client` beside the build
+    Rust,
+    /// The C library: its example `download`, as the program `c-client` beside the build
+    C,
     /// curl, through `tidecast gateway`
     Gateway,
     /// curl from nginx, with a hash of the stream
