@@ -1,5 +1,6 @@
 //! A download once its object is known. At each turn it measures, decides, and acts.
 
+mod choosing;
 mod fetching;
 mod figures;
 mod intake;

@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::time::Time;
 
 use super::{Allowed, Transfer, cap};
 use crate::membership::Channel;
 use crate::outbox::{Command, Outbox};
-use crate::policy::{
-    Conditions, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
-};
+use crate::policy::{Conditions, Menu, RateController, Turn, Wanted, is_small};
 use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SILENCE};
 
 impl Transfer {
@@ -104,20 +101,6 @@ impl Transfer {
     pub(super) fn unicast_cap(&self, allowed: Allowed) -> f64 {
         let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);
         (cap(allowed) - joined_bps - self.lent_bps).max(MARGIN * cap(allowed))
-    }
-
-    /// The channel that brings most of what is needed. It leaves a last trifle to unicast.
-    fn best_channel(&mut self) -> Option<ChannelIndex> {
-        let (current, channels) = (self.membership.index(), &self.membership.plan().channels);
-        if let Some(range) = current.map(|index| &channels[usize::from(index)])
-            && self.status.spare_unicast
-            && is_top_up(self.ledger.needed_from(range), range.len(), self.layout.length())
-        {
-            self.ledger.leave_to_unicast(range);
-        }
-        let needed = channels.iter().map(|range| self.ledger.needed_from(range).0);
-        let choices: Vec<_> = self.status.open_layers.iter().copied().zip(needed).collect();
-        choose_channel(&choices, current, self.gateway.leaves_fast != Some(false))
     }
 
     /// Every layer that it could use, if its links had them all open.
