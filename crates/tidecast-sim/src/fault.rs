@@ -62,6 +62,8 @@ pub enum Trouble {
     KillEdges(Vec<usize>, Disk),
     /// The edge whose channels reach the most homes crashes, and restarts.
     KillSender,
+    /// The relay crashes, and restarts.
+    KillRelay,
     /// Edges' processes stop running.
     FreezeEdges(Vec<usize>),
     /// An edge drains, and then restarts.

@@ -20,6 +20,7 @@ mod network;
 mod object;
 mod parallel;
 mod recovery;
+mod relay;
 mod scenario;
 mod servers;
 mod storage;

@@ -42,6 +42,8 @@ pub struct Scenario {
     pub access_links: usize,
     /// A tree of links, whose first takes the backbone's place. Without it there is only the backbone.
     pub links: Vec<tidecast_fabric::Link>,
+    /// The port of a relay above all the links, if there is one.
+    pub relay_bps: Option<u64>,
     /// The bytes in a title.
     pub length: u64,
     /// The bytes in the second and later titles, where those differ.
@@ -138,6 +140,7 @@ impl Scenario {
             symmetric: false,
             access_links: 0,
             links: Vec::new(),
+            relay_bps: None,
             other_lengths: Vec::new(),
             length: pick(rng, lengths),
             channels: pick(rng, &[None, None, Some(1), Some(6), Some(24)]),
@@ -310,7 +313,7 @@ impl Scenario {
             prefixes: vec![console_address(console, 0).ip().into()],
             multicast: true,
         }));
-        description.try_into().expect("the links form a tree")
+        crate::relay::add_to(description.try_into().expect("the links form a tree"), self)
     }
 
     /// Random numbers for one purpose, which other parts of the scenario don't disturb.

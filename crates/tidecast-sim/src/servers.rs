@@ -1,6 +1,7 @@
 //! An edge's real servers on the simulated network, with the checks watching their sessions.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use rand::Rng;
@@ -26,8 +27,8 @@ const SHARDS: usize = 2;
 pub(crate) struct Servers {
     edge: usize,
     servers: Vec<Server>,
-    /// The console of each shard's sessions.
-    consoles: BTreeMap<(usize, SessionId), usize>,
+    /// The console of each shard's sessions. The relay's has none.
+    consoles: BTreeMap<(usize, SessionId), Option<usize>>,
     stats: Arc<Stats>,
     /// Picks the datagrams to shed.
     rng: SmallRng,
@@ -61,7 +62,8 @@ impl Servers {
         while let Some((arrived, (from, datagram))) =
             host.around.network.at_edges[*edge].take(moment.now)
         {
-            host.shard = shard_of(&datagram, SHARDS).unwrap_or(console_at(from) % SHARDS);
+            host.shard = shard_of(&datagram, SHARDS)
+                .unwrap_or_else(|| host.console_at(from).unwrap_or(0) % SHARDS);
             if ailments.shed.is_some_and(|share| rng.random_bool(share)) {
                 servers[host.shard].shed_datagram(arrived, from, &datagram);
             } else if host.around.scenario.sabotage != Some(Sabotage::IgnoreConsoles) {
@@ -82,11 +84,9 @@ impl Servers {
             server.handle_timeout(moment, blocks, &mut host);
             while let Some(transmit) = server.poll_transmit(moment.now, &mut buffer) {
                 for datagram in buffer.chunks(transmit.segment_size) {
-                    host.around.checks.unicast_packet(
-                        moment.now,
-                        console_at(transmit.to),
-                        datagram,
-                    );
+                    if let Some(console) = host.console_at(transmit.to) {
+                        host.around.checks.unicast_packet(moment.now, console, datagram);
+                    }
                     host.around.network.send_down(*edge, transmit.to, datagram);
                 }
             }
@@ -94,12 +94,32 @@ impl Servers {
     }
 }
 
+/// A host that knows no token.
+pub(crate) struct Nobody;
+
+impl Host for Nobody {
+    fn verify(&self, _: &str, _: &Catalogue) -> Option<Claims> {
+        None
+    }
+
+    fn wall_clock(&self) -> u64 {
+        0
+    }
+}
+
 struct Watcher<'a, 'b> {
     edge: usize,
     shard: usize,
-    consoles: &'a mut BTreeMap<(usize, SessionId), usize>,
+    consoles: &'a mut BTreeMap<(usize, SessionId), Option<usize>>,
     stats: &'a Stats,
     around: &'a mut Surroundings<'b>,
+}
+
+impl Watcher<'_, '_> {
+    /// The console that has an address, unless the relay has it.
+    fn console_at(&self, address: SocketAddr) -> Option<usize> {
+        self.around.network.server_at(address).is_none().then(|| console_at(address))
+    }
 }
 
 impl Host for Watcher<'_, '_> {
@@ -114,12 +134,13 @@ impl Host for Watcher<'_, '_> {
     }
 
     fn observe(&mut self, session_id: SessionId, activity: Activity<'_>) {
-        let Surroundings { now, checks, scenario, .. } = self.around;
         let session = (self.shard, session_id);
         if let Activity::Opened(address) = activity {
-            self.consoles.insert(session, console_at(address));
+            self.consoles.insert(session, self.console_at(address));
         }
-        let party = Party { edge: self.edge, console: self.consoles[&session], session };
+        let Some(console) = self.consoles[&session] else { return };
+        let party = Party { edge: self.edge, console, session };
+        let Surroundings { now, checks, scenario, .. } = self.around;
         match activity {
             Activity::Opened(_) => {}
             Activity::Received(message) => checks.heard(*now, party, message),
@@ -156,18 +177,6 @@ mod tests {
     use crate::object::Object;
     use crate::storage::{Contents, Reads, Storage};
     use tidecast_fabric::edge_address;
-
-    struct Nobody;
-
-    impl Host for Nobody {
-        fn verify(&self, _: &str, _: &Catalogue) -> Option<Claims> {
-            None
-        }
-
-        fn wall_clock(&self) -> u64 {
-            0
-        }
-    }
 
     #[test]
     fn a_server_repeats_nothing_while_the_answer_may_be_in_its_socket() {

@@ -3,8 +3,11 @@
 //! TLS draws its keys from the system, so the bytes of QUIC packets differ from run to run. Their
 //! lengths and times, which are all that the simulated network looks at, do not.
 
+use std::rc::Rc;
+
 use tidecast_fabric::edge_address;
-use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec};
+use tidecast_trust::units::Size;
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, FleetSpec, RelayConfig, RelayIdentity};
 use tidecast_wire::ids::EdgeId;
 
 use crate::Scenario;
@@ -12,6 +15,7 @@ use crate::Scenario;
 struct Tls {
     console: rustls::ClientConfig,
     edge: rustls::ServerConfig,
+    relay: Rc<RelayIdentity>,
 }
 
 thread_local! {
@@ -27,6 +31,10 @@ pub(crate) fn edge() -> rustls::ServerConfig {
     TLS.with(|tls| tls.edge.clone())
 }
 
+pub(crate) fn relay() -> Rc<RelayIdentity> {
+    TLS.with(|tls| tls.relay.clone())
+}
+
 fn make() -> Result<Tls, Box<dyn std::error::Error>> {
     let scratch = tempfile::tempdir()?;
     let (console_address, peer_address) = (edge_address(0), edge_address(1));
@@ -36,5 +44,8 @@ fn make() -> Result<Tls, Box<dyn std::error::Error>> {
         FleetSpec { edges, network: Default::default(), provider: Scenario::calm(0).provider };
     let fleet = FleetDir::create(scratch.path().join("fleet"), &spec)?;
     let edge = EdgeConfig::load(fleet.edge_config_path(EdgeId(0)))?.console_tls()?;
-    Ok(Tls { console: fleet.console_profile().tls(), edge })
+    let settings = ((console_address, None), "data".into(), Size(1 << 30));
+    let relay =
+        RelayConfig::create(&scratch.path().join("relay"), &fleet.console_profile(), settings)?;
+    Ok(Tls { console: fleet.console_profile().tls(), edge, relay: relay.identity()?.into() })
 }

@@ -26,6 +26,8 @@ pub enum Cause {
     Data,
     /// A small one.
     Control,
+    /// Any packet from the relay.
+    Relay,
 }
 
 /// Packets, and their bytes with IP headers.

@@ -19,6 +19,7 @@ use crate::hostile::Hostile;
 use crate::log::Log;
 use crate::network::Network;
 use crate::object::Object;
+use crate::relay::Relay;
 use crate::{Breach, Intake, Mode, Scenario, Second};
 
 /// What every machine's clock reads when a run begins.
@@ -92,6 +93,7 @@ struct World<'a> {
     log: Log,
     forger: Forger,
     edges: Vec<Edge>,
+    relay: Option<Relay>,
     consoles: Vec<Console>,
     hostile: Vec<Hostile>,
     /// When faults have yet to begin or heal, the soonest last.
@@ -202,6 +204,7 @@ impl<'a> World<'a> {
             forger: Forger::new(scenario),
             log: Log::new(scenario, &titles),
             edges: (0..scenario.edges).map(|index| Edge::new(scenario, index)).collect(),
+            relay: scenario.relay_bps.map(|_| Relay::new(scenario)),
             consoles: (0..honest).map(|index| Console::new(scenario, index)).collect(),
             hostile: vices.map(|(index, vice)| Hostile::new(scenario, index, *vice)).collect(),
             agenda,
@@ -223,6 +226,7 @@ impl<'a> World<'a> {
         self.log.step(&mut replicas.collect::<Vec<_>>(), around);
         let now = around.now;
         in_turn(&mut self.edges, now).for_each(|e| e.step(&mut self.log, &mut self.forger, around));
+        self.relay.iter_mut().for_each(|relay| relay.step(around));
         let listeners = around.network.listeners.iter_mut().zip(&self.edges);
         listeners.for_each(|(listener, edge)| *listener = edge.listener());
         around.network.carry(now);

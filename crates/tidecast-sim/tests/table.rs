@@ -71,6 +71,13 @@ fn a_stopped_console_keeps_its_groups_for_a_while() {
     assert!((1.0..260.0).contains(&unheard), "{unheard}");
 }
 
+#[test]
+fn a_relay_serves_a_home_without_multicast_within_its_links_rate() {
+    let figures = play("relay+no-multicast+line=400+link=200+gb=1+scale=20").figures;
+    assert!(figures["relayed_percent"] > 95.0 && figures["unicast_percent"] < 5.0, "{figures:?}");
+    assert!(figures["p50"] > 2.0 && figures["dropped_percent"] < 1.0, "{figures:?}");
+}
+
 const TWO_LINKS: &str = r#"
 name = "two-links"
 time_limit = "5m"

@@ -69,6 +69,7 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
             backbone_bps: bps(case.link_mbit),
             narrowest_link_bps: bps(case.link_mbit),
         },
+        relay_bps: case.has(Word::Relay).then(|| bps(100_000.0)),
         symmetric: true,
         scale: size.scale,
         decode_rate: size.decode_rate / size.scale,

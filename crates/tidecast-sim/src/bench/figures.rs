@@ -26,6 +26,8 @@ pub struct Figures {
     pub downloads: Vec<Download>,
     /// Unicast bytes that left the edges, as a percentage of what consoles asked for.
     pub unicast_percent: f64,
+    /// The same for the relay.
+    pub relayed_percent: Option<f64>,
     /// The longest that a console had no block and no refusal, in seconds.
     pub silence: f64,
     /// What was offered to the shared link in the second at the 95th percentile, before scaling.
@@ -132,13 +134,16 @@ impl Figures {
             }
         };
         let offered = || outcome.traffic.iter().flat_map(|second| &second.down);
-        let unicast: u64 =
-            offered().filter(|(c, _)| **c != Cause::Channel).map(|(_, n)| n.bytes).sum();
+        let percent = |counts: fn(Cause) -> bool| {
+            let bytes: u64 = offered().filter(|it| counts(*it.0)).map(|it| it.1.bytes).sum();
+            100.0 * bytes as f64 / consoles().map(length_of).sum::<f64>()
+        };
         let bytes = |second: &Second| second.down.values().map(|count| count.bytes as f64).sum();
         Self {
             seed: scenario.seed,
             downloads: consoles().map(download).collect(),
-            unicast_percent: 100.0 * unicast as f64 / consoles().map(length_of).sum::<f64>(),
+            unicast_percent: percent(|cause| !matches!(cause, Cause::Channel | Cause::Relay)),
+            relayed_percent: scenario.relay_bps.map(|_| percent(|cause| cause == Cause::Relay)),
             silence: outcome.longest_silence.as_secs_f64(),
             link_gbit: 8e-9 * scenario.scale * percentile(outcome.traffic.iter().map(bytes), 95),
             drop_percent: 100.0 * dropped_share(scenario, outcome),

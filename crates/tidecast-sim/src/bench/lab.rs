@@ -51,7 +51,7 @@ pub(super) fn scenario(lab: &LabScenario, sample: usize, seed: u64) -> Result<Sc
     if !lab.relays.is_empty() || lab.fleet.port_rate.is_some() || !lab.objects.iter().all(is_plain)
     {
         return Err(
-            "the simulation has no relays or ports, and no time or `channels` for each title"
+            "the simulation does not fill relays, has no ports, and no time or `channels` for each title"
                 .into(),
         );
     }

@@ -95,6 +95,8 @@ pub enum Word {
     VideoNeighbours,
     /// Shared links carry multicast in a lower-effort class.
     LowerEffort,
+    /// A relay with a port of 100 Gbit/s stands above the shared link, and has every title.
+    Relay,
 }
 
 impl Word {

@@ -36,7 +36,7 @@ pub(crate) struct Network {
     pub links: Links,
     pub homes: Homes,
     pub at_consoles: Vec<Mailbox<Arrival>>,
-    /// Datagrams, and where they are from.
+    /// Datagrams, and where they are from. The relay's socket follows the edges'.
     pub at_edges: Vec<Mailbox<(SocketAddr, Vec<u8>)>>,
     /// Heartbeats, by the edge that sent them.
     pub heartbeats: Vec<Mailbox<(usize, Vec<u8>)>>,
@@ -106,6 +106,7 @@ impl Network {
             Links::Tree(SharedLinks::new(scenario.seed, &scenario.links), Default::default())
         };
         let consoles = scenario.customers.len() + scenario.hostile.len();
+        let servers = scenario.edges + scenario.relay_bps.iter().len();
         Self {
             links,
             homes,
@@ -116,7 +117,7 @@ impl Network {
                     scenario.customers.get(line).and_then(|c| c.handover).unwrap_or(drawn)
                 })
                 .collect(),
-            at_edges: Mailbox::many(scenario.edges),
+            at_edges: Mailbox::many(servers),
             heartbeats: Mailbox::many(scenario.edges),
             severed: Vec::new(),
             stranded: Vec::new(),
@@ -128,7 +129,7 @@ impl Network {
             sent: Vec::new(),
             reach: vec![[0; 2]; scenario.edges],
             last_drop: None,
-            ports: (0..scenario.edges).map(|_| Pacer::default()).collect(),
+            ports: (0..servers).map(|_| Pacer::default()).collect(),
             traffic: Traffic::default(),
             rng,
         }
@@ -163,6 +164,13 @@ impl Network {
         if !pruned && !self.stranded.contains(&edge) {
             self.sent.push(Sent::ToGroup(source, group, packet.into()));
         }
+    }
+
+    /// The edge or relay that has an address.
+    pub fn server_at(&self, address: SocketAddr) -> Option<usize> {
+        let IpAddr::V4(ip) = address.ip() else { return None };
+        let server = edge_of(ip);
+        (server < self.at_edges.len() && edge_address(server) == address).then_some(server)
     }
 
     pub fn send_down(&mut self, edge: usize, to: SocketAddr, packet: &[u8]) {
@@ -228,11 +236,17 @@ impl Network {
     }
 
     fn carry_unicast(&mut self, now: Time, edge: usize, to: SocketAddr, packet: Rc<[u8]>) {
+        if let Some(server) = self.server_at(to) {
+            return self.at_edges[server]
+                .put(now + PEER_DELAY, (edge_address(edge), packet.to_vec()));
+        }
         let (console, mut below) = (console_at(to), None);
         let link = self.homes.home_of(console).link;
         let route = (Destination::Link(link), [link].into_iter());
         self.links.down(route, (now, packet.len()), |_, at| below = Some(at));
-        self.count(now, Cause::of_unicast(&packet), &packet, below.is_some());
+        let is_edge = edge < self.heartbeats.len();
+        let cause = if is_edge { Cause::of_unicast(&packet) } else { Cause::Relay };
+        self.count(now, cause, &packet, below.is_some());
         let flow = (console * self.at_edges.len() + edge) as u32;
         let device = Addressee::Device { device: console as u32, flow };
         let (payload, sent) = (packet.len(), Sent::ToConsole(edge, to, packet));
@@ -246,8 +260,7 @@ impl Network {
 
     pub fn send_up(&mut self, now: Time, from: SocketAddr, to: SocketAddr, packet: &[u8]) {
         let console = console_at(from);
-        let edge = (0..self.at_edges.len()).find(|edge| edge_address(*edge) == to);
-        let Some(edge) = edge else { return };
+        let Some(edge) = self.server_at(to) else { return };
         self.traffic.up(now, packet);
         // The shared link takes packets in order, so it goes first.
         if !self.stranded.contains(&edge)

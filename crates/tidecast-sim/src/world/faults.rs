@@ -68,6 +68,7 @@ impl World<'_> {
         let Self {
             around: Surroundings { scenario, network, .. },
             edges,
+            relay,
             consoles,
             active,
             senders,
@@ -78,6 +79,7 @@ impl World<'_> {
         (network.severed, network.stranded, network.heartbeat_loss, network.throttle) =
             Default::default();
         network.echo = None;
+        relay.iter_mut().for_each(|relay| relay.is_dead = false);
         for index in active.iter() {
             match &scenario.faults[*index].trouble {
                 Trouble::Line(console, Change::Cut | Change::BlockUnicast) => {
@@ -113,6 +115,7 @@ impl World<'_> {
                     some.iter().for_each(|e| edges[*e].ailments.dead = true)
                 }
                 Trouble::KillSender => edges[senders[index]].ailments.dead = true,
+                Trouble::KillRelay => relay.iter_mut().for_each(|relay| relay.is_dead = true),
                 Trouble::FreezeEdges(some) => {
                     some.iter().for_each(|e| edges[*e].ailments.frozen = true)
                 }

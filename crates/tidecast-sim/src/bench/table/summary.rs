@@ -48,6 +48,7 @@ const OF_DOWNLOADS: &[Figure<Download>] = &[
 
 const OF_RUNS: &[Figure<Figures>] = &[
     ("unicast_percent", Of::Mean, |it| Some(it.unicast_percent)),
+    ("relayed_percent", Of::Mean, |it| it.relayed_percent),
     ("dropped_percent", Of::Mean, |it| Some(it.drop_percent)),
     ("refusals", Of::Sum, |it| (it.refusals > 0).then_some(it.refusals as f64)),
     ("neighbours_keep", Of::Rank(0), |it| it.neighbours_keep),
@@ -77,7 +78,9 @@ impl Summary {
             DriveKind::ALL.into_iter().filter(|kind| downloads().any(|it| it.drive != Some(*kind)))
         {
             let own = downloads().filter(|it| it.drive == Some(kind));
-            add(&format!("{}_p50", kind.name()), MEDIAN, own.map(|it| it.line_stretch).collect());
+            let stretches = Vec::from_iter(own.map(|it| it.line_stretch));
+            add(&format!("{}_p50", kind.name()), MEDIAN, stretches.clone());
+            add(&format!("{}_p99", kind.name()), Of::Rank(99), stretches);
         }
         if [Word::Swing, Word::Deep, Word::Collapse].into_iter().any(|word| row.case.has(word)) {
             add("worst_of_link", MOST, downloads().map(|it| it.stretch).collect());
