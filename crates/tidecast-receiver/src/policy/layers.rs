@@ -42,7 +42,11 @@ impl LayerSet {
         Self(self.0 | 1 << layer)
     }
 
-    fn without(self, other: Self) -> Self {
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+
+    pub fn without(self, other: Self) -> Self {
         Self(self.0 & !other.0)
     }
 }

@@ -125,7 +125,9 @@ impl Transfer {
         let lowest_bps = plan.layers.first().map_or(0, |_| plan.rate_bps(&self.layout, 0) + 1);
         let least = menu.least_bps.max(lowest_bps as f64);
         let heard_until = self.membership.read_delay.heard_until(now);
-        if self.breaker.review(heard_until, joined_bps / packet_bits, least / packet_bits) {
+        // What its own slow leaves crowd out is no sign of a collapse, and a trip would not hasten them.
+        let due_bps = joined_bps * self.rate.room_beside_leaves(now);
+        if self.breaker.review(heard_until, due_bps / packet_bits, least / packet_bits) {
             outbox.commands.push_back(Command::Ping);
         }
         if self.breaker.is_open() || self.breaker.is_resting() {

@@ -45,7 +45,8 @@ pub(crate) struct RateController {
     changed: Time,
     changed_before: Time,
     rising_since: Time,
-    /// When the layers that it has left will be off the line.
+    /// The layers that it has lately left, and when they will be off the line.
+    leaving: LayerSet,
     clear_at: Time,
     beliefs: Beliefs,
     probing: Probing,
@@ -65,6 +66,7 @@ impl RateController {
             changed: now,
             changed_before: now,
             rising_since: now,
+            leaving: LayerSet::NONE,
             clear_at: now,
             beliefs: Beliefs {
                 available_bps: slowest_line_bps,
@@ -99,6 +101,16 @@ impl RateController {
         let with_unicast =
             if let State::Capped(capped) = self.state { capped.total_bps } else { 0.0 };
         Some(self.beliefs.line_bps.max(with_unicast)).filter(|bps| *bps > 0.0)
+    }
+
+    /// The share of its layers that its line at its best has room for, beside those that it has left.
+    pub fn room_beside_leaves(&self, now: Time) -> f64 {
+        let load_bps = self.menu.rate(self.on_line(now));
+        if load_bps > 0.0 {
+            (self.beliefs.line_bps.max(self.rate()) / load_bps).min(1.0)
+        } else {
+            1.0
+        }
     }
 
     pub fn is_steady(&self) -> bool {
@@ -295,7 +307,7 @@ impl RateController {
     fn enter(&mut self, state: State, layers: LayerSet) {
         let now = self.now;
         if self.menu.waste(self.layers, layers) > 0.0 {
-            self.clear_at = now + SLOW_LEAVE;
+            (self.leaving, self.clear_at) = (self.on_line(now).without(layers), now + SLOW_LEAVE);
         }
         self.probing.count(now, self.layers.changes_to(layers));
         if !self.state.is_rising() {
@@ -323,6 +335,11 @@ impl RateController {
 
     fn has_no_less(&self) -> bool {
         self.rate() <= self.menu.rate(self.menu.settle(0.0, LayerSet::NONE))
+    }
+
+    /// The layers that load the line: those that it holds, and those whose leaves are under way.
+    fn on_line(&self, now: Time) -> LayerSet {
+        if now < self.clear_at { self.layers.union(self.leaving) } else { self.layers }
     }
 
     fn rate(&self) -> f64 {
