@@ -232,11 +232,13 @@ fn start_senders(
                 .map_err(cannot(format!("send channels from {source}")))
         };
         let sockets = sources.iter().map(from).collect::<Result<_, _>>()?;
-        let socket = ChannelSocket::new(sockets, config.key_log.as_deref().map(open).transpose()?);
+        let key_log = config.key_log.as_deref().map(open).transpose()?;
+        let socket = ChannelSocket::new(sockets, config.channels.dscp, key_log);
         let (context, disk) = (context.clone(), disk.clone());
         spawn(format!("transmitter-{index}"), move || {
-            sender::run_transmitter(&context, transmitter, disk, socket)
-                .map_err(|cause| io::Error::other(format!("no timer for a sender: {cause}")))
+            sender::run_transmitter(&context, transmitter, disk, socket).map_err(|cause| {
+                io::Error::other(format!("can't set up a sender's socket: {cause}"))
+            })
         })
     };
     let mut threads = transmitters.enumerate().map(start).collect::<Result<Vec<_>, _>>()?;

@@ -12,6 +12,7 @@ use tidecast_sender::{ChannelOutput, ChannelSender, Transmitter, Unsent};
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::network_map::{LOWER_EFFORT_DSCP, NetworkMap};
 use tidecast_wire::time::Time;
 use tokio::sync::mpsc;
 
@@ -75,6 +76,7 @@ pub(crate) fn run_transmitter(
             context.shared.note_port_queue();
         }
         socket.note_lease_checked(moment.now)?;
+        socket.follow_map(moment.catalogue.network.as_deref())?;
         let due = transmitter.run(moment, &mut disk, &mut socket);
         last_ended = now();
         sleep(Transmitter::wake_time(moment.now, due) - now());
@@ -86,14 +88,27 @@ pub(crate) fn run_transmitter(
 pub(crate) struct ChannelSocket {
     /// The main one, then any for IPv6, each with the failures that the transmitter has been told of.
     sockets: Vec<(Socket, u64)>,
+    /// The code point that the operator set, and the one that packets have.
+    own_dscp: u8,
+    dscp: u8,
     key_log: Option<KeyLog>,
     lease_checked: Time,
 }
 
 impl ChannelSocket {
-    pub fn new(sockets: Vec<Socket>, key_log: Option<KeyLog>) -> Self {
+    pub fn new(sockets: Vec<Socket>, dscp: u8, key_log: Option<KeyLog>) -> Self {
         let sockets = sockets.into_iter().map(|socket| (socket, 0)).collect();
-        Self { sockets, key_log, lease_checked: Time::default() }
+        Self { sockets, own_dscp: dscp, dscp, key_log, lease_checked: Time::default() }
+    }
+
+    /// Marks packets for the map's lower-effort links, unless the operator has set a code point.
+    fn follow_map(&mut self, map: Option<&NetworkMap>) -> io::Result<()> {
+        let is_lower = self.own_dscp == 0 && map.is_some_and(NetworkMap::has_lower_effort);
+        let dscp = if is_lower { LOWER_EFFORT_DSCP } else { self.own_dscp };
+        if std::mem::replace(&mut self.dscp, dscp) == dscp {
+            return Ok(());
+        }
+        self.sockets.iter().try_for_each(|(socket, _)| socket.set_dscp(dscp))
     }
 
     fn note_lease_checked(&mut self, at: Time) -> io::Result<()> {

@@ -116,7 +116,7 @@ fn catalogue(access_links: usize) -> (Catalogue, Provider) {
             }
         };
         let (name, parent) = (index.to_string().parse().unwrap(), parent.map(|p| p as u16));
-        Link { name, parent, rate_bps, prefixes, multicast: true }
+        Link { name, parent, rate_bps, prefixes, multicast: true, lower_effort: false }
     };
     let (slowest_line_bps, fastest_line_bps) = (GBIT / 40, GBIT);
     let links = (0..1 + regions + access_links).map(link).collect();

@@ -296,6 +296,7 @@ impl Scenario {
         let simplest = NetworkMap::simplest(&self.provider).expect("the rates are valid");
         let mut description = simplest.description().clone();
         description.links[0].rate_bps = (description.links[0].rate_bps as f64 * factor) as u64;
+        description.links[0].lower_effort = self.links.first().is_some_and(|it| it.lower_effort);
         description.links.extend(self.links.iter().enumerate().skip(1).map(|(index, link)| {
             let below = (0..self.customers.len()).filter(|it| self.customers[*it].link == index);
             Link {
@@ -304,6 +305,7 @@ impl Scenario {
                 rate_bps: link.rate_bps,
                 prefixes: below.map(|console| console_address(console, 0).ip().into()).collect(),
                 multicast: true,
+                lower_effort: link.lower_effort,
             }
         }));
         description.links.extend((0..self.access_links).map(|console| Link {
@@ -312,6 +314,7 @@ impl Scenario {
             rate_bps: self.provider.backbone_bps,
             prefixes: vec![console_address(console, 0).ip().into()],
             multicast: true,
+            lower_effort: false,
         }));
         crate::relay::add_to(description.try_into().expect("the links form a tree"), self)
     }

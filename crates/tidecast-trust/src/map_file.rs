@@ -52,6 +52,7 @@ struct LinkTable {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     prefixes: Vec<Spanned<String>>,
     multicast: Option<bool>,
+    lower_effort: Option<bool>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     repeaters: Vec<Spanned<String>>,
 }
@@ -77,6 +78,7 @@ pub fn spell_map(map: &NetworkMap) -> String {
         rate: unplaced(Rate(link.rate_bps)),
         prefixes: link.prefixes.iter().map(|prefix| unplaced(prefix.to_string())).collect(),
         multicast: (!link.multicast).then_some(false),
+        lower_effort: link.lower_effort.then_some(true),
         repeaters: map.repeaters_at(index).iter().map(|it| unplaced(it.1.to_string())).collect(),
     };
     let file = MapFile {
@@ -206,6 +208,7 @@ impl LinkTable {
             rate_bps: self.rate.get_ref().0,
             prefixes: prefixes.collect::<Result<_, _>>()?,
             multicast: self.multicast.unwrap_or(true),
+            lower_effort: self.lower_effort.unwrap_or(false),
         })
     }
 }

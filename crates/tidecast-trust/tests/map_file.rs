@@ -24,6 +24,7 @@ name = "north"
 parent = "backbone"
 rate = "10Gbit"
 prefixes = ["10.1.0.0/16", "2001:db8:1::/48"]
+lower_effort = true
 "#;
 
 fn parse(text: &str) -> Result<NetworkMap, String> {
@@ -67,6 +68,7 @@ fn an_address_is_on_the_link_with_its_longest_prefix_or_else_the_root() {
 fn what_is_printed_reads_back_the_same() {
     let map = parse(&[LINES, LINKS].concat().replace('\n', "\r\n")).unwrap();
     assert!(!map.link(0).multicast && map.link(1).multicast);
+    assert!(map.has_lower_effort() && map.link(2).lower_effort && !map.link(1).lower_effort);
     assert_eq!(parse(&spell_map(&map)), Ok(map));
 }
 
@@ -88,6 +90,7 @@ fn each_mistake_is_named_with_its_line() {
         ("10.1.7.0/24", "10.1.7.1/24", 8, "is 10.1.7.0/24 meant?"),
         ("10.1.7.0/24", "::ffff:10.1.7.0/120", 8, "write it as IPv4"),
         ("2001:db8:1:7::/64", "10.1.7.0/33", 9, "is not a prefix"),
+        ("multicast = false", "multicast = false\nlower_effort = true", 4, "has no multicast"),
         ("multicast", "multicats", 11, "unknown field"),
         ("\"village\"", "\"backbone\"", 13, "an earlier link is named"),
         ("parent = \"backbone\"", "", 16, "\"backbone\" is already the root"),

@@ -246,7 +246,14 @@ fn map() -> Outcome<NetworkMap> {
             }
         };
         let name = format!("link-{index}").parse()?;
-        Ok(Link { name, parent, rate_bps: LINK_BPS, prefixes, multicast: true })
+        Ok(Link {
+            name,
+            parent,
+            rate_bps: LINK_BPS,
+            prefixes,
+            multicast: true,
+            lower_effort: false,
+        })
     };
     let links = (0..1 + METROS + ACCESS_LINKS).map(link).collect::<Outcome<_>>()?;
     let (slowest_line_bps, fastest_line_bps) = LINES_BPS.into_inner();

@@ -28,6 +28,7 @@ pub(crate) fn network_map(scenario: &Scenario, fabric: &Fabric) -> Result<Networ
                 prefix.map(|(first, length)| Prefix::new_assert(first.into(), length)),
             ),
             multicast: true,
+            lower_effort: link.lower_effort,
         }
     });
     let Provider { slowest_line_bps, fastest_line_bps, .. } = scenario.provider();

@@ -94,6 +94,7 @@ mod tests {
                 .into_iter()
                 .collect(),
             multicast: true,
+            lower_effort: false,
         };
         let links = (0..=links).map(link).collect();
         let description = Description { slowest_line_bps: 1, fastest_line_bps: 1, links };

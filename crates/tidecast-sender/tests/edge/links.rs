@@ -32,6 +32,7 @@ fn set_map(fleet: &mut Fleet, west_bps: u64) {
             first.map(|at| format!("{}/30", console_address(at).ip()).parse().unwrap()),
         ),
         multicast: true,
+        lower_effort: false,
     };
     let links = vec![
         link("backbone", 200 * LINE_BPS, None),

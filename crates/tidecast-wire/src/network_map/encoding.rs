@@ -1,7 +1,7 @@
 //! A map as the log stores it and admin calls carry it.
 //!
 //! It is one CBOR array: the version, the slowest and the fastest line, and the links. A link is an
-//! array of its name, parent, rate, multicast flag and prefixes. A prefix is a byte string of 4 or
+//! array of its name, parent, rate, [`Forwarding`] and prefixes. A prefix is a byte string of 4 or
 //! 16 address bytes and a length. With no field names, the largest map takes under 4 MB.
 //!
 //! That is version 1. A map with relays is an array of the number 2, its links as a byte string of
@@ -11,16 +11,48 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use minicbor::bytes::{ByteSlice, ByteVec};
+use minicbor::encode::{self, Write};
+use minicbor::{Decode, Decoder, Encode, Encoder};
 
-use super::{Description, Link, LinkIndex, NetworkMap, Prefix, Relay, Repeater};
+use super::{Description, LOWER_EFFORT_DSCP, Link, LinkIndex, NetworkMap, Prefix, Relay, Repeater};
 use crate::ids::Name;
 
 const VERSION: u8 = 1;
 const WITH_RELAYS: u8 = 2;
 const WITH_REPEATERS: u8 = 3;
 
-type Row = (Name, Option<LinkIndex>, u64, bool, Vec<ByteVec>);
+type Row = (Name, Option<LinkIndex>, u64, Forwarding, Vec<ByteVec>);
 type Encoded = (u8, u64, u64, Vec<Row>);
+
+/// What a link does with channels: `false` or `true` for whether it forwards them, or else the code
+/// point of the lower-effort class in which it does.
+#[derive(Clone, Copy, PartialEq)]
+enum Forwarding {
+    Plain(bool),
+    LowerEffort,
+}
+
+impl<C> Encode<C> for Forwarding {
+    fn encode<W: Write>(
+        &self,
+        to: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        match *self {
+            Self::Plain(forwards) => to.bool(forwards)?.ok(),
+            Self::LowerEffort => to.u8(LOWER_EFFORT_DSCP)?.ok(),
+        }
+    }
+}
+
+impl<C> Decode<'_, C> for Forwarding {
+    fn decode(from: &mut Decoder<'_>, _: &mut C) -> Result<Self, minicbor::decode::Error> {
+        match from.probe().u8() {
+            Ok(LOWER_EFFORT_DSCP) => from.skip().map(|()| Self::LowerEffort),
+            _ => from.bool().map(Self::Plain),
+        }
+    }
+}
 
 pub(super) fn digest(description: &Description, repeaters: &[Repeater]) -> u32 {
     let mut bytes = encode(description);
@@ -38,7 +70,12 @@ fn encode(description: &Description) -> Vec<u8> {
     };
     let row = |link: &Link| {
         let prefixes = link.prefixes.iter().map(prefix).collect();
-        (link.name.clone(), link.parent, link.rate_bps, link.multicast, prefixes)
+        let forwarding = if link.lower_effort {
+            Forwarding::LowerEffort
+        } else {
+            Forwarding::Plain(link.multicast)
+        };
+        (link.name.clone(), link.parent, link.rate_bps, forwarding, prefixes)
     };
     let Description { slowest_line_bps, fastest_line_bps, links } = description;
     let rows = links.iter().map(row).collect();
@@ -53,9 +90,11 @@ fn decode(bytes: &[u8]) -> Option<Description> {
         let address = v4.or_else(|_| <[u8; 16]>::try_from(address).map(IpAddr::from)).ok()?;
         Prefix::new(address, *length).ok()
     };
-    let link = |(name, parent, rate_bps, multicast, prefixes): Row| {
+    let link = |(name, parent, rate_bps, forwarding, prefixes): Row| {
         let prefixes = prefixes.iter().map(prefix).collect::<Option<_>>()?;
-        Some(Link { name, parent, rate_bps, prefixes, multicast })
+        let multicast = forwarding != Forwarding::Plain(false);
+        let lower_effort = forwarding == Forwarding::LowerEffort;
+        Some(Link { name, parent, rate_bps, prefixes, multicast, lower_effort })
     };
     let Ok((VERSION, slowest_line_bps, fastest_line_bps, rows)) =
         minicbor::decode::<Encoded>(bytes)
@@ -120,6 +159,7 @@ mod tests {
             rate_bps: u64::MAX,
             prefixes: (index..MAX_PREFIXES).step_by(MAX_LINKS).map(prefix).collect(),
             multicast: index.is_multiple_of(2),
+            lower_effort: index.is_multiple_of(4),
         };
         let mut links: Vec<_> = (0..MAX_LINKS).map(link).collect();
         links[0].prefixes[0] = "192.0.2.0/24".parse().unwrap();

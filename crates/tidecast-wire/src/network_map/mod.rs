@@ -28,6 +28,8 @@ pub const MAX_PREFIXES: usize = 1 << 17;
 pub const MAX_DEPTH: usize = 16;
 /// The longest name of a link, in bytes. It keeps the largest map within one entry of the log.
 pub const MAX_LINK_NAME: usize = 64;
+/// The code point of the lower-effort class (RFC 8622).
+pub const LOWER_EFFORT_DSCP: u8 = 1;
 
 /// A link's place in its map's list of links.
 pub type LinkIndex = u16;
@@ -39,6 +41,7 @@ pub struct NetworkMap {
     description: Description,
     digest: u32,
     root: LinkIndex,
+    has_lower_effort: bool,
     by_prefix: BTreeMap<Prefix, LinkIndex>,
     prefix_lengths: BTreeSet<u8>,
     relays: Relays,
@@ -70,6 +73,8 @@ pub struct Link {
     pub prefixes: Vec<Prefix>,
     /// Whether it forwards multicast. If not, no link below it gets any.
     pub multicast: bool,
+    /// Whether channels get it only while nothing else waits, so that they can harm no other traffic.
+    pub lower_effort: bool,
 }
 
 /// Why a description is not a map.
@@ -112,6 +117,7 @@ impl NetworkMap {
             rate_bps,
             prefixes: prefixes.iter().map(|text| text.parse().expect("a valid prefix")).collect(),
             multicast: true,
+            lower_effort: false,
         };
         let mut links = vec![link("backbone", None, provider.backbone_bps, &[])];
         if provider.narrowest_link_bps < provider.backbone_bps {
@@ -130,6 +136,11 @@ impl NetworkMap {
     /// A short hash, by which edges check that they speak of the same links.
     pub fn digest(&self) -> u32 {
         self.digest
+    }
+
+    /// Whether any link carries channels in a lower-effort class.
+    pub fn has_lower_effort(&self) -> bool {
+        self.has_lower_effort
     }
 
     /// The index of every link.
@@ -193,6 +204,7 @@ impl TryFrom<Description> for NetworkMap {
         let prefix_lengths = by_prefix.keys().map(Prefix::prefix_len).collect();
         Ok(Self {
             digest: encoding::digest(&description, &[]),
+            has_lower_effort: description.links.iter().any(|link| link.lower_effort),
             description,
             root,
             by_prefix,
@@ -216,7 +228,7 @@ fn check_links(links: &[Link]) -> Result<(), MapError> {
         return fault(Part::Name(MAX_LINKS), format!("a map has at most {MAX_LINKS} links"));
     }
     let mut names = BTreeSet::new();
-    for (place, Link { name, parent, rate_bps, .. }) in links.iter().enumerate() {
+    for (place, link @ Link { name, parent, rate_bps, .. }) in links.iter().enumerate() {
         if name.as_str().len() > MAX_LINK_NAME {
             let cause = format!("a link's name takes at most {MAX_LINK_NAME} bytes");
             return fault(Part::Name(place), cause);
@@ -226,6 +238,10 @@ fn check_links(links: &[Link]) -> Result<(), MapError> {
         }
         if *rate_bps == 0 {
             return fault(Part::Rate(place), format!("the rate of \"{name}\" must be above 0"));
+        }
+        if link.lower_effort && !link.multicast {
+            let cause = format!("\"{name}\" has no multicast to carry in a lower-effort class");
+            return fault(Part::Name(place), cause);
         }
         if parent.is_some_and(|parent| usize::from(parent) >= links.len()) {
             return fault(Part::Parent(place), format!("the parent of \"{name}\" is not a link"));

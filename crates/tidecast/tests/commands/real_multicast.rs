@@ -146,19 +146,24 @@ fn an_edge_whose_channels_the_network_drops_says_so_and_hands_them_over() {
 
 #[test]
 fn channels_have_the_operators_mtu_groups_and_dscp() {
-    Bridge::run("192.0.2.", "/24", |bridge| with_settings(bridge, 1280));
+    Bridge::run("192.0.2.", "/24", |bridge| with_settings(bridge, 1280, 8, 8));
 }
 
 #[test]
 fn channels_can_use_jumbo_frames() {
-    Bridge::run("192.0.2.", "/24", |bridge| with_settings(bridge, 9000));
+    Bridge::run("192.0.2.", "/24", |bridge| with_settings(bridge, 9000, 8, 8));
+}
+
+#[test]
+fn channels_are_marked_for_a_lower_effort_link_of_the_map() {
+    Bridge::run("192.0.2.", "/24", |bridge| with_settings(bridge, 1280, 0, 1));
 }
 
 /// The console's port takes multicast only if it is as the operator asked.
-fn with_settings(bridge: &Bridge, mtu: u16) {
+fn with_settings(bridge: &Bridge, mtu: u16, own_dscp: u8, dscp: u8) {
     let work = Workdir::new();
     let rates = "--backbone 500Mbit --slowest-line 50Mbit --fastest-line 50Mbit";
-    let settings = format!("--mtu {mtu} --groups 232.77.8.0/22 --dscp 8");
+    let settings = format!("--mtu {mtu} --groups 232.77.8.0/22 --dscp {own_dscp}");
     work.run(&format!("init --dir fleet {rates} {settings} --interface eth0 192.0.2.1"));
     let with_mtu = |host: u8, command: &str| {
         let running = bridge.on_new_host(host, || {
@@ -171,6 +176,9 @@ fn with_settings(bridge: &Bridge, mtu: u16) {
     };
     let _edge = with_mtu(EDGES[0], "edge --config fleet/edge-0/edge.toml");
     work.wait_until_serving(0);
+    let map = "[[link]]\nname = 'node'\nrate = '500Mbit'\nlower_effort = true";
+    std::fs::write(work.path("map.toml"), map).unwrap();
+    work.run("network set --fleet fleet map.toml");
     let hash = work.write("patch", OBJECT as usize);
     work.run("publish --fleet fleet patch --name patch");
 
@@ -180,8 +188,9 @@ fn with_settings(bridge: &Bridge, mtu: u16) {
     let length = format!("match u16 {0:#x} {0:#x} at 2", 1 << mtu.ilog2());
     system(&format!(
         "tc filter add dev port{} parent 1: protocol ip prio 1 u32 \
-         match ip dst 232.77.8.0/22 match ip dsfield 0x20 0xfc {length} flowid 1:0",
-        CONSOLES[0]
+         match ip dst 232.77.8.0/22 match ip dsfield {:#x} 0xfc {length} flowid 1:0",
+        CONSOLES[0],
+        dscp << 2
     ));
     console.succeed();
     assert_eq!(work.hash("copy"), hash);
