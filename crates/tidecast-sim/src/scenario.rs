@@ -42,6 +42,8 @@ pub struct Scenario {
     pub access_links: usize,
     /// A tree of links, whose first takes the backbone's place. Without it there is only the backbone.
     pub links: Vec<tidecast_fabric::Link>,
+    /// The port of a relay above all the links, if there is one.
+    pub relay_bps: Option<u64>,
     /// The bytes in a title.
     pub length: u64,
     /// The bytes in the second and later titles, where those differ.
@@ -138,6 +140,7 @@ impl Scenario {
             symmetric: false,
             access_links: 0,
             links: Vec::new(),
+            relay_bps: None,
             other_lengths: Vec::new(),
             length: pick(rng, lengths),
             channels: pick(rng, &[None, None, Some(1), Some(6), Some(24)]),
@@ -293,6 +296,7 @@ impl Scenario {
         let simplest = NetworkMap::simplest(&self.provider).expect("the rates are valid");
         let mut description = simplest.description().clone();
         description.links[0].rate_bps = (description.links[0].rate_bps as f64 * factor) as u64;
+        description.links[0].lower_effort = self.links.first().is_some_and(|it| it.lower_effort);
         description.links.extend(self.links.iter().enumerate().skip(1).map(|(index, link)| {
             let below = (0..self.customers.len()).filter(|it| self.customers[*it].link == index);
             Link {
@@ -301,6 +305,7 @@ impl Scenario {
                 rate_bps: link.rate_bps,
                 prefixes: below.map(|console| console_address(console, 0).ip().into()).collect(),
                 multicast: true,
+                lower_effort: link.lower_effort,
             }
         }));
         description.links.extend((0..self.access_links).map(|console| Link {
@@ -309,8 +314,9 @@ impl Scenario {
             rate_bps: self.provider.backbone_bps,
             prefixes: vec![console_address(console, 0).ip().into()],
             multicast: true,
+            lower_effort: false,
         }));
-        description.try_into().expect("the links form a tree")
+        crate::relay::add_to(description.try_into().expect("the links form a tree"), self)
     }
 
     /// Random numbers for one purpose, which other parts of the scenario don't disturb.

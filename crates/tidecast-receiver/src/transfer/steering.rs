@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::time::Time;
 
 use super::{Allowed, Transfer, cap};
 use crate::membership::Channel;
 use crate::outbox::{Command, Outbox};
-use crate::policy::{
-    Conditions, Menu, RateController, Turn, Wanted, choose_channel, is_small, is_top_up,
-};
+use crate::policy::{Conditions, Menu, RateController, Turn, Wanted, is_small};
 use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SILENCE};
 
 impl Transfer {
@@ -106,20 +103,6 @@ impl Transfer {
         (cap(allowed) - joined_bps - self.lent_bps).max(MARGIN * cap(allowed))
     }
 
-    /// The channel that brings most of what is needed. It leaves a last trifle to unicast.
-    fn best_channel(&mut self) -> Option<ChannelIndex> {
-        let (current, channels) = (self.membership.index(), &self.membership.plan().channels);
-        if let Some(range) = current.map(|index| &channels[usize::from(index)])
-            && self.status.spare_unicast
-            && is_top_up(self.ledger.needed_from(range), range.len(), self.layout.length())
-        {
-            self.ledger.leave_to_unicast(range);
-        }
-        let needed = channels.iter().map(|range| self.ledger.needed_from(range).0);
-        let choices: Vec<_> = self.status.open_layers.iter().copied().zip(needed).collect();
-        choose_channel(&choices, current, self.gateway.leaves_fast != Some(false))
-    }
-
     /// Every layer that it could use, if its links had them all open.
     fn menu(&self, now: Time, limit_bps: f64) -> Menu {
         let plan = self.membership.plan();
@@ -142,7 +125,9 @@ impl Transfer {
         let lowest_bps = plan.layers.first().map_or(0, |_| plan.rate_bps(&self.layout, 0) + 1);
         let least = menu.least_bps.max(lowest_bps as f64);
         let heard_until = self.membership.read_delay.heard_until(now);
-        if self.breaker.review(heard_until, joined_bps / packet_bits, least / packet_bits) {
+        // What its own slow leaves crowd out is no sign of a collapse, and a trip would not hasten them.
+        let due_bps = joined_bps * self.rate.room_beside_leaves(now);
+        if self.breaker.review(heard_until, due_bps / packet_bits, least / packet_bits) {
             outbox.commands.push_back(Command::Ping);
         }
         if self.breaker.is_open() || self.breaker.is_resting() {
