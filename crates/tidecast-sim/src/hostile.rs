@@ -158,6 +158,7 @@ impl Hostile {
             (Message::Own(Notice::Refused { reason, .. }), _) => {
                 refused |= !reason.keeps_connection()
             }
+            (Message::Own(Notice::Counted), _) => refused = true,
             (Message::Own(Notice::Announced { id, channel, .. }), Some(session)) => {
                 session.channels.insert(channel, id);
             }

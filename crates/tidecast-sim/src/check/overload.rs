@@ -95,6 +95,7 @@ impl Overload {
             (Message::Draft(Frame::Leave(leave)), Some(admitted)) => {
                 admitted.on.remove(&leave.channel);
             }
+            (Message::Own(Notice::Counted), _) => self.closed(party),
             (Message::Own(Notice::Refused { reason, .. }), _) if !reason.keeps_connection() => {
                 self.closed(party)
             }
