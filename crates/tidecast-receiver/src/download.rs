@@ -181,7 +181,6 @@ impl DownloadState {
     pub(crate) fn leave_channels(&mut self, now: Time) {
         if let Some(transfer) = self.transfer.as_mut().filter(|_| !self.finished) {
             transfer.membership.choose(now, None, &mut self.outbox);
-            self.reporter.tell_of_earlier_edges(0, &mut self.outbox);
             self.outbox.send(Request::Report(transfer.measurements(now)));
         }
     }

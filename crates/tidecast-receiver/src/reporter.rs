@@ -24,7 +24,7 @@ pub(crate) struct Reporter {
     told: Option<Measurements>,
     /// What edges are known to have been told.
     reported: Reported,
-    /// Whether it has had an edge before the present one, which has yet to hear so.
+    /// Whether it has had an edge before the present one.
     has_moved: bool,
     next_report: Time,
     /// The end of the keys about which the edge was last checked on.
@@ -68,9 +68,9 @@ impl Reporter {
         self.reported.relayed |= has_relay;
     }
 
-    /// Tells a new edge where to count from. Call it before any report.
+    /// Answers an offer with where to count from.
     pub fn tell_of_earlier_edges(&mut self, completions: u8, outbox: &mut Outbox) {
-        if outbox.connected && std::mem::take(&mut self.has_moved) {
+        if self.has_moved {
             outbox.send(Request::Moved(Reported { completions, ..self.reported }));
         }
     }
@@ -122,7 +122,6 @@ impl Reporter {
         if std::mem::replace(&mut self.declared, interval) != interval {
             outbox.send(Request::ReportInterval(interval));
         }
-        self.tell_of_earlier_edges(0, outbox);
         outbox.send(Request::Report(*self.told.insert(transfer.measurements(now))));
         self.next_report = now + interval.mul_f32(self.rng.random_range(0.95..1.05));
     }
