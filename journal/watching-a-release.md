@@ -46,6 +46,11 @@ A report that is read over 2 s late has its bytes counted only once a timely one
 With 24 consoles on three edges, one of which was killed or was paused for 11 s, a watcher counted all 24 downloads and exactly the consoles' own totals of bytes.
 A first comparison gave 93.8% in both runs. That was the test's mistake: the lab's rows count what a line carried, with its headers.
 
+The simulation's check of an edge's limits had to learn that `Counted` ends a session. While `Moved` went with the first report, `a_home_edge_that_consoles_cannot_reach_does_not_stall_them` failed by 0.3%: long after its move, one console's unicast ran at 93 to 97% of a clean line for 16 s.
+Sending it with the answer to the offer is simpler, and the test passes, but only because timings shift. That fault of the controller remains.
+
+What the dead edge had counted is still its own. `status` leaves it out until the edge is back, a watcher misses what came after its last look, and the edge's bytes start again with it. The test's edge dies before its first report, so it shows none of that. Edges could tell each other their totals in heartbeats.
+
 ## Left to do
 
 - The cost at 16,000 links and 500,000 members is not settled. An edge adds up all its links for each answer, and only then keeps the worst 50. If that is slow, rank first. `link_scale` could time `Stats::link_statuses`, but needs over 150 s at that size.
