@@ -67,3 +67,8 @@ A trial with only the manual lost a save. The update overwrote it, since the new
 when a studio starts to ship a file that its game used to write, so the player's file is renamed instead. The rename is synced before the journal is written, because afterwards a half-made file of the build's can have that name.
 
 On a disk that ignores case, a build's own file whose name changes only in case should look like a player's, and be set aside if its bytes changed too. That would waste room and lose nothing. We have not tried it.
+
+## A folder with no record
+
+When such a folder was not recognised, a file that differed from the build's was taken for a damaged copy, and overwritten. It could as well be a player's save. We weighed guessing by shared pieces, but a modded pack shares most of its pieces, and so does a save that began as a template.
+Now every such file is set aside, as it is when there is a record. The price is that an unrecognised copy downloads each changed file whole, and keeps the old one until the player deletes it.

@@ -16,8 +16,8 @@ pub fn check_paths<'a>(
     (base, target): (&Manifest, &'a Manifest),
     survey: &Survey,
 ) -> Result<Vec<Entry<'a>>> {
-    // With no record or between two builds, a file that the base lacks may well be a build's.
-    let can_tell = base.entries().len() > 0 && disk.stat(JOURNAL)?.is_none();
+    // Between two builds, a file that the base lacks may well be a build's.
+    let can_tell = disk.stat(JOURNAL)?.is_none();
     let (mut walk, mut checker, mut displacing) =
         (Walk::default(), Checker::new(target), Vec::new());
     for entry in survey.wrong(target) {

@@ -102,3 +102,15 @@ fn a_players_file_is_set_aside_when_a_build_takes_its_name() {
         }
     }
 }
+
+#[test]
+fn so_is_one_in_a_folder_that_has_no_record() {
+    let old = Tree::of(&[("game", 90_000)]);
+    let new = Tree::of(&[("game", 90_001)]).file("save", "new").file("same", "same");
+    for patches in [0, 1] {
+        let (studio, mut player) = (Studio::publish(&[&old, &new], patches), <Player>::default());
+        Tree::default().file("save", "level 9").file("same", "same").write_to(&mut player.disk);
+        player.get(&studio, 1);
+        assert_eq!(player.tree(), new.clone().file("save.yours-1", "level 9"));
+    }
+}
