@@ -63,4 +63,4 @@ An old test that expected `publish` to refuse a folder happened to name the flee
 - The fleet's simulation moves no branch, and no test calls a move off while the archive is down. The manifest, the table, the index and the pass have no fuzz target.
 - `withdraw` and `reschedule` take one edit for each of a build's titles, the index first. One that is cut short must be run again.
 - `publish` refuses the folder that `--fleet` names, but not a copy of it inside the build.
-- A studio has no disk quota. A console that asks for a held build is told that it is released in about 8,000 years.
+- A studio has no disk quota.

@@ -29,7 +29,7 @@ pub enum Event {
     /// The title is released at this time, and the download starts then. It comes before the
     /// refusal `NotReleased`, and again if the operator changes the time.
     Release {
-        /// In seconds since 1970.
+        /// In seconds since 1970. It is the start of the year 9999 for a build that is held with no time set.
         at: u64,
         /// How long from now that is, by the fleet's clock.
         left: Duration,

@@ -68,12 +68,13 @@ impl Edit {
         )
     }
 
-    /// The part of it that may take access away. A release time does if it is later than the last.
+    /// The part of it that may take access away. The time of a release or of a branch's move does,
+    /// if it is later than the last.
     pub(crate) fn restriction(&self) -> Option<Self> {
         match self {
             Self::Publish(name, Title { release_at: Some(at), .. })
             | Self::Reschedule(name, at) => Some(Self::Reschedule(name.clone(), *at)),
-            Self::SetBranch { releases, .. } => (!releases.is_empty()).then(|| self.clone()),
+            Self::SetBranch { .. } => Some(self.clone()),
             _ => self.is_ban().then(|| self.clone()),
         }
     }

@@ -16,11 +16,7 @@ pub(super) fn after_move(
 ) -> Vec<(Name, u64)> {
     let others = catalogue.branches.iter().filter(|it| it.0 != name).map(|it| it.1);
     let first_arrival = |build: &Name| {
-        let arrival = |branch: &Branch| match branch.current(now) == Some(build) {
-            true => Some(now),
-            false => branch.coming(now).filter(|next| next.build == *build).map(|next| next.at),
-        };
-        others.clone().chain(new).filter_map(arrival).min().unwrap_or(HELD)
+        others.clone().chain(new).filter_map(|it| it.arrival(build, now)).min().unwrap_or(HELD)
     };
     let target = new.and_then(|new| new.current(u64::MAX));
     let called_off = catalogue.branches.get(name).and_then(|old| Some(&old.coming(now)?.build));

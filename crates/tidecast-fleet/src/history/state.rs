@@ -75,11 +75,14 @@ impl State {
         self.decided.insert_cow(id, (slot, refusal));
     }
 
-    /// Makes an edit's [restriction](Edit::restriction), which brings no release forward.
+    /// Makes an edit's [restriction](Edit::restriction), which brings no release or move forward.
     pub(crate) fn restrict(&mut self, restriction: &Edit) {
         match restriction {
             Edit::Reschedule(name, at) => self.put_off(name, *at),
-            Edit::SetBranch { releases, .. } => {
+            Edit::SetBranch { name, branch, now, releases } => {
+                if let Some(old) = self.catalogue().branches.get_mut(name) {
+                    old.move_no_sooner_than(branch.as_ref(), *now);
+                }
                 releases.iter().for_each(|(title, at)| self.put_off(title, *at));
             }
             ban => self.make(ban),

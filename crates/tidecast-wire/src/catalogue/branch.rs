@@ -40,6 +40,22 @@ impl Branch {
         self.next.as_ref().filter(|next| now < next.at)
     }
 
+    /// When it names `build`: now, at its coming move, or never.
+    pub fn arrival(&self, build: &Name, now: u64) -> Option<u64> {
+        match self.current(now) == Some(build) {
+            true => Some(now),
+            false => self.coming(now).filter(|next| next.build == *build).map(|next| next.at),
+        }
+    }
+
+    /// Puts off or calls off the coming move, if `other` gets to that build later or never.
+    pub fn move_no_sooner_than(&mut self, other: Option<&Self>, now: u64) {
+        if let Some(next) = self.next.take_if(|next| now < next.at) {
+            let arrival = other.and_then(|other| other.arrival(&next.build, now));
+            self.next = arrival.map(|at| Move { at: at.max(next.at), ..next });
+        }
+    }
+
     /// The same branch, with a move whose time has come among its builds.
     pub fn settled(mut self, now: u64) -> Self {
         if let Some(Move { build, .. }) = self.next.take_if(|next| next.at <= now) {
@@ -119,6 +135,23 @@ mod tests {
     fn after(moves: &[(&str, u64)], now: u64) -> Branch {
         let moves = moves.iter().map(|&(build, at)| Move { build: name(build), at });
         moves.fold(Branch::default(), |branch, next| branch.with_move(next, now))
+    }
+
+    #[test]
+    fn a_move_is_put_off_or_called_off_but_never_hastened_or_undone() {
+        let cases = [
+            (Some(("b", 70)), 10, Some(70)),
+            (Some(("b", 0)), 10, Some(50)),
+            (Some(("a", 0)), 10, None),
+            (Some(("c", 20)), 10, None),
+            (None, 10, None),
+            (Some(("a", 0)), 50, Some(50)),
+        ];
+        for (other, now, expected) in cases {
+            let mut branch = after(&[("a", 0), ("b", 50)], 10);
+            branch.move_no_sooner_than(other.map(|it| after(&[("a", 0), it], now)).as_ref(), now);
+            assert_eq!(branch.next, expected.map(|at| Move { build: name("b"), at }), "{other:?}");
+        }
     }
 
     #[test]

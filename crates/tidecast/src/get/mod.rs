@@ -229,6 +229,9 @@ impl Get {
                 Ok(News::Event(Event::TokenExpiring { left })) => meter.say(&format!(
                     "The token expires in {left:?}. Write a new one to its file to go on"
                 )),
+                Ok(News::Event(Event::Release { at: tidecast_fleet::HELD, .. })) => {
+                    meter.say("The build is held until a branch moves to it")
+                }
                 Ok(News::Event(Event::Release { left, .. })) => {
                     meter.say(&format!("The title is released in {}", HumanDuration(left)))
                 }
@@ -264,6 +267,9 @@ impl Get {
                 }
                 (true, _) => "waiting for the disk".into(),
                 (false, true) => format!("decoding, with {} proven", DecimalBytes(proven_bytes)),
+                _ if self.preload && refusal == Some(Refusal::UnknownTitle) => {
+                    "it is neither a preload, nor a branch that is set to move to one".into()
+                }
                 (false, false) => describe(&progress, refusal, wait),
             };
             let patience = match refusal {

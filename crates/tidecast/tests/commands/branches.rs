@@ -1,5 +1,7 @@
 //! Releases and rollbacks by moving a branch, and preloads.
 
+use std::time::UNIX_EPOCH;
+
 use tidecast_console::{Event, Options, Refusal};
 use tidecast_edge::admin::Client;
 use tidecast_fleet::HELD;
@@ -132,4 +134,49 @@ fn the_edit_that_calls_off_a_move_also_holds_its_build_again() {
     assert_eq!(times(), [Some(HELD); 3]);
     let _up = work.restart(up);
     assert_eq!(times(), [Some(HELD); 3]);
+}
+
+#[test]
+fn a_move_that_is_called_off_while_the_archive_is_down_is_not_made() {
+    let (work, _up) = Workdir::with_fleet();
+    publish(&work, 1, "");
+    publish(&work, 2, "--hold");
+    publish(&work, 3, "");
+    let client = || Client::new(&FleetDir::open(work.path("fleet")).unwrap()).unwrap();
+    let now = || UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let (moves, at) = ([("live", "game-2"), ("beta", "game-3")], now() + 20);
+    for (branch, build) in moves {
+        work.run(&format!("branch set --fleet fleet {branch} game-1"));
+        let next = Move { build: build.parse().unwrap(), at };
+        client().set_branch(branch.parse().unwrap(), Some(next)).unwrap();
+    }
+    std::fs::rename(work.path("fleet.archive"), work.path("away")).unwrap();
+    let call_off = |(branch, _)| work.start(&format!("branch set --fleet fleet {branch} game-1"));
+    for mut command in moves.map(call_off) {
+        assert_eq!(command.end().code(), Some(3), "{}", command.printed());
+    }
+    wait_for("the move's time", || now() > at + 1);
+    for (branch, _) in moves {
+        work.run(&format!("get --fleet fleet {branch} -o game"));
+        assert_installed(&work, 1);
+    }
+    work.refuse("get --fleet fleet game-2 -o game", "not released");
+}
+
+#[test]
+fn a_held_build_is_not_said_to_have_a_release_time() {
+    let (work, _up) = Workdir::with_fleet();
+    publish(&work, 1, "--hold");
+    work.refuse("get --fleet fleet game-1 -o game", "held until a branch moves to it");
+}
+
+#[test]
+fn a_name_that_has_no_preload_is_not_said_to_be_unknown() {
+    let (work, _up) = Workdir::with_fleet();
+    publish(&work, 1, "");
+    work.run("branch set --fleet fleet live game-1");
+    work.refuse(
+        "get --fleet fleet live -o game --preload",
+        "nor a branch that is set to move to one",
+    );
 }
