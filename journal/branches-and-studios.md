@@ -46,4 +46,28 @@ and one that it has no whole copy of. That left the time between another's uploa
 | It sends a hash of all the bytes, keyed by the title's name | Chosen. It stores nothing, and the object's own hash tree tells nothing of it |
 
 The proof travels with the hold, which already reports progress and returns after an edge restarts. In the call that lists the title, a large object would have outlasted the 30 s that a call has.
-It costs a studio's machine and each edge one more read of the object, on one core. We have not timed that. A studio can still learn whether the edges have an object with a given hash.
+It costs a studio's machine and each edge one more read of the object, on one core. We have not timed that.
+
+That still let a studio learn whether the edges had an object, from its hash alone: the refusal, a hold's progress and the answer to `Keep` all differed. Hiding a copy's progress until the proof is judged would have made a large publish look stalled, and one that
+was cut short start again. So a hold now brings the object's last block with its proof, which an edge checks against the hash without looking at its store. The other calls need such a hold. Nobody has a proven block without having the file, or having
+downloaded from the fleet. One who has the file can still tell that the edges have it, since they store it once. To hide that, each studio would need a store of its own.
+
+## A move that is called off
+
+A later release time takes effect before the archive confirms it, but the branch's own change waited. So with the archive down, the branch still moved at its time, to a build that was held again. Now a move is also put off or called off at once, and never brought forward.
+That holds for a move to a released build too, which changes no release time, and so was still made after the studio had called it off.
+
+## Keys in a build
+
+`publish` refused only the folder that it took its keys from, so a copy of that folder went to every player.
+
+| Option | Why not, or why |
+|---|---|
+| Refuse by a file's name | A renamed key passes, and a game's own `admin.key` does not |
+| Refuse every private key | Games ship them, as in Python's test suite or for a local server |
+| Compare with the publisher's own folder | A studio's folder knows nothing of an admin's, a relay's or another studio's key. Kept for keys from before 0.5, with the certificates that the build holds |
+| A comment in each key file | It is lost when a key is converted or pasted |
+| The last 6 of a key's 32 bytes are a checksum of the rest | Chosen. It needs no list and no new format, and leaves 208 random bits |
+
+A login service's key is not made by Tidecast, and a studio may not list the fleet's token keys. So `publish` signs a fixed text with each other key that it finds, and an edge says whether a trusted key made that signature.
+The search is one more read of the build, on one core. A single file is searched only in its first 64 MiB, since its publish is otherwise two passes at the disk's speed.

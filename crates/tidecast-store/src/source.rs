@@ -94,7 +94,18 @@ impl SourceFile {
     pub async fn send(&self, run: Range<BlockIndex>, stream: &mut SendStream) -> Result<(), Error> {
         let (files, layout) = (self.files.clone(), self.layout());
         let read = move |block| prove(&layout, block, || files.read_block(block, Vec::new()));
-        transfer::send(&layout, run, read, stream).await.map_err(|error| match error {
+        transfer::send(&layout, run, read, stream).await.map_err(|error| self.explain(error))
+    }
+
+    /// Its last block with the proof, or nothing if it is empty.
+    pub fn last_block(&self) -> Result<Vec<u8>, Error> {
+        let Some(last) = self.layout().blocks().checked_sub(1) else { return Ok(Vec::new()) };
+        let block = prove(&self.layout(), last, || self.files.read_block(last, Vec::new()));
+        block.map(|block| block.into_buffer()).map_err(|error| self.explain(error.into()))
+    }
+
+    fn explain(&self, error: Error) -> Error {
+        match error {
             Error::Read(ReadError::Disk(_, cause))
                 if cause.kind() != io::ErrorKind::UnexpectedEof =>
             {
@@ -102,7 +113,7 @@ impl SourceFile {
             }
             Error::Read(_) => Error::Changed(self.path.clone()),
             other => other,
-        })
+        }
     }
 }
 

@@ -18,6 +18,8 @@ use zeroize::Zeroizing;
 use crate::key_file::{create_key, generate_key, load_key};
 use crate::{Authority, Error, FLEET_SERVER_NAME, KeyAndCertificate, Role, Serial};
 
+const NAME: &str = "authority";
+
 /// The authority's private key.
 pub(crate) struct Signer(Issuer<'static, KeyPair>);
 
@@ -96,12 +98,25 @@ impl Signer {
 
 /// Tells one fleet from any other.
 pub(crate) fn fingerprint(authority: &Authority) -> String {
-    let key = &authority.roots().roots[0].subject_public_key_info;
+    let key = public_key(authority);
     hex::encode(&key[key.len().saturating_sub(8)..])
 }
 
+/// The public key in a certificate, if it names a fleet's authority as its issuer.
+pub(crate) fn certified_key(der: &[u8]) -> Option<Vec<u8>> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(der).ok()?;
+    (certificate.issuer().to_string() == format!("CN={NAME}"))
+        .then(|| certificate.public_key().subject_public_key.data.to_vec())
+}
+
+/// Its Ed25519 key.
+pub(crate) fn public_key(authority: &Authority) -> Vec<u8> {
+    let info = &authority.roots().roots[0].subject_public_key_info;
+    info[info.len().saturating_sub(32)..].to_vec()
+}
+
 fn authority_params() -> CertificateParams {
-    let mut params = params_named("authority");
+    let mut params = params_named(NAME);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params

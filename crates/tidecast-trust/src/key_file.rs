@@ -6,11 +6,11 @@ use aws_lc_rs::signature::Ed25519KeyPair;
 use rcgen::{KeyPair, PKCS_ED25519};
 use zeroize::Zeroizing;
 
-use crate::Error;
 use crate::files::{read_text, write_private};
+use crate::{Error, key_mark};
 
 pub(crate) fn generate_key() -> Result<KeyPair, Error> {
-    in_version_1(Ed25519KeyPair::generate().ok())
+    in_version_1(Ed25519KeyPair::from_seed_unchecked(&*key_mark::generate()).ok())
 }
 
 pub(crate) fn create_key(path: &Path) -> Result<KeyPair, Error> {

@@ -37,6 +37,7 @@ mod revoke;
 mod secrets;
 mod source;
 mod status;
+mod stray_keys;
 mod titles;
 mod token;
 mod token_file;

@@ -130,6 +130,7 @@ impl Publish {
             return Err(admin::Error::NameTaken { name, object: title.object }.into());
         }
         let local = self.source.open(&mut Meter::new())?;
+        crate::stray_keys::check_file(&self.fleet, client, &local.path())?;
         let outcome = put(client, (&local.path(), expected), &name, options);
         let error = outcome.as_ref().err().map(|error| error.downcast_ref());
         if matches!(error, None | Some(Some(admin::Error::UnexpectedHash { .. }))) {

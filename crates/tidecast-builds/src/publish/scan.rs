@@ -80,6 +80,11 @@ impl Build {
         self.manifest.files().count()
     }
 
+    /// The paths of its regular files, from the top of the folder.
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        self.manifest.files().map(|file| file.path)
+    }
+
     /// The links that [`OutwardLinks::Omit`] left out.
     pub fn omitted(&self) -> &[String] {
         &self.omitted

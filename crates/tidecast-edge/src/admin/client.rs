@@ -20,8 +20,8 @@ use tokio::time::{sleep, timeout};
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if};
 use super::maintenance::Locks;
 use super::protocol::{
-    Branches, Detail, Done, Edited, Failure, Head, Lockout, Network, Passed, Report, Request,
-    Revocations, TimeOfDay, Titles, TrustedKeys,
+    Branches, Detail, Done, Edited, Failure, Head, Lockout, Network, Passed, Recognised, Report,
+    Request, Revocations, TimeOfDay, Titles, TrustedKeys,
 };
 use super::{
     Error, Health, Progress, PublishOptions, Published, Seed, Seeded, Status, Step, TitleStatus,
@@ -178,6 +178,12 @@ impl Client {
     /// The keys that may sign consoles' tokens.
     pub fn token_keys(&self) -> Result<TokenKeys, Error> {
         self.ask(Request::TokenKeys {}).map(|TrustedKeys { keys }| keys)
+    }
+
+    /// Whether a key that a [`KeySearch`](tidecast_trust::KeySearch) found is trusted to sign tokens.
+    pub fn is_by_token_key(&self, signature: &[u8]) -> Result<bool, Error> {
+        let request = Request::IsByTokenKey { signature: signature.to_vec().into() };
+        self.ask(request).map(|Recognised { is_trusted }| is_trusted)
     }
 
     /// Has every edge trust these keys too.

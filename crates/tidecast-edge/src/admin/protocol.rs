@@ -66,7 +66,7 @@ pub(super) enum Request {
     Prepare { name: Name, length: u64, channels: Option<u32> },
     /// `CopyState`, again at each change. The edge fills or checks the object, and keeps it until
     /// the stream ends or the log lists the name. A studio may list it only while a hold with a true `proof` is open.
-    Hold { name: Name, layout: Layout, proof: Option<Possession> },
+    Hold { name: Name, layout: Layout, proof: Option<Evidence> },
     /// [`Done`], once these runs of blocks, which follow the call, are written. The caller
     /// first gets [`Queued`] until it may send them.
     Upload { layout: Layout, runs: Vec<Range<BlockIndex>> },
@@ -112,6 +112,8 @@ pub(super) enum Request {
     SetNetwork { stamp: Stamp, map: Arc<NetworkMap> },
     /// [`TrustedKeys`].
     TokenKeys {},
+    /// [`Recognised`]. The signature is from a [`KeySearch`](tidecast_trust::KeySearch).
+    IsByTokenKey { signature: Bytes },
     /// [`Done`].
     AddTokenKeys { stamp: Stamp, keys: Vec<TokenKey> },
     /// [`Done`].
@@ -158,6 +160,7 @@ impl Request {
                 | Self::Pass { .. }
                 | Self::Network {}
                 | Self::TokenKeys {}
+                | Self::IsByTokenKey { .. }
                 | Self::Prepare { .. }
                 | Self::HasEdited { .. }
                 | Self::IsRevoked { .. }
@@ -254,6 +257,20 @@ pub(super) struct Network {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct TrustedKeys {
     pub keys: TokenKeys,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Recognised {
+    pub is_trusted: bool,
+}
+
+/// How a studio shows that it has an object's bytes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Evidence {
+    /// The last block with its proof. An edge checks it without a copy, before it says anything of one.
+    pub last_block: Bytes,
+    /// An edge checks this by its copy, before it lists the object.
+    pub whole: Possession,
 }
 
 /// What a publish needs to know before it reads the file.

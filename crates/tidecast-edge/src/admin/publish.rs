@@ -18,7 +18,7 @@ use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
 use super::link::ask_fleet;
-use super::protocol::{Listed, Prepared, PublishOptions, Request};
+use super::protocol::{Evidence, Listed, Prepared, PublishOptions, Request};
 use super::spread::{Spread, is_kept};
 use super::{Error, TitleStatus};
 
@@ -154,11 +154,14 @@ impl Publish {
     ) -> Result<Published, Error> {
         self.check_name(|existing| existing.object == layout.object().to_string())?;
         let proof = match source.filter(|_| is_studio(&self.fleet)) {
-            Some(source) => Some(source.possession(&self.name).await?),
+            Some(source) => Some(Evidence {
+                whole: source.possession(&self.name).await?,
+                last_block: source.last_block()?.into(),
+            }),
             None => None,
         };
         // The edges keep the object while `spread` lives, which is until the log has answered.
-        let start = |edges| Spread::start(&self.fleet, &self.name, layout, proof, edges);
+        let start = |edges| Spread::start(&self.fleet, &self.name, layout, proof.as_ref(), edges);
         let mut spread = start(&self.prepared.edges);
         let mut held_by = spread.to_majority(source, progress).await?;
         source.map_or(Ok(()), SourceFile::check_unchanged)?;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidecast_store::{CopyState, Possession, SourceFile};
+use tidecast_store::{CopyState, SourceFile};
 use tidecast_trust::FleetDir;
 use tidecast_wire::code::Coding;
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name};
@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, answer, ask_edge};
-use super::protocol::{Answer, Done, Failure, Queued, Request};
+use super::protocol::{Answer, Done, Evidence, Failure, Queued, Request};
 use super::{Error, Progress, Stage, majority};
 
 /// If the edges pass nothing on for this long, the file is sent to another of them.
@@ -40,14 +40,14 @@ impl<'a> Spread<'a> {
         fleet: &'a FleetDir,
         name: &Name,
         layout: Layout,
-        proof: Option<Possession>,
+        proof: Option<&Evidence>,
         edges: &[EdgeId],
     ) -> Self {
         let unheard = |&edge| (edge, Err("no answer".to_owned()));
         let copies =
             Copies { layout, edges: edges.iter().map(unheard).collect(), grew: Instant::now() };
         let copies = watch::Sender::new(copies);
-        let hold = || Request::Hold { name: name.clone(), layout, proof };
+        let hold = || Request::Hold { name: name.clone(), layout, proof: proof.cloned() };
         let holds =
             edges.iter().map(|&edge| keep_holding(fleet.clone(), edge, hold(), copies.clone()));
         Self { fleet, _holds: holds.collect(), copies }

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use zeroize::Zeroizing;
 
-use crate::Error;
 use crate::files::{read_text, write_private};
+use crate::{Error, key_mark};
 
 /// The key that seals the entries of a fleet's history.
 #[derive(Clone)]
@@ -26,9 +26,7 @@ impl ArchiveKey {
     }
 
     pub(crate) fn generate() -> Self {
-        let mut key = Self::new([0; 32]);
-        aws_lc_rs::rand::fill(&mut *key.0).expect("the system has random numbers");
-        key
+        Self(key_mark::generate())
     }
 
     pub(crate) fn load(folder: &Path) -> Result<Self, Error> {

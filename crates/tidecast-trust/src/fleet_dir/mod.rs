@@ -264,6 +264,11 @@ impl FleetDir {
         self.path.join(TOKEN_KEY).exists()
     }
 
+    /// The authority's, and that of the fleet's own token key.
+    pub(crate) fn public_keys(&self) -> [Vec<u8>; 2] {
+        [authority::public_key(&self.manifest.authority), self.manifest.token_public_key.into()]
+    }
+
     /// The public half of `token.key`, which need not be here.
     pub fn token_public_key(&self) -> PublicKey {
         PublicKey::EdDSA(self.manifest.token_public_key.to_vec())

@@ -21,7 +21,7 @@ use self::summary::{Download, Summary};
 use crate::meter::Meter;
 use crate::output::counted;
 use crate::source::Source;
-use crate::{FleetOption, note};
+use crate::{FleetOption, note, stray_keys};
 
 #[derive(Args)]
 #[command(next_help_heading = "For a folder")]
@@ -99,7 +99,7 @@ impl Publisher<'_> {
                 meter.show(done, total, describe(task).into());
             }
         };
-        let build = self.read_folder(choices, report)?;
+        let build = self.read_folder(&client, choices, report)?;
         let (spool, _lock) = make_spool(&self.source.spool_folder()?)?;
         let shelf = Shelf::new(self.fleet.open()?, &client, &titles, spool.path());
         let own = shelf.published(self.name, &build)?;
@@ -147,7 +147,12 @@ impl Publisher<'_> {
         })
     }
 
-    fn read_folder(&self, choices: &FolderOptions, report: Report) -> Result<Build> {
+    fn read_folder(
+        &self,
+        client: &Client,
+        choices: &FolderOptions,
+        report: Report,
+    ) -> Result<Build> {
         let Source { expect_hash, expect_size, unchecked, .. } = *self.source;
         let folder = self.source.folder().context("it is gone")?.canonicalize()?;
         let keys = self.fleet.open()?.path().canonicalize()?;
@@ -156,6 +161,7 @@ impl Publisher<'_> {
             "it overlaps the fleet's folder, whose private keys every player would get"
         );
         let build = choices.scan(&folder, report)?;
+        stray_keys::check_build(self.fleet, client, build.paths().map(|it| folder.join(it)))?;
         if let [first, ..] = build.omitted() {
             let links = counted(build.omitted().len() as u64, "outward link");
             note!("Left out {links}, such as {first:?}");

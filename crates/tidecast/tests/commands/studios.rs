@@ -84,6 +84,23 @@ fn it_can_neither_see_nor_change_anything_else() {
 }
 
 #[test]
+fn a_hash_does_not_tell_whether_the_edges_have_its_object() {
+    let (work, _up) = two_studios();
+    let (listed, uploaded) = (work.publish("rival-file", 50_000), work.write("secret", 50_001));
+    work.refuse("publish --fleet fleet secret --name rival-live", "is a branch");
+    let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
+    let absent = work.write("absent", 50_002);
+    for (hash, length) in [(&listed, 50_000), (&uploaded, 50_001), (&absent, 50_002)] {
+        let layout = Layout::new(hash.parse().unwrap(), length, 14).unwrap();
+        let answer = client.publish_held(layout, "game-x".parse().unwrap(), Default::default());
+        let answer = answer.unwrap_err().to_string();
+        assert!(answer.contains("no proof that you have the file"), "{length}: {answer}");
+    }
+    work.write("empty", 0);
+    work.run("publish --fleet ci empty --name game-empty --unchecked");
+}
+
+#[test]
 fn a_hash_is_not_enough_to_list_anothers_upload() {
     let (work, _up) = two_studios();
     let hash = work.write("secret", 50_000);

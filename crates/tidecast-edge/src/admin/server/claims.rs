@@ -36,10 +36,18 @@ impl Claims {
         claim
     }
 
+    /// Whether the studio with this prefix has one, though it may not be judged yet.
+    pub fn is_open(&self, prefix: &str, layout: &Layout) -> bool {
+        self.any(|it| it.name.as_str().starts_with(prefix) && it.layout == *layout)
+    }
+
     pub fn is_proven(&self, name: &Name, layout: &Layout) -> bool {
+        self.any(|it| (&it.name, &it.layout, it.is_true.get()) == (name, layout, Some(&true)))
+    }
+
+    fn any(&self, test: impl Fn(&Claim) -> bool) -> bool {
         let claims = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut open = claims.iter().filter_map(Weak::upgrade);
-        open.any(|it| (&it.name, &it.layout, it.is_true.get()) == (name, layout, Some(&true)))
+        claims.iter().filter_map(Weak::upgrade).any(|claim| test(&claim))
     }
 }
 

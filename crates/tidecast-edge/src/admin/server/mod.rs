@@ -8,7 +8,7 @@ use quinn::{RecvStream, SendStream};
 use serde::Serialize;
 use tidecast_fleet::{Edit, Fleet, Outcome, Rejection, Service, Stamp, Standing, rpc};
 use tidecast_store::Store;
-use tidecast_trust::{Certificate, EdgeConfig, Role};
+use tidecast_trust::{Certificate, EdgeConfig, KeySearch, Role};
 use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
 use tidecast_wire::mtu::Mtu;
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::maintenance::{LONGEST_LOCK, LOST_LOCK};
 use super::protocol::{
     Answer, Detail, Done, Edited, Entries, Failure, Head, Locked, Lockout, Network, OwnCopy,
-    Report, Request, Revocations, TimeOfDay, TrustedKeys, WORST_LINKS,
+    Recognised, Report, Request, Revocations, TimeOfDay, TrustedKeys, WORST_LINKS,
 };
 use super::{EdgeReport, TitleStatus, VERSION};
 use crate::Stats;
@@ -211,6 +211,11 @@ impl Server {
                 confirm(send, self.edit(stamp, Edit::SetNetwork(map))).await
             }
             Request::TokenKeys {} => reply(send, Ok(TrustedKeys { keys: self.token_keys() })).await,
+            Request::IsByTokenKey { signature } => {
+                let keys = self.token_keys();
+                let is_trusted = keys.values().any(|key| KeySearch::is_by(&signature, &key.public));
+                reply(send, Ok(Recognised { is_trusted })).await
+            }
             Request::AddTokenKeys { stamp, keys } => {
                 confirm(send, self.change_token_keys(stamp, Edit::AddTokenKeys(keys))).await
             }
@@ -222,7 +227,7 @@ impl Server {
             }
             Request::Hold { name, layout, proof } => {
                 tokio::select! {
-                    () = self.hold(&name, layout, proof, send) => {}
+                    () = self.hold(&name, layout, proof.map(|it| it.whole), send) => {}
                     _ = receive.read_to_end(0) => {}
                 }
             }

@@ -1,16 +1,18 @@
 //! What a studio's certificate may do: see and change the names with its prefix, and nothing else.
 
 use tidecast_trust::Certificate;
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::pass::Pass;
+use tidecast_wire::proof::ProvenBlock;
 
 use super::{Server, refused};
 use crate::admin::TitleStatus;
 use crate::admin::protocol::{Answer, Failure, Passed, Request, Titles};
 
 impl Server {
-    /// A call that is not listed here is refused.
+    /// A call that is not listed here is refused. No answer depends on what the edges have of an
+    /// object until the caller has shown a block of it, which a hash alone does not give.
     pub(super) fn check_studio(&self, prefix: &str, request: &Request) -> Answer<()> {
         let own = |name: &Name| match name.as_str().starts_with(prefix) {
             true => Ok(()),
@@ -18,7 +20,12 @@ impl Server {
                 "this certificate is only for names that start with {prefix:?}"
             ))),
         };
+        const UNPROVEN: &str = "it has no proof that you have the file";
+        // Another edge may have the claim, or this one once the caller's hold is back.
+        let require = |is_so: bool| is_so.then_some(()).ok_or(Failure::NotNow(UNPROVEN.into()));
         match request {
+            // Only the holder of a private key can ask about it.
+            Request::IsByTokenKey { .. } => Ok(()),
             Request::Ready {} | Request::Head {} | Request::TimeOfDay {} | Request::Members {} => {
                 Ok(())
             }
@@ -34,14 +41,19 @@ impl Server {
                 own(name).and(to.iter().try_for_each(|next| own(&next.build)))
             }
             Request::Upload { layout, .. } | Request::Keep { layout } => {
+                require(self.claims.is_open(prefix, layout))?;
                 self.check_object(prefix, layout)
             }
-            Request::Hold { name, layout, .. } => own(name).and(self.check_object(prefix, layout)),
+            Request::Hold { name, layout, proof } => {
+                own(name)?;
+                let shown = proof.as_ref().filter(|it| is_last_block(layout, &it.last_block));
+                shown.ok_or_else(|| refused(UNPROVEN))?;
+                self.check_object(prefix, layout)
+            }
             Request::Publish { name, layout, .. } => {
-                own(name).and(self.check_object(prefix, layout))?;
-                // Another edge may have judged the claim already.
-                let unproven = || Failure::NotNow("it has no proof that you have the file".into());
-                self.claims.is_proven(name, layout).then_some(()).ok_or_else(unproven)?;
+                own(name).and(require(self.claims.is_open(prefix, layout)))?;
+                self.check_object(prefix, layout)?;
+                require(self.claims.is_proven(name, layout))?;
                 let absent = || Failure::NotNow("it has no whole copy".into());
                 self.store.object(layout).map(drop).ok_or_else(absent)
             }
@@ -72,9 +84,32 @@ impl Server {
     }
 }
 
+fn is_last_block(layout: &Layout, proven: &[u8]) -> bool {
+    match layout.blocks().checked_sub(1) {
+        Some(last) => ProvenBlock::prove(layout, last, proven.to_vec()).is_ok(),
+        None => layout.object() == ObjectId::of_nothing(),
+    }
+}
+
 /// Those of `titles` that the caller may see.
 pub(super) fn visible(mut titles: Vec<TitleStatus>, caller: &Certificate) -> Answer<Titles> {
     let prefix = caller.prefix();
     titles.retain(|title| title.name.as_str().starts_with(&prefix));
     Ok(Titles { titles })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::proof::{lone_block_hash, prove_all};
+
+    use super::*;
+
+    #[test]
+    fn only_the_true_last_block_is_evidence() {
+        let bytes = [7; 40_000];
+        let layout = Layout::new(lone_block_hash(&bytes), 40_000, 14).unwrap();
+        let last = prove_all(&layout, &bytes).unwrap().pop().unwrap().into_buffer();
+        assert!(is_last_block(&layout, &last));
+        assert!(!is_last_block(&layout, &[]) && !is_last_block(&layout, &vec![7; last.len()]));
+    }
 }

@@ -1,0 +1,70 @@
+//! Private keys that have found their way into something that is published.
+
+use crate::harness::Workdir;
+
+const OURS: &str = "one of Tidecast's private keys";
+
+/// Makes the folder `build` afresh, and runs a script that adds to it.
+fn build_with(work: &Workdir, script: &str) {
+    work.tool("sh", &["-ec", &format!("rm -rf build; mkdir build; echo 1 >build/data; {script}")]);
+}
+
+#[test]
+fn a_key_that_tidecast_made_is_refused_under_any_name_and_in_any_form() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-studio --fleet fleet game --dir ci");
+    work.run("certificate issue-studio --fleet fleet rival --dir rival");
+    for script in [
+        "cp -r ci build/keys",
+        "cp rival/admin.key build/x",
+        "cp fleet/admin.key build/x",
+        "cp fleet/authority.key build/x",
+        "cp fleet/token.key build/x",
+        "cp fleet/archive.key build/x",
+        "cp fleet/edge-1/edge.key build/x",
+        r"sed 's/$/\r/' ci/admin.key | iconv -t UTF-16 >build/x",
+        "openssl pkey -in ci/admin.key -outform DER -out build/x",
+        r"sed -z 's/\n/\\n/g' ci/admin.key >build/x",
+        "sed 's/^/    /' ci/admin.key >build/x",
+        // It straddles two of the search's reads.
+        "(head -c 2097100 /dev/zero; cat ci/admin.key; head -c 99999 /dev/zero) >build/x",
+        "tar cf build/x ci",
+    ] {
+        build_with(&work, script);
+        println!("{script}");
+        work.refuse("publish --fleet ci build --name game-1 --unchecked", OURS);
+    }
+    work.refuse("publish --fleet ci build --name game-1 --dry-run", "build/x\" holds");
+    work.refuse("publish --fleet ci build/x --name game-1", OURS);
+    assert_eq!(work.run("list --fleet fleet --json"), "[]\n");
+}
+
+#[test]
+fn a_games_own_key_is_published_unless_it_signs_tokens() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-studio --fleet fleet game --dir ci");
+    for (n, kind) in (1..).zip(["ed25519", "rsa:2048", "ec -pkeyopt ec_paramgen_curve:P-256"]) {
+        let make = "-nodes -subj /CN=game -keyout build/admin.key -out build/admin.pem";
+        let public = "cp fleet/console.toml fleet/authority.pem build";
+        build_with(&work, &format!("openssl req -x509 -newkey {kind} {make}; {public}"));
+        let publish = format!("publish --fleet ci build --name game-{n} --no-patches");
+        work.run(&publish);
+        work.tool("openssl", &["pkey", "-pubout", "-in", "build/admin.key", "-out", "login.pem"]);
+        work.run(&format!("token-key add --fleet fleet login.pem --platform p{n}"));
+        work.refuse(&publish, "signs this fleet's tokens");
+    }
+}
+
+#[test]
+fn a_key_of_an_earlier_release_is_known_by_its_certificate_or_by_the_fleets_folder() {
+    let (work, _up) = Workdir::with_fleet();
+    let old = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/version-4.tar.xz");
+    work.tool("tar", &["xf", old, "--one-top-level=old"]);
+    for script in [
+        "cp old/fleet/admin.key build/x; cp old/fleet/admin.pem build/y",
+        "cp old/fleet/edge-0/edge.key build/x; cp -r old/fleet/edge-0 fleet/edge-9",
+    ] {
+        build_with(&work, script);
+        work.refuse("publish --fleet fleet build --name game-1", OURS);
+    }
+}
