@@ -33,6 +33,9 @@ A preload also matters for the crowd. A console that waits for a held build wait
 CI must test a build before its release, and `publish` needs the earlier builds. An admin call that reads blocks would have needed a second download stack. A token key in the studio's folder would outlast its certificate.
 A pass is a token that an edge makes for the certificate's prefix, so CI runs the players' own code. It lasts 150 s, and so outlasts a revoked certificate by that much at most.
 
+At first a pass was keyed by the incarnation of a title that it named. Incarnations never change and are on every edge's disk, so a stolen disk made passes for every later title, even once its edge was revoked. The asked title's own incarnation would still have opened the builds that were held at the theft.
+Now the key comes from an epoch's secret, which is only in memory, and an edge cuts a pass's time to 150 s whatever it says. Edges keep four epochs, so a connection that starts over 20 s after the pass was made may be told that it has expired, and the command then fetches another.
+
 ## What a hash would give away
 
 Edges store an object once, and `publish` sends nothing if they have it. So a studio that knew the hash of another's embargoed title could have listed it under its own name. An edge now refuses a studio an object that only others' names have,

@@ -5,7 +5,8 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 
 use crate::catalogue::Catalogue;
-use crate::ids::{ConsoleId, Name};
+use crate::ids::ConsoleId;
+use crate::refusal::Refusal;
 use crate::secret::Secret;
 
 /// No JWT starts with this.
@@ -23,14 +24,14 @@ pub struct Pass {
     /// The first second since 1970 in which it is no longer good.
     #[n(2)]
     pub expires: u64,
-    /// Any title that its holder may know of. Its tag is made with that title's incarnation, which
-    /// every edge has and nobody else does.
+    /// The epoch with whose secret its tag is made. That is on no disk, and a revoked edge gets no
+    /// further one. So a pass starts or renews a session only while the edges keep this epoch.
     #[n(3)]
-    pub keyed_by: Name,
+    pub epoch: u64,
 }
 
 impl Pass {
-    /// How long one lasts, and so how long it can outlast the certificate that it was given for.
+    /// How long a session lasts on one.
     pub const LIFE: Duration = Duration::from_secs(150);
 
     /// The text to show in place of a token.
@@ -39,17 +40,48 @@ impl Pass {
         Some(format!("{MARK}{}{}", self.tag(&body, catalogue)?, hex::encode(&body)))
     }
 
-    /// Reads a token that is a pass from this fleet.
-    pub fn open(token: &str, catalogue: &Catalogue) -> Option<Self> {
-        let bytes = hex::decode(token.strip_prefix(MARK)?).ok()?;
-        let (tag, body) = bytes.split_first_chunk::<32>()?;
-        let pass: Self = minicbor::decode(body).ok()?;
-        // This comparison takes constant time.
-        (pass.tag(body, catalogue)? == *tag).then_some(pass)
+    /// Checks a token, if it has the form of a pass.
+    pub fn open(token: &str, catalogue: &Catalogue) -> Result<Option<Self>, Refusal> {
+        let bytes =
+            token.strip_prefix(MARK).and_then(|it| hex::decode(it).ok()).unwrap_or_default();
+        let Some((tag, body)) = bytes.split_first_chunk::<32>() else { return Ok(None) };
+        let pass: Self = minicbor::decode(body).map_err(|_| Refusal::BadToken)?;
+        match pass.tag(body, catalogue) {
+            // This comparison takes constant time.
+            Some(right) if right == *tag => Ok(Some(pass)),
+            Some(_) => Err(Refusal::BadToken),
+            None if catalogue.epochs.iter().any(|it| pass.epoch < it.sequence) => {
+                Err(Refusal::TokenExpired)
+            }
+            None => Err(Refusal::NoQuorum),
+        }
     }
 
     fn tag(&self, body: &[u8], catalogue: &Catalogue) -> Option<blake3::Hash> {
-        let incarnation = catalogue.titles.get(&self.keyed_by)?.incarnation.expose();
-        Some(blake3::keyed_hash(Secret::derive("tidecast pass 1", &[incarnation]).expose(), body))
+        let secret = catalogue.epochs.iter().find(|it| it.sequence == self.epoch)?.secret.expose();
+        Some(blake3::keyed_hash(Secret::derive("tidecast pass 2", &[secret]).expose(), body))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalogue::Epoch;
+
+    fn with_epoch(sequence: u64, secret: u8) -> Catalogue {
+        let (start, end) = Default::default();
+        let epoch = Epoch { sequence, start, end, secret: Secret::new([secret; 32]) };
+        Catalogue { epochs: vec![epoch], ..Catalogue::default() }
+    }
+
+    #[test]
+    fn a_pass_is_good_only_with_the_secret_of_an_epoch_that_the_edge_has() {
+        let pass =
+            Pass { console: "den".parse().unwrap(), prefix: "a-".into(), expires: 9, epoch: 5 };
+        let token = pass.seal(&with_epoch(5, 1)).unwrap();
+        assert_eq!(Pass::open(&token, &with_epoch(5, 1)), Ok(Some(pass)));
+        assert_eq!(Pass::open(&token, &with_epoch(5, 2)), Err(Refusal::BadToken));
+        assert_eq!(Pass::open(&token, &with_epoch(6, 1)), Err(Refusal::TokenExpired));
+        assert_eq!(Pass::open(&token, &with_epoch(4, 1)), Err(Refusal::NoQuorum));
     }
 }

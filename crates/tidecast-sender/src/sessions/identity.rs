@@ -58,12 +58,13 @@ impl Identity {
         let mut grace = 0;
         let (console, voucher, expires) = if let Some(key) = RelayKey::of_credential(token) {
             (relay_for(key, &name, catalogue)?.identity(), Voucher::Map(key.into()), u64::MAX)
-        } else if let Some(pass) = Pass::open(token, catalogue) {
+        } else if let Some(pass) = Pass::open(token, catalogue)? {
             time.judge(|now| (now < pass.expires).then_some(()).ok_or(Refusal::TokenExpired))?;
             if !name.as_str().starts_with(&pass.prefix) {
                 return Err(Refusal::NotEntitled);
             }
-            (pass.console, Voucher::Pass, pass.expires)
+            // Whoever steals an epoch's secret could write any time.
+            (pass.console, Voucher::Pass, pass.expires.min(time.latest + Pass::LIFE.as_secs()))
         } else {
             let mut claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
             let key = catalogue.token_keys.as_ref().and_then(|keys| keys.get(&claims.key));

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tidecast_edge::admin::{Client, Progress, Stage};
 use tidecast_trust::FleetDir;
@@ -134,4 +135,24 @@ fn nor_is_all_but_one_byte_of_the_file() {
     let refusal = listed.expect_err("it listed another's upload").to_string();
     assert!(refusal.contains("not those of its hash"), "{refusal}");
     work.run("publish --fleet ci secret --name game-x");
+}
+
+/// A fleet that has restarted has just what its disks hold, as does a thief with a revoked edge's disk.
+#[test]
+fn no_disk_has_the_key_of_a_pass_and_a_download_gets_another_when_that_is_gone() {
+    let (work, up) = two_studios();
+    let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
+    fs::write(work.path("pass"), client.pass(1).unwrap()).unwrap();
+    let with_pass = "get --fleet ci --token-file pass game-1 -o first --timeout 5s";
+    work.run(with_pass);
+    let hash = work.write("file", 8_000_000);
+    work.run("publish --fleet ci file --name game-file --release-in 1d");
+    let mut get = work.start("get --fleet ci game-file -o copy --max-rate 8Mbit");
+    work.wait_for_partial("copy", 1);
+    get.signal(Signal::STOP);
+    let _up = work.restart(up);
+    get.signal(Signal::CONT);
+    work.refuse(with_pass, "expired");
+    get.succeed();
+    assert_eq!(work.hash("copy"), hash);
 }

@@ -76,11 +76,12 @@ impl Server {
     pub(super) fn pass(&self, caller: &Certificate, serial: u32) -> Answer<Passed> {
         let (catalogue, prefix) = (self.fleet.catalogue().borrow().clone(), caller.prefix());
         let console = format!("{}-{serial:08x}", caller.holder).parse().map_err(refused)?;
-        let own = catalogue.titles.keys().find(|name| name.as_str().starts_with(&prefix)).cloned();
+        // The newest may not have reached the other edges.
+        let epoch = catalogue.epochs.iter().nth_back(1).or(catalogue.epochs.last());
         let expires = self.seconds() + Pass::LIFE.as_secs();
-        let token =
-            own.and_then(|keyed_by| Pass { console, prefix, expires, keyed_by }.seal(&catalogue));
-        Ok(Passed { token: token.ok_or_else(|| refused("nothing has been published yet"))? })
+        let token = epoch
+            .and_then(|it| Pass { console, prefix, expires, epoch: it.sequence }.seal(&catalogue));
+        Ok(Passed { token: token.ok_or_else(|| Failure::NotNow("it has no key epoch".into()))? })
     }
 }
 
