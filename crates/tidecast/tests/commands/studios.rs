@@ -5,11 +5,13 @@ use std::fs;
 use rustix::process::Signal;
 use serde_json::Value;
 use tidecast_edge::admin::{Client, Progress, Stage};
+use tidecast_testing::in_private_network;
 use tidecast_trust::FleetDir;
 use tidecast_wire::layout::Layout;
 
 use crate::builds::{assert_installed, make};
 use crate::harness::{Running, Workdir, wait_for};
+use crate::rollbacks::start_edge;
 
 /// The studio `game` has the folder `ci`, and another has an unreleased build on a branch.
 fn two_studios() -> (Workdir, Running) {
@@ -140,19 +142,31 @@ fn nor_is_all_but_one_byte_of_the_file() {
 /// A fleet that has restarted has just what its disks hold, as does a thief with a revoked edge's disk.
 #[test]
 fn no_disk_has_the_key_of_a_pass_and_a_download_gets_another_when_that_is_gone() {
-    let (work, up) = two_studios();
-    let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
-    fs::write(work.path("pass"), client.pass(1).unwrap()).unwrap();
-    let with_pass = "get --fleet ci --token-file pass game-1 -o first --timeout 5s";
-    work.run(with_pass);
-    let hash = work.write("file", 8_000_000);
-    work.run("publish --fleet ci file --name game-file --release-in 1d");
-    let mut get = work.start("get --fleet ci game-file -o copy --max-rate 8Mbit");
-    work.wait_for_partial("copy", 1);
-    get.signal(Signal::STOP);
-    let _up = work.restart(up);
-    get.signal(Signal::CONT);
-    work.refuse(with_pass, "expired");
-    get.succeed();
-    assert_eq!(work.hash("copy"), hash);
+    in_private_network(|| {
+        let work = Workdir::new();
+        work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2,127.0.0.3,127.0.0.4");
+        let start = || {
+            let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+            work.run("status --fleet fleet --wait 1m");
+            edges
+        };
+        let edges = start();
+        work.run("certificate issue-studio --fleet fleet game --dir ci");
+        work.publish("game-1", 1000);
+        let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
+        fs::write(work.path("pass"), client.pass(1).unwrap()).unwrap();
+        let with_pass = "get --fleet ci --token-file pass game-1 -o first --timeout 5s";
+        work.run(with_pass);
+        let hash = work.write("file", 8_000_000);
+        work.run("publish --fleet ci file --name game-file --release-in 1d");
+        let mut get = work.start("get --fleet ci game-file -o copy --max-rate 8Mbit");
+        work.wait_for_partial("copy", 1);
+        get.signal(Signal::STOP);
+        drop(edges);
+        let _edges = start();
+        get.signal(Signal::CONT);
+        work.refuse(with_pass, "expired");
+        get.succeed();
+        assert_eq!(work.hash("copy"), hash);
+    });
 }
