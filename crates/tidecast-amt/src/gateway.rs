@@ -8,10 +8,10 @@ use std::net::{IpAddr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use crate::Flow;
 use crate::ip::Datagram;
 use crate::membership::{Action, Record, decode_query, encode_report};
 use crate::message::{Cookie, Endpoint, Message, Nonce};
+use crate::tunnel::Flow;
 
 /// The first wait for an answer or for an update to act. Each further wait for an answer doubles.
 const REPEAT: Duration = Duration::from_millis(200);

@@ -2,8 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::Malformed;
-use crate::reader::Reader;
+use crate::reader::{Malformed, Reader};
 
 pub(crate) const IGMP: u8 = 2;
 pub(crate) const ICMPV6: u8 = 58;

@@ -16,13 +16,16 @@ mod reader;
 mod relay;
 mod replicator;
 mod token_bucket;
+mod tunnel;
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 pub use gateway::Gateway;
 pub use policy::{Policy, Rejection};
+pub use reader::Malformed;
 pub use relay::Relay;
 pub use replicator::{Batch, Rates, Replicator, Traffic, Upstream};
+pub use tunnel::{Change, Flow, Tunnel};
 
 /// The UDP port on which relays listen.
 pub const PORT: u16 = 2268;
@@ -31,35 +34,3 @@ pub const PORT: u16 = 2268;
 pub fn overhead(address: IpAddr) -> usize {
     if address.is_ipv4() { 20 + 8 + 2 } else { 40 + 8 + 2 }
 }
-
-/// What one source sends to one group, which routers write as (S,G).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Flow {
-    /// The multicast group.
-    pub group: IpAddr,
-    /// The sender.
-    pub source: IpAddr,
-}
-
-/// The two ends of a tunnel, as its relay sees them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Tunnel {
-    /// The gateway, or the NAT in front of it.
-    pub gateway: SocketAddr,
-    /// The relay's address to which the gateway writes. A NAT passes packets only from that one.
-    pub relay: IpAddr,
-}
-
-/// What a [`Relay`] tells the [`Replicator`] of a tunnel.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Change {
-    /// The tunnel is to get this flow.
-    Subscribe(Flow),
-    /// It is to get no more of it.
-    Unsubscribe(Flow),
-}
-
-/// Bytes that are cut short, fail a checksum, or are of a kind that AMT does not carry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("malformed AMT message")]
-pub struct Malformed;

@@ -3,9 +3,8 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::time::Duration;
 
-use crate::Malformed;
 use crate::ip::{Header, ICMPV6, IGMP, put_address};
-use crate::reader::Reader;
+use crate::reader::{Malformed, Reader};
 
 /// A kind of message: its type and the last byte of its destination, in IGMP and in MLD.
 struct Kind([(u8, u8); 2]);

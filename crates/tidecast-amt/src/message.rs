@@ -2,9 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use crate::Malformed;
 use crate::ip::put_address;
-use crate::reader::Reader;
+use crate::reader::{Malformed, Reader};
 
 const LIMIT_FLAG: u8 = 2;
 const GATEWAY_FLAG: u8 = 1;

@@ -4,7 +4,8 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
-use crate::{Flow, Malformed};
+use crate::reader::Malformed;
+use crate::tunnel::Flow;
 
 /// What a [`Relay`](crate::Relay) allows.
 #[derive(Clone, Debug)]

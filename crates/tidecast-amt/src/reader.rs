@@ -2,7 +2,10 @@
 
 use std::net::IpAddr;
 
-use crate::Malformed;
+/// Bytes that are cut short, fail a checksum, or are of a kind that AMT does not carry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed AMT message")]
+pub struct Malformed;
 
 /// What is left to read.
 pub(crate) struct Reader<'a>(pub &'a [u8]);

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use crate::membership::{Action, Record, decode_report, encode_query};
 use crate::message::{Cookie, Endpoint, Message, Nonce};
-use crate::{Change, Flow, Policy, Rejection, Tunnel};
+use crate::policy::{Policy, Rejection};
+use crate::tunnel::{Change, Flow, Tunnel};
 
 /// Gateways are asked to report this often. IGMP's usual 125 s would outlast many a NAT's memory,
 /// and let a console that has lost power fill its home's line for minutes.

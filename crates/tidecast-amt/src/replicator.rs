@@ -15,7 +15,7 @@ use slab::Slab;
 use crate::ip::Datagram;
 use crate::message::Message;
 use crate::token_bucket::TokenBucket;
-use crate::{Change, Flow, Tunnel};
+use crate::tunnel::{Change, Flow, Tunnel};
 
 /// A console takes a delay of 7 ms for a queue, so no packet may wait as long as that.
 const TICKS_KEPT: usize = 4;

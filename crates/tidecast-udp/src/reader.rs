@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg};
 
-use crate::MAX_DATAGRAM;
+use crate::bind::MAX_DATAGRAM;
 
 /// Room for one read.
 pub struct Reader {
