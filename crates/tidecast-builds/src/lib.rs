@@ -45,7 +45,7 @@ pub use update::Stage;
 pub mod internals {
     pub use crate::compression::compress;
     pub use crate::disk::{Change, Disk, FileStat, Folder, Room, Stat, User};
-    pub use crate::manifest::{Kind, hash_piece};
-    pub use crate::pack::{Copy, Extent, Recipe};
+    pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
+    pub use crate::pack::{Copy, Extent, Recipe, Table};
     pub use crate::update::{Source, preload, update};
 }
