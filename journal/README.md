@@ -68,6 +68,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Link allocation](link-allocation.md) | How is each link shared among titles and unicast? |
 | [Tiers](tiers.md) | Which channels does a narrow link open? |
 | [Congested links](congested-links.md) | How does the fleet find that a link is slower than its map says? |
+| [A collapse in the simulation](collapse-in-the-simulation.md) | Why did consoles stay slow after their link had healed? |
 | [Catching up](catching-up.md) | When does a console below a narrow link fill its idle line by unicast? |
 | [Many titles](many-titles.md) | What happens to titles with few consoles? Its first section was replaced by link allocation. |
 

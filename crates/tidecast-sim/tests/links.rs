@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidecast_fabric::Change;
+use tidecast_sim::bench::{Size, play};
 use tidecast_sim::{Customer, Fault, Outcome, Scenario, Trouble, run};
 use tidecast_wire::catalogue::Provider;
 
@@ -146,4 +147,11 @@ fn collapse_to(factor: f64) {
     (scenario.provider.backbone_bps, scenario.provider.narrowest_link_bps) = (link_bps, link_bps);
     scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
     run(&scenario, false).unwrap();
+}
+
+/// Consoles that start again overfill their own lines, which is no sign of a new jam.
+#[test]
+fn a_jam_does_not_renew_itself_on_a_link_that_has_healed() {
+    let case = "lab=extra/collapse-over-slow-lines".parse().unwrap();
+    assert_eq!(play(&case, Size::USUAL, 0, false).breaches, []);
 }

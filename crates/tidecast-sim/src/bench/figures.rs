@@ -34,6 +34,8 @@ pub struct Figures {
     pub link_gbit: f64,
     /// The percentage of packets that links dropped, of those offered to the links that homes hang from.
     pub drop_percent: f64,
+    /// The small packets that edges sent and received, for each console in a minute. They are what a member costs.
+    pub control_packets: f64,
     /// How many refusals consoles reported.
     pub refusals: usize,
     /// What the links' neighbours got, over what they are owed.
@@ -139,9 +141,14 @@ impl Figures {
             100.0 * bytes as f64 / consoles().map(length_of).sum::<f64>()
         };
         let bytes = |second: &Second| second.down.values().map(|count| count.bytes as f64).sum();
+        let downloads = Vec::from_iter(consoles().map(download));
+        let both_ways = offered().chain(outcome.traffic.iter().flat_map(|second| &second.up));
+        let control = both_ways.filter(|it| *it.0 == Cause::Control).map(|it| it.1.packets as f64);
+        let minutes: f64 = downloads.iter().map(|it| it.seconds / 60.0).sum();
         Self {
             seed: scenario.seed,
-            downloads: consoles().map(download).collect(),
+            downloads,
+            control_packets: control.sum::<f64>() / minutes,
             unicast_percent: percent(|cause| !matches!(cause, Cause::Channel | Cause::Relay)),
             relayed_percent: scenario.relay_bps.map(|_| percent(|cause| cause == Cause::Relay)),
             silence: outcome.longest_silence.as_secs_f64(),

@@ -21,10 +21,12 @@ macro_rules! built_in {
 }
 
 /// Those that the table plays, so that it needs no files.
-const BUILT_IN: [(&str, &str); 5] = built_in!(
+const BUILT_IN: [(&str, &str); 7] = built_in!(
     "crowded-nodes",
     "many-builds",
     "extra/collapsing-links",
+    "extra/collapse-over-slow-lines",
+    "extra/crowded-metro",
     "extra/shared-homes-access",
     "extra/small-morning"
 );

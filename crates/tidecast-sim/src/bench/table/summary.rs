@@ -50,6 +50,7 @@ const OF_RUNS: &[Figure<Figures>] = &[
     ("unicast_percent", Of::Mean, |it| Some(it.unicast_percent)),
     ("relayed_percent", Of::Mean, |it| it.relayed_percent),
     ("dropped_percent", Of::Mean, |it| Some(it.drop_percent)),
+    ("control_packets", Of::Mean, |it| (it.downloads.len() > 2).then_some(it.control_packets)),
     ("refusals", Of::Sum, |it| (it.refusals > 0).then_some(it.refusals as f64)),
     ("neighbours_keep", Of::Rank(0), |it| it.neighbours_keep),
 ];
