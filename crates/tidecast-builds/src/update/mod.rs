@@ -236,7 +236,9 @@ impl<'a> Update<'a> {
         // A commit that was killed just before its last sync looks finished.
         self.disk.sync()?;
         self.save_record()?;
-        self.work.remove(self.disk)
+        self.work.remove(self.disk)?;
+        // A journal that came back after a power cut would keep a launcher from starting the game.
+        self.disk.sync()
     }
 
     fn save_record(&mut self) -> Result<()> {

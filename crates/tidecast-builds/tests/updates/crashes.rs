@@ -125,3 +125,16 @@ fn a_players_file_is_set_aside_once_whenever_the_crash_comes() {
         assert_eq!(player.tree().without(".tidecast"), expected, "trial {trial}");
     }
 }
+
+#[test]
+fn a_power_cut_after_an_update_does_not_bring_its_journal_back() {
+    let old = Tree::of(&[("game", 90_000)]);
+    let studio = Studio::publish(&[&old, &old.clone().file("more", "new")], 1);
+    let (mut done, random) = (Player::with(&studio, 0), &mut StdRng::seed_from_u64(0));
+    done.try_get(&studio, 1).unwrap();
+    for _ in 0..50 {
+        let mut player = done.clone();
+        player.disk.cut_power(random);
+        assert!(player.disk.stat(JOURNAL).unwrap().is_none());
+    }
+}
