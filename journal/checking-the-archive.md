@@ -13,7 +13,7 @@ The machine was busy, and each scenario ran once or twice. The first runs were a
 | The archive is lost or rolled back | Holds after find 4, but for find 5 | Rollbacks with and without a power cut needed no command, and a loss needed one |
 | One of three sites is lost or cut off, with the leader and the archive | Holds | No console's gap was over 0.3 s, with sites 60 ms apart. In one run beside a build, unicast fell to a fifth of the line. A later run lost 0.1 s |
 | 16 of 24 edges die | Holds | Keys, admissions, a release and bans went on, and votes moved. `publish` needs most edges, so it fails, as it does with one of two serving edges down |
-| 100,000 seeds | **Does not hold** | 5 of the 100,000 seeds from 880000000 fail. They are in `known_seeds.rs`, and have [fixes that are held back](simulating-the-fleet.md#the-long-sweep), which this check did not cover. About 1.4% heal in over 10 s |
+| 100,000 seeds | **Does not hold** | 5 of the 100,000 seeds from 880000000 fail. They are in `known_seeds.rs`, and were [mended afterwards](simulating-the-fleet.md#the-long-sweep), which this check did not cover. About 1.4% heal in over 10 s |
 
 No seed harms the archive and the disks together, which is where finds 3 to 5 were.
 

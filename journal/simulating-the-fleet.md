@@ -32,10 +32,6 @@ Of 100,000 fresh seeds from 880000000, run on b0dedfbe, five failed. Any fix cha
 
 After the fixes, one of 50,000 fresh seeds from 990000000 failed, with nothing lost or repeated. In 990030463 all 11 edges are current, but the healed fleet never counts as settled. That is not diagnosed.
 
-**These fixes are held back.** They are whole in df8d7d5c, and the commit "Hold back the fixes from the fleet's long sweep" undoes them. With them, seed 2059 of `consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause` fails:
-a console whose line dipped has only 68% of it back. That seed has four cold starts, which the fixes delay by one write. So it has probably just met the known slow recovery, but that was not shown, and a fault test's seed may not be changed.
-Mend that recovery, and then revert the commit.
-
 The seeds draw only revocations and changes of edges. Titles, keys, maps and branches are not drawn, nor is `continue-without`.
 
 ## Planted breaches

@@ -59,7 +59,7 @@ planted! {
     a_deposed_leader_dissolves_a_good_group:
         ReadBeforeDissolving, Gentle, 3, [Partition] => NeedlessStart,
     groups_that_reserve_nothing_repeat_epochs:
-        ReserveEpochs, Crashes, 3, [PowerCut] => RepeatedEpoch(..),
+        ReserveEpochs, HarmedArchive, 3, [PowerCut, OldArchive] => RepeatedEpoch(..),
     members_that_outlast_a_rollback_serve_an_old_history:
         RetireAfterJump, HarmedDisks, 3, [Rollback, ArchiveDown] => LostChange(..) | LostBan(..),
 }

@@ -118,6 +118,11 @@ impl Clock {
         self.read_between.is_none_or(|(first, last)| last - first > MISSED_PAUSE)
     }
 
+    /// Takes note that a quorum's datagrams agree with it, which counts as another reading.
+    pub fn bear_out(&mut self, now: Time) {
+        self.read_between.iter_mut().for_each(|(_, last)| *last = now);
+    }
+
     /// Answers a question that arrived at `asked`.
     pub fn reading(&self, asked: Time, now: Time) -> Option<Reading> {
         let anchor = self.anchor()?;

@@ -160,3 +160,59 @@ fn only_the_marks_keep_idle_clones_from_sharing_epoch_numbers() {
     };
     assert!(!repeats(None) && repeats(Some(Rule::MarkEpochs)));
 }
+
+#[test]
+fn a_fleet_that_is_cloned_at_any_moment_of_its_start_repeats_no_epoch_number() {
+    for millis in (0..900).step_by(10) {
+        let mut fleet = fleet(3);
+        (0..3).for_each(|index| fleet.restart(index));
+        fleet.run_for(s(0.001) * millis);
+        fleet.clone_fleet();
+        let mut used = std::collections::BTreeMap::new();
+        let repeats = fleet.run_until(s(3.0), |fleet| {
+            let mut leases = fleet.machines.iter().filter_map(|it| it.lease(fleet.now));
+            leases.any(|epoch| used.entry(epoch.sequence).or_insert(epoch.clone()) != epoch)
+        });
+        assert!(!repeats, "after {millis} ms");
+    }
+}
+
+#[test]
+fn a_displaced_clone_stops_even_if_its_chain_runs_past_the_archive() {
+    let mut fleet = fleet(3);
+    fleet.run_for(s(26.0));
+    fleet.clone_fleet();
+    (3..6).for_each(|index| fleet.machines[index].disk_delay = s(600.0));
+    for _ in 0..5 {
+        let call = Call::Edit(fleet.stamp(3), revoke("other").into());
+        fleet.begin(3, call);
+        fleet.run_for(s(0.06));
+    }
+    fleet.edit(0, revoke("thief")).unwrap();
+    fleet.run_for(s(1.5));
+    assert!(!fleet.serves(3));
+}
+
+/// The edge has lost its time, and gets the wrong one from a leader that has yet to notice its own pause.
+#[test]
+fn a_time_that_was_read_as_the_leader_woke_lasts_under_2_s_and_is_not_passed_on() {
+    for seed in 0..40 {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.run_for(s(3.0));
+        let time = |it: &Cluster| it.node(1).timing().fleet_time(it.now);
+        let (began, before) = (fleet.now, time(&fleet).unwrap());
+        [0, 2].into_iter().for_each(|index| fleet.pause(index));
+        fleet.deliver(1, s(0.0), Input::ClockJumped(s(3.0)));
+        fleet.run_for(s(5.0));
+        [0, 2].into_iter().for_each(|index| fleet.resume_with_stopped_clock(index, true));
+        fleet.run_for(s(0.11));
+        fleet.stop(0);
+        if seed % 2 == 0 {
+            fleet.stop(2);
+        }
+        fleet.run_for(s(1.89));
+        fleet.holds_for(10.0, |it| {
+            time(it).is_none_or(|now| now - before + s(0.1) > it.now - began)
+        });
+    }
+}

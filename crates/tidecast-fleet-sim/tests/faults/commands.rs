@@ -120,7 +120,7 @@ fn an_edge_that_a_cold_start_left_behind_has_stopped_when_the_first_ban_returns(
         fleet.machines[2].reaches_archive = false;
         (0..2).for_each(|index| fleet.restart(index));
         fleet.confirm(revoke("thief"));
-        fleet.serves(2)
+        fleet.machines[2].is_current(fleet.now)
     };
     assert!(!admits_thief(None) && admits_thief(Some(Rule::WaitForStragglers)));
 }

@@ -34,6 +34,8 @@ pub struct Agreed {
     pub head: Place,
     /// The last slot that the archive and most voters' copies have.
     pub confirmed: u64,
+    /// Whether edges may become current. The first epoch begins at once, so it must be marked before they do.
+    pub serves: bool,
     pub era: Era,
     pub epochs: Vec<Epoch>,
     /// By when the keys of every earlier group and era have run out.

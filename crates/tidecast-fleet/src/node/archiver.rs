@@ -44,6 +44,7 @@ impl Node {
     }
 
     pub(super) fn next_archive_duty(&mut self, host: &dyn Host) -> Option<(Purpose, Job)> {
+        let found = self.archived();
         let (member, archiver) = (self.member.as_ref()?, &mut self.leader.as_mut()?.archiver);
         let (group, reaches) = (member.group, archiver.reaches);
         let mut epochs = member.applied.epochs.iter().filter(|_| !host.breaks(Rule::MarkEpochs));
@@ -62,12 +63,15 @@ impl Node {
             return None;
         }
         (archiver.looks, archiver.look_at) = (archiver.looks + 1, host.now() + LOOK_EVERY);
+        let head = self.chain.head().slot;
         let slot = match archiver.looks % 8 {
+            1 | 3 | 5 | 7 => head + 1,
+            // While entries wait for slow disks, another group may take their slots and no later one.
+            _ if reaches < head => reaches.max(found) + 1,
             // The last entry shows a rollback, and the others are checked for damage in turn.
             2 => reaches,
             6 => reaches - archiver.looks / 8 % reaches,
-            0 | 4 => return None,
-            _ => self.chain.head().slot + 1,
+            _ => return None,
         };
         Some((Purpose::Look { may_be_empty: slot > reaches }, Job::Get(slot)))
     }

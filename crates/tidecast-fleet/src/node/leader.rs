@@ -35,6 +35,9 @@ impl Node {
         let Some(member) = &mut self.member else { return };
         tracing::info!(term = member.term, "leading the fleet");
         member.campaign = None;
+        if !self.clock.is_seasoned() {
+            self.clock.void();
+        }
         let Proposal { agreed, entry } = member.accepted.clone();
         let archiver = Archiver::new(agreed.confirmed.max(member.group.slot - 1));
         let now = host.now();
@@ -173,8 +176,8 @@ impl Node {
             && member.applied.version.term == member.term
             && let Some(read) = leader.reads.pop_front_if(|read| read.round <= leader.answered)
         {
-            // A group has no time before its first epoch, so until then no edge is current.
-            let Some(reading) = self.clock.reading(read.arrived, host.now()) else { continue };
+            let reading = self.clock.reading(read.arrived, host.now());
+            let Some(reading) = reading.filter(|_| member.applied.serves) else { continue };
             let (asker, asked, index) = (read.asker, read.asked, member.applied.version.index);
             let reply = ReadReply { asker, asked, index, reading };
             leader.followers.entry(read.from).or_default().read_at = Some(host.now());

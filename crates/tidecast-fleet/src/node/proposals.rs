@@ -51,11 +51,15 @@ impl Node {
         };
         let verdicts = self.next_verdicts(is_started, host);
         let body = verdicts.or_else(|| upkeep(self, host).filter(|_| is_started));
-        if confirmed <= last.confirmed && seats.is_none() && epoch.is_none() && body.is_none() {
+        let is_marked = self.leader.as_ref().is_some_and(|leader| leader.archiver.marked > 0);
+        let serves = last.serves || is_marked || host.breaks(Rule::MarkEpochs);
+        let is_level = confirmed <= last.confirmed && serves == last.serves;
+        if is_level && seats.is_none() && epoch.is_none() && body.is_none() {
             return false;
         }
         let mut next = epoch.unwrap_or_else(|| Agreed::clone(&last));
         next.confirmed = confirmed.max(last.confirmed);
+        next.serves = serves;
         next.seats = seats.unwrap_or(next.seats);
         // It is sealed once, so that any leader writes the same bytes to the archive.
         let entry = body.map(|body| self.chain.seal_next(body, host.random().random()));

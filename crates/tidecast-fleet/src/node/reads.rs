@@ -77,8 +77,10 @@ impl Node {
         let (reads, applied) = (&mut member.reads, &member.applied);
         while let Some(read) = reads.unapplied.pop_front_if(|it| it.index <= applied.version.index)
         {
-            reads.current_at = reads.current_at.max(Some(read.asked));
-            self.clock.trust_until(read.asked + CURRENT_FOR);
+            // The 2 s count from when the leader woke, if it had yet to notice a pause.
+            let doubt = if reads.has_caught_up { Duration::ZERO } else { NOTICE_JUMP };
+            reads.current_at = reads.current_at.max(Some(read.asked - doubt));
+            self.clock.trust_until(read.asked + (CURRENT_FOR - NOTICE_JUMP));
             if !std::mem::replace(&mut reads.has_caught_up, true) {
                 tracing::info!("caught up with the fleet");
                 self.served.show(applied);
@@ -95,6 +97,7 @@ impl Node {
         if self.chain.state().members.voters.is_quorum(agrees) && self.clock.agrees_with(from, now)
         {
             self.clock.trust_until(now + BORNE_OUT_FOR);
+            self.clock.bear_out(now);
         }
     }
 
