@@ -1,4 +1,4 @@
-"""events.jsonl: whom each event really hit and when, and so which edges had a majority."""
+"""events.jsonl: whom each event really hit and when, and so which edges had a majority of the votes."""
 
 import math
 from collections.abc import Iterator
@@ -7,6 +7,7 @@ from itertools import pairwise
 
 from .findings import Findings, Json
 from .scenario import Scenario, span
+from .votes import REPLACED_S, Votes
 
 OUTAGES = ("kill", "pause", "isolate")
 # An edge that comes back has to catch up before it counts.
@@ -52,7 +53,7 @@ class Events:
                 findings.breach("event-not-played", f"{name} hit edges {row['edges']}")
 
     def _hit_its_edges(self, event: Json, hit: list[int]) -> bool:
-        named = event.get("edge", [])
+        named = list(self._scenario.sites[event["site"]]) if "site" in event else event.get("edge", [])
         if isinstance(named, str):
             return len(set(hit)) == self._scenario.edges_hit(event)
         return set(hit) == set(named if isinstance(named, list) else [named])
@@ -70,7 +71,7 @@ class Events:
     def majority_around(self, at: float) -> bool:
         """Whether a majority was surely up, caught up and in touch at about this time."""
         near = (outage for outage in self._outages if outage.start - RECOVERY_S < at < outage.end + RECOVERY_S)
-        return 2 * len({edge for outage in near for edge in outage.edges}) < self._scenario.edges
+        return self._votes(at).outlast({edge for outage in near for edge in outage.edges})
 
     def failovers(self) -> list[Outage]:
         """The outages that left a majority, each with the edges whose channels must then go on in time.
@@ -119,4 +120,8 @@ class Events:
         side = {named: outage for outage in in_force if outage.do == "isolate" for named in outage.edges}
         reached = {other for other in range(self._scenario.edges) if side.get(other) is side.get(edge)}
         reached -= {down for outage in in_force if outage.do != "isolate" for down in outage.edges}
-        return edge in reached and 2 * len(reached) > self._scenario.edges
+        return edge in reached and self._votes(at).may_be_among(reached)
+
+    def _votes(self, at: float) -> Votes:
+        long = (it for it in self._outages if min(at, it.end) + RECOVERY_S - it.start > REPLACED_S)
+        return Votes.of(self._scenario, {edge for outage in long for edge in outage.edges})

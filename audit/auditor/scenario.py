@@ -3,7 +3,8 @@
 import math
 import re
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 from .findings import BadRecordError, Json
@@ -37,6 +38,7 @@ class Scenario:
     crowds: dict[str, Json]
     all_events: list[Json]
     expect: dict[str, Json]
+    sites: dict[str, range] = field(default_factory=dict)
 
     @staticmethod
     def load(path: Path) -> "Scenario":
@@ -47,7 +49,10 @@ class Scenario:
         releases = {o["name"]: math.ceil(quantity(o["release_at"])) for o in file["object"] if "release_at" in o}
         crowds = {crowd["name"]: crowd for crowd in file["crowd"]}
         events, expect = sorted(file.get("event", []), key=lambda event: span(event)[0]), file.get("expect", {})
-        return Scenario(file["name"], file["fleet"]["edges"], sizes, sources, releases, crowds, events, expect)
+        counts = {site["name"]: site["edges"] for site in file.get("site", [])}
+        bounds = pairwise(accumulate(counts.values(), initial=0))
+        sites = {name: range(*ends) for name, ends in zip(counts, bounds, strict=True)}
+        return Scenario(file["name"], file["fleet"]["edges"], sizes, sources, releases, crowds, events, expect, sites)
 
     def events(self, *kinds: str) -> list[Json]:
         return [event for event in self.all_events if event["do"] in kinds]

@@ -20,10 +20,10 @@ FAILOVER_S = 1.0
 SENDING_S = 0.3
 # A peer counts as down after 0.6 s, and a busy host signals and notices late.
 STOPPING_S = 2.0
-# The longest that a key which is committed now stays in use.
-LEASE_S = 25.0
-# An edge that loses its majority has a key for 14 s more at least.
-KEPT_S = 4.0
+# An edge that no longer hears most voters trusts its time for at most this long.
+LEASE_S = 2.0
+# It goes on for this long at least, so that a few lost packets stop no channel.
+KEPT_S = 1.0
 DOUBLED_S = 3
 # A sender this far ahead of another discloses keys that the other has yet to use.
 CLOCKS_APART_S = 0.15
@@ -154,7 +154,7 @@ class Timeline:
         self._findings.note(f"longest sending without a majority {longest:.2f} s")
 
     def check_kept(self, events: Events) -> None:
-        """When the whole fleet loses its majority, no edge can take a channel over, so those that are up go on."""
+        """When the fleet loses its majority, no edge can take a channel over, so those that are up go on a while."""
         for start in events.lost_majorities(KEPT_S + SLACK_S):
             end = start + KEPT_S + SLACK_S
             sent = [

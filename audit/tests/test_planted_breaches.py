@@ -173,7 +173,7 @@ def test_a_channel_whose_last_member_left_as_an_edge_died(run: Run, tmp_path: Pa
 
 def test_a_dead_edge_that_sends(run: Run, tmp_path: Path) -> None:
     run.events[1]["edges"] = [0]
-    assert run.breaches(tmp_path) == {"sent-while-down"}
+    assert run.breaches(tmp_path) == {"sent-while-down", "sent-without-majority"}
 
 
 def cut_off(edge: int, start: int) -> Run:
@@ -188,7 +188,8 @@ def cut_off(edge: int, start: int) -> Run:
 
 def test_an_edge_that_is_cut_off_may_keep_its_channel_beside_the_new_sender(tmp_path: Path) -> None:
     run = cut_off(0, 12)
-    run.packets += [replace(packet, edge=1) for packet in run.packets if packet.at > 12.5]
+    successor = [replace(packet, edge=1) for packet in run.packets if packet.at > 12.5]
+    run.packets = [packet for packet in run.packets if packet.at < 14] + successor
     assert run.breaches(tmp_path) == set()
 
 
@@ -199,9 +200,8 @@ def test_an_edge_that_is_cut_off_and_takes_on_a_channel(tmp_path: Path) -> None:
 
 
 def test_an_edge_that_is_cut_off_and_outlasts_its_lease(tmp_path: Path) -> None:
-    run = cut_off(0, 0)
-    run.keys.append(key := make_key(3))
-    run.packets.append(replace(first_packet(key), at=26.5))
+    run = cut_off(0, 12)
+    run.packets = [packet for packet in run.packets if packet.at < 15.5]
     assert run.breaches(tmp_path) == {"sent-without-majority"}
 
 
@@ -214,14 +214,14 @@ def without_majority(start: int, stop: float) -> Run:
     return run
 
 
-@pytest.mark.parametrize(("stop", "checks"), [(20, set()), (12.5, {"channels-dropped"})])
+@pytest.mark.parametrize(("stop", "checks"), [(14, set()), (12.5, {"channels-dropped"})])
 def test_the_last_edge_keeps_its_channels(tmp_path: Path, stop: float, checks: set[str]) -> None:
     assert without_majority(12, stop).breaches(tmp_path) == checks
 
 
 @pytest.mark.parametrize(("opened", "checks"), [(14, set()), (16, {"opened-after-lockout"})])
 def test_channels_that_stop_early_do_not_move_a_lockout(tmp_path: Path, opened: int, checks: set[str]) -> None:
-    run = without_majority(1, 6)
+    run = without_majority(4, 6)
     run.rows[1]["last_decrypt_s"], run.report["promises"]["longest_lockout_s"] = opened, opened - 3
     assert run.breaches(tmp_path) == checks
 
