@@ -59,7 +59,7 @@ pub struct Clock {
     read_between: Option<(Time, Time)>,
     /// When each edge's last datagram came.
     heard: BTreeMap<EdgeId, Time>,
-    /// When each last showed a time that was not ahead.
+    /// The same for those whose last datagram showed a time that was not ahead.
     agreed: BTreeMap<EdgeId, Time>,
     /// The edges whose last datagram came from this edge's future.
     ahead: BTreeSet<EdgeId>,
@@ -118,7 +118,13 @@ impl Clock {
         self.read_between.is_none_or(|(first, last)| last - first > MISSED_PAUSE)
     }
 
-    /// Takes note that a quorum's datagrams agree with it, which counts as another reading.
+    /// Whether an edge agreed with this clock so long after its first reading that it had noticed any pause.
+    pub fn still_agrees_with(&self, edge: EdgeId) -> bool {
+        let both = self.agreed.get(&edge).zip(self.read_between);
+        both.is_some_and(|(at, (first, _))| *at - first > MISSED_PAUSE)
+    }
+
+    /// Takes note that a quorum still agrees with it, which counts as another reading.
     pub fn bear_out(&mut self, now: Time) {
         self.read_between.iter_mut().for_each(|(_, last)| *last = now);
     }
@@ -136,6 +142,7 @@ impl Clock {
         let gain = both
             .map_or(Duration::ZERO, |(own, (_, time))| time - (own.at(now) + own.error_at(now)));
         self.heard.insert(edge, now);
+        self.agreed.remove(&edge);
         self.gains.insert(edge, gain.min(MISSED_PAUSE));
         if gain > MISSED_PAUSE {
             self.ahead.insert(edge);

@@ -23,7 +23,7 @@ pub const STOPPED_AFTER: Duration = CURRENT_FOR.saturating_add(Duration::from_mi
 const BORNE_OUT_FOR: Duration = Duration::from_millis(1150);
 /// The time between reads. With an election added, it is still less than an edge stays current for.
 const READ_EVERY: Duration = Duration::from_millis(250);
-/// The same for an edge that does not know the time.
+/// The same for an edge that does not know the time, or whose group has yet to serve.
 const RETRY: Duration = Duration::from_millis(50);
 /// A first read with a longer round trip is made again, for a tighter anchor.
 const QUICK: Duration = Duration::from_millis(10);
@@ -44,7 +44,8 @@ impl Node {
         // All edges read at the same moments of fleet time, so that the leader asks its quorum once for many.
         let into_period = |time: FleetTime| (time.0.as_nanos() % READ_EVERY.as_nanos()) as u64;
         let wait = |time| READ_EVERY - Duration::from_nanos(into_period(time));
-        member.reads.due = now + self.clock.at(now).map_or(RETRY, wait);
+        member.reads.due =
+            now + self.clock.at(now).filter(|_| member.applied.serves).map_or(RETRY, wait);
         member.reads.term = member.term;
         let read = GroupMessage::Read(member.incarnation, now);
         self.tell_leader(read, host);
@@ -94,10 +95,12 @@ impl Node {
         }
         // This needs no leader, so channels flow through an election however long it takes.
         let agrees = |edge| edge == self.id || self.clock.agrees_with(edge, now);
-        if self.chain.state().members.voters.is_quorum(agrees) && self.clock.agrees_with(from, now)
-        {
+        let voters = &self.chain.state().members.voters;
+        if voters.is_quorum(agrees) && self.clock.agrees_with(from, now) {
             self.clock.trust_until(now + BORNE_OUT_FOR);
-            self.clock.bear_out(now);
+            if voters.is_quorum(|edge| edge == self.id || self.clock.still_agrees_with(edge)) {
+                self.clock.bear_out(now);
+            }
         }
     }
 
