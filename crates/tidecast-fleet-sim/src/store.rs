@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::future::ready;
+use std::future::poll_fn;
 use std::sync::{Mutex, MutexGuard};
+use std::task::{Poll, Waker};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use tidecast_archive::{Answer, Created, Error, Store};
 
-/// A store that answers at once. The cluster adds the delays.
+/// A store that takes no time, but counts the round trips that a caller would wait for.
 #[derive(Default)]
 pub struct MemoryStore(Mutex<Contents>);
 
@@ -19,6 +21,9 @@ pub struct Contents {
     pub mishap: Option<Mishap>,
     /// Puts that have failed, and have yet to land.
     pub late: Vec<(String, Bytes)>,
+    round_trips: u32,
+    /// The calls that end with the present round trip.
+    waiting: Vec<Waker>,
 }
 
 /// What goes wrong with a put.
@@ -35,28 +40,60 @@ impl MemoryStore {
     pub fn contents(&self) -> MutexGuard<'_, Contents> {
         self.0.lock().unwrap()
     }
+
+    /// Runs a job on this store, and returns its round trips too. Calls that are made together share one.
+    pub(crate) fn finish<T>(&self, job: impl Future<Output = T>) -> (T, u32) {
+        let (mut job, before) = (std::pin::pin!(job), self.contents().round_trips);
+        loop {
+            let outcome = job.as_mut().now_or_never();
+            let mut contents = self.contents();
+            if let Some(outcome) = outcome {
+                return (outcome, contents.round_trips - before);
+            }
+            contents.round_trips += u32::from(!contents.waiting.is_empty());
+            contents.waiting.drain(..).for_each(Waker::wake);
+        }
+    }
+
+    fn answer<'a, T: Send + 'a>(
+        &'a self,
+        call: impl FnOnce(&mut Contents) -> Result<T, Error>,
+    ) -> Answer<'a, T> {
+        let outcome = call(&mut self.contents());
+        let began = self.contents().round_trips;
+        let round_trip = poll_fn(move |context| {
+            let mut contents = self.contents();
+            if contents.round_trips > began {
+                return Poll::Ready(());
+            }
+            contents.waiting.push(context.waker().clone());
+            Poll::Pending
+        });
+        Box::pin(round_trip.map(|()| outcome))
+    }
 }
 
 impl Store for MemoryStore {
     fn create<'a>(&'a self, key: &'a str, bytes: Bytes) -> Answer<'a, Created> {
-        let mut contents = self.contents();
-        let created =
-            if contents.objects.contains_key(key) { Created::Exists } else { Created::New };
-        if contents.mishap == Some(Mishap::LatePut) {
-            contents.late.push((key.into(), bytes));
-        } else {
-            contents.objects.entry(key.into()).or_insert(bytes);
-        }
-        Box::pin(ready(contents.mishap.map_or(Ok(created), |_| Err(Error("it timed out".into())))))
+        self.answer(|contents| {
+            let created =
+                if contents.objects.contains_key(key) { Created::Exists } else { Created::New };
+            if contents.mishap == Some(Mishap::LatePut) {
+                contents.late.push((key.into(), bytes));
+            } else {
+                contents.objects.entry(key.into()).or_insert(bytes);
+            }
+            contents.mishap.map_or(Ok(created), |_| Err(Error("it timed out".into())))
+        })
     }
 
     fn get<'a>(&'a self, key: &'a str) -> Answer<'a, Option<Bytes>> {
-        Box::pin(ready(Ok(self.contents().objects.get(key).cloned())))
+        self.answer(|contents| Ok(contents.objects.get(key).cloned()))
     }
 
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>> {
         let within = |key: &String| Some(key.strip_prefix(folder)?.strip_prefix('/')?.to_owned());
-        Box::pin(ready(Ok(self.contents().objects.keys().filter_map(within).collect())))
+        self.answer(|contents| Ok(contents.objects.keys().filter_map(within).collect()))
     }
 }
 

@@ -66,7 +66,7 @@ pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> 
     trial.cluster.broken = broken;
     trial.cluster.start_all();
     if !matches!(trial.kind, Kind::Crashes | Kind::HarmedDisks) {
-        trial.settle()?;
+        trial.wait_until(Cluster::is_settled)?;
     }
     let first_group = trial.cluster.status(0).group;
     trial.play_faults(&mix.faults)?;
@@ -139,7 +139,8 @@ impl Trial {
         }
         if self.kind == Kind::Gentle {
             cluster.set_archive_up(false);
-            self.settle()?;
+            // A change of the voters can end only once the archive is back.
+            self.wait_until(Cluster::is_ready)?;
             self.cluster.set_archive_up(true);
         }
         match self.confirm_a_change() {
@@ -162,7 +163,7 @@ impl Trial {
     fn confirm_a_change(&mut self) -> Result<(), Breach> {
         let deadline = self.cluster.now + HEALS_WITHIN;
         loop {
-            self.settle()?;
+            self.wait_until(Cluster::is_settled)?;
             let leader = self.cluster.leader().expect("a settled fleet has one");
             match self.cluster.edit(leader, Edit::Revoke(Vec::new())) {
                 Ok(outcome) if outcome.standing == Standing::Confirmed => return self.step(),
@@ -174,10 +175,10 @@ impl Trial {
         }
     }
 
-    fn settle(&mut self) -> Result<(), Breach> {
+    fn wait_until(&mut self, works: fn(&Cluster) -> bool) -> Result<(), Breach> {
         let began = self.cluster.now;
         self.step()?;
-        while !self.cluster.is_settled() {
+        while !works(&self.cluster) {
             self.step()?;
             if self.cluster.now - began > HEALS_WITHIN {
                 let waits = self.cluster.running().map(|it| self.cluster.status(it).waiting_for);

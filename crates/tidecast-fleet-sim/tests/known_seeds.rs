@@ -1,4 +1,4 @@
-//! Seeds that once broke a promise. Any change to a node alters their runs, so `faults/clocks.rs` has scripts too.
+//! Seeds that once broke a promise. Any change to a node alters their runs, so `faults/` has scripts too.
 
 use tidecast_fleet_sim::{Mix, run};
 
@@ -23,9 +23,7 @@ fn no_key_is_used_for_too_long_after_machines_were_suspended() {
     play(&[880031953, 880042484]);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the healed fleet does not work")]
 fn every_healed_fleet_settles() {
     play(&[990030463]);
 }

@@ -3,10 +3,11 @@
 //! The store holds `log/SLOT` for each entry, `ids/ID` for each time that it was founded or seeded, and `epochs/N`
 //! for each key epoch. Entry 1 is written last, and never by an edge, so a store that lacks it counts as down.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::future::{try_join, try_join3};
+use futures_util::future::{try_join, try_join_all, try_join4};
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidecast_archive::{Created, Store};
 use tidecast_trust::ArchiveKey;
@@ -73,6 +74,8 @@ impl From<tidecast_archive::Error> for ArchiveError {
 pub struct ArchiveRequest {
     pub(crate) archive: ArchiveId,
     pub(crate) job: Job,
+    /// Whether the last answer, a moment ago, showed all that a write would check first.
+    pub(crate) is_checked: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -101,6 +104,9 @@ pub enum Found {
     /// The epoch's number is claimed for another secret.
     OtherMark,
 }
+
+/// Objects that have been read already, by name.
+type Fetched = BTreeMap<String, Bytes>;
 
 /// An archive's last entries.
 #[derive(Clone, Debug)]
@@ -142,8 +148,8 @@ impl Archive {
     pub async fn seed(&self, chain: &Chain, id: ArchiveId) -> Result<(), ArchiveError> {
         let mut held = self.slots().await?;
         held.retain(|slot| *slot <= chain.head().slot);
-        let tail = Tail { archive: id, entries: self.get_all(held.clone()).await?, unbroken: 0 };
-        tail.extend(&mut chain.clone())?;
+        let entries = self.get_all(held.clone(), &Fetched::new()).await?;
+        Tail { archive: id, entries, unbroken: 0 }.extend(&mut chain.clone())?;
         let write = async |slot| match self.claim(&entry_name(slot), chain.sealed(slot)).await? {
             None => Ok(()),
             Some(_) => Err(ArchiveError::from(BadEntry { slot, flaw: Flaw::Diverges })),
@@ -158,7 +164,7 @@ impl Archive {
 
     /// Adds to a chain the entries that it lacks, and returns the archive's ID. An empty chain checks every entry.
     pub async fn catch_up(&self, chain: &mut Chain) -> Result<ArchiveId, ArchiveError> {
-        let tail = self.read(chain.head().slot).await?;
+        let tail = self.read(chain.head().slot, chain.archive()).await?;
         tail.extend(chain)?;
         Ok(tail.archive)
     }
@@ -181,17 +187,20 @@ impl Archive {
                 .map(|both| both.1)
         };
         let found = match request.job {
-            Job::Read(known) => match self.read(known).await? {
+            Job::Read(known) => match self.read(known, request.archive).await? {
                 tail if tail.archive < request.archive => return Err(ArchiveError::Replaced),
                 tail => Found::Tail(tail),
             },
             Job::Get(slot) => Found::Slot(slot, get(slot).await?),
+            Job::Write { entries, .. } if request.is_checked => self.write(entries).await?,
             Job::Write { after, entries } => match get(after.slot).await? {
                 Some(held) if Place::of(after.slot, &held) == after => self.write(entries).await?,
                 other => Found::Slot(after.slot, other),
             },
             Job::Mark(epoch, hash) => {
-                is_meant().await?;
+                if !request.is_checked {
+                    is_meant().await?;
+                }
                 // Each leader of a group must write the same bytes. A mark that does not open is only damaged.
                 let name = format!("epochs/{epoch:010}");
                 let other = self.claim(&name, &self.seal.close(&name, &hash, [0; 12])).await?;
@@ -202,9 +211,13 @@ impl Archive {
         Ok(ArchiveReply(found))
     }
 
-    async fn read(&self, known: u64) -> Result<Tail, ArchiveError> {
-        let first = try_join3(self.store.get(MOVED).err_into(), self.latest_id(), self.slots());
-        let (moved, id, mut slots) = first.await?;
+    /// It takes one round trip if the archive has the `expected` ID, and at most one entry past the `known`.
+    async fn read(&self, known: u64, expected: ArchiveId) -> Result<Tail, ArchiveError> {
+        let likely = (known.saturating_sub(OVERLAP) + 1..=known + 1).map(entry_name);
+        let likely = self.prefetch([id_name(expected)].into_iter().chain(likely).collect());
+        let moved = self.store.get(MOVED).err_into();
+        let (moved, id, mut slots, fetched) =
+            try_join4(moved, self.latest_id(), self.slots(), likely).await?;
         if let Some(sealed) = moved {
             let unreadable = |flaw| ArchiveError::Store(format!("{MOVED} {flaw}"));
             return Err(self
@@ -220,7 +233,7 @@ impl Archive {
         }
         slots.retain(|slot| *slot > known.min(unbroken).saturating_sub(OVERLAP));
         let (entries, sealed) =
-            try_join(self.get_all(slots), self.store.get(&id).err_into()).await?;
+            try_join(self.get_all(slots, &fetched), self.get(&id, &fetched)).await?;
         // An archive under another key is reported by an entry, and not by its ID.
         if let Some((slot, sealed)) = entries.first() {
             let opened = self.seal.open::<Entry>(&entry_name(*slot), sealed);
@@ -255,8 +268,24 @@ impl Archive {
         Ok(names.iter().filter_map(|name| name.parse().ok()).filter(|slot| *slot > 0).collect())
     }
 
-    async fn get_all(&self, slots: Vec<u64>) -> Result<Vec<(u64, Bytes)>, ArchiveError> {
-        let get = async |slot| match self.store.get(&entry_name(slot)).await? {
+    async fn prefetch(&self, names: Vec<String>) -> Result<Fetched, ArchiveError> {
+        let found = try_join_all(Vec::from_iter(names.iter().map(|it| self.store.get(it)))).await?;
+        Ok(names.into_iter().zip(found).filter_map(|(name, held)| Some((name, held?))).collect())
+    }
+
+    async fn get(&self, name: &str, fetched: &Fetched) -> Result<Option<Bytes>, ArchiveError> {
+        match fetched.get(name) {
+            Some(held) => Ok(Some(held.clone())),
+            None => Ok(self.store.get(name).await?),
+        }
+    }
+
+    async fn get_all(
+        &self,
+        slots: Vec<u64>,
+        fetched: &Fetched,
+    ) -> Result<Vec<(u64, Bytes)>, ArchiveError> {
+        let get = async |slot| match self.get(&entry_name(slot), fetched).await? {
             Some(sealed) => Ok((slot, sealed)),
             None => Err(ArchiveError::from(BadEntry { slot, flaw: Flaw::Missing })),
         };

@@ -7,7 +7,7 @@ use rand::Rng;
 use tidecast_fleet::node::{Answer, Call, Input, Node};
 use tidecast_fleet::{Archive, ArchiveId, Chain, Edit, Error, FleetStatus, Outcome, Stamp};
 
-use super::{Cluster, finish};
+use super::Cluster;
 use crate::store::MemoryStore;
 
 /// Every call to a node that keeps running has ended by then.
@@ -40,14 +40,19 @@ impl Cluster {
         machine.is_current(self.now) && machine.lease(self.now).is_some()
     }
 
-    /// Whether there is a leader, and each of its fleet's edges that is running serves and has any seat that it is due.
+    /// Whether the fleet is ready, and no change of its voters is under way.
     pub fn is_settled(&self) -> bool {
+        let is_joint = |leader| self.node(leader).chain().state().members.voters.old.is_some();
+        self.is_ready() && !self.leader().is_some_and(is_joint)
+    }
+
+    /// Whether there is a leader, and each of its fleet's edges that is running serves and has any seat that it is due.
+    pub fn is_ready(&self) -> bool {
         let Some(leader) = self.leader() else { return false };
         let members = &self.node(leader).chain().state().members;
         let mut present =
             self.running().filter(|it| members.edges.contains_key(&self.machines[*it].edge));
-        members.voters.old.is_none()
-            && present.all(|it| self.serves(it) && self.status(it).is_settled)
+        present.all(|it| self.serves(it) && self.status(it).is_settled)
     }
 
     /// Makes the archive answer every machine, or none.
@@ -106,6 +111,6 @@ impl Cluster {
             return false;
         };
         self.store = Arc::<MemoryStore>::default();
-        finish(Archive::new(self.store.clone(), &self.key).seed(chain, id)).is_ok()
+        self.store.finish(Archive::new(self.store.clone(), &self.key).seed(chain, id)).0.is_ok()
     }
 }

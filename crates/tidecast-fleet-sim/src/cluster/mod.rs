@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::FutureExt;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_fleet::node::{Answer, ArchiveReply, ArchiveRequest, Input, Rule, TICK};
@@ -39,7 +38,7 @@ pub struct Cluster {
     pub store: Arc<MemoryStore>,
     /// The share of the archive's puts that meet a [`Mishap`].
     pub mishaps: f64,
-    /// What each request to the archive takes at least.
+    /// What each round trip to the archive takes.
     pub archive_latency: Duration,
     /// The rule that every node breaks, if any.
     pub broken: Option<Rule>,
@@ -77,12 +76,6 @@ pub fn edge(id: usize) -> Edge {
     Peer { id: EdgeId(id as u16), peer_address, console_address, ipv6_address: None }.into()
 }
 
-/// Runs a call on a [`MemoryStore`], which may yield but never waits.
-fn finish<T>(call: impl Future<Output = T>) -> T {
-    let mut call = std::pin::pin!(call);
-    std::iter::repeat_with(|| call.as_mut().now_or_never()).flatten().next().expect("it is endless")
-}
-
 impl Cluster {
     /// A fleet that has just been founded, with a machine for each edge. None runs yet.
     pub fn new(seed: u64, genesis: Genesis, now: Time) -> Self {
@@ -91,8 +84,8 @@ impl Cluster {
         let machines =
             genesis.members.edges.keys().map(|id| Machine::new(*id, store.clone())).collect();
         let chain = Chain::begin(&key, genesis, rng.random());
-        finish(Archive::new(store.clone(), &key).seed(&chain, ArchiveId::default()))
-            .expect("the store is empty");
+        let archive = Archive::new(store.clone(), &key);
+        store.finish(archive.seed(&chain, ArchiveId::default())).0.expect("the store is empty");
         let (network, mishaps, broken, answers, count, events, backlog) = Default::default();
         Self {
             now,
@@ -235,9 +228,9 @@ impl Cluster {
         let store = self.machines[index].store.clone();
         let mishap = if self.rng.random() { Mishap::LatePut } else { Mishap::LostReply };
         store.contents().mishap = self.rng.random_bool(self.mishaps).then_some(mishap);
-        let reply = match self.machines[index].reaches_archive {
-            true => finish(Archive::new(store.clone(), &self.key).perform(request)),
-            false => Err(ArchiveError::Store("it is down".into())),
+        let (reply, round_trips) = match self.machines[index].reaches_archive {
+            true => store.finish(Archive::new(store.clone(), &self.key).perform(request)),
+            false => (Err(ArchiveError::Store("it is down".into())), 1),
         };
         store.contents().mishap = None;
         let late = std::mem::take(&mut store.contents().late);
@@ -245,7 +238,7 @@ impl Cluster {
             let delay = Duration::from_millis(self.rng.random_range(0..15_000));
             self.schedule(index, delay, Event::LatePut(store.clone(), key, bytes));
         }
-        let delay = self.archive_delay();
+        let delay = self.archive_delay() + self.archive_latency * (round_trips - 1);
         self.schedule(index, delay, Event::Own(process, Own::Reply(reply)));
     }
 

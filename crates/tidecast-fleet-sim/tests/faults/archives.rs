@@ -205,6 +205,21 @@ fn a_slow_archive_only_slows_a_cold_start() {
     }
 }
 
+/// A real edge first spends two round trips on connecting, which makes the promised 10 s.
+#[test]
+fn a_fleet_serves_8_s_after_a_power_cut_with_its_archive_1_s_away() {
+    for (seed, (edges, back)) in (0..40).zip([(3, 3), (3, 2), (9, 5), (12, 12)].into_iter().cycle())
+    {
+        let mut fleet = fleet_of(seed, (0..edges).map(edge));
+        (0..seed).for_each(|_| fleet.confirm(revoke("thief")));
+        fleet.archive_latency = s(1.0);
+        fleet.stop_all();
+        fleet.run_for(s(1.0));
+        (0..back).for_each(|index| fleet.start(index));
+        assert!(fleet.run_until(s(8.0), Cluster::is_settled), "seed {seed}");
+    }
+}
+
 #[test]
 fn an_empty_disk_that_is_filled_from_a_stale_copy_does_not_count_toward_seeding() {
     let mut fleet = fleet(3);

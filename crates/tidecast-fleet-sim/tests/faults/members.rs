@@ -211,3 +211,19 @@ fn a_cut_at_any_moment_of_a_change_of_voters_leaves_one_group() {
     let splits = |broken| (0..1500).step_by(10).any(|millis| splits_after(millis, broken));
     assert!(!splits(None) && splits(Some(Rule::JointVoters)));
 }
+
+#[test]
+fn an_edge_whose_vote_waits_for_the_archive_stays_ready() {
+    let mut fleet = fleet(10);
+    fleet.pause(8);
+    let is_joint = |it: &Cluster| it.node(0).chain().state().members.voters.old.is_some();
+    assert!(fleet.run_until(s(25.0), is_joint));
+    fleet.set_archive_up(false);
+    fleet.resume(8);
+    fleet.run_for(s(1.0));
+    fleet.holds_for(30.0, |it| is_joint(it) && it.is_ready());
+    assert_eq!(fleet.edit(9, revoke("thief")).unwrap().standing, Standing::InForce);
+    fleet.set_archive_up(true);
+    fleet.keeps_out("thief");
+    assert!(fleet.status(9).votes);
+}

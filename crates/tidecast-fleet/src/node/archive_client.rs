@@ -12,10 +12,12 @@ use super::state::archive_client::Purpose;
 use crate::archive::{ArchiveError, ArchiveRequest, Found, Job};
 use crate::history::entry::{ArchiveId, Place};
 
-/// How often an edge with no leader reads the archive.
-const READ_EVERY: Duration = Duration::from_secs(1);
+/// How often an edge with no leader reads the archive. A founder's wait for absent edges fits between two reads.
+const READ_EVERY: Duration = Duration::from_secs(2);
 /// How often a follower checks that it could, so that a missing mount shows before a power cut does.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
+/// The same while the archive seems to be down.
+const RECHECK_EVERY: Duration = Duration::from_secs(1);
 /// The pause after a request has failed.
 const RETRY: Duration = Duration::from_millis(500);
 /// The same after a bad entry was found, which takes many reads and seldom mends itself.
@@ -28,7 +30,8 @@ impl Node {
             return;
         }
         let read = |known| (Purpose::Read { is_whole: known == 0 }, Job::Read(known));
-        let is_fresh = within(self.archive.agreed.map(|(at, _)| at), READ_EVERY, now);
+        let is_fresh = within(self.archive.agreed.map(|(at, _)| at), READ_EVERY, now)
+            && self.archive.fault.is_none();
         let next = match self.archive.suspect {
             Some(slot) => Some(read(slot.min(head))),
             None if self.leader.is_some() => self.next_archive_duty(host),
@@ -40,8 +43,13 @@ impl Node {
                 true => ArchiveId::default(),
                 false => self.saver.notes().archive,
             };
+            // Consoles wait for these writes, and the archive may be far away.
+            let is_starting = self.member.as_ref().is_none_or(|it| !it.applied.serves)
+                && matches!(purpose, Purpose::Start(_) | Purpose::Mark(..));
+            let is_checked = is_starting && self.archive.has_just_answered_as(archive, now);
             (self.archive.pending, self.archive.asked_at) = (Some(purpose), now);
-            host.ask_archive(ArchiveRequest { archive, job });
+            (self.archive.named, self.archive.answered_at) = (archive, None);
+            host.ask_archive(ArchiveRequest { archive, job, is_checked });
         }
     }
 
@@ -51,7 +59,7 @@ impl Node {
         let is_awaited =
             slot > self.archived() && self.chain.state().members.voters.contains(self.id);
         let is_in_doubt = self.archive.fault.is_some() || progress.archive_is_down;
-        let period = if is_in_doubt { READ_EVERY } else { CHECK_EVERY };
+        let period = if is_in_doubt { RECHECK_EVERY } else { CHECK_EVERY };
         (is_awaited || now - self.archive.asked_at >= period)
             .then_some((Purpose::Verify, Job::Get(slot)))
     }
@@ -66,7 +74,10 @@ impl Node {
         self.archive.last_ended = Some(self.archive.asked_at);
         let (now, last) = (host.now(), self.archive.fault.take());
         match reply.and_then(|found| self.act_on(purpose, found, host)) {
-            Ok(()) => last.iter().for_each(|_| tracing::info!("the archive answers again")),
+            Ok(()) => {
+                self.archive.answered_at = Some(now);
+                last.iter().for_each(|_| tracing::info!("the archive answers again"));
+            }
             Err(error) => {
                 if last.as_ref().is_none_or(|(_, last)| is_news(last, &error)) {
                     tracing::warn!("{error}");
@@ -103,7 +114,9 @@ impl Node {
             }
             (Purpose::Start(start), Found::Same, _) => {
                 // It fails only if the pledge has lapsed, and the chain has moved on.
-                self.chain.push(start).ok();
+                if self.chain.push(start).is_ok() {
+                    self.archive.found = self.chain.head();
+                }
                 self.review_group(true, host);
             }
             (Purpose::Store(of, slot), Found::Same, Some(leader)) if of == group => {

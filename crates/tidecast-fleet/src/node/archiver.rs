@@ -13,6 +13,8 @@ use crate::archive::Job;
 
 /// Every other look is at the next slot, so that is read each second.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A group that has yet to serve makes no look for this long, so that its writes wait for none.
+const STARTS_WITHIN: Duration = Duration::from_secs(4);
 /// How long a leader that gets nothing confirmed keeps the lead. The others have tried their archives by then.
 const PATIENCE: Duration = Duration::from_secs(7);
 
@@ -55,11 +57,14 @@ impl Node {
         }
         let in_force = member.progress.in_force.min(member.applied.head.slot);
         if reaches < in_force {
-            let entries = (reaches + 1..=in_force).zip(self.chain.after(reaches)).collect();
-            let job = Job::Write { after: self.chain.place(reaches)?, entries };
+            // An entry that was there before most voters had it, as a `Start` is, is only looked for again.
+            let after = found.clamp(reaches, in_force);
+            let entries = (after + 1..=in_force).zip(self.chain.after(after)).collect();
+            let job = Job::Write { after: self.chain.place(after)?, entries };
             return Some((Purpose::Store(group, in_force), job));
         }
-        if host.now() < archiver.look_at || host.breaks(Rule::WatchNextSlot) {
+        let is_starting = !member.applied.serves && host.now() - member.entered < STARTS_WITHIN;
+        if is_starting || host.now() < archiver.look_at || host.breaks(Rule::WatchNextSlot) {
             return None;
         }
         (archiver.looks, archiver.look_at) = (archiver.looks + 1, host.now() + LOOK_EVERY);

@@ -92,9 +92,11 @@ impl Node {
             member.applied.seats(self.id, member.incarnation)
                 && seats.all(|seat| *seat == Some(member.incarnation))
         });
-        let needs_no_seat = !members.voters.contains(self.id)
-            && members.voters.new.len() >= MAX_VOTERS
-            && self.confirmed().members.settled().any(|edge| edge.peer.id == self.id);
+        // A vote that is not yet confirmed may have to wait days for the archive.
+        let confirmed = &self.confirmed().members;
+        let needs_no_seat = !confirmed.voters.contains(self.id)
+            && confirmed.voters.new.len() >= MAX_VOTERS
+            && confirmed.settled().any(|edge| edge.peer.id == self.id);
         let epoch = timing.fleet_time(now).and_then(|time| self.catalogue().epoch_at(time));
         // After that, its followers may have elected another.
         let is_sure = self.leader.as_ref().is_none_or(|it| within(it.followed_at(), LOYALTY, now));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tidecast_wire::time::Time;
 
 use crate::archive::ArchiveError;
-use crate::history::entry::Place;
+use crate::history::entry::{ArchiveId, Place};
 use crate::node::call::CALL_TIMEOUT;
 
 /// For how long a read shows that the archive answers.
@@ -16,6 +16,9 @@ pub const READ_LASTS: Duration = Duration::from_secs(3);
 pub struct ArchiveClient {
     pub pending: Option<Purpose>,
     pub asked_at: Time,
+    /// The archive that the last request named, and when its answer came, if that was as expected.
+    pub named: ArchiveId,
+    pub answered_at: Option<Time>,
     pub retry_at: Time,
     /// Since when requests have failed, and why the last one did.
     pub fault: Option<(Time, ArchiveError)>,
@@ -66,6 +69,12 @@ impl ArchiveClient {
         (now - at < READ_LASTS).then_some(slots)
     }
 
+    /// Whether its last answer showed that it is this archive, so lately that a new check would be hardly fresher.
+    pub fn has_just_answered_as(&self, archive: ArchiveId, now: Time) -> bool {
+        self.named == archive
+            && self.answered_at.is_some_and(|at| now - at < 2 * (at - self.asked_at))
+    }
+
     pub fn suspect(&mut self, slot: u64) {
         self.suspect = Some(self.suspect.map_or(slot, |earlier| earlier.min(slot)));
     }
@@ -79,7 +88,7 @@ impl ArchiveClient {
     }
 
     pub fn forget(&mut self) {
-        self.agreed = None;
+        (self.agreed, self.answered_at) = (None, None);
         self.pending = self.pending.take().map(|_| Purpose::Forgotten);
     }
 }
