@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use tidecast_fleet::node::Node;
 use tidecast_fleet::{Chain, Place, Position};
-use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::time::Time;
 
+use crate::access::{ALL, Access};
 use crate::cluster::Cluster;
 use crate::machine::{Machine, NOTICE_JUMP};
 
@@ -22,15 +22,15 @@ pub enum Breach {
     /// An edge serves without a change that a command was told is confirmed.
     #[error("machine {0} serves without the confirmed entry {1}")]
     LostChange(usize, u64),
-    /// An edge admits a console whose ban a command was told is in force.
-    #[error("machine {0} admits {1}, which is banned")]
-    LostBan(usize, ConsoleId),
+    /// An edge ignores a ban that a command was told is in force.
+    #[error("machine {0} allows {1:?}, which is banned")]
+    LostBan(usize, Access),
     /// Two entries were confirmed in one slot.
     #[error("machine {0} has confirmed a second history by slot {1}")]
     SecondHistory(usize, u64),
-    /// An edge admits a console that only an unconfirmed change lets in.
-    #[error("machine {0} admits {1} before that is confirmed")]
-    EarlyGrant(usize, ConsoleId),
+    /// An edge allows what only an unconfirmed change grants.
+    #[error("machine {0} allows {1:?} before that is confirmed")]
+    EarlyGrant(usize, Access),
     /// An epoch number was used with two secrets.
     #[error("machine {0} uses epoch {1} with a second secret")]
     RepeatedEpoch(usize, u64),
@@ -58,7 +58,7 @@ pub struct Checks {
     history: Vec<Place>,
     /// When commands were told that entries are confirmed, by slot.
     confirmed: BTreeMap<u64, Time>,
-    bans: BTreeMap<ConsoleId, Ban>,
+    bans: BTreeMap<Access, Ban>,
     /// When each epoch was first shown, by its secret.
     committed: BTreeMap<[u8; 32], Time>,
     used: BTreeMap<u64, [u8; 32]>,
@@ -79,20 +79,24 @@ impl Checks {
     }
 
     pub fn is_true_history(&self, chain: &Chain) -> bool {
-        self.history.last().is_none_or(|last| chain.contains(*last))
+        chain.contains(self.last_confirmed())
+    }
+
+    pub fn last_confirmed(&self) -> Place {
+        self.history.last().copied().unwrap_or_default()
     }
 
     pub fn promise_entry(&mut self, slot: u64, now: Time) {
         self.confirmed.entry(slot).or_insert(now);
     }
 
-    pub fn promise_ban(&mut self, console: ConsoleId, entry: Place, position: Position, now: Time) {
-        self.bans.insert(console, Ban { since: now, entry });
+    pub fn promise_ban(&mut self, access: Access, entry: Place, position: Position, now: Time) {
+        self.bans.insert(access, Ban { since: now, entry });
         self.locking_out.push(position);
     }
 
-    pub fn release_ban(&mut self, console: &ConsoleId) {
-        self.bans.remove(console);
+    pub fn release_ban(&mut self, access: &Access) {
+        self.bans.remove(access);
     }
 
     /// A ban that is not confirmed may not survive harm to disks.
@@ -145,17 +149,16 @@ impl Checks {
     }
 
     fn check_admissions(&self, index: usize, node: &Node, now: Time) -> Result<(), Breach> {
-        let is_admitted = |console: &&ConsoleId| !node.catalogue().revoked.contains(console);
+        let is_open = |access: &&Access| access.is_open(node.catalogue());
+        let is_ungranted = |access: &&Access| !access.is_open(&node.confirmed().catalogue);
         let promised = self.confirmed.iter().rev().find(|(_, since)| now - **since >= self.grace);
         let banned = self.bans.iter().filter(|(_, ban)| now - ban.since >= self.grace);
         if let Some((slot, _)) = promised.filter(|(slot, _)| **slot > node.confirmed().head.slot) {
             Err(Breach::LostChange(index, *slot))
-        } else if let Some(console) = banned.map(|(console, _)| console).find(is_admitted) {
-            Err(Breach::LostBan(index, console.clone()))
-        } else if let Some(console) =
-            node.confirmed().catalogue.revoked.into_iter().find(is_admitted)
-        {
-            Err(Breach::EarlyGrant(index, console.clone()))
+        } else if let Some(access) = banned.map(|(access, _)| access).find(is_open) {
+            Err(Breach::LostBan(index, access.clone()))
+        } else if let Some(access) = ALL.iter().filter(is_open).find(is_ungranted) {
+            Err(Breach::EarlyGrant(index, access.clone()))
         } else {
             Ok(())
         }

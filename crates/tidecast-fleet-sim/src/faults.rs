@@ -16,6 +16,8 @@ use crate::machine::{Disk, Machine};
 
 /// No machine is saved and restored in less.
 const YOUNGEST_IMAGE: Duration = Duration::from_secs(10);
+/// `continue-without` has ended by then.
+const LONGEST_GOING_ON: Duration = Duration::from_secs(9);
 
 /// Something that goes wrong for a while, mostly on some machines that are drawn at random.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,8 +43,12 @@ pub enum Fault {
     ArchiveDown,
     /// Late puts and lost replies.
     FlakyArchive,
+    /// Each round trip to it takes up to a second.
+    FarArchive,
     AddEdge,
     RemoveEdge,
+    /// An operator turns machines off, has the rest go on without them, and later turns them on again.
+    ContinueWithout,
     EmptyDisks,
     OldDisks,
     DamagedDisks,
@@ -62,8 +68,18 @@ impl Fault {
         use Fault::*;
         matches!(
             self,
-            EmptyDisks | OldDisks | DamagedDisks | Rollback | HiddenRollback | CloneFleet
+            EmptyDisks
+                | OldDisks
+                | DamagedDisks
+                | Rollback
+                | HiddenRollback
+                | CloneFleet
+                | ContinueWithout
         )
+    }
+
+    pub(crate) fn harms_archive(self) -> bool {
+        matches!(self, Self::OldArchive | Self::LostArchive)
     }
 }
 
@@ -88,8 +104,12 @@ impl Backup {
 }
 
 impl Episode {
-    pub fn begin(fault: Fault, cluster: &mut Cluster, backups: &[Backup]) -> Self {
-        let (victims, others) = draw_victims(fault, cluster);
+    pub fn begin(
+        fault: Fault,
+        (victims, others): (Vec<usize>, Vec<usize>),
+        cluster: &mut Cluster,
+        backups: &[Backup],
+    ) -> Self {
         let longest = *[300, 3000, 8000, 30_000].choose(&mut cluster.rng).expect("there are four");
         let mut lasts = Duration::from_millis(cluster.rng.random_range(0..longest));
         tracing::info!(at = ?cluster.now.0, ?fault, ?victims, ?lasts);
@@ -103,6 +123,13 @@ impl Episode {
                 cluster.network.stragglers = cluster.rng.random_range(0.0..0.3);
             }
             Fault::FlakyArchive => cluster.mishaps = cluster.rng.random_range(0.1..0.7),
+            Fault::FarArchive => {
+                cluster.archive_latency = Duration::from_secs_f64(cluster.rng.random())
+            }
+            Fault::ContinueWithout => {
+                lasts += LONGEST_GOING_ON;
+                continue_without(&victims, cluster.now + lasts, cluster);
+            }
             Fault::AddEdge | Fault::RemoveEdge => change_edges(fault, victims[0], cluster),
             Fault::CloneFleet if cluster.machines.iter().all(|machine| machine.fleet == 0) => {
                 cluster.clone_fleet();
@@ -151,7 +178,9 @@ impl Episode {
                 Fault::FailingDisks => machine.disk_fails = false,
                 Fault::ArchiveDown => machine.reaches_archive = true,
                 Fault::FlakyArchive => cluster.mishaps = 0.0,
+                Fault::FarArchive => cluster.archive_latency = Duration::ZERO,
                 Fault::Crash
+                | Fault::ContinueWithout
                 | Fault::PowerCut
                 | Fault::EmptyDisks
                 | Fault::OldDisks
@@ -165,7 +194,7 @@ impl Episode {
 }
 
 /// Some machines, and the rest. Faults pick on the leader, since that is where they do most.
-fn draw_victims(fault: Fault, cluster: &mut Cluster) -> (Vec<usize>, Vec<usize>) {
+pub fn draw_victims(fault: Fault, cluster: &mut Cluster) -> (Vec<usize>, Vec<usize>) {
     let mut all = Vec::from_iter(0..cluster.machines.len());
     all.shuffle(&mut cluster.rng);
     let leader = cluster.leader().filter(|_| cluster.rng.random());
@@ -231,6 +260,17 @@ fn change_edges(fault: Fault, victim: usize, cluster: &mut Cluster) {
     };
     let stamp = cluster.stamp(asked);
     cluster.begin(asked, Call::Edit(stamp, edit.into()));
+}
+
+fn continue_without(victims: &[usize], until: Time, cluster: &mut Cluster) {
+    for victim in victims {
+        cluster.stop(*victim);
+        cluster.machines[*victim].off_until = cluster.machines[*victim].off_until.max(until);
+    }
+    let call = Call::ContinueWithout(victims.iter().map(|it| cluster.machines[*it].edge).collect());
+    for index in Vec::from_iter(cluster.running()) {
+        cluster.begin(index, call.clone());
+    }
 }
 
 /// Nothing can show a machine that all its clocks stopped if it makes a quorum with edges that were paused too, or

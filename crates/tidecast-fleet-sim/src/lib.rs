@@ -3,9 +3,11 @@
 //! [`Cluster`] is the machinery, on which tests play single faults. [`run`] draws many from a seed, and checks the
 //! fleet's promises throughout. The same seed and build always give the same run.
 
+mod access;
 mod checks;
 mod cluster;
 mod faults;
+mod limits;
 mod machine;
 mod mix;
 mod network;
@@ -13,6 +15,7 @@ mod operator;
 mod store;
 mod trial;
 
+pub use access::Access;
 pub use checks::Breach;
 pub use cluster::{Cluster, edge};
 pub use faults::Fault;

@@ -39,6 +39,8 @@ pub struct Machine {
     /// Machines reach only those of their own fleet. Clones are in another than their originals.
     pub(crate) fleet: usize,
     pub(crate) process: Option<Process>,
+    /// Until when the operator keeps it off, to go on without it.
+    pub(crate) off_until: Time,
     /// How far its boot clock is behind the true time.
     pub(crate) lag: Duration,
     pub(crate) paused_at: Option<Time>,
@@ -89,6 +91,7 @@ impl Machine {
             loses_large_messages: false,
             fleet: 0,
             process: None,
+            off_until: Time::default(),
             lag: Duration::ZERO,
             paused_at: None,
             woke_at: None,

@@ -32,11 +32,15 @@ impl Mix {
             HarmedDisks,
             HarmedArchive,
             HarmedArchive,
+            HarmedBoth,
+            HarmedBoth,
             Clones,
         ];
         let kind = *kinds.choose(&mut rng).expect("there are some");
         let (all, most) = (kind.faults(), [4, 8, 16, usize::MAX][rng.random_range(0..4)]);
-        let faults = all.choose_multiple(&mut rng, most).copied().collect();
+        let always: &[Fault] =
+            if kind == HarmedBoth { &[OldArchive, EmptyDisks, OldDisks] } else { &[] };
+        let faults = all.choose_multiple(&mut rng, most).chain(always).copied().collect();
         Self { kind, edges: *SIZES.choose(&mut rng).expect("there are some"), faults }
     }
 }
@@ -52,6 +56,8 @@ pub enum Kind {
     HarmedDisks,
     /// The other way round. The fleet may need `seed-archive`.
     HarmedArchive,
+    /// Both are harmed, but each change stays in the archive or in most voters' copies.
+    HarmedBoth,
     /// Whole fleets are copied with their memory, and can reach the archive.
     Clones,
 }
@@ -81,6 +87,7 @@ impl Kind {
             PowerCut,
             FailingDisks,
             ArchiveDown,
+            FarArchive,
             AddEdge,
             RemoveEdge,
         ];
@@ -88,10 +95,19 @@ impl Kind {
             Self::Gentle => return gentle.into(),
             Self::Clones => return vec![HiddenRollback, CloneFleet, SlowDisks],
             Self::Crashes => &[PowerCut, AddEdge, RemoveEdge],
-            Self::HarmedDisks => &[EmptyDisks, OldDisks, DamagedDisks, Rollback, Rollback],
+            Self::HarmedDisks => &[
+                EmptyDisks,
+                OldDisks,
+                DamagedDisks,
+                Rollback,
+                Rollback,
+                ContinueWithout,
+                ContinueWithout,
+            ],
             Self::HarmedArchive => {
                 &[OldArchive, OldArchive, OldArchive, LostArchive, MoveArchive, MoveArchive]
             }
+            Self::HarmedBoth => &[DamagedDisks, Rollback, LostArchive],
         };
         [&gentle[..], &rough, own].concat()
     }

@@ -1,20 +1,18 @@
-//! Operators who keep revoking consoles and letting them back in, through any edge.
+//! Operators who keep banning consoles and titles, and lifting those bans, through any edge.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IteratorRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use tidecast_fleet::node::Call;
 use tidecast_fleet::{Edit, Error, Outcome, Rejection, Stamp, Standing};
-use tidecast_wire::ids::ConsoleId;
 use tidecast_wire::time::Time;
 
+use crate::access::{ALL, Access};
 use crate::checks::Checks;
 use crate::cluster::Cluster;
 
-/// So few that commands contend for them.
-const CONSOLES: u32 = 10;
 /// How long a command waits for one edge, and for how long it goes on asking.
 const PATIENCE: Duration = Duration::from_secs(8);
 const LIFETIME: Duration = Duration::from_secs(25);
@@ -22,8 +20,8 @@ const LIFETIME: Duration = Duration::from_secs(25);
 #[derive(Default)]
 pub struct Operators {
     commands: Vec<Command>,
-    /// When a command to let each console back in last read the history.
-    lifted_at: BTreeMap<ConsoleId, Time>,
+    /// When a command to lift each ban last read the history.
+    lifted_at: BTreeMap<Access, Time>,
     /// When a disk was last harmed.
     pub harmed_at: Option<Time>,
     /// How many commands ended in each way.
@@ -31,7 +29,8 @@ pub struct Operators {
 }
 
 struct Command {
-    console: ConsoleId,
+    access: Access,
+    edit: Edit,
     is_ban: bool,
     began: Time,
     stamp: Option<Stamp>,
@@ -41,11 +40,11 @@ struct Command {
 
 impl Operators {
     pub fn begin_command(&mut self, cluster: &mut Cluster) {
-        let console = format!("console-{}", cluster.rng.random_range(0..CONSOLES));
-        let (console, is_ban) =
-            (console.parse().expect("it is a name"), cluster.rng.random_bool(0.6));
+        let access = ALL.choose(&mut cluster.rng).expect("there are some").clone();
+        let is_ban = cluster.rng.random_bool(0.6);
         self.commands.push(Command {
-            console,
+            edit: if is_ban { access.ban(&mut cluster.rng) } else { access.grant() },
+            access,
             is_ban,
             began: cluster.now,
             stamp: None,
@@ -62,7 +61,7 @@ impl Operators {
                         self.report(command, index, outcome, (cluster, checks));
                         return false;
                     }
-                    // A revocation is never void, so it reads the history again.
+                    // `revoke` reads the history again, and an operator repeats any other ban.
                     Some(Err(Error::Rejected(Rejection::Overtaken(_)))) if command.is_ban => {
                         command.stamp = None;
                     }
@@ -81,12 +80,11 @@ impl Operators {
         let running = Vec::from_iter(cluster.running());
         command.call = running.into_iter().choose(&mut cluster.rng).map(|index| {
             if command.stamp.is_none() && !command.is_ban {
-                self.lifted_at.insert(command.console.clone(), cluster.now);
-                checks.release_ban(&command.console);
+                self.lifted_at.insert(command.access.clone(), cluster.now);
+                checks.release_ban(&command.access);
             }
             let stamp = *command.stamp.get_or_insert_with(|| cluster.stamp(index));
-            let edit = if command.is_ban { Edit::Revoke } else { Edit::Unrevoke };
-            let call = Call::Edit(stamp, edit(vec![command.console.clone()]).into());
+            let call = Call::Edit(stamp, command.edit.clone().into());
             (cluster.begin(index, call), index, cluster.now)
         });
     }
@@ -98,7 +96,7 @@ impl Operators {
         outcome: Outcome,
         (cluster, checks): (&Cluster, &mut Checks),
     ) {
-        tracing::info!(at = ?cluster.now.0, index, %command.console, command.is_ban, ?outcome);
+        tracing::info!(at = ?cluster.now.0, index, ?command.access, command.is_ban, ?outcome);
         *self.outcomes.entry(outcome.standing).or_default() += 1;
         let (slot, is_confirmed) = (outcome.position.slot, outcome.standing == Standing::Confirmed);
         if is_confirmed {
@@ -106,12 +104,13 @@ impl Operators {
         }
         // Only a command that read the history after this one began may undo it.
         if command.is_ban
-            && self.lifted_at.get(&command.console).is_none_or(|at| *at < command.began)
+            && outcome.standing >= Standing::InForce
+            && self.lifted_at.get(&command.access).is_none_or(|at| *at < command.began)
             && (is_confirmed || self.harmed_at < Some(command.began))
             && let Some(entry) =
                 cluster.machines[index].running().and_then(|it| it.chain().place(slot))
         {
-            checks.promise_ban(command.console.clone(), entry, outcome.position, cluster.now);
+            checks.promise_ban(command.access.clone(), entry, outcome.position, cluster.now);
         }
     }
 }

@@ -10,9 +10,11 @@ use tidecast_fleet::node::{Rule, TICK};
 use tidecast_fleet::{Edge, Edit, Genesis, Members, Standing};
 use tidecast_wire::time::Time;
 
+use crate::access::first_titles;
 use crate::checks::{Breach, Checks};
 use crate::cluster::{Cluster, edge};
-use crate::faults::{Backup, Episode, Fault};
+use crate::faults::{Backup, Episode, Fault, draw_victims};
+use crate::limits::Limits;
 use crate::mix::{Kind, Mix};
 use crate::operator::Operators;
 
@@ -85,8 +87,11 @@ impl Trial {
         tracing::info!(?mix);
         let (mut rng, kind) = (SmallRng::seed_from_u64(seed), mix.kind);
         let in_site = |id| Edge { site: format!("site-{}", id % 3).parse().ok(), ..edge(id) };
-        let genesis =
-            Genesis { members: Members::first((0..mix.edges).map(in_site)), ..Genesis::default() };
+        let genesis = Genesis {
+            members: Members::first((0..mix.edges).map(in_site)),
+            titles: first_titles(),
+            ..Genesis::default()
+        };
         let mut cluster = Cluster::new(rng.random(), genesis, Time(Duration::from_secs(1000)));
         let distance = Duration::from_millis(if rng.random() { 15 } else { 0 });
         cluster.machines.iter_mut().for_each(|machine| machine.distance = distance);
@@ -102,6 +107,7 @@ impl Trial {
         // An idle fleet is a case of its own, as its clones never contend for a slot.
         let command_rate = if self.cluster.rng.random_bool(0.1) { 0.0 } else { 0.06 };
         let (mut episodes, mut backups) = (Vec::<Episode>::new(), Vec::<Backup>::new());
+        let mut limits = Limits::default();
         while self.cluster.now < end {
             self.step()?;
             let (now, cluster) = (self.cluster.now, &mut self.cluster);
@@ -116,7 +122,13 @@ impl Trial {
                 continue;
             }
             let fault = *faults.choose(&mut cluster.rng).expect("each kind has some");
-            episodes.push(Episode::begin(fault, cluster, &backups));
+            let victims = draw_victims(fault, cluster);
+            if self.kind == Kind::HarmedBoth
+                && !limits.allow(fault, &victims.0, self.checks.last_confirmed(), cluster)
+            {
+                continue;
+            }
+            episodes.push(Episode::begin(fault, victims, cluster, &backups));
             self.tally.faults += 1;
             if fault.harms_disks() {
                 // Two fleets go on taking bans that the other lacks, for as long as both run.
@@ -124,6 +136,9 @@ impl Trial {
                 self.operators.harmed_at = self.operators.harmed_at.max(Some(until));
                 self.checks.excuse_unconfirmed_bans();
             }
+        }
+        while self.cluster.machines.iter().any(|machine| self.cluster.now < machine.off_until) {
+            self.step()?;
         }
         episodes.into_iter().for_each(|episode| episode.end(&mut self.cluster));
         Ok(())
@@ -144,7 +159,9 @@ impl Trial {
             self.cluster.set_archive_up(true);
         }
         match self.confirm_a_change() {
-            Err(Breach::Stuck(_)) if self.kind == Kind::HarmedArchive => {
+            Err(Breach::Stuck(_))
+                if matches!(self.kind, Kind::HarmedArchive | Kind::HarmedBoth) =>
+            {
                 let cluster = &mut self.cluster;
                 // If copies conflict, the operator must know which fleet has been taking the commands.
                 let is_true = |it: &usize| self.checks.is_true_history(cluster.node(*it).chain());

@@ -60,6 +60,14 @@ impl Cluster {
         self.machines.iter_mut().for_each(|machine| machine.reaches_archive = is_up);
     }
 
+    /// The archive's entries, up to any that is missing.
+    pub(crate) fn archived(&self) -> Chain {
+        let (archive, mut chain) =
+            (Archive::new(self.store.clone(), &self.key), Chain::new(&self.key));
+        _ = self.store.finish(archive.catch_up(&mut chain));
+        chain
+    }
+
     /// The stamp of a command that begins now, and takes an edge's word for how far the history reaches.
     pub fn stamp(&mut self, index: usize) -> Stamp {
         Stamp { seen: self.node(index).chain().head(), id: self.rng.random() }

@@ -8,7 +8,7 @@ use tidecast_fleet::node::{CopyBytes, Input, Node, TICK};
 use tidecast_wire::ids::EdgeId;
 
 use super::{Cluster, Event, Own};
-use crate::machine::{Machine, NOTICE_JUMP, Process};
+use crate::machine::{Disk, Machine, NOTICE_JUMP, Process};
 
 impl Cluster {
     /// Adds a machine for a new edge, and returns its index. It does not run yet.
@@ -18,17 +18,25 @@ impl Cluster {
         index
     }
 
-    /// Starts a machine's edge from its disk, unless it has a process.
+    /// Starts a machine's edge from its disk, unless it has a process or is kept off.
     pub fn start(&mut self, index: usize) {
-        let (number, machine) = (self.number(), &mut self.machines[index]);
-        if machine.process.is_none() {
-            let disk = machine.disk.clone();
-            let copy = CopyBytes { history: disk.history.into(), notes: disk.notes };
-            let node = Node::new(machine.edge, &self.key, copy);
-            machine.process = Some(Process { node, number, write: None, awaits_archive: false });
+        let (number, machine) = (self.number(), &self.machines[index]);
+        if machine.process.is_none() && self.now >= machine.off_until {
+            let node = self.node_from_disk(index);
+            self.machines[index].process =
+                Some(Process { node, number, write: None, awaits_archive: false });
             let phase = TICK.mul_f64(self.rng.random());
             self.schedule(index, phase, Event::Own(number, Own::Tick));
         }
+    }
+
+    pub(crate) fn node_from_disk(&self, index: usize) -> Node {
+        let Disk { history, notes } = self.machines[index].disk.clone();
+        Node::new(
+            self.machines[index].edge,
+            &self.key,
+            CopyBytes { history: history.into(), notes },
+        )
     }
 
     /// Cuts a machine's power, which tears any write that is under way.
@@ -86,7 +94,9 @@ impl Cluster {
         self.stop(index);
         let (number, machine) = (self.number(), &mut self.machines[index]);
         (machine.disk, machine.lag) = (image.disk.clone(), image.lag);
-        let Some(process) = &image.process else { return };
+        let Some(process) = image.process.as_ref().filter(|_| self.now >= machine.off_until) else {
+            return;
+        };
         machine.process = Some(Process { number, ..process.clone() });
         machine.paused_at = image.paused_at;
         let broken_off = Own::Reply(Err(ArchiveError::Store("the connection broke".into())));
