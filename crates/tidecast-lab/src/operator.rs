@@ -84,7 +84,10 @@ impl Operator {
 
     pub fn revoke(&self, event: usize, consoles: Vec<ConsoleId>) {
         self.command(move |session| {
-            Some(match session.persist(|| session.client.revoke(consoles.clone()))? {
+            // A ban locks its consoles out even while the archive is down.
+            let client = &session.client;
+            let revoke = || client.await_lockout(client.begin_revoking(&consoles)?.position);
+            Some(match session.persist(revoke)? {
                 Ok(locked_out_from) => Input::RemovalConfirmed { event, locked_out_from },
                 Err(error) => Input::Trouble(format!("a revocation failed: {error}")),
             })

@@ -25,6 +25,7 @@ use crate::child::{self, Part, Process};
 use crate::error::{At, Error, cannot};
 use crate::log::Log;
 use crate::usage::{self, Memory};
+use archive::Archive;
 pub(crate) use disk::if_present;
 use relay::Relay;
 
@@ -48,6 +49,7 @@ pub(crate) struct EdgeSetup<'a> {
 
 pub(crate) struct Edges {
     own: BTreeMap<u16, Edge>,
+    archive: Option<Archive>,
     /// Events on any of the fleet's edges, oldest first.
     in_force: Vec<InForce>,
     seed: u64,
@@ -90,16 +92,15 @@ pub(crate) fn main(config_file: &Path) -> Result<(), Error> {
 
 impl Edges {
     pub fn start(setup: &EdgeSetup<'_>) -> Result<Self, Error> {
-        if setup.own.contains(&0) {
-            archive::start(setup.fleet, setup.runtime)?;
-        }
+        let serve = || Archive::start(setup.scenario, setup.fleet, setup.runtime);
+        let archive = setup.own.contains(&0).then(serve).transpose()?;
         let start = |&id: &u16| {
             let mut edge = Edge::configure(id, setup)?;
             edge.spawn()?;
             Ok((id, edge))
         };
         let own = setup.own.iter().map(start).collect::<Result<_, Error>>()?;
-        Ok(Self { own, in_force: Vec::new(), seed: setup.scenario.seed })
+        Ok(Self { own, archive, in_force: Vec::new(), seed: setup.scenario.seed })
     }
 
     /// Keeps each disk as it is now, for an edge that is to come back with an old one.
@@ -147,6 +148,11 @@ impl Edges {
             |id: u16| self.in_force.iter().rev().filter(move |event| event.edges.contains(&id));
         let side =
             |id| on(id).find(|event| event.action == Action::Isolate).map(|event| event.event);
+        if let Some(archive) = &mut self.archive {
+            use Action::{Isolate, Kill, Pause};
+            let is_outage = |event: &InForce| matches!(event.action, Kill { .. } | Pause | Isolate);
+            archive.follow_site(|id| on(id).any(is_outage))?;
+        }
         for (&id, edge) in &mut self.own {
             edge.relays.iter().for_each(|(&peer, relay)| relay.set_open(side(id) == side(peer)));
             let skew = on(id).find_map(|event| match event.action {

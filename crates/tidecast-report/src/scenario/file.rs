@@ -39,6 +39,8 @@ pub(super) struct SiteTable {
     pub name: Name,
     pub edges: u16,
     pub delay: Span,
+    #[serde(default)]
+    pub archive: bool,
 }
 
 #[derive(Deserialize)]

@@ -120,7 +120,8 @@ impl Scenario {
         }
     }
 
-    fn site_of(&self, edge: u16) -> Option<&Site> {
+    /// The site that an edge is in, if the scenario has sites.
+    pub fn site_of(&self, edge: u16) -> Option<&Site> {
         self.sites.iter().find(|site| site.edges.contains(&edge))
     }
 

@@ -15,12 +15,19 @@ pub(super) fn resolve(tables: &[SiteTable], edges: u16) -> Result<Vec<Site>, Str
         placed == u64::from(edges),
         format_args!("they have {placed} edges, and the fleet {edges}"),
     )?;
+    let archives = tables.iter().filter(|table| table.archive).count();
+    ensure(archives <= 1, "only one can have the archive")?;
     let mut sites = Vec::<Site>::new();
-    for SiteTable { name, edges, delay } in tables {
+    for SiteTable { name, edges, delay, archive } in tables {
         ensure(*edges > 0, format_args!("\"{name}\" has no edge"))?;
         ensure(delay.0 <= MAX_DELAY, format_args!("`delay` is {MAX_DELAY:?} at most"))?;
         let first = sites.last().map_or(0, |site| site.edges.end);
-        sites.push(Site { name: name.clone(), edges: first..first + edges, delay: delay.0 });
+        sites.push(Site {
+            name: name.clone(),
+            edges: first..first + edges,
+            delay: delay.0,
+            has_archive: *archive,
+        });
     }
     Ok(sites)
 }

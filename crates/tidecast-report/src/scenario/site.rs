@@ -14,4 +14,6 @@ pub struct Site {
     pub edges: Range<u16>,
     /// From them to the top of the backbone, one way.
     pub delay: Duration,
+    /// Whether the fleet's archive is there, and so is lost whenever all of them are.
+    pub has_archive: bool,
 }
