@@ -2,13 +2,16 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tidecast_edge::admin::{Client, Progress, Stage};
+use tidecast_testing::in_private_network;
 use tidecast_trust::FleetDir;
 use tidecast_wire::layout::Layout;
 
 use crate::builds::{assert_installed, make};
 use crate::harness::{Running, Workdir, wait_for};
+use crate::rollbacks::start_edge;
 
 /// The studio `game` has the folder `ci`, and another has an unreleased build on a branch.
 fn two_studios() -> (Workdir, Running) {
@@ -84,6 +87,23 @@ fn it_can_neither_see_nor_change_anything_else() {
 }
 
 #[test]
+fn a_hash_does_not_tell_whether_the_edges_have_its_object() {
+    let (work, _up) = two_studios();
+    let (listed, uploaded) = (work.publish("rival-file", 50_000), work.write("secret", 50_001));
+    work.refuse("publish --fleet fleet secret --name rival-live", "is a branch");
+    let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
+    let absent = work.write("absent", 50_002);
+    for (hash, length) in [(&listed, 50_000), (&uploaded, 50_001), (&absent, 50_002)] {
+        let layout = Layout::new(hash.parse().unwrap(), length, 14).unwrap();
+        let answer = client.publish_held(layout, "game-x".parse().unwrap(), Default::default());
+        let answer = answer.unwrap_err().to_string();
+        assert!(answer.contains("no proof that you have the file"), "{length}: {answer}");
+    }
+    work.write("empty", 0);
+    work.run("publish --fleet ci empty --name game-empty --unchecked");
+}
+
+#[test]
 fn a_hash_is_not_enough_to_list_anothers_upload() {
     let (work, _up) = two_studios();
     let hash = work.write("secret", 50_000);
@@ -117,4 +137,36 @@ fn nor_is_all_but_one_byte_of_the_file() {
     let refusal = listed.expect_err("it listed another's upload").to_string();
     assert!(refusal.contains("not those of its hash"), "{refusal}");
     work.run("publish --fleet ci secret --name game-x");
+}
+
+/// A fleet that has restarted has just what its disks hold, as does a thief with a revoked edge's disk.
+#[test]
+fn no_disk_has_the_key_of_a_pass_and_a_download_gets_another_when_that_is_gone() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2,127.0.0.3,127.0.0.4");
+        let start = || {
+            let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+            work.run("status --fleet fleet --wait 1m");
+            edges
+        };
+        let edges = start();
+        work.run("certificate issue-studio --fleet fleet game --dir ci");
+        work.publish("game-1", 1000);
+        let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
+        fs::write(work.path("pass"), client.pass(1).unwrap()).unwrap();
+        let with_pass = "get --fleet ci --token-file pass game-1 -o first --timeout 5s";
+        work.run(with_pass);
+        let hash = work.write("file", 8_000_000);
+        work.run("publish --fleet ci file --name game-file --release-in 1d");
+        let mut get = work.start("get --fleet ci game-file -o copy --max-rate 8Mbit");
+        work.wait_for_partial("copy", 1);
+        get.signal(Signal::STOP);
+        drop(edges);
+        let _edges = start();
+        get.signal(Signal::CONT);
+        work.refuse(with_pass, "expired");
+        get.succeed();
+        assert_eq!(work.hash("copy"), hash);
+    });
 }
