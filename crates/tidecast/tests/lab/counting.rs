@@ -72,7 +72,8 @@ fn own_bytes(lab: &Lab) -> BTreeMap<String, f64> {
     let logs = String::from_iter((0..3).map(read));
     let total = |line: &str| {
         let field = |name| line.split(' ').find_map(|word| word.strip_prefix(name)).unwrap();
-        let bytes = ["multicast_bytes=", "unicast_bytes="].map(|it| field(it).parse::<f64>().unwrap());
+        let bytes =
+            ["multicast_bytes=", "unicast_bytes="].map(|it| field(it).parse::<f64>().unwrap());
         (field("console=").to_owned(), bytes.iter().sum())
     };
     let is_wanted = |line: &&str| line.contains(r#""completed""#) && line.contains(r#""patch""#);
