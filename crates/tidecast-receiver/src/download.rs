@@ -165,39 +165,6 @@ impl DownloadState {
         self.finished
     }
 
-    /// Finishes if every block is proven.
-    pub fn finish_if_complete(&mut self, now: Time) {
-        let complete =
-            self.transfer.as_ref().filter(|it| it.ledger.is_complete() && !self.finished);
-        if let Some((layout, measured)) = complete.map(|it| (it.layout, it.measurements(now))) {
-            self.leave_channels(now);
-            self.await_count(now, measured);
-            self.finish(Ok(layout));
-        }
-    }
-
-    /// Leaves every channel and tells the edge at once, as an edge keeps up the channels of a
-    /// console that only disconnects, in case it is moving.
-    pub(crate) fn leave_channels(&mut self, now: Time) {
-        if let Some(transfer) = self.transfer.as_mut().filter(|_| !self.finished) {
-            transfer.membership.choose(now, None, &mut self.outbox);
-            self.outbox.send(Request::Report(transfer.measurements(now)));
-        }
-    }
-
-    pub(crate) fn fail(&mut self, failure: Failure) {
-        self.disconnected();
-        self.last_report = None;
-        self.finish(Err(failure));
-    }
-
-    fn finish(&mut self, result: Result<Layout, Failure>) {
-        if !std::mem::replace(&mut self.finished, true) {
-            self.outbox.push(Output::Finished(result));
-            self.outbox.has_ended = true;
-        }
-    }
-
     /// As [`Self::connected`], and tells the application.
     pub(crate) fn connected_to(&mut self, now: Time, edge: SocketAddr) {
         self.connected(now);

@@ -51,6 +51,13 @@ impl Status {
     }
 }
 
+/// Waits until the fleet has counted this process's finished downloads: mostly for a round trip, and
+/// never over 8 s. Call it before you exit or unload the library. Receivers don't need it.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidecast_flush_reports() {
+    tidecast_console::flush_reports();
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -61,11 +68,4 @@ mod tests {
         let busy = Error::Sink(io::Error::from(ErrorKind::ResourceBusy).into());
         assert_eq!(guard(|| Err(busy.into())), Status::InUse);
     }
-}
-
-/// Waits until the fleet has counted this process's finished downloads: mostly for a round trip, and
-/// never over 8 s. Call it before you exit or unload the library. Receivers don't need it.
-#[unsafe(no_mangle)]
-pub extern "C" fn tidecast_flush_reports() {
-    tidecast_console::flush_reports();
 }

@@ -1,16 +1,17 @@
-//! Sees to it that some edge counts a finished download, even if its own has died.
+//! Ends a download, and sees to it that some edge counts a complete one, even if its own has died.
 //!
 //! The application has its copy by then, and hears nothing of this. Another edge is sought by the
 //! rules of any move, so a crowd that has finished costs the fleet no more than one that has not.
 
 use std::time::Duration;
 
+use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Measurements, Message, Notice, Request, ToConsole};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::DownloadState;
-use crate::outbox::Command;
+use crate::outbox::{Command, Failure, Output};
 
 /// The longest that a finished download tries to get itself counted. That is time to find its edge
 /// silent, to go once round the fleet, and to shake hands.
@@ -25,6 +26,39 @@ pub(super) struct LastReport {
 }
 
 impl DownloadState {
+    /// Finishes if every block is proven.
+    pub fn finish_if_complete(&mut self, now: Time) {
+        let complete =
+            self.transfer.as_ref().filter(|it| it.ledger.is_complete() && !self.finished);
+        if let Some((layout, measured)) = complete.map(|it| (it.layout, it.measurements(now))) {
+            self.leave_channels(now);
+            self.await_count(now, measured);
+            self.finish(Ok(layout));
+        }
+    }
+
+    /// Leaves every channel and tells the edge at once, as an edge keeps up the channels of a
+    /// console that only disconnects, in case it is moving.
+    pub(crate) fn leave_channels(&mut self, now: Time) {
+        if let Some(transfer) = self.transfer.as_mut().filter(|_| !self.finished) {
+            transfer.membership.choose(now, None, &mut self.outbox);
+            self.outbox.send(Request::Report(transfer.measurements(now)));
+        }
+    }
+
+    pub(crate) fn fail(&mut self, failure: Failure) {
+        self.disconnected();
+        self.last_report = None;
+        self.finish(Err(failure));
+    }
+
+    fn finish(&mut self, result: Result<Layout, Failure>) {
+        if !std::mem::replace(&mut self.finished, true) {
+            self.outbox.push(Output::Finished(result));
+            self.outbox.has_ended = true;
+        }
+    }
+
     /// Whether it is complete, and still waits to hear that an edge has counted it.
     pub fn is_reporting(&self) -> bool {
         self.last_report.is_some()
