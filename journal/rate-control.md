@@ -61,6 +61,21 @@ The top step first waited 2.8 s. That moved consoles' reports, and the load in t
 Beside Reno with a 20 ms round trip, one kernel home of four still left it 5%. Its search saw 16 ms of queue, and so skipped the pause. It took the loss before that for the line's own, and then the
 still queue for the path's delay. With a pause after every search that began with loss, eight homes of eight shared the line. That change came after 51a84b4.
 
+## Recovery, on 500 more seeds
+
+Seven of 500 fresh `recovery` seeds failed, and a change to the fleet's timing broke a pinned one.
+
+| Seeds | Cause | Cure |
+|---|---|---|
+| 2059 | A climb went to 2.7 times the line, and the drain joined more while those leaves took 2 s. The breaker took the 28% that got through for a collapse | The breaker is told what the console's own leaves crowd out |
+| 20128, 21032, 21299 | **The simulation's operator** put the map right while no edge ran. It had read no head of the log, so the fleet rightly refused the edit, and the wrong map stayed | The operator waits for an edge, as the real command does |
+| 20048, 21170 | The breaker took layers away during a first climb, and what then came was taken for the line | A rise that is cut short comes to rest on what it had carried |
+| 2128 | Under the breaker's growing limit, each step of 2% was held for a second | A step that fell far short of its aim widens as soon as it may |
+| 21163 | Wi-Fi's jitter passed for the queue of another download, which had never been there | None yet. Ignoring so short a queue after 11 s left Cubic 27%, and asking that it stand for three samples left it 34.7% |
+| 20144 | A few of Wi-Fi's spells of loss in a row passed for a policer | On a line that has lost packets before, loss must last a second |
+
+Five of the ten slowest seeds that passed had one more fault. A probe during which the line fell took the difference for a token bucket of 0.4 s, and each later probe was held for 5 s.
+
 ## What each rule gains now
 
 In 4dddf00 the variable `OFF` turns one rule off. A row is 14 seeds of a 64 MiB download on lines of 8 to 24 Mbit/s, or 7 seeds of `real_length` at 0.3 to 24 GB, none of them tuned on.

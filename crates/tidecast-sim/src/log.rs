@@ -161,6 +161,9 @@ impl Log {
     }
 
     fn begin_commands(&mut self, around: &Surroundings<'_>) {
+        // A command begins by reading the log's head, so it waits for an edge that runs.
+        let heads = self.cluster.running().map(|it| self.cluster.node(it).chain().head());
+        let Some(seen) = heads.max() else { return };
         let published = self.publishing.take_if(|(at, _)| around.now >= *at).into_iter();
         let titles = published.flat_map(|(_, titles)| titles).zip(0..);
         let map = self.remapping.take().map(|factor| around.scenario.network_map(factor).into());
@@ -170,8 +173,7 @@ impl Log {
         .chain(map.map(Edit::SetNetwork))
         .chain(self.revoking.drain(..).map(|console| Edit::Revoke(vec![identity(console)])))
         {
-            let seen = self.cluster.running().map(|it| self.cluster.node(it).chain().head()).max();
-            let stamp = Stamp { seen: seen.unwrap_or_default(), id: self.rng.random() };
+            let stamp = Stamp { seen, id: self.rng.random() };
             self.commands
                 .push(Command { call: Call::Edit(stamp, edit.into()), open: BTreeMap::new() });
         }

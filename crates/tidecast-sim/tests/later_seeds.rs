@@ -11,7 +11,9 @@ fn a_crowd_is_kept_told_on_a_collapsed_link_where_it_once_was_not() {
 
 #[test]
 fn a_console_gets_its_line_back_where_it_once_did_not() {
-    assert_eq!(Trial::Recovery.run(2657, false).err(), None);
+    for seed in [2657, 2128, 20144, 21170] {
+        assert_eq!(Trial::Recovery.run(seed, false).err(), None, "{seed}");
+    }
 }
 
 #[test]
@@ -43,7 +45,7 @@ fn assert_still_fails(trial: Trial, seeds: &[u64], is_known: fn(&Breach) -> bool
 
 #[test]
 fn a_line_can_still_stay_slow_after_trouble() {
-    assert_still_fails(Trial::Recovery, &[2024, 2128], |it| {
+    assert_still_fails(Trial::Recovery, &[2024, 21163], |it| {
         matches!(it, Breach::NoRecovery { .. })
     });
 }

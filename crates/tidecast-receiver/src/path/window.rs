@@ -128,6 +128,12 @@ impl<'a> Window<'a> {
         if sent > 0.0 { (1.0 - received / sent).max(0.0) } else { 0.0 }
     }
 
+    /// The share of packets that were lost, with the spells that [`Self::loss`] leaves out.
+    pub fn whole_loss(&self) -> f64 {
+        let received: f64 = self.samples.iter().map(|sample| f64::from(sample.received)).sum();
+        (self.packets() - received) / self.packets().max(1.0)
+    }
+
     /// Packets that came in each second. While the bottleneck is busy, that is what it has to give.
     pub fn throughput(&self) -> f64 {
         let (seconds, _, received) = self.totals();

@@ -49,6 +49,15 @@ impl Climb {
         Some((Self { previous: held, step, ..self }, layers))
     }
 
+    /// What to hold in place of `held` once there is more to choose from, if this step fell far short of its aim.
+    pub fn widen(&self, menu: &Menu, held: LayerSet) -> Option<LayerSet> {
+        let from_bps = menu.rate(self.previous);
+        let aim_bps = from_bps * (1.0 + self.step);
+        let is_short = menu.rate(held) < from_bps * (1.0 + self.step / STEP_GAIN);
+        menu.raise(held, menu.rate(held), aim_bps)
+            .filter(|it| is_short && menu.rate(*it) <= aim_bps)
+    }
+
     /// Whether the line has no more than when this began. Far less may be a neighbour's probe, and
     /// will show again if it lasts.
     pub fn gained_nothing(&self, congestion: Congestion) -> bool {
@@ -67,7 +76,15 @@ impl RateController {
         let least_loss = (added * HEAVY_LOSS / 2.0).clamp(LOSS, HEAVY_LOSS / 2.0);
         let span = gauge.span(5);
         // Under heavy loss a new layer may never be heard.
-        let congestion = gauge.congestion(window, span, least_loss);
+        let congestion = gauge.congestion(window, span, least_loss).filter(|it| {
+            // Wi-Fi loses packets in spells, of which a few in a row would pass for a policer.
+            let has_spells =
+                view.samples.before(self.changed_before.max(self.rising_since)).whole_loss()
+                    > LOSS / 4.0;
+            it.queue > 0.0
+                || !has_spells
+                || gauge.congestion(window, STEADY_SPAN, least_loss).is_some()
+        });
         if let Some(congestion) = congestion.filter(|it| view.is_settled || it.loss > HEAVY_LOSS) {
             return self.end_climb(climb, congestion, view);
         }
@@ -115,7 +132,10 @@ impl RateController {
                 return self.push(search, view);
             }
         }
-        self.measure_bucket(congestion, view);
+        // If the line has slowed meanwhile, what came before that was no bucket's.
+        if congestion.carried_bps > FULL * climb.origin_bps {
+            self.measure_bucket(congestion, view);
+        }
         // What the line is known to carry can be no link's share.
         let is_link = self.beliefs.ceiling.is_some_and(|it| it.explains(self.layers, congestion))
             && (congestion.carried_bps / self.beliefs.line_bps - 1.0).abs() > LEAST_STEP;

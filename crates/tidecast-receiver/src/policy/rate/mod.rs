@@ -31,6 +31,7 @@ use self::climb::Climb;
 use self::drain::{Cause, Drain};
 use self::gauge::Gauge;
 use self::probing::Probing;
+use self::search::Search;
 use self::state::State;
 pub(crate) use self::view::Conditions;
 use self::view::View;
@@ -282,7 +283,8 @@ impl RateController {
 
     /// Follows a change in what it may choose from.
     fn refit(&mut self, menu: Menu) {
-        if menu.most_bps() > std::mem::replace(&mut self.menu, menu).most_bps() {
+        let has_grown = menu.most_bps() > std::mem::replace(&mut self.menu, menu).most_bps();
+        if has_grown {
             self.probing.next = self.now;
         }
         let fit = |set| if menu.allows(set) { set } else { menu.settle(menu.rate(set), set) };
@@ -292,9 +294,25 @@ impl RateController {
             State::Silent => self.least_layers(),
             state if state.is_at_rest() => self.fit(),
             _ if self.layers.is_empty() => self.least_layers(),
+            // A limit held it below what any line carries, where each step takes seconds to judge.
+            State::Climb(Climb { origin_bps: 0.0, .. })
+                if has_grown
+                    && 2.0 * self.rate() < menu.rate(menu.start(self.slowest_line_bps)) =>
+            {
+                return self.restart(menu.start(self.slowest_line_bps));
+            }
             // A probe that the application has cut short says nothing of the line.
             State::Climb(climb) if climb.origin_bps > 0.0 && self.rate() > menu.limit_bps => {
                 return self.settle(climb.origin);
+            }
+            // Nor does the queue that a first rise leaves behind, when its layers are taken away.
+            State::Climb(_) | State::Search(Search { start: Some(_), .. })
+                if menu.most_bps() < FULL * self.beliefs.available_bps.min(self.rate()) =>
+            {
+                return self.settle(fit(self.layers));
+            }
+            State::Climb(climb) if has_grown && menu.allows(self.layers) => {
+                climb.widen(&menu, self.layers).unwrap_or(self.layers)
             }
             State::Drain(_) => return self.layers = fit(self.layers),
             _ => fit(self.layers),
