@@ -175,6 +175,12 @@ impl Draw<'_> {
         if self.case.has(Word::Steps) {
             self.steps(arrives, &[1.0, 0.7, 0.5, 0.3], rate);
         }
+        if self.case.has(Word::QuickSteps) {
+            for (at, lasts) in self.spells(arrives, (3.0, 10.0)).into_iter().skip(1) {
+                let factor = pick(&mut self.rng, &[1.0, 0.8, 0.4, 0.2]);
+                self.add(at, lasts, rate(factor));
+            }
+        }
         if self.case.has(Word::Wander) {
             let mut factor = 0.7_f64;
             for (at, lasts) in self.spells(arrives - 1.0, (10.0, 10.0)) {

@@ -11,6 +11,8 @@ pub enum Word {
     Bare,
     /// The line has 100, 70, 50 or 30% of its rate, each for 10 to 300 s.
     Steps,
+    /// The line has 100, 80, 40 or 20% of its rate, each for 3 to 10 s.
+    QuickSteps,
     /// The line's rate moves by up to a fifth every 10 s, between a third and all.
     Wander,
     /// The line falls to 2% for 1 to 5 s, about every 100 s.
