@@ -2,8 +2,8 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
-use std::net::{Ipv4Addr, SocketAddr};
-use std::path::PathBuf;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -53,6 +53,8 @@ pub struct Up {
 #[derive(Args)]
 pub struct LocalFabric {
     edges: usize,
+    /// A fleet that has run before. Studios' folders and consoles' profiles name its fabric
+    fleet: Option<PathBuf>,
 }
 
 impl Up {
@@ -66,7 +68,7 @@ impl Up {
             None => self.edges.unwrap_or(DEFAULT_EDGES),
         };
         let mut children = Children::default();
-        let network = start_fabric(&mut children, edges)?;
+        let network = start_fabric(&mut children, edges, existing.as_ref().map(|_| &*self.dir))?;
         let fleet = match existing {
             Some(fleet) => move_to(fleet, network)?,
             None => {
@@ -157,7 +159,19 @@ impl Up {
 impl LocalFabric {
     pub fn run(self) -> Result<()> {
         let topology = Topology::simple(self.edges, PROVIDER.fastest_line_bps);
-        let fabric = Fabric::on_one_host(topology, ANY_PORT.into());
+        let mut fabric = Fabric::on_one_host(topology, ANY_PORT.into());
+        if let Some(fleet) = self.fleet
+            && let Network::Fabric(earlier) = FleetDir::open(fleet)?.console_profile().network
+        {
+            match UdpSocket::bind(earlier.node) {
+                Ok(_) => (fabric.placement.hosts[0], fabric.id) = (earlier.node, earlier.fabric),
+                Err(cause) => note!(
+                    "The fabric has to leave {}: {cause}. Copies of console.toml and studios' \
+                     folders must be made again.",
+                    earlier.node
+                ),
+            }
+        }
         let (node, _no_taps) = Node::start(&fabric, 0, Options::default())?;
         say!("{}", serde_json::to_string(&node.fabric().any_console_network())?)?;
         io::copy(&mut io::stdin(), &mut io::sink())?;
@@ -165,9 +179,10 @@ impl LocalFabric {
     }
 }
 
-fn start_fabric(children: &mut Children, edges: u16) -> Result<Network> {
+fn start_fabric(children: &mut Children, edges: u16, fleet: Option<&Path>) -> Result<Network> {
     let mut command = this_program()?;
-    command.args(["local-fabric", &edges.to_string()]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.args(["local-fabric", "--", &edges.to_string()]).args(fleet);
+    command.stdin(Stdio::piped()).stdout(Stdio::piped());
     let child = children.spawn("the fabric".into(), &mut command)?;
     let mut line = String::new();
     BufReader::new(child.stdout.as_mut().expect("it is piped")).read_line(&mut line)?;

@@ -170,3 +170,13 @@ fn no_disk_has_the_key_of_a_pass_and_a_download_gets_another_when_that_is_gone()
         assert_eq!(work.hash("copy"), hash);
     });
 }
+
+#[test]
+fn a_studios_folder_works_after_up_has_started_again() {
+    // Nothing else can take the fabric's port there.
+    in_private_network(|| {
+        let (work, up) = two_studios();
+        let _up = work.restart(up);
+        work.run("get --fleet ci game-1 -o copy --timeout 20s");
+    });
+}
