@@ -43,7 +43,7 @@ The edge had guessed from a report's age whether its bytes were counted already.
 A paused edge reads its reports after their consoles have told another. The later edge asks about such a completion in its heartbeats, as it does for failures, and takes its own back. Counters of links in Prometheus, and the histogram of times, keep such a repeat.
 A report that is read over 2 s late has its bytes counted only once a timely one follows, and a last report that is 5 s late not at all.
 
-With 24 consoles on three edges, one of which was killed or was paused for 11 s, a watcher counted all 24 downloads and exactly the consoles' own totals of bytes.
+With 24 consoles on three edges, one of which was killed or was paused for 11 s, a watcher counted all 24 downloads and exactly the consoles' own totals of bytes. Before, it counted 19 and 20, and called 4 failed in one of those runs.
 A first comparison gave 93.8% in both runs. That was the test's mistake: the lab's rows count what a line carried, with its headers.
 
 The simulation's check of an edge's limits had to learn that `Counted` ends a session. While `Moved` went with the first report, `a_home_edge_that_consoles_cannot_reach_does_not_stall_them` failed by 0.3%: long after its move, one console's unicast ran at 93 to 97% of a clean line for 16 s.
