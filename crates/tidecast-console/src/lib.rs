@@ -6,6 +6,7 @@ mod application;
 mod backlog;
 mod control;
 mod diagnosis;
+mod disk_speed;
 mod download;
 mod driver;
 mod expiry;

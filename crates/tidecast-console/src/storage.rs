@@ -47,6 +47,7 @@ pub struct Storage {
     missing_bytes: Arc<AtomicU64>,
     scratch: Option<Arc<dyn Scratch>>,
     takes_rows: bool,
+    disk_rate: Option<u64>,
     /// The bytes of blocks that may still be copied to the scratch space before any row has come.
     early_copies: u64,
     /// The bytes of the coded rows of each generation.
@@ -70,6 +71,8 @@ pub struct Inventory {
     /// Blocks that differ from the version of some of the rows.
     pub changed: Vec<BlockIndex>,
     pub takes_rows: bool,
+    /// The bytes a second that the disk writes, if that was measured.
+    pub disk_rate: Option<u64>,
 }
 
 /// What work in the background has come to.
@@ -113,6 +116,9 @@ impl Storage {
         let has_rows = row_bytes.iter().any(|bytes| *bytes > 0);
         let had_old_rows = scratch.as_ref().is_some_and(|scratch| scratch.has_old_rows());
         let takes_rows = settings.uses_channels && scratch.is_some() && missing_bytes > 0;
+        let for_rows = scratch.as_ref().filter(|_| takes_rows);
+        let disk_rate = for_rows.and_then(|scratch| scratch.prepare(missing_bytes, 0));
+        tracing::debug!(disk_rate, "opened the storage");
         let mut storage = Self {
             worker: None,
             tasks: VecDeque::new(),
@@ -128,6 +134,7 @@ impl Storage {
             missing_bytes: Arc::new(missing_bytes.into()),
             scratch,
             takes_rows,
+            disk_rate,
             early_copies: layout.length() / 8,
             has_rows,
             row_bytes,
@@ -151,7 +158,8 @@ impl Storage {
     pub fn inventory(&self) -> Inventory {
         let spans = self.scratch.iter().flat_map(|scratch| scratch.all_changed_spans());
         let changed = spans.flat_map(|span| self.coding.blocks_in(span)).collect();
-        Inventory { holdings: self.holdings(), changed, takes_rows: self.takes_rows() }
+        let Self { takes_rows, disk_rate, .. } = *self;
+        Inventory { holdings: self.holdings(), changed, takes_rows, disk_rate }
     }
 
     /// Whether channels are of any use to it.

@@ -3,13 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tidecast_console::access_pattern::{self as real, Format};
-use tidecast_fabric::{DriveCounters, ScaledDrive};
+use tidecast_console::access_pattern as real;
+use tidecast_fabric::{DriveCounters, DriveSpec, ScaledDrive};
 use tidecast_wire::code::{Coding, Generation, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_OBJECT_BYTES};
 
-use crate::volume::{Calls, FileId, MEMORY, PAGE, Volume};
+use crate::rows::Rows;
+use crate::volume::{Calls, FileId, MEMORY, Volume};
 
 /// ext4 sets this much aside for a file that is written out of order.
 const PREALLOCATION: u64 = 8 << 20;
@@ -26,25 +27,14 @@ pub struct Files {
     scaled: (Layout, Coding),
     layout: Layout,
     coding: Coding,
-    format: Format,
     data: FileId,
     record: FileId,
-    rows: FileId,
-    regions: Vec<Region>,
-    /// The size of each generation's buffer, and whether the first decode has shrunk that.
-    write_len: (u64, bool),
-    flushed_at: Option<Duration>,
+    rows: Rows,
+    write_rate: Option<u64>,
     /// The blocks that no checkpoint has claimed, since when, and the bytes of them that the drive has not been given.
     claims: Vec<BlockIndex>,
     claims_since: Duration,
     unwritten: u64,
-}
-
-/// The bytes of a generation's rows, and how many of those have been written.
-#[derive(Clone, Copy, Default)]
-struct Region {
-    len: u64,
-    written: u64,
 }
 
 /// A part of some long work, between which other threads get their turns.
@@ -55,7 +45,9 @@ pub struct Step(Work);
 enum Work {
     PrepareToDecode(Generation),
     Read(FileId, Range<u64>),
+    ReadRows(Generation, u64),
     Compute(Duration),
+    DropRows(Generation),
     WriteSpan(u32),
     Checkpoint,
     Sync(FileId),
@@ -70,22 +62,25 @@ impl Files {
         let layout =
             Layout::new(scaled.object(), length, block_log2).expect("its blocks grew as it did");
         let (coding, mut volume) = (Coding::new(&layout), Volume::new(spec));
+        let write_rate = (length >= real::WORTH_PROBING).then(|| probe(spec));
         Self {
             scaled: (scaled, Coding::new(&scaled)),
             layout,
             coding,
-            format: Format::new(&layout),
             data: volume.create(PREALLOCATION),
             record: volume.create(PREALLOCATION),
-            rows: volume.create(real::RESERVATION),
+            rows: Rows::new(&mut volume, &layout, write_rate),
+            write_rate,
             volume,
-            regions: vec![Region::default(); coding.generations() as usize],
-            write_len: (real::first_write_len(coding.generations() as usize) as u64, false),
-            flushed_at: None,
             claims: Vec::new(),
             claims_since: Duration::ZERO,
             unwritten: 0,
         }
+    }
+
+    /// The real bytes a second that the storage finds its drive to write, if it measures that.
+    pub fn write_rate(&self) -> Option<u64> {
+        self.write_rate
     }
 
     /// What the drive has served.
@@ -109,18 +104,7 @@ impl Files {
         let bytes = (bytes + real::MAX_STORED_ROW - ROW_BYTES) as u64 * u64::from(real_rows)
             / u64::from(scaled_rows);
         for generation in self.real_generations(generation) {
-            let region = &mut self.regions[generation as usize];
-            region.len += bytes;
-            let filled = region.len - region.len % self.write_len.0;
-            now = self.write_rows(now, generation, filled);
-        }
-        if now >= *self.flushed_at.get_or_insert(now) + real::GATHER_TIME {
-            self.flushed_at = Some(now);
-            now = self.flush(now);
-        }
-        if self.volume.synced_at(self.rows).is_some_and(|at| now >= at + real::SYNC_INTERVAL) {
-            now = self.flush(now);
-            self.volume.begin_sync(now, self.rows);
+            now = self.rows.keep(&mut self.volume, now, generation, bytes);
         }
         now
     }
@@ -144,13 +128,11 @@ impl Files {
             steps.extend(
                 held.iter().map(|block| Work::Read(self.data, self.layout.block_range(*block))),
             );
-            let start = self.format.region(generation).start;
-            let end = start + self.regions[generation as usize].len.next_multiple_of(PAGE);
-            let piece =
-                |at: u64| Work::Read(self.rows, at..end.min(at + real::PIECE_BUFFER as u64));
-            steps.extend((start..end).step_by(real::PIECE).map(piece));
+            let pieces = (0..self.rows.len_of(generation)).step_by(real::PIECE);
+            steps.extend(pieces.map(|at| Work::ReadRows(generation, at)));
             let bytes = f64::from(self.coding.rows(generation)) * ROW_BYTES as f64;
             steps.push(Work::Compute(Duration::from_nanos((bytes * DECODE_NANOS) as u64)));
+            steps.push(Work::DropRows(generation));
             let spans =
                 self.coding.spans_of(generation).skip(held.len() >> self.coding.span_height());
             steps.extend(spans.map(Work::WriteSpan).chain([Work::Checkpoint]));
@@ -170,7 +152,14 @@ impl Files {
     /// Takes a step.
     pub fn perform(&mut self, now: Duration, Step(work): Step) -> Duration {
         match work {
-            Work::PrepareToDecode(generation) => self.prepare_to_decode(now, generation),
+            Work::PrepareToDecode(generation) => {
+                self.rows.prepare_to_decode(&mut self.volume, now, generation)
+            }
+            Work::ReadRows(generation, at) => self.rows.read(&mut self.volume, now, generation, at),
+            Work::DropRows(generation) => {
+                self.rows.discard(generation);
+                now
+            }
             Work::Read(file, range) => {
                 self.volume.read(now, file, range, self.layout.length() <= MEMORY / 2)
             }
@@ -191,36 +180,6 @@ impl Files {
 
     fn real_generations(&self, generation: Generation) -> Range<Generation> {
         spread(generation, self.scaled.1.generations(), self.coding.generations())
-    }
-
-    fn prepare_to_decode(&mut self, now: Duration, generation: Generation) -> Duration {
-        if self.write_len.1 {
-            return self.write_rows(now, generation, self.regions[generation as usize].len);
-        }
-        let needed = |generation| u64::from(self.coding.rows(generation)) * ROW_BYTES as u64;
-        let unfilled = (0..).zip(&self.regions).filter(|(it, region)| region.len < needed(*it));
-        self.write_len = (real::later_write_len(unfilled.count()) as u64, true);
-        self.flush(now)
-    }
-
-    fn flush(&mut self, now: Duration) -> Duration {
-        (0..self.coding.generations())
-            .fold(now, |now, it| self.write_rows(now, it, self.regions[it as usize].len))
-    }
-
-    /// Writes a generation's rows up to `end`, from the start of a page.
-    fn write_rows(&mut self, now: Duration, generation: Generation, end: u64) -> Duration {
-        let written = self.regions[generation as usize].written;
-        if end <= written {
-            return now;
-        }
-        self.regions[generation as usize].written = end;
-        let start = self.format.region(generation).start;
-        self.volume.write(
-            now,
-            self.rows,
-            start + written - written % PAGE..start + end.next_multiple_of(PAGE),
-        )
     }
 
     fn claim(&mut self, now: Duration, block: BlockIndex) {
@@ -248,6 +207,13 @@ impl Files {
         }
         self.volume.begin_sync(now, self.record);
     }
+}
+
+fn probe(spec: DriveSpec) -> u64 {
+    let mut volume = Volume::new(spec);
+    let file = volume.create(PREALLOCATION);
+    let written = volume.write_direct(Duration::ZERO, file, 0..real::PROBE as u64);
+    (real::PROBE as f64 / volume.sync(written, file).as_secs_f64()) as u64
 }
 
 /// The real things that the `nth` of `scaled` things stands for.

@@ -2,10 +2,13 @@
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut, Range};
+use std::ptr::NonNull;
+use std::sync::Arc;
 
 use memmap2::MmapMut;
 
-const HUGE_PAGE: usize = 2 << 20;
+/// The size of a huge page.
+pub const HUGE_PAGE: usize = 2 << 20;
 
 /// Zeroed bytes that start on a page, as vector loads and direct I/O like. A large buffer asks for
 /// huge pages, which save a fault, a TLB entry and a piece of each disk request for every 4 KiB.
@@ -28,6 +31,44 @@ impl Pages {
         }
         let start = map.as_ptr().addr().wrapping_neg() % alignment;
         Self { map, used: start..start + length }
+    }
+
+    /// Cuts it into parts of `length` bytes, each with an owner of its own. The memory goes with the last.
+    pub fn into_chunks(mut self, length: usize) -> impl DoubleEndedIterator<Item = Chunk> {
+        let parts = Vec::from_iter(self.chunks_mut(length).map(NonNull::from));
+        let pages = Arc::new(self);
+        parts.into_iter().map(move |bytes| Chunk { bytes, _pages: pages.clone() })
+    }
+}
+
+/// A part of some [`Pages`].
+pub struct Chunk {
+    bytes: NonNull<[u8]>,
+    /// It only keeps the memory mapped, and is never read.
+    _pages: Arc<Pages>,
+}
+
+#[allow(unsafe_code, reason = "no library splits a mapping among owners")]
+mod chunk {
+    use super::{Chunk, Deref, DerefMut};
+
+    // SAFETY: it owns its bytes, as a `Box` does.
+    unsafe impl Send for Chunk {}
+
+    impl Deref for Chunk {
+        type Target = [u8];
+
+        fn deref(&self) -> &[u8] {
+            // SAFETY: the mapping lives and does not move, and only this chunk leads to these bytes.
+            unsafe { self.bytes.as_ref() }
+        }
+    }
+
+    impl DerefMut for Chunk {
+        fn deref_mut(&mut self) -> &mut [u8] {
+            // SAFETY: as above.
+            unsafe { self.bytes.as_mut() }
+        }
     }
 }
 

@@ -286,6 +286,10 @@ impl Scratch for CheckpointedScratch {
         self.file.has_room_beside(missing_bytes, self.shared.room_needed(&self.layout))
     }
 
+    fn prepare(&self, missing_bytes: u64, extra_memory: usize) -> Option<u64> {
+        self.file.prepare(missing_bytes, extra_memory)
+    }
+
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
         let mut checked = lock(&self.checked);
         if checked.elapsed() >= BLOCK_INTERVAL {
@@ -355,7 +359,7 @@ impl Scratch for CheckpointedScratch {
         let in_all = need.in_all.min(self.shared.room_needed(&self.layout));
         let need = Need { now: need.now.min(in_all), in_all, ..*need };
         if !self.file.is_in_the_way(&need)? {
-            return Ok(false);
+            return Ok(need.decoded.is_some_and(|solved| self.file.drop_unwritten(solved)));
         }
         self.shared.await_frees(0);
         self.file.give_way(&need)

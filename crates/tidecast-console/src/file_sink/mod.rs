@@ -282,9 +282,6 @@ impl FileSink {
         let file = self.destination.lock(ROWS)?;
         self.destination.pass_permissions_to(&file)?;
         let rows = self.rows.insert(Arc::new(ScratchFile::in_file(file, layout)?));
-        if page_cache::is_too_large(layout.length()) {
-            rows.leave_cache();
-        }
         Ok(self.checkpoints.attach(*layout, rows.clone()))
     }
 

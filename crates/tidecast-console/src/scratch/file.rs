@@ -3,17 +3,19 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 
 use tidecast_wire::code::{Coding, HashList, ROW_BYTES};
 
 use super::format::Format;
+use super::policy::WritePolicy;
 use super::rows::{Rows, named_in};
 use super::syncer::Syncer;
 use super::{EachBatch, Need, Scratch, SymbolCounts, Threads};
+use crate::disk_speed::{self, WORTH_PROBING};
 use crate::room::{self, Demand, Plan, Room};
-use crate::work_file::WorkFile;
+use crate::work_file::{WorkFile, sync_folder_of};
 use crate::{Generation, Layout, ObjectId, ReceivedRow, lock};
 
 /// A disk with less than this left is as good as full, since a write takes some room besides its bytes.
@@ -23,12 +25,12 @@ const MARGIN: u64 = 128 << 10;
 const HEADROOM: u64 = 16;
 
 /// The library's own [`Scratch`]. It takes about as much room as the rows that it holds, and a
-/// power cut costs only the last few seconds of them.
+/// power cut costs only the last few seconds of them, or on a slow disk about 1 MiB for each generation.
 ///
 /// It can't tell when a sink syncs its blocks. So the rows that those were decoded from stay until the
 /// sink has finished, or their disk runs short of room.
 pub struct ScratchFile {
-    rows: Arc<Rows>,
+    rows: Rows,
     /// The generations whose rows it keeps for that reason alone, oldest first.
     released: Mutex<VecDeque<Generation>>,
     /// From the first row on.
@@ -54,7 +56,7 @@ impl ScratchFile {
         let (length, can_punch) =
             (Format::new(layout).file_len(), Room::of(file.file())?.can_punch);
         let is_full = room::check_length(file.file(), length).is_err().into();
-        let rows = Arc::new(Rows::open(file, layout)?);
+        let rows = Rows::open(file, layout)?;
         Ok(Self {
             rows,
             released: Mutex::default(),
@@ -75,12 +77,12 @@ impl ScratchFile {
 
     /// Makes every row so far survive a power cut.
     pub fn sync(&self) -> io::Result<()> {
-        self.rows.sync_if_changed()
+        self.rows.store.sync_if_changed()
     }
 
     /// Deletes the file, once the download is over.
     pub fn remove(&self) {
-        self.rows.file.remove();
+        self.rows.file().remove();
     }
 
     /// Deletes the file at `path` if it has rows of `object`. A sink that holds every block is asked for
@@ -99,14 +101,16 @@ impl ScratchFile {
         self.rows.bytes_of(generation)
     }
 
-    /// Keeps synced rows out of the page cache.
-    pub(crate) fn leave_cache(&self) {
-        self.rows.leave_cache();
+    /// Frees the memory of a generation that is solved, if most of it was never written, and returns
+    /// whether it did. The next generation then has room, and need not be written either.
+    pub(crate) fn drop_unwritten(&self, generation: Generation) -> bool {
+        let most = self.bytes_of(generation) as usize / 2 + 1;
+        self.rows.store.drop_unwritten(generation, most)
     }
 
     /// Whether rows for `missing` bytes fit on its disk, where blocks will take `blocks` bytes more.
     pub(crate) fn has_room_beside(&self, missing: u64, blocks: u64) -> bool {
-        let file = &self.rows.file;
+        let file = self.rows.file();
         let demand =
             Demand { rows_taken: file.taken(), ..Self::demand(&self.layout, missing, blocks) };
         let room = file.free_bytes().map(|free| Room { free, can_punch: self.can_punch });
@@ -116,10 +120,10 @@ impl ScratchFile {
     /// Whether a write would find no room, though all the blocks would if the rows were gone. If they
     /// would not, the download has to fail, and the rows are what it resumes from.
     pub(crate) fn is_in_the_way(&self, need: &Need) -> io::Result<bool> {
-        let is_short = self.rows.file.free_bytes()? < need.now.saturating_add(MARGIN);
+        let is_short = self.rows.file().free_bytes()? < need.now.saturating_add(MARGIN);
         Ok(is_short
             && need.in_all > 0
-            && self.rows.file.taken() > 0
+            && self.rows.file().taken() > 0
             && self.would_fit(need.in_all)?)
     }
 
@@ -131,7 +135,7 @@ impl ScratchFile {
         if self.drop_decoded(need)? {
             return Ok(true);
         }
-        room::settle(self.rows.file.file());
+        room::settle(self.rows.file().file());
         if !self.is_in_the_way(need)? {
             return Ok(false);
         }
@@ -143,7 +147,7 @@ impl ScratchFile {
         self.is_full.store(true, Relaxed);
         match self.rows.emptiest().filter(|_| self.can_punch) {
             Some(generation) => self.discard(generation).map(|()| true),
-            None => self.rows.discard_all(),
+            None => self.rows.store.discard_all(),
         }
     }
 
@@ -158,26 +162,29 @@ impl ScratchFile {
         let wanted = bytes.saturating_add(MARGIN + self.layout.length() / HEADROOM);
         let mut released = lock(&self.released);
         while let Some(&oldest) = released.front()
-            && self.rows.file.free_bytes()? < wanted
+            && self.rows.file().free_bytes()? < wanted
         {
             // If the sink's blocks are what fills this disk, they then survive a power cut without the rows.
-            room::settle(self.rows.file.file());
+            room::settle(self.rows.file().file());
             released.pop_front();
-            self.rows.discard(oldest)?;
+            self.rows.store.discard(oldest)?;
         }
         Ok(())
     }
 
     fn would_fit(&self, blocks: u64) -> io::Result<bool> {
-        let room = Room { free: self.rows.file.free_bytes()?, can_punch: self.can_punch };
-        let demand = Demand { blocks, rows_taken: self.rows.file.taken(), ..Demand::default() };
+        let room = Room { free: self.rows.file().free_bytes()?, can_punch: self.can_punch };
+        let demand = Demand { blocks, rows_taken: self.rows.file().taken(), ..Demand::default() };
         Ok(room.plan(demand) != Plan::Refuse)
     }
 
     fn add(&self, row: &ReceivedRow) -> io::Result<()> {
         let mut syncer = lock(&self.syncer);
         match &mut *syncer {
-            None => *syncer = Some(Syncer::start(self.rows.clone())?),
+            None => {
+                sync_folder_of(self.rows.file().path())?;
+                *syncer = Some(Syncer::start(self.rows.store.clone())?);
+            }
             Some(running) => {
                 if let Some(error) = running.take_failure() {
                     *syncer = None;
@@ -188,7 +195,7 @@ impl ScratchFile {
         drop(syncer);
         lock(&self.released).retain(|generation| *generation != row.generation);
         self.drop_released(row.bytes.len() as u64)?;
-        self.rows.keep(row)
+        self.rows.store.keep(row)
     }
 }
 
@@ -197,7 +204,7 @@ impl Drop for ScratchFile {
         *lock(&self.syncer) = None;
         if !self.rows.has_coded_rows() {
             self.remove();
-        } else if self.rows.file.check_in_place().is_ok() {
+        } else if self.rows.file().check_in_place().is_ok() {
             let _costs_only_the_last_rows = self.sync();
         }
     }
@@ -213,9 +220,17 @@ impl Scratch for ScratchFile {
         self.has_room_beside(missing_bytes, missing_bytes)
     }
 
+    fn prepare(&self, missing_bytes: u64, extra_memory: usize) -> Option<u64> {
+        let path = std::path::absolute(self.rows.file().path()).ok();
+        let path = path.filter(|_| missing_bytes >= WORTH_PROBING);
+        let rate = path.and_then(|path| disk_speed::write_rate(path.parent()?));
+        self.rows.store.regions().policy = WritePolicy::new(rate, extra_memory);
+        rate
+    }
+
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
         if self.is_full.load(Relaxed) {
-            let why = format!("{} has no room for more rows", self.rows.file.path().display());
+            let why = format!("{} has no room for more rows", self.rows.file().path().display());
             return Err(io::Error::new(ErrorKind::StorageFull, why));
         }
         self.add(row)
@@ -236,7 +251,7 @@ impl Scratch for ScratchFile {
     }
 
     fn discard(&self, generation: Generation) -> io::Result<()> {
-        self.rows.discard(generation)
+        self.rows.store.discard(generation)
     }
 
     fn release(&self, generation: Generation) -> io::Result<()> {
@@ -261,7 +276,7 @@ impl Scratch for ScratchFile {
     }
 
     fn changed_spans(&self, generation: Generation) -> Vec<u32> {
-        self.rows.prepare_to_decode();
+        self.rows.store.prepare_to_decode();
         self.rows.changed_spans(generation).collect()
     }
 

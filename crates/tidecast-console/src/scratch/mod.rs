@@ -3,10 +3,16 @@
 mod file;
 pub(crate) mod format;
 mod hotfix;
-pub(crate) mod rows;
+pub(crate) mod policy;
+pub(crate) mod pool;
+pub(crate) mod region_file;
+pub(crate) mod regions;
+mod rows;
 pub(crate) mod scan;
 pub(crate) mod syncer;
 pub(crate) mod temporary;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 
@@ -53,6 +59,13 @@ pub trait Scratch: Send + Sync {
     fn has_room_for(&self, missing_bytes: u64) -> bool {
         let _ = missing_bytes;
         true
+    }
+
+    /// Says that rows for so many bytes may come, and how much more memory than usual the application
+    /// offers. Returns the bytes a second that its disk writes, if it can tell.
+    fn prepare(&self, missing_bytes: u64, extra_memory: usize) -> Option<u64> {
+        let _ = (missing_bytes, extra_memory);
+        None
     }
 
     /// Adds a row to its generation. If there is no room for it, the rest comes by unicast.
@@ -133,7 +146,7 @@ pub trait Scratch: Send + Sync {
         Ok(())
     }
 
-    /// Drops some rows if they take room that blocks need, and returns whether it did. It is called
+    /// Drops some rows if they take room or memory that is needed, and returns whether it did. It is called
     /// on either thread, and again for as long as it returns `true`.
     fn make_way(&self, need: &Need) -> io::Result<bool> {
         let _ = need;

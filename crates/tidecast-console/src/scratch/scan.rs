@@ -1,62 +1,97 @@
 //! Finds the undamaged rows in part of a region, in pieces that any thread can take by itself.
+//!
+//! Pieces don't overlap, since a hard disk would have to go back for each. A row that lies across two is
+//! put together by whichever thread has the second of them.
 
-use std::fs::File;
+use std::collections::HashMap;
+use std::iter;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
 
-use super::format::{self, Format, MAX_STORED_ROW};
-use crate::page_cache::PAGE;
-use crate::{Generation, ReceivedRow};
+use tidecast_wire::code::Loader;
 
-/// A piece has the rows that start in this many bytes. They stay in the processor's cache from
-/// their check to their use.
-pub const PIECE: usize = 512 << 10;
-/// What is read for one piece.
-pub const BUFFER: usize = PIECE + MAX_STORED_ROW.next_multiple_of(PAGE);
+use super::format::{self, MAX_STORED_ROW};
+use super::region_file::RegionFile;
+use crate::{Generation, ReceivedRow, lock};
+
+/// What is read at once.
+pub const PIECE: usize = 1 << 20;
+
+type Row<'a> = ReceivedRow<&'a [u8]>;
 
 pub struct Scan<'a> {
-    pub file: &'a File,
-    pub format: &'a Format,
-    pub generation: Generation,
-    pub range: Range<u64>,
+    file: &'a RegionFile,
+    generation: Generation,
+    range: Range<u64>,
+    /// For each border between two pieces of which one has been read, that one's bytes next to it.
+    borders: Mutex<HashMap<u64, Vec<u8>>>,
 }
 
-impl Scan<'_> {
-    /// Where each piece starts.
-    pub fn pieces(&self) -> impl Iterator<Item = u64> + use<> {
-        (self.range.start - self.range.start % PAGE as u64..self.range.end).step_by(PIECE)
+impl<'a> Scan<'a> {
+    pub fn new(file: &'a RegionFile, generation: Generation, range: Range<u64>) -> Self {
+        Self { file, generation, range, borders: Mutex::default() }
     }
 
-    /// A piece's rows, and where the last of them ends.
-    pub fn rows<'a>(
+    pub fn pieces(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let Range { start, end } = self.range;
+        let starts = (start - start % PIECE as u64..end).step_by(PIECE);
+        starts.map(move |at| at.max(start)..end.min(at + PIECE as u64)).filter(|it| !it.is_empty())
+    }
+
+    /// Gives `each` a piece's rows, and returns where the last of them ends. They come a few at a time,
+    /// so that they stay in the processor's cache from their check to their use.
+    pub fn read(
         &self,
-        piece: u64,
-        buffer: &'a mut [u8],
-    ) -> (Vec<ReceivedRow<&'a [u8]>>, Option<u64>) {
-        let (bytes, mut rows, mut end) = (self.read(piece, buffer), Vec::new(), None);
-        let mut at = self.range.start.saturating_sub(piece) as usize;
-        while at < PIECE.min(bytes.len()) {
-            let Some((row, taken)) = self.format.read_row(self.generation, &bytes[at..]) else {
-                at += format::next_marker(&bytes[at..]);
-                continue;
-            };
-            at += taken;
-            end = Some(piece + at as u64);
-            rows.push(row);
+        piece: Range<u64>,
+        buffer: &mut [u8],
+        each: &mut dyn FnMut(Vec<Row<'_>>),
+    ) -> Option<u64> {
+        let bytes = self.file.read(self.generation, piece.clone(), buffer);
+        let (mut rows, mut last) = (self.rows_in(bytes).peekable(), None);
+        let head = rows.peek().map_or(bytes.len(), |(_, place)| place.start).min(MAX_STORED_ROW);
+        let before = self.join(piece.start, &bytes[..head], false, each);
+        while rows.peek().is_some() {
+            let batch = rows.by_ref().take(Loader::BATCH);
+            each(batch.inspect(|(_, place)| last = Some(place.end)).map(|(row, _)| row).collect());
         }
-        (rows, end)
+        let tail = last.unwrap_or(0).max(bytes.len().saturating_sub(MAX_STORED_ROW));
+        let after = self.join(piece.end, &bytes[tail..], true, each);
+        after.or(last.map(|end| piece.start + end as u64)).or(before)
     }
 
-    fn read<'a>(&self, piece: u64, buffer: &'a mut [u8]) -> &'a [u8] {
-        let length = (self.range.end - piece).min(BUFFER as u64) as usize;
-        let pages = &mut buffer[..length.next_multiple_of(PAGE)];
-        if !self.file.read_at(pages, piece).is_ok_and(|read| read >= length) {
-            // The file ends here, or the disk is failing. What it can't read counts as damaged.
-            for (page, offset) in pages.chunks_mut(PAGE).zip((piece..).step_by(PAGE)) {
-                let read = self.file.read_at(page, offset).unwrap_or(0);
-                page[read..].fill(0);
+    /// Takes the bytes on one side of a border. With both, it gives `each` the row across it, and returns its end.
+    fn join(
+        &self,
+        border: u64,
+        side: &[u8],
+        is_before: bool,
+        each: &mut dyn FnMut(Vec<Row<'_>>),
+    ) -> Option<u64> {
+        let mut borders = lock(&self.borders);
+        let Some(other) = borders.remove(&border) else {
+            borders.insert(border, side.to_vec());
+            return None;
+        };
+        drop(borders);
+        let sides = if is_before { [side, &other] } else { [&other, side] };
+        let bytes = sides.concat();
+        let (row, place) = self.rows_in(&bytes).next()?;
+        each(vec![row]);
+        Some(border - sides[0].len() as u64 + place.end as u64)
+    }
+
+    /// Each undamaged row, and its place.
+    fn rows_in<'b>(&self, bytes: &'b [u8]) -> impl Iterator<Item = (Row<'b>, Range<usize>)> {
+        let mut at = 0;
+        iter::from_fn(move || {
+            while at < bytes.len() {
+                if let Some((row, len)) = self.file.format.read_row(self.generation, &bytes[at..]) {
+                    at += len;
+                    return Some((row, at - len..at));
+                }
+                at += format::next_marker(&bytes[at..]);
             }
-        }
-        &buffer[..length]
+            None
+        })
     }
 }

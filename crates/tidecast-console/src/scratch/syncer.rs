@@ -1,4 +1,4 @@
-//! Syncs rows soon after they come, on a thread of its own, whichever sink they are for.
+//! The threads that write and sync rows soon after they come, whichever sink they are for.
 
 use std::io;
 use std::sync::Arc;
@@ -6,40 +6,61 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use super::rows::Rows;
+use super::region_file::RegionFile;
 
-/// About as much of the rows as a power cut can cost. A sync is one write for each generation.
+/// How often rows that have waited are written, and those that were written are synced.
 pub const INTERVAL: Duration = Duration::from_secs(2);
+/// A direct write waits behind a decode's requests, so rows keep up only if several are under way.
+const WRITERS: usize = 4;
 
-/// The thread, which ends when this is dropped or a sync fails.
+/// The threads end when this is dropped. Each also ends if it fails.
 pub struct Syncer {
+    file: Arc<RegionFile>,
     end: Sender<()>,
-    thread: Option<JoinHandle<io::Result<()>>>,
+    threads: Vec<JoinHandle<io::Result<()>>>,
 }
 
 impl Syncer {
-    pub fn start(rows: Arc<Rows>) -> io::Result<Self> {
+    pub fn start(file: Arc<RegionFile>) -> io::Result<Self> {
         let (end, ended) = mpsc::channel();
-        let run = move || {
+        let mut syncer = Self { file, end, threads: Vec::new() };
+        syncer.spawn("sync rows", move |file| {
             while ended.recv_timeout(INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                rows.sync_if_changed()?;
+                file.tick()?;
             }
             Ok(())
-        };
-        let thread =
-            thread::Builder::new().name("sync rows".into()).spawn(run).map_err(crate::no_thread)?;
-        Ok(Self { end, thread: Some(thread) })
+        })?;
+        if syncer.file.writes_directly() {
+            syncer.file.employ_writers(true);
+            for _ in 0..WRITERS {
+                let _leaves_it_to_the_others =
+                    syncer.spawn("write rows", RegionFile::write_until_dismissed);
+            }
+        }
+        Ok(syncer)
     }
 
-    /// Why it has ended, if it has.
+    /// Why a thread has ended, if one has.
     pub fn take_failure(&mut self) -> Option<io::Error> {
-        self.thread.take_if(|thread| thread.is_finished())?.join().ok()?.err()
+        let ended = self.threads.iter().position(JoinHandle::is_finished)?;
+        self.threads.swap_remove(ended).join().ok()?.err()
+    }
+
+    fn spawn(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&RegionFile) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let (file, named) = (self.file.clone(), thread::Builder::new().name(name.into()));
+        self.threads.push(named.spawn(move || run(&file)).map_err(crate::no_thread)?);
+        Ok(())
     }
 }
 
 impl Drop for Syncer {
     fn drop(&mut self) {
         let _has_failed_already = self.end.send(());
-        let _ = self.thread.take().map(JoinHandle::join);
+        self.file.employ_writers(false);
+        self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }

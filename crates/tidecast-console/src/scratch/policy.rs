@@ -1,0 +1,60 @@
+//! How much memory rows may gather in, and when they are written and synced.
+//!
+//! A channel deals rows over hundreds of generations, and each write goes to one generation's region. So
+//! memory sets the size of the writes: about twice the memory, over the number of generations.
+
+use std::time::Duration;
+
+use tidecast_wire::code::{MAX_ROWS, ROW_BYTES};
+
+use super::pool::CHUNK;
+use crate::disk_speed::SLOW_DISK;
+
+/// What the decoder takes.
+const GENERATION: usize = MAX_ROWS as usize * ROW_BYTES;
+/// What 128 MiB leave beside the decoder, on a gigabit line.
+const FAST_MEMORY: usize = 20 << 20;
+/// A slow disk's line holds fewer packets in memory. This has room for a generation to arrive whole,
+/// and be decoded without being written.
+const SLOW_MEMORY: usize = GENERATION + (8 << 20);
+/// A larger write gains a fast disk nothing, and costs a slow one less than half of its time in seeks.
+const LARGE_WRITE: usize = 1 << 20;
+/// Rows are written after this long, where that is cheap, so that a power cut costs only seconds.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// The rules for one disk.
+#[doc(hidden)]
+#[derive(Clone, Copy, Default)]
+pub struct WritePolicy {
+    pub is_slow: bool,
+    extra_memory: usize,
+}
+
+impl WritePolicy {
+    /// A disk whose rate is not known counts as fast.
+    pub fn new(write_rate: Option<u64>, extra_memory: usize) -> Self {
+        Self { is_slow: write_rate.is_some_and(|rate| rate < SLOW_DISK), extra_memory }
+    }
+
+    /// The memory of all buffers together. Until the first decode, a fast disk's have the decoder's too.
+    pub fn memory(&self, generations: usize, has_decoded: bool) -> usize {
+        let lent = if has_decoded { 0 } else { GENERATION };
+        let own = if self.is_slow { SLOW_MEMORY } else { FAST_MEMORY + lent };
+        own.saturating_add(self.extra_memory).max(2 * CHUNK * generations)
+    }
+
+    /// Whether a buffer is written at once, though there is memory to spare.
+    pub fn is_full(&self, bytes: usize) -> bool {
+        !self.is_slow && bytes >= LARGE_WRITE
+    }
+
+    /// Whether a buffer is written for its age.
+    pub fn is_overdue(&self, bytes: usize, age: Duration) -> bool {
+        age >= PATIENCE && (!self.is_slow || bytes >= LARGE_WRITE)
+    }
+
+    /// Whether to sync so many bytes in so many regions. Until then, the page cache merges a slow disk's writes.
+    pub fn is_worth_syncing(&self, bytes: u64, regions: usize) -> bool {
+        !self.is_slow || bytes >= (LARGE_WRITE * regions) as u64
+    }
+}

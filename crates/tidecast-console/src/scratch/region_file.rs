@@ -1,0 +1,344 @@
+//! The regions of a scratch file, behind the buffers in which their rows gather. Any thread may use it.
+//!
+//! No lock on [`Regions`] is held during a write. A region is marked busy instead, so that only one thread
+//! writes or erases it at a time, while more rows gather.
+
+use std::fs::File;
+use std::io::{self, ErrorKind, IoSlice};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::{pwritev, retry_on_intr};
+use tidecast_wire::code::Coding;
+use tidecast_wire::pages::HUGE_PAGE;
+
+use super::format::{Format, MAX_STORED_ROW, Tally};
+use super::pool::Buffer;
+use super::regions::{Regions, WRITERS_LEAD};
+use crate::page_cache::{self, PAGE};
+use crate::work_file::{WorkFile, naming};
+use crate::{Generation, Layout, ReceivedRow, lock, room};
+
+/// Room is set aside this much at a time, or else the generations would be interleaved row by row.
+pub const RESERVATION: u64 = 4 << 20;
+
+pub struct RegionFile {
+    pub file: WorkFile,
+    /// The file again, if the title is too large for the page cache.
+    direct: Option<File>,
+    suits_direct_writes: bool,
+    pub format: Format,
+    pub coding: Coding,
+    pub symbol_size: u16,
+    regions: Mutex<Regions>,
+    /// Signals that a region is no longer busy, and that one is due to be written.
+    freed: Condvar,
+    due: Condvar,
+    /// Whether threads are running [`Self::write_until_dismissed`].
+    has_writers: AtomicBool,
+    /// Whether a row has come since the last [`Self::tick`].
+    has_grown: AtomicBool,
+    /// Held for the whole of a sync, and while tallies are written.
+    syncing: Mutex<()>,
+    tallying: Mutex<()>,
+}
+
+type Locked<'a> = MutexGuard<'a, Regions>;
+
+impl RegionFile {
+    /// It takes its regions for empty.
+    pub fn new(file: WorkFile, layout: &Layout) -> Self {
+        let direct = page_cache::is_too_large(layout.length())
+            .then(|| file.open_direct(File::options().read(true).write(true)));
+        let (freed, due, has_writers, has_grown, syncing, tallying) = Default::default();
+        Self {
+            suits_direct_writes: page_cache::suits_direct_writes(file.file(), layout.length()),
+            file,
+            direct: direct.flatten(),
+            format: Format::new(layout),
+            coding: Coding::new(layout),
+            symbol_size: layout.symbol_size() as u16,
+            regions: Regions::new(Coding::new(layout).generations()).into(),
+            freed,
+            due,
+            has_writers,
+            has_grown,
+            syncing,
+            tallying,
+        }
+    }
+
+    pub fn regions(&self) -> Locked<'_> {
+        lock(&self.regions)
+    }
+
+    /// Whether rows pass by the page cache, which takes a tenth of the CPU time. A slow disk needs the
+    /// cache more, as that merges and sorts its writes.
+    pub fn writes_directly(&self) -> bool {
+        self.direct.is_some() && self.suits_direct_writes && !self.regions().policy.is_slow
+    }
+
+    pub fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
+        let (header, room) = (self.format.row_header(row), self.format.region(row.generation));
+        let end = |regions: &Regions| room.start + u64::from(regions[row.generation].tally.bytes);
+        if end(&self.regions()) + (MAX_STORED_ROW + PAGE) as u64 > room.end {
+            // So much of it has rotted that the generation starts again.
+            self.discard(row.generation)?;
+        }
+        let mut regions = self.regions();
+        while !regions.has_room_for_a_row() {
+            regions = match regions.due(0) {
+                Some(generation) => self.write_buffer(regions, generation)?,
+                None => self.freed.wait(regions).unwrap_or_else(PoisonError::into_inner),
+            };
+        }
+        let (end, region) = (end(&regions), &mut regions[row.generation]);
+        let within = end % PAGE as u64;
+        if region.buffer.len() == 0 && region.last_page.len() as u64 != within {
+            region.last_page = vec![0; within as usize];
+            let _costs_one_row =
+                self.file.file().read_exact_at(&mut region.last_page, end - within);
+        }
+        regions.append(&header, row);
+        self.has_grown.store(true, Relaxed);
+        if self.has_writers.load(Relaxed) {
+            let is_due = regions.due(WRITERS_LEAD).is_some();
+            drop(regions);
+            is_due.then(|| self.due.notify_one());
+        } else if let Some(generation) = regions.due(0) {
+            drop(self.write_buffer(regions, generation)?);
+        }
+        Ok(())
+    }
+
+    /// Says whether other threads will write the buffers that are due. Those that did are dismissed.
+    pub fn employ_writers(&self, employs: bool) {
+        let _so_none_misses_it = self.regions();
+        self.has_writers.store(employs, Relaxed);
+        self.due.notify_all();
+    }
+
+    pub fn write_until_dismissed(&self) -> io::Result<()> {
+        let mut regions = self.regions();
+        while self.has_writers.load(Relaxed) {
+            regions = match regions.due(WRITERS_LEAD) {
+                Some(generation) => self.write_buffer(regions, generation)?,
+                None => self.due.wait(regions).unwrap_or_else(PoisonError::into_inner),
+            };
+        }
+        Ok(())
+    }
+
+    /// Writes and syncs what the policy asks for, or everything if no row has come since the last call.
+    pub fn tick(&self) -> io::Result<()> {
+        if !self.has_grown.swap(false, Relaxed) {
+            self.regions().pool.empty();
+            return self.sync_if_changed();
+        }
+        let overdue = self.regions().overdue();
+        overdue.into_iter().try_for_each(|generation| self.flush(generation))?;
+        let ((bytes, count), policy) = {
+            let regions = self.regions();
+            (regions.unsynced(), regions.policy)
+        };
+        if count > 0 && policy.is_worth_syncing(bytes, count) { self.sync() } else { Ok(()) }
+    }
+
+    /// Makes every row so far survive a power cut.
+    pub fn sync_if_changed(&self) -> io::Result<()> {
+        let flushed = self.flush_all();
+        let is_changed = self.regions().unsynced().1 > 0;
+        flushed.and(if is_changed { self.sync() } else { Ok(()) })
+    }
+
+    /// Syncs the rows that were written, and then writes the tallies that count them.
+    pub fn sync(&self) -> io::Result<()> {
+        let _alone = lock(&self.syncing);
+        let written = Vec::from_iter(self.regions().iter().map(|it| (it.written, it.discards)));
+        self.file.sync()?;
+        if self.direct.is_some() {
+            page_cache::release(self.file.file());
+        }
+        let (_alone, mut regions, mut tallies) = (lock(&self.tallying), self.regions(), Vec::new());
+        for (generation, (tally, discards)) in (0..).zip(written) {
+            let region = &mut regions[generation];
+            region.synced = if region.discards == discards { tally } else { Tally::default() };
+            tallies.extend(self.format.tally(generation, self.symbol_size, &region.synced));
+        }
+        drop(regions);
+        self.write(&tallies, Format::tally_offset(0))
+    }
+
+    /// Frees the memory that the first decode needs.
+    pub fn prepare_to_decode(&self) {
+        let mut regions = self.regions();
+        regions.has_decoded = true;
+        if regions.pool.size() > regions.memory().next_multiple_of(HUGE_PAGE) {
+            regions.pool.empty();
+            drop(regions);
+            let _the_next_write_reports_a_failure = self.flush_all();
+        }
+    }
+
+    /// Writes the rows of a generation that are still in memory.
+    pub fn flush(&self, generation: Generation) -> io::Result<()> {
+        let regions = self.once_idle(generation);
+        if regions[generation].buffer.len() == 0 {
+            return Ok(());
+        }
+        self.write_buffer(regions, generation).map(drop)
+    }
+
+    /// Reads part of a region, from the file or from memory. `buffer` must start on a page.
+    pub fn read<'a>(
+        &self,
+        generation: Generation,
+        range: Range<u64>,
+        buffer: &'a mut [u8],
+    ) -> &'a [u8] {
+        let first = range.start - range.start % PAGE as u64;
+        let regions = self.once_idle(generation);
+        let in_memory = match &regions[generation] {
+            region if region.buffer.len() == 0 => range.end,
+            region => self.format.region(generation).start + region.buffer_start(),
+        };
+        let (split, end) = (in_memory.clamp(first, range.end), (range.end - first) as usize);
+        let stored = (split - first) as usize;
+        let skipped = split.saturating_sub(in_memory) as usize;
+        regions[generation].buffer.read(skipped, &mut buffer[stored..end]);
+        drop(regions);
+
+        let file = self.direct.as_ref().unwrap_or(self.file.file());
+        let pages = &mut buffer[..stored.next_multiple_of(PAGE)];
+        if stored > 0 && !file.read_at(pages, first).is_ok_and(|read| read >= stored) {
+            // The file ends here, or the disk is failing. What it can't read counts as damaged.
+            for (page, offset) in pages.chunks_mut(PAGE).zip((first..).step_by(PAGE)) {
+                let read = file.read_at(page, offset).unwrap_or(0);
+                page[read..].fill(0);
+            }
+        }
+        &buffer[(range.start - first) as usize..end]
+    }
+
+    /// Forgets the rows of a generation that are only in memory, if they take at least so many bytes.
+    pub fn drop_unwritten(&self, generation: Generation, least: usize) -> bool {
+        let mut regions = self.once_idle(generation);
+        let are_enough = regions[generation].buffer.len() >= least;
+        are_enough.then(|| regions.drop_unwritten(generation)).is_some()
+    }
+
+    pub fn discard(&self, generation: Generation) -> io::Result<()> {
+        let mut regions = self.once_idle(generation);
+        let used = regions.empty(generation);
+        if used == 0 {
+            return Ok(());
+        }
+        let erase = || {
+            let tally = self.format.tally(generation, self.symbol_size, &Tally::default());
+            // A row that stayed would be found again, and taken for one of whichever version is current.
+            let erased = self.file.erase(self.format.region(generation), used);
+            let _alone = lock(&self.tallying);
+            self.write(&tally, Format::tally_offset(generation)).and(erased)
+        };
+        self.while_busy(regions, generation, erase).1
+    }
+
+    /// Gives all the room back, on any file system, and returns whether there was anything to give.
+    pub fn discard_all(&self) -> io::Result<bool> {
+        let _alone = lock(&self.syncing);
+        let idle = self.freed.wait_while(self.regions(), |all| all.iter().any(|it| it.is_busy));
+        let mut regions = idle.unwrap_or_else(PoisonError::into_inner);
+        (0..self.coding.generations()).for_each(|generation| _ = regions.empty(generation));
+        let had_bytes = !self.file.is_empty();
+        self.file.file().set_len(0).map_err(naming("can't empty", self.file.path()))?;
+        Ok(had_bytes)
+    }
+
+    /// Writes outside the regions.
+    pub fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        room::check_length(self.file.file(), offset + bytes.len() as u64)?;
+        self.file.write(bytes, offset)
+    }
+
+    fn flush_all(&self) -> io::Result<()> {
+        (0..self.coding.generations()).try_for_each(|generation| self.flush(generation))
+    }
+
+    fn once_idle(&self, generation: Generation) -> Locked<'_> {
+        let idle = self.freed.wait_while(self.regions(), |regions| regions[generation].is_busy);
+        idle.unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Unlocks the regions for some `work` on one that is idle.
+    fn while_busy<'a, T>(
+        &'a self,
+        mut regions: Locked<'a>,
+        generation: Generation,
+        work: impl FnOnce() -> T,
+    ) -> (Locked<'a>, T) {
+        regions[generation].is_busy = true;
+        drop(regions);
+        let outcome = work();
+        let mut regions = self.regions();
+        regions[generation].is_busy = false;
+        self.freed.notify_all();
+        (regions, outcome)
+    }
+
+    /// Writes the buffer of a region that is idle. If that fails, its rows are lost, and received again.
+    fn write_buffer<'a>(
+        &'a self,
+        mut regions: Locked<'a>,
+        generation: Generation,
+    ) -> io::Result<Locked<'a>> {
+        let (region, base) = (&mut regions[generation], self.format.region(generation).start);
+        let (start, tally) = (region.buffer_start(), region.tally);
+        // No room is set aside past what the generation should need.
+        let needed = u64::from(self.coding.rows(generation)) * MAX_STORED_ROW as u64;
+        let wanted = u64::from(tally.bytes).next_multiple_of(RESERVATION).min(needed);
+        let unreserved = std::mem::replace(&mut region.reserved, wanted).max(start)..wanted;
+        region.touched = region.touched.max(tally.bytes.into());
+        let mut buffer = regions.take_buffer(generation);
+        let (mut regions, outcome) = self.while_busy(regions, generation, || {
+            if !unreserved.is_empty() && self.coding.generations() > 1 {
+                let (offset, len) = (base + unreserved.start, unreserved.end - unreserved.start);
+                // The write that follows reports whatever matters, such as a full disk.
+                let _ = fallocate(self.file.file(), FallocateFlags::empty(), offset, len);
+            }
+            self.write_pages(&mut buffer, base + start)
+        });
+        regions.pool.recycle(buffer);
+        match outcome {
+            Ok(()) => regions[generation].written = tally,
+            Err(_) => regions.drop_unwritten(generation),
+        }
+        outcome.map(|()| regions)
+    }
+
+    fn write_pages(&self, buffer: &mut Buffer, offset: u64) -> io::Result<()> {
+        room::check_length(self.file.file(), offset + buffer.len().next_multiple_of(PAGE) as u64)?;
+        let direct = self.direct.as_ref().filter(|_| self.writes_directly());
+        match direct.map(|file| write_all(file, &mut buffer.pages(), offset)) {
+            // Direct I/O refuses pages on a disk whose sectors are larger.
+            Some(Err(error)) if error.kind() != ErrorKind::InvalidInput => Err(error),
+            Some(Ok(())) => Ok(()),
+            _ => write_all(self.file.file(), &mut buffer.pages(), offset),
+        }
+        .map_err(naming("can't write", self.file.path()))
+    }
+}
+
+fn write_all(file: &File, mut slices: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
+    while !slices.is_empty() {
+        let written = retry_on_intr(|| pwritev(file, slices, offset))?;
+        if written == 0 {
+            return Err(ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut slices, written);
+        offset += written as u64;
+    }
+    Ok(())
+}

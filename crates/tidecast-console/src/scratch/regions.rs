@@ -1,0 +1,171 @@
+//! What each generation's region holds, how much of that is still in memory, and which to write next.
+
+use std::collections::BTreeSet;
+use std::mem;
+use std::ops::{Index, IndexMut};
+use std::time::Instant;
+
+use super::format::{MAX_STORED_ROW, Tally};
+use super::policy::WritePolicy;
+use super::pool::{Buffer, CHUNK, Pool};
+use crate::page_cache::PAGE;
+use crate::{Generation, ReceivedRow};
+
+/// Threads that write keep this much memory free, which is 35 ms of a gigabit line.
+pub const WRITERS_LEAD: usize = 4 << 20;
+
+#[derive(Default)]
+pub struct Regions {
+    regions: Vec<Region>,
+    pub pool: Pool,
+    pub policy: WritePolicy,
+    pub has_decoded: bool,
+    /// The regions that have rows in memory, in the order in which they are to be written.
+    queue: BTreeSet<(Urgency, Generation)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    Full,
+    Since(Instant),
+}
+
+#[derive(Default)]
+pub struct Region {
+    pub tally: Tally,
+    /// The rows that have been written, and those that have been synced too.
+    pub written: Tally,
+    pub synced: Tally,
+    /// Its last bytes, from the start of a page, since the system would first read a page that is
+    /// written in part. It is empty unless some are yet to be written.
+    pub buffer: Buffer,
+    /// While that is empty, the bytes that it will start with, if they are known.
+    pub last_page: Vec<u8>,
+    urgency: Option<Urgency>,
+    /// Whether a thread is writing or erasing it.
+    pub is_busy: bool,
+    /// How far the file may have bytes of it, and how far room was set aside.
+    pub touched: u64,
+    pub reserved: u64,
+    /// How many times it has been emptied.
+    pub discards: u32,
+}
+
+impl Region {
+    /// One that has these rows in the file.
+    pub fn found(tally: Tally, synced: Tally) -> Self {
+        Self { tally, written: tally, synced, touched: tally.bytes.into(), ..Self::default() }
+    }
+
+    /// Where its buffer starts.
+    pub fn buffer_start(&self) -> u64 {
+        u64::from(self.tally.bytes) - self.buffer.len() as u64
+    }
+}
+
+impl Regions {
+    pub fn new(generations: Generation) -> Self {
+        Self { regions: (0..generations).map(|_| Region::default()).collect(), ..Self::default() }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Region> {
+        self.regions.iter()
+    }
+
+    /// The most memory that the pool may have.
+    pub fn memory(&self) -> usize {
+        self.policy.memory(self.regions.len(), self.has_decoded)
+    }
+
+    pub fn has_room_for_a_row(&self) -> bool {
+        self.pool.used() + (PAGE + MAX_STORED_ROW).next_multiple_of(CHUNK) <= self.memory()
+    }
+
+    pub fn append(&mut self, header: &[u8], row: &ReceivedRow) {
+        let region = &mut self.regions[row.generation as usize];
+        for bytes in [&mem::take(&mut region.last_page), header, &row.bytes] {
+            self.pool.append(&mut region.buffer, bytes);
+        }
+        region.tally.bytes += (header.len() + row.bytes.len()) as u32;
+        region.tally.count(row);
+        let urgency = match region.urgency {
+            _ if self.policy.is_full(region.buffer.len()) => Urgency::Full,
+            urgency => urgency.unwrap_or_else(|| Urgency::Since(Instant::now())),
+        };
+        self.set_urgency(row.generation, Some(urgency));
+    }
+
+    /// The generation to write now, so that `spare` bytes of memory stay free. It is the one whose rows
+    /// are oldest. Writes then sweep across the file, and a buffer is twice the average size when it goes.
+    pub fn due(&self, spare: usize) -> Option<Generation> {
+        let &(urgency, generation) = self.queue.iter().find(|(_, it)| !self[*it].is_busy)?;
+        let is_short = !self.has_room_for_a_row() || self.pool.used() + spare > self.memory();
+        (urgency == Urgency::Full || is_short).then_some(generation)
+    }
+
+    /// The generations whose rows have waited too long.
+    pub fn overdue(&self) -> Vec<Generation> {
+        let overdue = self.queue.iter().filter(|(urgency, generation)| match urgency {
+            Urgency::Full => true,
+            Urgency::Since(at) => {
+                self.policy.is_overdue(self[*generation].buffer.len(), at.elapsed())
+            }
+        });
+        overdue.map(|(_, generation)| *generation).collect()
+    }
+
+    /// The bytes that were written since the last sync, and to how many regions.
+    pub fn unsynced(&self) -> (u64, usize) {
+        let changed = self.iter().filter(|region| region.written != region.synced);
+        changed.fold((0, 0), |(bytes, count), it| {
+            (bytes + u64::from(it.written.bytes.saturating_sub(it.synced.bytes)), count + 1)
+        })
+    }
+
+    /// Takes a generation's buffer, to write it.
+    pub fn take_buffer(&mut self, generation: Generation) -> Buffer {
+        self.set_urgency(generation, None);
+        let region = &mut self[generation];
+        let buffer = mem::take(&mut region.buffer);
+        region.last_page = vec![0; buffer.len() % PAGE];
+        buffer.read(buffer.len() - region.last_page.len(), &mut region.last_page);
+        buffer
+    }
+
+    /// Forgets the rows of a generation that have not been written.
+    pub fn drop_unwritten(&mut self, generation: Generation) {
+        let buffer = self.take_buffer(generation);
+        self.pool.recycle(buffer);
+        let region = &mut self[generation];
+        (region.tally, region.last_page) = (region.written, Vec::new());
+    }
+
+    /// Forgets all of its rows, and returns how many bytes of its region must be erased.
+    pub fn empty(&mut self, generation: Generation) -> u64 {
+        self.drop_unwritten(generation);
+        let discards = self[generation].discards + 1;
+        mem::replace(&mut self[generation], Region { discards, ..Region::default() }).touched
+    }
+
+    fn set_urgency(&mut self, generation: Generation, urgency: Option<Urgency>) {
+        let old = mem::replace(&mut self[generation].urgency, urgency);
+        if old != urgency {
+            old.inspect(|old| _ = self.queue.remove(&(*old, generation)));
+            self.queue.extend(urgency.map(|urgency| (urgency, generation)));
+        }
+    }
+}
+
+impl Index<Generation> for Regions {
+    type Output = Region;
+
+    fn index(&self, generation: Generation) -> &Region {
+        &self.regions[generation as usize]
+    }
+}
+
+impl IndexMut<Generation> for Regions {
+    fn index_mut(&mut self, generation: Generation) -> &mut Region {
+        &mut self.regions[generation as usize]
+    }
+}

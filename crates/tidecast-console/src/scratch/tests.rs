@@ -1,0 +1,110 @@
+//! Rows on their way through memory to the file, under each disk's policy.
+
+use std::sync::Mutex;
+use std::thread;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
+use tidecast_wire::code::{FIRST_CODED_ROW, ROW_BYTES};
+use tidecast_wire::pages::{HUGE_PAGE, Pages};
+
+use super::policy::WritePolicy;
+use super::rows::Rows;
+use super::scan::PIECE;
+use super::syncer::Syncer;
+use crate::work_file::WorkFile;
+use crate::{Generation, Layout, ObjectId, ReceivedRow, lock};
+
+const SLOW: Option<u64> = Some(50_000_000);
+
+/// The usual temporary folder may have no disk under it.
+fn folder() -> TempDir {
+    tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap()
+}
+
+/// The title is too large for a page cache.
+fn open(folder: &TempDir, write_rate: Option<u64>) -> Rows {
+    let layout = Layout::new(ObjectId([1; 32]), 200 << 30, 18).unwrap();
+    let rows = Rows::open(WorkFile::lock(folder.path().join("rows")).unwrap(), &layout).unwrap();
+    rows.store.regions().policy = WritePolicy::new(write_rate, 0);
+    rows
+}
+
+/// One in three lacks some bytes.
+fn row(rows: &Rows, generation: Generation, nth: u64) -> ReceivedRow {
+    let mut random = SmallRng::seed_from_u64(nth << 16 | u64::from(generation));
+    let mut bytes = vec![0; random.random_range(1..3 * ROW_BYTES).min(ROW_BYTES)];
+    random.fill(&mut bytes[..]);
+    let (id, symbol_size) = (FIRST_CODED_ROW + nth, rows.store.symbol_size);
+    ReceivedRow { generation, id, symbol_size, columns: 1, bytes }
+}
+
+fn assert_has(rows: &Rows, generation: Generation, count: u64) {
+    let found = Mutex::new(Vec::new());
+    let threads = |work: &(dyn Fn(&mut [u8]) + Sync)| {
+        thread::scope(|scope| {
+            (0..3).for_each(|_| _ = scope.spawn(|| work(&mut Pages::new(PIECE))))
+        });
+    };
+    let keep = |batch: &[ReceivedRow<&[u8]>]| {
+        lock(&found).extend(batch.iter().map(|row| row.with_bytes(row.bytes.to_vec())));
+    };
+    rows.read_on(generation, &threads, &keep).unwrap();
+    let mut found = found.into_inner().unwrap();
+    found.sort_by_key(|row| row.id);
+    assert_eq!(found, Vec::from_iter((0..count).map(|nth| row(rows, generation, nth))));
+    assert_eq!(u64::from(rows.symbols()[generation as usize][0]), count);
+}
+
+#[test]
+fn rows_come_back_as_they_were_kept_from_memory_or_the_file_and_memory_stays_in_bounds() {
+    for write_rate in [SLOW, None] {
+        let (folder, mut random) = (folder(), SmallRng::seed_from_u64(1));
+        let (rows, mut counts) = (open(&folder, write_rate), [0; 200]);
+        let syncer = Syncer::start(rows.store.clone()).unwrap();
+        for step in 0..16_000 {
+            let generation = random.random_range(0..[4, 200][step % 2]);
+            let count = &mut counts[generation as usize];
+            rows.store.keep(&row(&rows, generation, *count)).unwrap();
+            *count += 1;
+            match random.random_range(0..4000) {
+                0 => *count = rows.store.discard(generation).map(|()| 0).unwrap(),
+                1..10 => assert_has(&rows, generation, *count),
+                _ => {}
+            }
+            let regions = rows.store.regions();
+            assert!(regions.pool.size() <= regions.memory().next_multiple_of(HUGE_PAGE));
+        }
+        drop(syncer);
+        rows.store.sync_if_changed().unwrap();
+        drop(rows);
+        let rows = open(&folder, write_rate);
+        (0..).zip(counts).for_each(|(generation, count)| assert_has(&rows, generation, count));
+    }
+}
+
+#[test]
+fn a_generation_that_comes_whole_is_never_written_to_a_slow_disk() {
+    let folder = folder();
+    let rows = open(&folder, SLOW);
+    for generation in 0..5 {
+        (0..3090).for_each(|nth| rows.store.keep(&row(&rows, generation, nth)).unwrap());
+        rows.store.prepare_to_decode();
+        assert_has(&rows, generation, 3090);
+        assert!(rows.store.drop_unwritten(generation, 1));
+    }
+    assert!(rows.file().taken() < 1 << 20);
+}
+
+#[test]
+fn a_slow_disks_small_buffers_wait_while_rows_come_and_are_synced_once_none_does() {
+    let folder = folder();
+    let rows = open(&folder, SLOW);
+    (0..100).for_each(|generation| rows.store.keep(&row(&rows, generation, 0)).unwrap());
+    let synced = [(); 2].map(|()| {
+        rows.store.tick().unwrap();
+        rows.store.regions().iter().filter(|region| region.synced.bytes > 0).count()
+    });
+    assert_eq!(synced, [0, 100]);
+}
