@@ -63,7 +63,8 @@ pub struct Notes {
 }
 
 impl CopyBytes {
-    pub(crate) fn parse(self, key: &ArchiveKey) -> (Chain, Notes) {
+    /// The chain, the notes, and whether the history is empty or damaged.
+    pub(crate) fn parse(self, key: &ArchiveKey) -> (Chain, Notes, bool) {
         self.parse_while(key, |_| true)
     }
 
@@ -73,7 +74,11 @@ impl CopyBytes {
         if fits(&self.parse_while(key, fits).0) { Ok(()) } else { Err(Error::NoRoom(most)) }
     }
 
-    fn parse_while(mut self, key: &ArchiveKey, goes_on: impl Fn(&Chain) -> bool) -> (Chain, Notes) {
+    fn parse_while(
+        mut self,
+        key: &ArchiveKey,
+        goes_on: impl Fn(&Chain) -> bool,
+    ) -> (Chain, Notes, bool) {
         let (mut chain, mut is_damaged) = (Chain::new(key), false);
         while goes_on(&chain)
             && let Ok(length) = self.history.try_get_u32()
@@ -86,9 +91,9 @@ impl CopyBytes {
                 break;
             }
         }
-        let mut notes: Notes = chain.seal().open(NOTES_FILE, &self.notes).unwrap_or_default();
-        notes.vouches &= chain.head().slot > 0 && !is_damaged;
-        (chain, notes)
+        let notes = chain.seal().open(NOTES_FILE, &self.notes).unwrap_or_default();
+        let has_lost_entries = is_damaged || chain.head().slot == 0;
+        (chain, notes, has_lost_entries)
     }
 }
 

@@ -236,3 +236,18 @@ fn an_empty_disk_that_is_filled_from_a_stale_copy_does_not_count_toward_seeding(
     use_new_store(&mut fleet);
     fleet.keeps_out("thief");
 }
+
+#[test]
+fn a_damaged_copy_that_is_filled_from_a_stale_one_does_not_count_after_a_restart() {
+    let mut fleet = fleet(3);
+    fleet.stop(2);
+    fleet.confirm(revoke("thief"));
+    fleet.stop_all();
+    fleet.store.contents().objects.clear();
+    fleet.machines[1].disk.history[10] ^= 1;
+    for _ in 0..2 {
+        (1..3).for_each(|index| fleet.restart(index));
+        fleet.run_for(s(5.0));
+    }
+    assert!(fleet.status(1).applied > 0 && !fleet.seed_archive(&[1, 2], None));
+}

@@ -58,11 +58,11 @@ const LEADERLESS_AFTER: Duration = Duration::from_millis(1500);
 impl Node {
     /// A node that starts from what its local copy holds, however old that is.
     pub fn new(id: EdgeId, key: &ArchiveKey, copy: CopyBytes) -> Self {
-        let (chain, mut notes) = copy.parse(key);
+        let (chain, mut notes, has_lost_entries) = copy.parse(key);
         notes.archive = notes.archive.max(chain.archive());
         Self {
             id,
-            saver: Saver::new(chain.head().slot, notes),
+            saver: Saver::new(chain.head().slot, notes, has_lost_entries),
             chain,
             archive: ArchiveClient::default(),
             served: Served::default(),

@@ -33,8 +33,10 @@ struct Writing {
 }
 
 impl Saver {
-    pub fn new(synced: u64, notes: Notes) -> Self {
-        Self { notes, are_notes_new: false, synced, writing: None, failure: None }
+    pub fn new(synced: u64, mut notes: Notes, has_lost_entries: bool) -> Self {
+        // This must be synced before the copy is filled again, which hides the loss.
+        let are_notes_new = has_lost_entries && std::mem::take(&mut notes.vouches);
+        Self { notes, are_notes_new, synced, writing: None, failure: None }
     }
 
     pub fn notes(&self) -> &Notes {
