@@ -15,7 +15,7 @@ The machine was busy, and each scenario ran once or twice. The first runs were a
 | 16 of 24 edges die | Holds | Keys, admissions, a release and bans went on, and votes moved. `publish` needs most edges, so it fails, as it does with one of two serving edges down |
 | 100,000 seeds | **Does not hold** | 5 of the 100,000 seeds from 880000000 fail. They are in `known_seeds.rs`, and were [mended afterwards](simulating-the-fleet.md#the-long-sweep), which this check did not cover. About 1.4% heal in over 10 s |
 
-No seed harms the archive and the disks together, which is where finds 3 to 5 were.
+No seed then harmed the archive and the disks together, which is where finds 3 to 5 were.
 
 These were clean too: an archive that is down, full, foreign or a bucket, clones of every disk, a minority that goes on, 243 revocations that followed a killed or finished `unrevoke`, pauses, cuts, changes of edges,
 and upgrades from the real programs of 0.1 to 0.4, which stopped the fleet for about 6 s. Clones take turns with the real fleet, which serves only in bursts until they are stopped. Rollbacks with memory were played only in the simulation.

@@ -43,7 +43,18 @@ The cost is that the consensus has only our tests behind it. One proposal is in 
 ## The price of nine voters
 
 With every edge voting, 24 edges outlasted any 11 deaths. They now outlast any 4, and up to 19 if most voters live. Of all the ways for 8 of 24 to die at once, 9% take five voters and stop the fleet until one returns.
-Within a site the lowest IDs vote, so `audit/scenarios/many-down.toml`, which kills edges 0 to 6 of 15, no longer has the majority that it was written for.
+So a promise has ended: not every minority of the edges may fail. Replacing a dead voter can also make a second fault worse, since its vote may go to an edge that fails next.
+
+The audit's `many-down` killed edges 0 to 6 of 15, which are seven of the nine voters. These replace it, with its crowd, its checks and its bound of 1 s on a channel's gap. A second reader checked the change. Each ran clean on a busy machine.
+
+| Scenario | Fault | Longest gap of a channel, and silence of a console |
+|---|---|---|
+| `down-in-turn` | The old one, with four voters in each seven. The first seven are down for 16 s and not 22 s, or their votes could go to the second seven | 0.46 s, 2.9 s |
+| `many-down` | 16 of 24 edges die, and later 16 freeze | 0.46 s, 3.3 s |
+| `site-lost` | One of three sites dies with the leader and the archive, and is later cut off | 0.45 s, 2.0 s |
+
+The audit still counted every edge as a voter, and now counts votes. It allowed an edge with no majority 25 s of sending, and demanded 4 s. It now allows [2 s](waking-with-stopped-clocks.md), with the same slack, and demands 1 s.
+Five of its own tests were fitted to those bounds. `no-quorum` and `last-edge` are clean under them. The lab had never told the fleet its sites, so the first of three had eight of the nine votes.
 
 ## Wrong guesses
 
@@ -61,3 +72,18 @@ These were found on real processes, after the seeds had stopped finding any loss
 | The archive is lost with one voter's disk, and another voter is stale | The empty voter fetched the stale copy, and the two counted as most voters for seeding | A copy counts only once it has been level with a leader or an archive |
 | The archive's files are zeroed, and the leader restarts | The new leader took the damaged marks for a clone's, and dissolved a healthy group | Marks are sealed, and one that does not open shows nothing |
 | The archive is 1 s away | A cold start took a minute, since reads and pledges ran out by fixed timers | Both now last until the next read has ended. A read takes two round trips, where it took five. A start now takes 21 s there, and 7.0 to 8.5 s at 300 ms, where it took 8.7 to 10.9 s |
+
+## A far archive
+
+The simulation had charged a request one delay, however many calls it made, so it never showed those 21 s. It now counts round trips, and these were cut. The savings are counted from the code.
+
+| Change | Round trips saved |
+|---|---|
+| A read asks for the ID and the entries that it expects, along with the listing. The server's client opens a connection for each call, so those now open at once too | 3 in the first read, and 1 in a voter's read of the `Start` |
+| The leader only looks for its own `Start` again. It used to check the entry before, fail to create it, and read it | 2 |
+| The `Start` and the first mark skip the check that comes before a write, if the last answer is under two of its own durations old | 2 |
+| A founder reads again after 2 s and not 1 s, and a new leader does not yet look for clones, so no write queues behind either | Up to 4 |
+
+On real processes under downloads, with the archive 1 s away, three edges served 7.9 s after a power cut, and two of three after 9.3 s. Before, they took 20.9 and 20.7 s. At 300 ms they now take 3.0 and 6.0 s. Each is one run.
+
+The check was first skipped for any answer under 3 s old. A test then showed a voter writing into a foreign archive that had just been put in place. A near archive now gets every check, and a far one a check that is about three times as old as before.

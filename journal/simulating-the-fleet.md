@@ -30,9 +30,24 @@ Of 100,000 fresh seeds from 880000000, run on b0dedfbe, five failed. Any fix cha
 | 880031953, 880042484 | An edge read the time from a leader that had just woken, and kept it a moment past 2 s, or was elected and passed it on | A read's time lasts 1.8 s, and a new leader drops a time that nothing has borne out since |
 | 880064559 | By its trace, the same for admissions. It has no script | An edge's first read keeps it current for 1.8 s |
 
-After the fixes, one of 50,000 fresh seeds from 990000000 failed, with nothing lost or repeated. In 990030463 all 11 edges are current, but the healed fleet never counts as settled. That is not diagnosed.
+These fixes were held back for a while, since seed 2059 of the consoles' recovery failed with them. The guess was that they made cold starts slower. They did, but only for the founder and only by 0.19 s:
+its first read was dropped, and it waited a whole period for the next. That is mended. In that seed the fleet was back 19 s before the console was judged, and the fault was the console's, whose own slow leaves tripped its breaker.
 
-The seeds draw only revocations and changes of edges. Titles, keys, maps and branches are not drawn, nor is `continue-without`.
+Three more faults of the product followed. Each has a script that failed before its fix.
+
+| Found by | What happened | Fix |
+|---|---|---|
+| 990030463, one of the next 50,000 | The archive went down just after the leader gave an edge a vote. That edge had no seat yet, so it called itself unready until the archive returned. The checker was suspected, and was wrong too: it waited for the change to end | An edge needs a seat only once its vote is confirmed. With the archive down, the checker wants every edge ready, and the change must end once it is back |
+| The script for 880031953, once a cold start's timing had moved | The fix for that seed had a hole. A datagram that showed no time left its sender's earlier agreement standing, and so bore out the wrong time | Only an edge's last datagram counts, and for passing a time on, only one that came 0.5 s after the reading |
+| 200003577 and 200005900, which harm the archive and the disks together | Only memory held that a damaged copy does not count toward seeding. Filled from a stale voter and restarted, it counted again, so `seed-archive` could drop a confirmed ban with no flag | That is synced before the copy is filled |
+
+Damage to an entry's length can look like a torn write, and such a copy still counts, as an old disk does.
+
+## What the seeds draw
+
+Commands now also withdraw and publish titles, move their release times, and set or call off a branch's move. Each is a ban or a grant, and is checked as a revocation is. Faults now include `continue-without` and a far archive.
+A fifth of the seeds harm both the archive and the disks. Those leave out any fault after which neither the archive nor most voters would have a confirmed change, since that is a stated limit. They don't move the archive.
+Token keys, certificates and maps are not drawn.
 
 ## Planted breaches
 
