@@ -45,7 +45,8 @@ const RESERVE: u64 = 1 << 20;
 /// With less than this, which lasts for 13 s, the missing block is wanted.
 const LOW: u64 = 16 << 10;
 /// Channels first have this long to bring it, so that short downloads and ranges need no unicast.
-const CHANNELS_FIRST: Duration = Duration::from_secs(4);
+/// Only an order shows that an edge is dead, so the rest of a request's 9 s must allow a move to another.
+const CHANNELS_FIRST: Duration = Duration::from_millis(2500);
 /// The least and the most that a slice has.
 const SLICE_BYTES: (u64, u64) = (4 << 10, 2 << 20);
 /// How long a slice waits for channels. That keeps the unicast for each of a
