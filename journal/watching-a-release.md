@@ -49,7 +49,20 @@ A first comparison gave 93.8% in both runs. That was the test's mistake: the lab
 The simulation's check of an edge's limits had to learn that `Counted` ends a session. While `Moved` went with the first report, `a_home_edge_that_consoles_cannot_reach_does_not_stall_them` failed by 0.3%: long after its move, one console's unicast ran at 93 to 97% of a clean line for 16 s.
 Sending it with the answer to the offer is simpler, and the test passes, but only because timings shift. That fault of the controller remains.
 
-What the dead edge had counted is still its own. `status` leaves it out until the edge is back, a watcher misses what came after its last look, and the edge's bytes start again with it. The test's edge dies before its first report, so it shows none of that. Edges could tell each other their totals in heartbeats.
+What the dead edge had counted is still its own. `status` leaves it out until the edge is back, a watcher misses what came after its last look, and the edge's bytes start again with it. The test's edge dies before its first report, so it shows none of that. That was mended next.
+
+## What a dead edge had counted
+
+With four of 24 edges down, `status` left out a sixth of the finished downloads, and so put the forecast late too.
+
+| Option | Verdict |
+|---|---|
+| Totals in heartbeats | Not built. A title's histogram can outgrow a datagram, and heartbeats decide failover. |
+| Every report carries the copies of all other edges | Not built. Each `status` would be 24 times as large. |
+| Edges push what changed on a stream, and the reader asks four edges for those that were absent | Chosen. An idle fleet repeats its totals every 30 s, and `status` takes a second round only while an edge is down. |
+
+An edge now saves its titles' bytes and times too. Its metrics still start from zero, as Prometheus would take a counter that came back a second lower for a reset, and count all of it again.
+Links' counts are not copied, since 16,000 of them would be sent to 23 edges several times a second.
 
 ## Left to do
 

@@ -20,6 +20,7 @@ mod run;
 mod sender;
 mod shard;
 mod title_metrics;
+mod totals;
 mod traffic;
 
 pub use block_cache::BlockCache;

@@ -7,20 +7,21 @@ use std::time::Duration;
 
 use crate::Stats;
 
-/// Two numbers of bytes, and the outcomes of downloads in JSON.
-const FILE_NAMES: [&str; 2] = ["traffic", "downloads"];
+/// Two numbers of bytes, and in JSON the outcomes of downloads and the bytes and times of titles.
+const FILE_NAMES: [&str; 3] = ["traffic", "downloads", "crowds"];
 /// The most that a crash loses of them.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 /// Reads what earlier runs counted. A file that is missing or damaged counts as nothing.
 pub(crate) fn load(data_dir: &Path, stats: &Stats) {
-    let [bytes, outcomes] =
+    let [bytes, outcomes, crowds] =
         FILE_NAMES.map(|name| fs::read_to_string(data_dir.join(name)).unwrap_or_default());
     let parse = |(sent, delivered): (&str, &str)| sent.parse().ok().zip(delivered.parse().ok());
     let (sent, delivered) = bytes.trim().split_once(' ').and_then(parse).unwrap_or_default();
     stats.earlier_sent_bytes.add(sent);
     stats.earlier_delivered_bytes.add(delivered);
     stats.set_earlier_outcomes(serde_json::from_str(&outcomes).unwrap_or_default());
+    stats.census.earlier.get_or_init(|| serde_json::from_str(&crowds).unwrap_or_default());
 }
 
 pub(crate) async fn keep_saved(data_dir: Arc<Path>, stats: Arc<Stats>) {
@@ -51,10 +52,11 @@ async fn replace(path: &Path, text: &str) {
     let _ = tokio::time::timeout(Duration::from_secs(1), replace).await;
 }
 
-fn texts(stats: &Stats) -> [String; 2] {
+fn texts(stats: &Stats) -> [String; 3] {
     let figures = stats.snapshot();
     [
         format!("{} {}\n", figures.total_sent_bytes(), figures.total_delivered_bytes()),
         serde_json::to_string(&stats.outcomes()).expect("its keys are names"),
+        serde_json::to_string(&stats.census.past_of_titles()).expect("its keys are names"),
     ]
 }

@@ -139,6 +139,11 @@ impl Stats {
         self.outcome_counter().total()
     }
 
+    /// The same, with no link's counts.
+    pub fn outcomes_of_titles(&self) -> Outcomes {
+        self.outcome_counter().total_of_titles()
+    }
+
     /// Every link that has had consoles on this edge, worst first.
     pub fn link_statuses(&self, outcomes: &Outcomes) -> Vec<LinkStatus> {
         self.links.statuses(outcomes, &self.census)

@@ -1,5 +1,6 @@
 //! The operator's commands: the edge's side in [`serve`], and the operator's in [`Client`].
 
+mod absent;
 mod certificates;
 mod client;
 mod disk_faults;

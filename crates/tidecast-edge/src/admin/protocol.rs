@@ -21,6 +21,7 @@ use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
 
 use super::{EdgeReport, LinkStatus, RelayStatus, TitleStatus};
+use crate::totals::Totals;
 
 /// The most links that get metrics, or go to a live page, however large the map.
 pub(crate) const WORST_LINKS: usize = 50;
@@ -56,6 +57,8 @@ pub(super) enum Request {
     Titles {},
     /// [`Titles`], with this edge's copies and counts.
     Figures {},
+    /// [`Copies`].
+    Copies { edges: Vec<EdgeId> },
     /// [`Branches`].
     Branches {},
     /// [`Done`]. With no move, the branch is removed.
@@ -131,6 +134,7 @@ impl Request {
             Self::Ready {}
                 | Self::Report { .. }
                 | Self::Figures {}
+                | Self::Copies { .. }
                 | Self::Titles {}
                 | Self::Network {}
                 | Self::TokenKeys {}
@@ -237,6 +241,12 @@ pub(super) enum Detail {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Titles {
     pub titles: Vec<TitleStatus>,
+}
+
+/// The totals of other edges.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Copies {
+    pub edges: BTreeMap<EdgeId, Totals>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -217,6 +217,17 @@ impl TitleStatus {
         titles.collect()
     }
 
+    /// The same, with the bytes and times of earlier runs. Prometheus adds those up by itself.
+    pub(super) fn through_restarts(fleet: &Fleet, store: &Store, stats: &Stats) -> Vec<Self> {
+        let mut titles = Self::gather(fleet, store, stats);
+        for title in &mut titles {
+            if let Some(earlier) = stats.census.earlier.get().and_then(|all| all.get(&title.name)) {
+                title.crowd.get_or_insert_default().add(earlier);
+            }
+        }
+        titles
+    }
+
     pub(super) fn new(name: Name, title: &Title) -> Self {
         Self {
             name,

@@ -15,14 +15,14 @@ use tidecast_wire::ids::{EdgeId, Name};
 use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, Link};
-use super::protocol::{Answer, Detail, Report, Request, Titles};
+use super::protocol::{Answer, Copies, Detail, Report, Request, Titles};
 use super::{EdgeReport, Health, LinkStatus, RelayStatus, TitleStatus, certificates, majority};
 use crate::StatsSnapshot;
 
 /// How much longer than a majority the other edges may take to shake hands.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(400);
 
-/// The fleet's state. Sums are over the edges that answered.
+/// The fleet's state. Its bytes and its titles' downloads include those of edges that are down.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     /// Whether a majority of the edges are serving consoles.
@@ -112,6 +112,14 @@ impl Status {
 
     fn report(&self, edge: EdgeId) -> Option<&EdgeReport> {
         self.edges.iter().find(|status| status.id == edge)?.report.as_ref()
+    }
+
+    pub(super) fn add_bytes_of(&mut self, absent: &Copies) {
+        for totals in absent.edges.values() {
+            self.sent_bytes = self.sent_bytes.saturating_add(totals.sent_bytes);
+            self.delivered_bytes = self.delivered_bytes.saturating_add(totals.delivered_bytes);
+        }
+        self.backbone_saved_bytes = self.delivered_bytes.saturating_sub(self.sent_bytes);
     }
 
     /// The homes of a relay that lacks a title fall on the backbone, so the fleet waits for its relays.
@@ -240,8 +248,16 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Sta
     let ask = async |(edge, link): (EdgeId, Answer<Link>)| {
         (edge, async { link?.ask::<Report>(request, EDGE_WAIT).await }.await)
     };
-    let replies = join_all(connect(fleet).await.into_iter().map(ask)).await;
-    assemble(fleet, &BTreeMap::from_iter(replies), links)
+    let replies = BTreeMap::from_iter(join_all(connect(fleet).await.into_iter().map(ask)).await);
+    let absent = Copies::of_absent(fleet.clone(), answering(&replies)).await;
+    let mut status = assemble(fleet, &replies, links);
+    status.add_bytes_of(&absent);
+    absent.add_to(&mut status.titles);
+    status
+}
+
+pub(super) fn answering<T>(replies: &BTreeMap<EdgeId, Answer<T>>) -> Vec<EdgeId> {
+    replies.iter().filter(|(_, reply)| reply.is_ok()).map(|(edge, _)| *edge).collect()
 }
 
 pub(super) fn assemble(
@@ -308,13 +324,15 @@ fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
 
 /// Every edge's copies and counts of the titles that this folder may see.
 pub(super) async fn figures(fleet: &FleetDir) -> Vec<TitleStatus> {
-    let ask = async |(_, link): (EdgeId, Answer<Link>)| {
-        link?.ask::<Titles>(&Request::Figures {}, EDGE_WAIT).await
+    let ask = async |(edge, link): (EdgeId, Answer<Link>)| {
+        (edge, async { link?.ask::<Titles>(&Request::Figures {}, EDGE_WAIT).await }.await)
     };
-    let answers = join_all(connect(fleet).await.into_iter().map(ask)).await;
-    let mut lists = Vec::from_iter(answers.iter().flatten().map(|answer| &answer.titles));
+    let answers = BTreeMap::from_iter(join_all(connect(fleet).await.into_iter().map(ask)).await);
+    let mut lists = Vec::from_iter(answers.values().flatten().map(|answer| &answer.titles));
     lists.sort_by_key(|titles| titles.len());
-    add_up(lists)
+    let mut titles = add_up(lists);
+    Copies::of_absent(fleet.clone(), answering(&answers)).await.add_to(&mut titles);
+    titles
 }
 
 /// The titles of the last list, with the copies and counts of all.

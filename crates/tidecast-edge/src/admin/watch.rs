@@ -10,8 +10,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use super::link::ask_edge;
-use super::protocol::{Answer, Detail, Failure, Report, Request, Titles};
-use super::status::{add_up, assemble};
+use super::protocol::{Answer, Copies, Detail, Failure, Report, Request, Titles};
+use super::status::{add_up, answering, assemble};
 use super::{Status, TitleStatus};
 
 /// How long a look waits for answers. One that takes longer goes into a later look.
@@ -22,8 +22,9 @@ const PATIENCE: Duration = Duration::from_millis(500);
 pub struct Watcher {
     reports: Poll<Report>,
     figures: Poll<Titles>,
-    /// What each silent edge last said of its finished downloads.
-    departed: BTreeMap<EdgeId, Vec<TitleStatus>>,
+    /// What each silent edge last said of its downloads, to this watcher or to another edge.
+    absent: Copies,
+    asking_others: Option<JoinHandle<Copies>>,
     sent_bps: BTreeMap<EdgeId, u64>,
 }
 
@@ -55,15 +56,20 @@ impl Watcher {
         let is_studio = fleet.admin_certificate().is_ok_and(|own| own.role() == Some(Role::Studio));
         let mut look =
             if is_studio { self.as_studio(fleet).await } else { self.as_admin(fleet).await };
-        self.departed
-            .retain(|edge, _| self.reports.of(*edge).is_none() && self.figures.of(*edge).is_none());
-        for past in self.departed.values().flatten() {
-            if let Ok(at) = look.titles.binary_search_by(|title| title.name.cmp(&past.name)) {
-                look.titles[at].add_consoles(past);
-                look.titles[at].forecast();
-            }
-        }
+        self.recall_absent(fleet).await;
+        self.absent.add_to(&mut look.titles);
+        look.status.iter_mut().for_each(|status| status.add_bytes_of(&self.absent));
         (look.answering + look.failures.len() == fleet.edges().len()).then_some(look)
+    }
+
+    async fn recall_absent(&mut self, fleet: &FleetDir) {
+        if let Some(task) = self.asking_others.take_if(|task| task.is_finished()) {
+            self.absent.keep_later(task.await.unwrap_or_default());
+        }
+        let present = [answering(&self.reports.answers), answering(&self.figures.answers)].concat();
+        self.absent.edges.retain(|edge, _| !present.contains(edge));
+        let ask = || tokio::spawn(Copies::of_absent(fleet.clone(), present));
+        self.asking_others.get_or_insert_with(ask);
     }
 
     async fn as_admin(&mut self, fleet: &FleetDir) -> Look {
@@ -73,7 +79,7 @@ impl Watcher {
             let sent = |report: &Report| report.edge.stats.total_sent_bytes();
             let bytes = self.reports.of(edge).map_or(0, sent).saturating_sub(sent(&earlier));
             self.sent_bps.insert(edge, (8.0 * bytes as f64 / elapsed.as_secs_f64()) as u64);
-            self.departed.insert(edge, past(earlier.titles));
+            self.absent.keep_later(Copies::of_own(edge, earlier.titles));
         }
         let mut status = assemble(fleet, &self.reports.answers, true);
         let rates = self.reports.answers.keys().filter_map(|edge| self.sent_bps.get(edge));
@@ -83,7 +89,7 @@ impl Watcher {
 
     async fn as_studio(&mut self, fleet: &FleetDir) -> Look {
         for (edge, earlier, _) in self.figures.ask(fleet, || Request::Figures {}).await {
-            self.departed.insert(edge, past(earlier.titles));
+            self.absent.keep_later(Copies::of_own(edge, earlier.titles));
         }
         let mut lists =
             Vec::from_iter(self.figures.answers.values().flatten().map(|it| &it.titles));
@@ -138,14 +144,4 @@ impl<T> Default for Poll<T> {
     fn default() -> Self {
         Self { asked: BTreeMap::new(), answers: BTreeMap::new(), came: BTreeMap::new() }
     }
-}
-
-fn past(titles: Vec<TitleStatus>) -> Vec<TitleStatus> {
-    let titles = titles.into_iter().filter(|it| it.completed + it.failed > 0 || it.crowd.is_some());
-    let past = |title: TitleStatus| TitleStatus {
-        consoles: 0,
-        crowd: title.crowd.map(|crowd| crowd.past().into()),
-        ..title
-    };
-    titles.map(past).collect()
 }

@@ -159,7 +159,7 @@ impl Listener {
     ) -> Option<()> {
         let service = rpc::receive_within(&mut receive, MAX_SERVICE_NAME).await.ok()?;
         if let Role::Edge(edge) = caller.role()?
-            && !(service == Service::Objects && self.mesh.includes(edge))
+            && (service == Service::Admin || !self.mesh.includes(edge))
         {
             tracing::warn!(%edge, ?service, "turned away a stream that this edge may not open");
             return None;

@@ -13,6 +13,8 @@ pub enum Service {
     Objects,
     /// The operator's commands.
     Admin,
+    /// Copies of what an edge has counted.
+    Totals,
 }
 
 pub async fn open_stream(

@@ -1,7 +1,7 @@
 //! An edge's crowds, by name.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use tidecast_wire::ids::Name;
 use tidecast_wire::network_map::NetworkMap;
@@ -12,6 +12,8 @@ use crate::base::lock::lock;
 /// The crowds of one edge, since it started.
 #[derive(Debug, Default)]
 pub struct Census {
+    /// The [past](Crowd::past) of each title's crowd, from before then.
+    pub earlier: OnceLock<BTreeMap<Name, Crowd>>,
     pub(super) titles: Mutex<Crowds>,
     pub(super) links: Mutex<Crowds>,
 }
@@ -28,6 +30,19 @@ impl Census {
     /// The consoles of a title, if it has had any.
     pub fn title(&self, name: &Name) -> Option<Crowd> {
         read(&self.titles, name)
+    }
+
+    /// The past of each title that has one, through restarts.
+    pub fn past_of_titles(&self) -> BTreeMap<Name, Crowd> {
+        let mut all = self.earlier.get().cloned().unwrap_or_default();
+        let crowds = lock(&self.titles).by_name.clone();
+        for (name, crowd) in crowds {
+            let past = lock(&crowd).clone().past();
+            if past != Crowd::default() {
+                all.entry(name).or_default().add(&past);
+            }
+        }
+        all
     }
 
     /// The consoles below each link of a map, in its order.

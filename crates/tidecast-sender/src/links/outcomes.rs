@@ -193,8 +193,22 @@ impl OutcomeCounter {
 
     /// Every outcome as it stands, through restarts.
     pub fn total(&self) -> Outcomes {
+        self.total_of(Outcomes::clone)
+    }
+
+    /// The same for titles alone, which is quick however many links there are.
+    pub fn total_of_titles(&self) -> Outcomes {
+        let of_titles = |all: &Outcomes| Outcomes {
+            titles: all.titles.clone(),
+            failed_titles: all.failed_titles.clone(),
+            ..Outcomes::default()
+        };
+        of_titles(&self.total_of(of_titles))
+    }
+
+    fn total_of(&self, part: impl Fn(&Outcomes) -> Outcomes) -> Outcomes {
         let (mut total, Outcomes { titles, completed, failed, failed_titles }) =
-            (self.earlier.clone(), self.settled.clone());
+            (part(&self.earlier), part(&self.settled));
         let sums =
             [&mut total.titles, &mut total.completed, &mut total.failed, &mut total.failed_titles];
         for (sums, counts) in sums.into_iter().zip([titles, completed, failed, failed_titles]) {

@@ -170,3 +170,32 @@ fn counts_of_downloads_outlast_a_restart() {
     let _up = work.restart(up);
     wait_for("the count to come back", has_counted);
 }
+
+#[test]
+fn what_an_edge_counted_stays_in_status_while_it_is_dead_and_after_it_returns() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 1_000_000);
+    fs::write(work.path("token"), work.run("token --fleet fleet player")).unwrap();
+    work.run(&format!("get --profile {} --token-file token patch -o copy", work.profile_for(0)));
+    let counts = || {
+        let status = work.status();
+        let title = &status["titles"][0];
+        [&title["completed"], &title["crowd"], &status["delivered_bytes"]].map(Clone::clone)
+    };
+    wait_for("the download to be counted", || counts()[0] == 1);
+    let before = counts();
+    let routes = before[1]["delivered_bytes"].as_object().unwrap();
+    assert!(routes.values().filter_map(|bytes| bytes.as_u64()).sum::<u64>() >= 1_000_000);
+    let saved = || fs::read_to_string(work.path("fleet/edge-0/data/crowds")).unwrap_or_default();
+    let saved = || serde_json::from_str::<serde_json::Value>(&saved()).unwrap_or_default();
+    wait_for("the counts to be saved", || saved()["patch"] == before[1]);
+    // The others' copies are a quarter of a second behind at most.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+
+    let edge = up.children()[1];
+    rustix::process::kill_process(edge, Signal::KILL).unwrap();
+    wait_for("edge 0 to be down", || work.status()["edges"][0]["report"].is_null());
+    wait_for("the others to speak for it", || counts() == before);
+    let _up = work.restart(up);
+    wait_for("the counts to come back", || counts() == before);
+}

@@ -27,6 +27,7 @@ use crate::Stats;
 
 mod branches;
 mod claims;
+mod copies;
 mod network;
 mod studios;
 mod titles;
@@ -64,9 +65,11 @@ pub async fn serve(
         drain,
         maintenance,
         claims: Default::default(),
+        copies: Default::default(),
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
+    tasks.spawn(crate::totals::share(server.fleet.clone(), server.stats.clone()));
     while let Some((caller, service, send, receive)) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
         if tasks.len() < MAX_STREAMS {
@@ -88,6 +91,7 @@ struct Server {
     drain: watch::Sender<bool>,
     maintenance: Mutex<()>,
     claims: claims::Claims,
+    copies: copies::Kept,
 }
 
 impl Server {
@@ -116,6 +120,9 @@ impl Server {
                 if self.fleet.catalogue().borrow().edges.contains_key(&edge) {
                     self.store.serve(send, receive).await;
                 }
+            }
+            (Some(Role::Edge(edge)), Service::Totals) => {
+                _ = timeout(REQUEST_WAIT, self.copies.take_in(edge, send, receive)).await
             }
             _ => tracing::warn!(
                 caller.holder,
@@ -155,7 +162,7 @@ impl Server {
                 let (mut titles, relays) = match detail {
                     Detail::Brief => Default::default(),
                     Detail::Full | Detail::Probed | Detail::Live => (
-                        TitleStatus::gather(fleet, &self.store, &self.stats),
+                        TitleStatus::through_restarts(fleet, &self.store, &self.stats),
                         self.stats.relays.statuses(&catalogue, *fleet.wall_clock().start()),
                     ),
                 };
@@ -191,8 +198,11 @@ impl Server {
             }
             Request::Titles {} => reply(send, studios::visible(self.titles(), caller)).await,
             Request::Figures {} => {
-                let titles = TitleStatus::gather(fleet, &self.store, &self.stats);
+                let titles = TitleStatus::through_restarts(fleet, &self.store, &self.stats);
                 reply(send, studios::visible(titles, caller)).await
+            }
+            Request::Copies { edges } => {
+                reply(send, Ok(self.copies.of(&edges, caller).await)).await
             }
             Request::Branches {} => reply(send, Ok(self.branches(&caller.prefix()))).await,
             Request::SetBranch { stamp, name, to } => {

@@ -32,6 +32,7 @@ impl Server {
             // Their answers have only the studio's own.
             Request::Titles {}
             | Request::Figures {}
+            | Request::Copies { .. }
             | Request::Branches {}
             | Request::Pass { .. } => Ok(()),
             Request::Prepare { name, .. }

@@ -1,0 +1,57 @@
+//! What the edges that don't answer had counted, from the copies that the others keep.
+
+use futures_util::future::join_all;
+use tidecast_trust::FleetDir;
+use tidecast_wire::ids::EdgeId;
+
+use super::link::ask_edge;
+use super::protocol::{Copies, Request};
+use super::report::TitleStatus;
+use crate::totals::{TitleTotals, Totals};
+
+/// So many edges are asked, since one that has restarted has no copy.
+const ASKED: usize = 4;
+
+impl Copies {
+    /// Those of the fleet's edges that are not `answering`.
+    pub(super) async fn of_absent(fleet: FleetDir, answering: Vec<EdgeId>) -> Self {
+        let all = fleet.edges().iter().map(|edge| edge.id);
+        let edges = Vec::from_iter(all.filter(|edge| !answering.contains(edge)));
+        let mut latest = Self::default();
+        if !edges.is_empty() {
+            let request = Request::Copies { edges };
+            let asked = answering.iter().step_by(answering.len().div_ceil(ASKED).max(1));
+            let answers = join_all(asked.map(|edge| ask_edge(&fleet, *edge, &request))).await;
+            answers.into_iter().flatten().for_each(|copies| latest.keep_later(copies));
+        }
+        latest
+    }
+
+    /// What an edge says of itself.
+    pub(super) fn of_own(edge: EdgeId, titles: Vec<TitleStatus>) -> Self {
+        let totals = |TitleStatus { name, completed, failed, crowd, .. }| {
+            (name, TitleTotals { completed, failed, crowd: crowd.unwrap_or_default().past() })
+        };
+        let totals =
+            Totals { titles: titles.into_iter().map(totals).collect(), ..Totals::default() };
+        Self { edges: [(edge, totals)].into() }
+    }
+
+    pub(super) fn keep_later(&mut self, other: Self) {
+        for (edge, totals) in other.edges {
+            self.edges.entry(edge).or_default().keep_later(totals);
+        }
+    }
+
+    pub(super) fn add_to(&self, titles: &mut [TitleStatus]) {
+        for title in titles {
+            let counted = self.edges.values().filter_map(|edge| edge.titles.get(&title.name));
+            for past in counted.filter(|past| **past != TitleTotals::default()) {
+                title.completed += past.completed;
+                title.failed += past.failed;
+                title.crowd.get_or_insert_default().add(&past.crowd);
+            }
+            title.forecast();
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! What an edge has counted stays true after its death, so it gives every other edge a copy.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tidecast_fleet::{Error, Fleet, Service, rpc};
+use tidecast_sender::census::Crowd;
+use tidecast_sender::stats::Stats;
+use tidecast_wire::ids::{EdgeId, Name};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+/// How far the copies can be behind.
+const SHARE_EVERY: Duration = Duration::from_millis(250);
+/// An edge that has restarted has no copies, so everything is sent again this often.
+const REPEAT_EVERY: Duration = Duration::from_secs(30);
+const ANSWER_WAIT: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// So many titles fit in one message, with the longest names and histograms.
+const TITLES_AT_ONCE: usize = 500;
+
+/// One edge's counts, through its restarts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub sent_bytes: u64,
+    pub delivered_bytes: u64,
+    pub titles: BTreeMap<Name, TitleTotals>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TitleTotals {
+    pub completed: u64,
+    pub failed: u64,
+    /// Only its [past](Crowd::past).
+    pub crowd: Crowd,
+}
+
+impl Totals {
+    fn of(stats: &Stats) -> Self {
+        let mut titles = BTreeMap::<Name, TitleTotals>::new();
+        let (figures, outcomes) = (stats.snapshot(), stats.outcomes_of_titles());
+        for (name, crowd) in stats.census.past_of_titles() {
+            titles.entry(name).or_default().crowd = crowd;
+        }
+        for (name, count) in outcomes.titles {
+            titles.entry(name).or_default().completed = count;
+        }
+        for (name, count) in outcomes.failed_titles {
+            titles.entry(name).or_default().failed = count;
+        }
+        let (sent_bytes, delivered_bytes) =
+            (figures.total_sent_bytes(), figures.total_delivered_bytes());
+        Self { sent_bytes, delivered_bytes, titles }
+    }
+
+    /// Takes in what the edge itself says has changed.
+    pub fn update(&mut self, news: Self) {
+        (self.sent_bytes, self.delivered_bytes) = (news.sent_bytes, news.delivered_bytes);
+        self.titles.extend(news.titles);
+    }
+
+    /// Takes what is later in another copy of the same edge's totals.
+    pub fn keep_later(&mut self, other: Self) {
+        self.sent_bytes = self.sent_bytes.max(other.sent_bytes);
+        self.delivered_bytes = self.delivered_bytes.max(other.delivered_bytes);
+        let progress = |it: &TitleTotals| (it.crowd.delivered_bytes.total(), it.completed);
+        for (name, theirs) in other.titles {
+            let own = self.titles.entry(name).or_default();
+            if progress(&theirs) >= progress(own) {
+                *own = theirs;
+            }
+        }
+    }
+
+    /// A message's worth of what `copy` lacks.
+    fn news_for(&self, copy: &Self) -> Option<Self> {
+        let Self { sent_bytes, delivered_bytes, .. } = *self;
+        let changed = self.titles.iter().filter(|(name, it)| copy.titles.get(*name) != Some(it));
+        let titles = changed.take(TITLES_AT_ONCE).map(|(name, it)| (name.clone(), it.clone()));
+        let titles = BTreeMap::from_iter(titles);
+        let is_same = (sent_bytes, delivered_bytes) == (copy.sent_bytes, copy.delivered_bytes);
+        (!is_same || !titles.is_empty()).then_some(Self { sent_bytes, delivered_bytes, titles })
+    }
+}
+
+/// Keeps every other edge's copy up to date. One that is slow to answer holds up no other.
+pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
+    let (own, totals) = (fleet.status().edge, watch::Sender::<Totals>::default());
+    let (mut tasks, mut told) = (JoinSet::new(), vec![own]);
+    loop {
+        let edges = Vec::from_iter(fleet.catalogue().borrow().edges.keys().copied());
+        for edge in edges {
+            if !told.contains(&edge) {
+                told.push(edge);
+                tasks.spawn(keep_told(fleet.clone(), edge, totals.subscribe()));
+            }
+        }
+        let began = Instant::now();
+        let latest = Totals::of(&stats);
+        if *totals.borrow() != latest {
+            totals.send_replace(latest);
+        }
+        // Shards wait for the same lock, and a crowd that has failed takes long to count.
+        sleep(SHARE_EVERY.max(20 * began.elapsed())).await;
+    }
+}
+
+async fn keep_told(fleet: Fleet, edge: EdgeId, mut totals: watch::Receiver<Totals>) {
+    loop {
+        let (mut copy, repeat_at) = (Totals::default(), Instant::now() + REPEAT_EVERY);
+        while Instant::now() < repeat_at {
+            let news = totals.borrow_and_update().news_for(&copy);
+            let Some(news) = news else {
+                let _looks_again = timeout_at(repeat_at, totals.changed()).await;
+                continue;
+            };
+            match timeout(ANSWER_WAIT, tell(&fleet, edge, &news)).await {
+                Ok(Ok(())) => copy.update(news),
+                _ => sleep(RETRY_AFTER).await,
+            }
+        }
+    }
+}
+
+async fn tell(fleet: &Fleet, edge: EdgeId, news: &Totals) -> Result<(), Error> {
+    let (mut send, mut receive) = fleet.open(edge, Service::Totals).await?;
+    rpc::send(&mut send, news).await?;
+    rpc::receive(&mut receive).await
+}
