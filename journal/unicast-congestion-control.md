@@ -87,3 +87,29 @@ one, on a busy AMD EPYC. nginx uses BBR, except beside Reno, where it uses Reno.
 
 Beside BBR on a short queue, unicast gets under a third of the line. ECN is neither sent nor read.
 `crates/tidecast-quic/tests/connection/congestion.rs` checks the same kinds of line on a virtual clock.
+
+## Uneven Wi-Fi, and lines that recover
+
+The table's `homes/air-by-unicast` took up to 2.34 times what the air allowed. We guessed that the window left too little room for late acknowledgements. A trace of each round showed
+rates that stuck at exactly 23.2 Mbit/s with the window nearly empty. That is ten packets in each of the simulation's 5 ms ticks. quinn's own pacer was still at work behind ours, and it lets
+only 2 ms of a window go at a time. A busy edge, whose threads run less often than that, has the same fault.
+
+A cell is the median and the worst stretch, on 12 seeds of `air-by-unicast` and 8 of `lines/no-multicast`. Each row adds to those above it.
+
+| Change | Wi-Fi | Wired | Sent on the wired lines, % of the title | Also |
+|---|---|---|---|---|
+| Before | 1.22, 2.34 | 1.09, 1.22 | 104.4 | |
+| quinn's pacer is off while a paced batch fits the window | 1.12, 1.55 | 1.08, 1.14 | 105.1 | |
+| A loss cuts the window no lower than the path and a whole batch of acknowledgements, where it was half a batch | 1.07, 1.24 | 1.08, 1.10 | 105.0 | Beside Reno and Cubic on a 20 ms queue it gets 52%, where it got 35% |
+| A probe lasts two short rounds, and goes on while it gains | 1.07, 1.26 | 1.08, 1.16 | **108.0** | A line that recovers from a tenth is 95% full within 1.5 s in 12 cases of 12 |
+| A coast that meets a long queue counts as unsteady | 1.07, 1.22 | 1.08, 1.16 | 108.0 | A game's worst lag falls from 117 to 56 ms |
+| A steady path stays within 1.25 times, not 1.5 | 1.07, 1.18 | 1.08, 1.16 | 107.9 | About an eighth more acknowledgements on shaped lines |
+| What a probe took from a token bucket is forgotten | 1.07, 1.21 | 1.08, 1.11 | 104.9 | |
+
+The longer probe emptied token buckets at twice the line's rate, and the highest of ten rounds then kept that rate, with a third of the packets lost. The last row mends that.
+
+These were tried and not kept:
+
+- **A window that allows for the longest delay of an acknowledgement,** in place of the largest batch seen. It flooded shaped lines next to their edge, which dropped up to 28%.
+- **A coast that speeds up while it meets no queue.** It gained 1% on Wi-Fi, and a game's worst lag rose to 208 ms.
+- **No return to start-up when the bandwidth keeps growing.** The longer probe refills a line without it, but beside Cubic on a deep queue the share fell from 30% to 20%.

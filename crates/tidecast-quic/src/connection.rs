@@ -386,6 +386,9 @@ impl Connection {
         let is_bare = self.has_bare_path();
         let paced_bps = rate_bps.filter(|_| !is_bare);
         let batch = paced_bps.map_or(Ok(most), |rate_bps| self.pacing.batch(now, rate_bps, mtu));
+        if let (Some(_), Ok(datagrams)) = (paced_bps, batch) {
+            side_channel.pace(datagrams as u64 * u64::from(mtu));
+        }
         let time = clock::instant(now);
         let poll = |batch| self.quic.poll_transmit(time, batch, buffer);
         let Some(sent) = batch.ok().and_then(poll) else {

@@ -69,7 +69,6 @@ fn assert_neighbours_keep_their_share(name: &str) {
 }
 
 #[test]
-#[should_panic(expected = "far from the best")]
 fn unicast_fills_uneven_wifi() {
     assert_near_the_best("homes/air-by-unicast");
 }

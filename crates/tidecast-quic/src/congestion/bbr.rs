@@ -11,7 +11,7 @@ use tidecast_wire::time::Time;
 
 use super::coast::Coast;
 use super::loss_limit::LossLimit;
-use super::rounds::{Ack, Round};
+use super::rounds::Ack;
 use crate::acks::STRIDE;
 use crate::config::{INITIAL_RTT, MAX_ACK_DELAY};
 
@@ -45,7 +45,7 @@ const HOST_DELAY: Duration = Duration::from_millis(4);
 const STEADY_PER_COAST: u32 = 4;
 const COAST: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(4);
 /// A steady path's bandwidth stays within this factor.
-const STEADY_RANGE: f64 = 1.5;
+const STEADY_RANGE: f64 = 1.25;
 /// Above this loss it does not coast, as each gap draws an acknowledgement anyway.
 const COAST_LOSS: f64 = 0.015;
 
@@ -57,8 +57,8 @@ enum State {
     Drain,
     /// Sends at the bandwidth.
     Cruise { rounds_left: u8 },
-    /// Sends faster for a round, to see whether there is more.
-    Up,
+    /// Sends faster, for as long as that brings more and no queue. The round trip was `rtt` before.
+    Up { rtt: Duration, is_first_round: bool },
     /// Sends slower, to empty the queue that this built.
     Down,
     /// Sends little, to see the round trip without its own queue. `rate` was delivered before.
@@ -117,7 +117,7 @@ impl Bbr {
                 STARTUP_GAIN * self.bandwidth().max(INITIAL_WINDOW as f64 / rtt.as_secs_f64())
             }
             State::Drain => DRAIN_GAIN * self.bandwidth(),
-            State::Up => UP_GAIN * self.bandwidth(),
+            State::Up { .. } => UP_GAIN * self.bandwidth(),
             State::Down => DOWN_GAIN * self.bandwidth(),
             State::Cruise { .. } | State::ProbeRtt { .. } => self.bandwidth(),
         }
@@ -147,7 +147,7 @@ impl Bbr {
         self.rates[0] = self.rates[0].max(ack.rate as f32);
         self.ack_sizes[0] = self.ack_sizes[0].max(ack.bytes as u32);
         if ack.ends_round {
-            self.end_round(now, &ack.round);
+            self.end_round(now, ack);
         }
         if matches!(self.state, State::Drain | State::Down) && in_flight as f64 <= self.product() {
             self.state = CRUISE;
@@ -179,6 +179,10 @@ impl Bbr {
             self.age_rates();
             let queue = ack.rtt - self.min_rtt;
             self.coast.iter_mut().for_each(|coast| coast.end_round(ack, queue));
+            let has_slowed = |coast: &Coast| f64::from(GROWTH) * ack.rate < coast.rate;
+            if queue > 2 * MAX_ACK_DELAY && self.coast.as_ref().is_some_and(has_slowed) {
+                self.steady.0 = now;
+            }
         }
         self.coast.take_if(|coast| now >= coast.until);
     }
@@ -227,15 +231,19 @@ impl Bbr {
         }
     }
 
-    fn end_round(&mut self, now: Time, round: &Round) {
+    fn end_round(&mut self, now: Time, ack: &Ack) {
+        let round = &ack.round;
         self.loss_limit.count(round);
         if !round.app_limited && !self.is_starting() {
             let queued = self.smoothed_rtt > self.min_rtt + HOST_DELAY;
-            self.loss_limit.adjust(now, round, queued, self.product() + self.ack_batch() / 2.0);
+            self.loss_limit.adjust(now, round, queued, self.product() + self.ack_batch());
         }
         // A round in which the sender held back says nothing against the rates before it.
         let held_back = round.app_limited || matches!(self.state, State::ProbeRtt { .. });
-        self.state = self.next_state(held_back);
+        if matches!(self.state, State::Drain | State::Down) && !held_back {
+            self.forget_burst(ack);
+        }
+        self.state = self.next_state(ack, held_back);
         if !held_back {
             self.age_rates();
             self.ack_sizes.rotate_right(1);
@@ -247,6 +255,21 @@ impl Bbr {
         }
     }
 
+    /// If a queue stands and far less than the bandwidth gets through, what the last probe gained came
+    /// from a token bucket, which is now empty.
+    fn forget_burst(&mut self, ack: &Ack) {
+        let is_queued = ack.rtt > self.min_rtt + 2 * HOST_DELAY;
+        if is_queued && f64::from(GROWTH) * ack.rate < DOWN_GAIN * self.bandwidth() {
+            let lasting = self.earlier_bandwidth().max(ack.rate as f32);
+            self.rates = self.rates.map(|rate| rate.min(lasting));
+        }
+    }
+
+    /// The bandwidth of six rounds ago.
+    fn earlier_bandwidth(&self) -> f32 {
+        highest(&self.rates[BANDWIDTH_ROUNDS * 3 / 5..])
+    }
+
     fn age_rates(&mut self) {
         self.rates.rotate_right(1);
         self.rates[0] = 0.0;
@@ -254,11 +277,15 @@ impl Bbr {
 
     /// Whether the bandwidth has grown by almost a half in six rounds.
     fn keeps_growing(&self) -> bool {
-        self.rates[0] > GROWTH.powi(4) * highest(&self.rates[BANDWIDTH_ROUNDS * 3 / 5..])
+        self.rates[0] > GROWTH.powi(4) * self.earlier_bandwidth()
     }
 
-    fn next_state(&self, held_back: bool) -> State {
+    fn next_state(&self, ack: &Ack, held_back: bool) -> State {
         let grew = self.rates[0] > GROWTH * highest(&self.rates[1..]);
+        let up = State::Up { rtt: self.smoothed_rtt, is_first_round: true };
+        // Where a round is one batch of acknowledgements, no sample lies wholly within one round's probe.
+        let is_short = ack.rtt < 2 * MAX_ACK_DELAY;
+        let is_lossy = ack.round.lost as f64 >= COAST_LOSS * ack.round.sent();
         match self.state {
             State::Startup { reached, .. } if self.bandwidth() >= UP_GAIN * reached => {
                 State::Startup { reached: self.bandwidth(), flat_rounds: 0 }
@@ -268,14 +295,21 @@ impl Bbr {
                 State::Startup { reached, flat_rounds: flat_rounds + 1 }
             }
             State::Startup { .. } => State::Drain,
-            State::Cruise { rounds_left: 0 } => State::Up,
+            State::Cruise { rounds_left: 0 } => up,
             // The path has had much more room than was known.
             State::Cruise { .. } | State::Down if grew && self.keeps_growing() => {
                 State::Startup { reached: self.bandwidth(), flat_rounds: FLAT_ROUNDS - 2 }
             }
-            State::Cruise { .. } | State::Down if grew => State::Up,
+            State::Cruise { .. } | State::Down if grew => up,
             State::Cruise { rounds_left } => State::Cruise { rounds_left: rounds_left - 1 },
-            State::Up => State::Down,
+            State::Up { rtt, is_first_round }
+                if (grew || is_first_round && is_short)
+                    && ack.rtt < rtt + HOST_DELAY
+                    && !is_lossy =>
+            {
+                State::Up { rtt, is_first_round: false }
+            }
+            State::Up { .. } => State::Down,
             State::ProbeRtt { .. } => self.state,
             State::Drain | State::Down => CRUISE,
         }

@@ -28,6 +28,9 @@ const LEAST_PACKETS: u64 = 4;
 /// With no data left, extra packets are only pings, and are this far apart at least. A whole crowd
 /// gets them when a queue makes its acknowledgements late, and each one draws another.
 const PING_SPACING: Duration = Duration::from_millis(25);
+/// A window this large turns quinn's own pacer off. That lets only 2 ms of a window go at a time, so
+/// it would hold a thread that runs less often far below the controller's rate.
+const UNPACED: u64 = 1 << 32;
 
 /// Passes what quinn does not between an endpoint and the controller of the connection that the
 /// endpoint is driving. It is also those controllers' factory.
@@ -42,6 +45,8 @@ pub(crate) struct SideChannel {
     window: AtomicU64,
     /// The limit on it, or zero.
     max_window: AtomicU64,
+    /// The bytes that the connection's own pacing lets go now, or zero.
+    batch: AtomicU64,
     /// Bytes since they were last taken.
     acknowledged: AtomicU64,
     lost: AtomicU64,
@@ -53,6 +58,12 @@ impl SideChannel {
         self.ack_allowance.store(ack_allowance.as_nanos() as u64, Relaxed);
         self.now.store(now.0.as_nanos() as u64, Relaxed);
         self.next_extra.store(0, Relaxed);
+        self.pace(0);
+    }
+
+    /// Says that the next transmission is paced already, and has at most so many bytes.
+    pub fn pace(&self, bytes: u64) {
+        self.batch.store(bytes, Relaxed);
         self.window.store(0, Relaxed);
     }
 
@@ -168,6 +179,8 @@ impl congestion::Controller for Controller {
             0 => usual + extra * self.mtu,
             most => (usual + extra * self.mtu).min(most.max(LEAST_PACKETS * self.mtu + 1)),
         };
+        let batch = self.side_channel.batch.load(Relaxed);
+        let window = if batch > 0 && self.in_flight + batch < window { UNPACED } else { window };
         self.side_channel.window.store(window, Relaxed);
         window
     }

@@ -14,8 +14,8 @@ use super::bbr::Bbr;
 use crate::config::MAX_ACK_DELAY;
 
 /// This many packets go at the path's rate. After them, the time between two is the silence so
-/// far divided by this. That makes at most 200 in 10 s of silence, and 270 in 90 s.
-const BURST_PACKETS: f64 = 32.0;
+/// far divided by this. That makes at most 185 in 10 s of silence, and 250 in 90 s.
+const BURST_PACKETS: f64 = 30.0;
 /// Bounds on the time between the first packets.
 const SPACING: RangeInclusive<f64> = 0.002..=0.1;
 

@@ -21,6 +21,7 @@ struct Transfer {
     now: Time,
     ticks: u32,
     ticks_per_wake: u32,
+    ticks_per_send: u32,
     rate_bps: u64,
     line: Household,
     console: End,
@@ -46,6 +47,7 @@ impl Transfer {
             now,
             ticks: 0,
             ticks_per_wake: TICKS_PER_CONSOLE_WAKE,
+            ticks_per_send: 1,
             rate_bps,
             line,
             console,
@@ -61,7 +63,9 @@ impl Transfer {
         let (end, before) = (self.now + span, self.console.block_bytes);
         while self.now < end {
             (self.now, self.ticks) = (self.now + EDGE_TICK, self.ticks + 1);
-            self.step_edge();
+            if self.ticks.is_multiple_of(self.ticks_per_send) {
+                self.step_edge();
+            }
             if self.ticks.is_multiple_of(self.ticks_per_wake) {
                 self.step_console();
             }
@@ -151,6 +155,14 @@ fn a_shaped_line_next_to_its_edge_is_not_flooded() {
 }
 
 #[test]
+fn an_edge_that_runs_only_every_6_ms_fills_a_line_that_loses_a_little() {
+    let kind = LineKind { loss: 0.0005, jitter: ms(3), delay: ms(20), ..line() };
+    let mut transfer = Transfer { ticks_per_send: 3, ..Transfer::new(0, 60, &kind) };
+    let share = transfer.run(ms(10_000));
+    assert!(share > 0.8, "{share}");
+}
+
+#[test]
 fn a_deep_queue_stays_short() {
     for bucket in [None, Some(ms(20))] {
         let mut transfer = Transfer::new(0, 20, &LineKind { buffer: ms(250), bucket, ..line() });
@@ -211,9 +223,8 @@ fn an_outage_costs_few_packets_and_little_time_after_it() {
     assert!(share > 0.8, "{share}");
 }
 
-/// A known issue: probes for bandwidth gain little when acknowledgements come in batches.
 #[test]
-fn unicast_can_still_be_slow_to_refill_a_line_that_recovers() {
+fn a_line_that_recovers_is_refilled_however_long_it_was_slow() {
     let share = |tenths: u64| {
         let mut transfer = Transfer::new(0, 40, &LineKind { buffer: ms(250), ..line() });
         transfer.run(ms(3000));
@@ -224,5 +235,5 @@ fn unicast_can_still_be_slow_to_refill_a_line_that_recovers() {
         transfer.run(ms(1000))
     };
     let shares = Vec::from_iter((60..120).step_by(5).map(share));
-    assert!(shares.iter().any(|it| *it < 0.85) && shares.iter().all(|it| *it > 0.08), "{shares:?}");
+    assert!(shares.iter().all(|it| *it > 0.85), "{shares:?}");
 }
