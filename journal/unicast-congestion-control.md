@@ -113,3 +113,20 @@ These were tried and not kept:
 - **A window that allows for the longest delay of an acknowledgement,** in place of the largest batch seen. It flooded shaped lines next to their edge, which dropped up to 28%.
 - **A coast that speeds up while it meets no queue.** It gained 1% on Wi-Fi, and a game's worst lag rose to 208 ms.
 - **No return to start-up when the bandwidth keeps growing.** The longer probe refills a line without it, but beside Cubic on a deep queue the share fell from 30% to 20%.
+
+## A collapsed link
+
+Those changes made one seed of `a_few_consoles_are_answered_through_their_own_flood_of_unicast` fail. Its trace showed an older fault. A connection that the edge holds back
+never ages its rates, so 200 s after the collapse it still believed in 50 times its share, and lost most of what it sent. These are 100 seeds of that test.
+
+| Controller | Mean of the longest silences | Seeds over 10 s | Worst |
+|---|---|---|---|
+| With quinn's pacer and the lower floor, as before | 7.8 s | 2 | 10.3 s |
+| With the changes above | 7.9 s | 3 | 15.5 s |
+| **A round that loses most packets behind a long queue halves the bandwidth** | 8.4 s | 2 | 10.7 s |
+| Such a round only ages the rates | 8.5 s | 3 | 12.1 s |
+| Halving, and fewer extra packets in a silence | 8.8 s | 7 | 11.7 s |
+
+Halving was kept, though only for rounds in which the sender held back, and those seeds were not played again. Otherwise a slowed line began its long coasts sooner, and a coast hides a recovery for up to 4 s.
+It ends the lasting flood, but the test's five seeds pass by luck, as they did before, and the rest is now a known issue. We guessed that less flooding would let refusals through sooner.
+It does the opposite, probably because the extra packets are what carries a refusal past a window full of lost data. A refusal that needs no room in the window is the next thing to try.

@@ -32,25 +32,37 @@ fn longest_silence(scenario: Scenario) -> Duration {
     explained_silence(&Scenario { mode, symmetric: true, ..scenario })
 }
 
-/// Each seed's longest silence of five consoles on unicast, which are too few to show a jam.
 fn silences_of_a_few(left_bps: f64) -> [Duration; 5] {
-    [0, 1, 2, 3, 4].map(|seed| {
-        let mode = Mode::Measured { until: Duration::from_secs(210) };
-        let mut scenario =
-            Scenario { seed, length: 40 << 20, mode, symmetric: true, ..Scenario::steady(3, 5) };
-        scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
-        let factor = left_bps / scenario.provider.backbone_bps as f64;
-        let [at, lasts] = [6, 300].map(Duration::from_secs);
-        let trouble = Trouble::Backbone(Change::Rate { factor });
-        scenario.faults.push(Fault { at, lasts, trouble });
-        explained_silence(&scenario)
-    })
+    [0, 1, 2, 3, 4].map(|seed| silence_of_a_few(left_bps, seed))
+}
+
+/// The longest silence of five consoles on unicast, which are too few to show a jam.
+fn silence_of_a_few(left_bps: f64, seed: u64) -> Duration {
+    let mode = Mode::Measured { until: Duration::from_secs(210) };
+    let mut scenario =
+        Scenario { seed, length: 40 << 20, mode, symmetric: true, ..Scenario::steady(3, 5) };
+    scenario.customers.iter_mut().for_each(|customer| customer.multicast = false);
+    let factor = left_bps / scenario.provider.backbone_bps as f64;
+    let [at, lasts] = [6, 300].map(Duration::from_secs);
+    let trouble = Trouble::Backbone(Change::Rate { factor });
+    scenario.faults.push(Fault { at, lasts, trouble });
+    explained_silence(&scenario)
 }
 
 #[test]
 fn a_few_consoles_are_answered_through_their_own_flood_of_unicast() {
     let silences = silences_of_a_few(200e3);
     assert!(silences.iter().all(|it| *it < Duration::from_secs(10)), "{silences:?}");
+}
+
+/// A known issue, on about two seeds in a hundred.
+#[test]
+#[should_panic(expected = "heard nothing")]
+fn a_few_consoles_that_share_200_kbits_are_always_answered() {
+    for seed in 10..400 {
+        let silence = silence_of_a_few(200e3, seed);
+        assert!(silence < Duration::from_secs(10), "seed {seed} heard nothing for {silence:?}");
+    }
 }
 
 /// Their data keeps 3 s of queue full, and drops nearly all the answers.

@@ -40,6 +40,8 @@ const SQUEEZED_ROUNDS: u8 = BANDWIDTH_ROUNDS as u8;
 const PROBE_RTT_TIME: Duration = Duration::from_millis(200);
 /// What the two ends' threads add to a round trip. A delay below this is not taken for a queue.
 const HOST_DELAY: Duration = Duration::from_millis(4);
+/// A queue this long is neither jitter nor a late acknowledgement.
+const LONG_QUEUE: Duration = Duration::from_millis(200);
 /// On a path that has been steady, it coasts between two probes for this share of that time, within
 /// these bounds. The console then acknowledges seldom.
 const STEADY_PER_COAST: u32 = 4;
@@ -243,6 +245,10 @@ impl Bbr {
         if matches!(self.state, State::Drain | State::Down) && !held_back {
             self.forget_burst(ack);
         }
+        // A sender that holds back ages no rates, and would flood a collapsed link for ever.
+        if held_back && ack.rtt > self.min_rtt + LONG_QUEUE && round.lost > round.delivered {
+            self.lower_rates(ack.rate.max(self.bandwidth() / 2.0) as f32);
+        }
         self.state = self.next_state(ack, held_back);
         if !held_back {
             self.age_rates();
@@ -260,9 +266,12 @@ impl Bbr {
     fn forget_burst(&mut self, ack: &Ack) {
         let is_queued = ack.rtt > self.min_rtt + 2 * HOST_DELAY;
         if is_queued && f64::from(GROWTH) * ack.rate < DOWN_GAIN * self.bandwidth() {
-            let lasting = self.earlier_bandwidth().max(ack.rate as f32);
-            self.rates = self.rates.map(|rate| rate.min(lasting));
+            self.lower_rates(self.earlier_bandwidth().max(ack.rate as f32));
         }
+    }
+
+    fn lower_rates(&mut self, most: f32) {
+        self.rates = self.rates.map(|rate| rate.min(most));
     }
 
     /// The bandwidth of six rounds ago.

@@ -224,7 +224,7 @@ fn an_outage_costs_few_packets_and_little_time_after_it() {
 }
 
 #[test]
-fn a_line_that_recovers_is_refilled_however_long_it_was_slow() {
+fn a_line_that_was_slow_for_some_seconds_is_soon_refilled() {
     let share = |tenths: u64| {
         let mut transfer = Transfer::new(0, 40, &LineKind { buffer: ms(250), ..line() });
         transfer.run(ms(3000));
