@@ -69,10 +69,13 @@ impl Up {
         };
         let mut children = Children::default();
         let network = start_fabric(&mut children, edges, existing.as_ref().map(|_| &*self.dir))?;
+        // Claimed until the edges have bound them, so that another `up` can't choose the same.
+        let ports = FreePorts::claim(if existing.is_some() { 0 } else { edges })?;
         let fleet = match existing {
             Some(fleet) => move_to(fleet, network)?,
             None => {
-                let spec = FleetSpec { edges: on_free_ports(edges)?, network, provider: PROVIDER };
+                let edges = on_ports_from(ports.first, edges);
+                let spec = FleetSpec { edges, network, provider: PROVIDER };
                 init::create(
                     &self.dir,
                     &spec,
@@ -101,6 +104,7 @@ impl Up {
             }
             sleep(TICK);
         }
+        drop(ports);
         let dir = self.dir.display();
         let page = Page::local(self.dir.clone())?;
         say!("watch: {}", page.url)?;
@@ -205,8 +209,7 @@ fn start_edge(children: &mut Children, fleet: &FleetDir, edge: &Peer) -> Result<
 }
 
 /// An edge's peers and its metrics share a number, one on UDP and one on TCP.
-fn on_free_ports(edges: u16) -> io::Result<Vec<EdgeSpec>> {
-    let first = FreePorts::claim(edges)?.first;
+fn on_ports_from(first: u16, edges: u16) -> Vec<EdgeSpec> {
     let spec = |edge: u16| {
         let peer_address = SocketAddr::from((Ipv4Addr::LOCALHOST, first + edge));
         EdgeSpec {
@@ -216,7 +219,7 @@ fn on_free_ports(edges: u16) -> io::Result<Vec<EdgeSpec>> {
             ipv6_address: None,
         }
     };
-    Ok((0..edges).map(spec).collect())
+    (0..edges).map(spec).collect()
 }
 
 fn move_to(mut fleet: FleetDir, network: Network) -> Result<FleetDir> {

@@ -8,7 +8,7 @@ use tidecast_fabric::FreePorts;
 use tidecast_testing::in_private_network;
 
 use crate::certificates::states;
-use crate::harness::{PATIENCE, Running, Workdir, choosing_ports, wait_for};
+use crate::harness::{PATIENCE, Running, Workdir, wait_for};
 
 fn start_edge(work: &Workdir, edge: u16) -> Running {
     let arguments = format!("edge --config fleet/edge-{edge}/edge.toml --log-format json");
@@ -62,10 +62,7 @@ fn a_download_lives_through_a_restart_of_every_edge() {
 /// On the kernel's sockets, where `--unicast-only` keeps every channel silent.
 #[test]
 fn a_fleet_from_init_can_have_every_edge_swapped_for_another() {
-    let free = {
-        let _choosing = choosing_ports();
-        FreePorts::claim(2).unwrap()
-    };
+    let free = FreePorts::claim(2).unwrap();
     let (console, peer) = (free.first, free.first + 1);
     let ports =
         format!("--console-port {console} --peer-port {peer} --metrics-listen 127.0.0.1:{peer}");

@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -32,7 +31,7 @@ impl Workdir {
 
     /// A folder with a fleet of three in `fleet`.
     pub fn with_fleet() -> (Self, Running) {
-        let (mut work, _choosing) = (Self::new(), choosing_ports());
+        let mut work = Self::new();
         let up = work.start_fleet();
         let first = FleetDir::open(work.path("fleet")).unwrap().edges()[0].peer_address.port();
         // A search for free ports holds each run that it tries for a moment.
@@ -242,12 +241,6 @@ impl Drop for Running {
             eprintln!("{}:\n{}", self.command, fs::read_to_string(&self.log).unwrap_or_default());
         }
     }
-}
-
-/// Held from choosing free ports until they are bound, so that two tests don't choose the same.
-pub fn choosing_ports() -> MutexGuard<'static, ()> {
-    static CHOOSING: Mutex<()> = Mutex::new(());
-    CHOOSING.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Whether a process has ended, even if nobody has reaped it yet.
