@@ -171,13 +171,14 @@ async fn a_short_pause_does_not_undo_the_memory_of_a_long_step() {
 
 /// A known issue: this looks just as if the other machine had been paused for a day.
 #[tokio::test]
-async fn one_of_two_machines_that_boots_with_a_wrong_clock_still_puts_the_time_in_doubt() {
+#[should_panic(expected = "the time is in doubt")]
+async fn one_of_two_machines_that_boots_with_a_wrong_clock_leaves_the_time_certain() {
     let Listener(clock, now, wrong) = Listener::new();
     let right = wrong - Duration::from_hours(24);
     clock.hear(EdgeId(1), WallReading { own: right, settled: Some(right) }, now);
     let (earliest, latest) = clock.bounds(now).into_inner();
     assert_eq!(earliest, UNIX_EPOCH + right);
-    assert!(latest >= UNIX_EPOCH + wrong, "the issue is fixed");
+    assert!(latest < UNIX_EPOCH + wrong, "the time is in doubt");
 }
 
 #[tokio::test]

@@ -100,7 +100,8 @@ async fn a_new_console_address_in_an_edges_config_reaches_the_catalogue() {
 
 /// A known issue. The command begins 0.2 s before an epoch is due, and reaches an edge just after it.
 #[tokio::test]
-async fn a_revocation_from_afar_still_takes_over_15_s() {
+#[should_panic(expected = "revoke took too long")]
+async fn a_revocation_from_afar_takes_15_s_at_most() {
     let cluster = Cluster::start(1).await;
     let edge = cluster.edge(0);
     let now = || edge.fleet_time(tidecast_net::now()).unwrap();
@@ -110,5 +111,5 @@ async fn a_revocation_from_afar_still_takes_over_15_s() {
     let began = last_end - EPOCH_LEAD - Duration::from_millis(200);
     until("the next is committed", || end() > last_end).await;
     edge.await_lockout(cluster.revoke(0, &["thief"]).await.unwrap()).await.unwrap();
-    assert!(now() - began > Duration::from_secs(15), "the issue is fixed");
+    assert!(now() - began <= Duration::from_secs(15), "revoke took too long");
 }

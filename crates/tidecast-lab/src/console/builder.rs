@@ -188,7 +188,8 @@ mod tests {
 
     /// A known issue: the console has all its rows, and it is the lab that holds it up.
     #[test]
-    fn a_wait_for_a_turn_to_decode_still_counts_as_silence() {
+    #[should_panic(expected = "a silence of 21 s")]
+    fn a_wait_for_a_turn_to_decode_is_not_silence() {
         let mut builder = RecordBuilder::new(0, Time::default(), None);
         for (second, entry) in [
             (0, LogEntry::Started),
@@ -200,6 +201,7 @@ mod tests {
         }
         let record = builder.finish(Duration::from_secs(30), false);
         assert_eq!(record.outcome, Outcome::Complete);
-        assert_eq!(record.observations.longest_silence(|_| 0.0), 21.0);
+        let silence = record.observations.longest_silence(|_| 0.0);
+        assert!(silence < 10.0, "a silence of {silence} s");
     }
 }

@@ -449,13 +449,36 @@ fn a_slice_whose_first_block_is_late_is_not_refused() {
 }
 
 #[test]
-fn a_slice_whose_first_block_is_very_late_is_still_silent_after_its_head() {
+#[should_panic(expected = "the body was silent")]
+fn a_slice_whose_first_block_is_very_late_is_not_silent_after_its_head() {
     let (work, _up) = Workdir::with_fleet();
     work.publish("patch", 100_000_000);
     // A block takes 35 s.
     let gateway = Gateway::start(&work, "--max-rate 30kbit");
     let slice = gateway.request("patch", &["-r", "0-65535", "--max-time", "21"]);
-    assert_eq!((slice.status, slice.body.len()), (206, 0));
+    assert_eq!(slice.status, 206);
+    assert!(!slice.body.is_empty(), "the body was silent");
+}
+
+#[test]
+fn a_long_range_is_served_though_its_downloads_edge_has_just_died() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 60_000_000);
+    let gateway = Gateway::start(&work, "--max-rate 8Mbit");
+    let _on_channels = gateway.begin("patch", &[]);
+    wait_for("channels", || gateway.metric("multicast_bytes_total") > 1_000_000);
+    let status = work.status();
+    let mut edges = status["edges"].as_array().unwrap().iter();
+    let home = edges.position(|edge| edge["report"]["stats"]["members"] == 1);
+    kill_process(up.children()[1 + home.unwrap_or_else(|| panic!("{status}"))], Signal::KILL)
+        .unwrap();
+    let t = Instant::now();
+    let _range =
+        work.spawn(&mut gateway.curl("patch", &["-r", "40000000-", "-D", "head", "-o", "range"]));
+    let head = || fs::read_to_string(work.path("head")).unwrap_or_default();
+    wait_for("an answer", || head().contains('\n'));
+    eprintln!("TOOK {:?}", t.elapsed());
+    assert!(head().starts_with("HTTP/1.1 206"), "{}", head());
 }
 
 #[test]
