@@ -41,3 +41,16 @@ The guess was that a miss would be slower. On this line it is quicker, since it 
 | `the_store_keeps_to_its_size` expected 503 for a title with no room | It expects the bytes, and a store within its size |
 
 The new tests fail against the program of 0.4.
+
+## A request just after its edge has died
+
+The check under faults found 3 to 5 of 400 requests answered with 503 when one edge of several was killed, in 0.4 too. Channels go on, so the download does not know that its edge is dead until it orders a block.
+A request waited 4 s for channels before it ordered one. The console then gives a silent edge 4.5 s, since it may only be congested, and the move and the block take about 1.5 s on 8 Mbit/s. A request has 9 s.
+
+| The wait for channels | Six runs of `a_long_range_is_served_though_its_downloads_edge_has_just_died` |
+|---|---|
+| 4 s | Five got 503 |
+| 2.5 s, our first guess, which left out the move | All were served, the slowest in 8.6 s |
+| 1.5 s, which is kept | All were served, the slowest in 7.8 s |
+
+A shorter patience with the edge was not tried, because a congested edge's whole crowd would then move. The cost is that a response which channels would have begun between 1.5 and 4 s now takes its first blocks by unicast.

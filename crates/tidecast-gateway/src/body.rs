@@ -46,7 +46,7 @@ const RESERVE: u64 = 1 << 20;
 const LOW: u64 = 16 << 10;
 /// Channels first have this long to bring it, so that short downloads and ranges need no unicast.
 /// Only an order shows that an edge is dead, so the rest of a request's 9 s must allow a move to another.
-const CHANNELS_FIRST: Duration = Duration::from_millis(2500);
+const CHANNELS_FIRST: Duration = Duration::from_millis(1500);
 /// The least and the most that a slice has.
 const SLICE_BYTES: (u64, u64) = (4 << 10, 2 << 20);
 /// How long a slice waits for channels. That keeps the unicast for each of a

@@ -472,12 +472,10 @@ fn a_long_range_is_served_though_its_downloads_edge_has_just_died() {
     let home = edges.position(|edge| edge["report"]["stats"]["members"] == 1);
     kill_process(up.children()[1 + home.unwrap_or_else(|| panic!("{status}"))], Signal::KILL)
         .unwrap();
-    let t = Instant::now();
     let _range =
         work.spawn(&mut gateway.curl("patch", &["-r", "40000000-", "-D", "head", "-o", "range"]));
     let head = || fs::read_to_string(work.path("head")).unwrap_or_default();
     wait_for("an answer", || head().contains('\n'));
-    eprintln!("TOOK {:?}", t.elapsed());
     assert!(head().starts_with("HTTP/1.1 206"), "{}", head());
 }
 
