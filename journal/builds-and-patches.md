@@ -59,8 +59,7 @@ An old test that expected `publish` to refuse a folder happened to name the flee
 
 ## What is still to do
 
-- Applying misses its 3 CPU seconds a GB on small files, and has not been profiled. We suspect a stat of each file in each of several passes, and the repeated encoding of the manifest.
-- The fleet's simulation moves no branch, and no test calls a move off while the archive is down. The manifest, the table, the index and the pass have no fuzz target.
+- Applying [misses its 3 CPU seconds a GB](updating-in-place.md#measured) on small files.
 - `withdraw` and `reschedule` take one edit for each of a build's titles, the index first. One that is cut short must be run again.
 - `publish` refuses the folder that `--fleet` names, but not a copy of it inside the build.
 - A studio has no disk quota.

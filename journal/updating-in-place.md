@@ -45,6 +45,10 @@ So a patch of more than one block failed once, and worked on the second run. The
 
 The aim was 3 CPU seconds a GB. Wesnoth misses it widely, as its files average 10 kB, and Warzone narrowly.
 
+A later profile of Wesnoth put 71% of the time in the kernel, with no function above 6%: 165,000 opens and 102,000 stats for 18,299 files, of which 8,303 change. Keeping the last folder open, so that a stat is one call and not three,
+gave 6.1, 6.8 and 7.2 CPU seconds a GB, against 6.8, 8.0 and 8.2 in alternate runs. That saves a player 0.15 s, and could describe a folder that has since been replaced, so it was not kept.
+The aim is out of reach for such files on this machine. `b3sum` over the folder takes 1.8 CPU seconds a GB and `cp -a` of it takes 3.1, so checking every file, and writing and reading back 45% of them, comes to 4.0 before anything is decompressed.
+
 With `get` on a fleet of one edge, Warzone's patch of 106.05 MB received 108.4 MB at 100 Mbit/s in each of three runs, which is 1.02 times its size. Wesnoth's 6.69 MB received 7.8 to 7.9. With no cap, a patch of 10.55 MB
 received 18.1, as any short title does. The whole command took at most 91 MiB. Thirty-two real kills between two builds of Panda3D each resumed to the exact folder.
 
