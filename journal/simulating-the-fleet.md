@@ -43,6 +43,17 @@ Three more faults of the product followed. Each has a script that failed before 
 
 Damage to an entry's length can look like a torn write, and such a copy still counts, as an old disk does.
 
+## The second long sweep
+
+A sweep from 470000000 was stopped after about 25,000 seeds, of which four had failed.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 470014250 | A clone's `Start` waited 3.7 s for a slow disk, while the other fleet started after it and confirmed a ban. The clone then served without it. To make cold starts quick, we had stopped a new group from looking at the next slot for 4 s | It leaves the looks out only between writes that follow each other. A script fails without this |
+| 470014992, 470018113, 470025286 | The healed fleet seemed stuck. In the two that we traced, a leader had begun to write a backlog of entries just before a far archive came near again, and the simulation charged all those round trips at the old distance | Each round trip now takes as long as one then does |
+
+The last three do show a limit of the product. A backlog goes to the archive in one request, an entry at a time, and none of it is confirmed until all is. A group that is starting waits for that too.
+
 ## What the seeds draw
 
 Commands now also withdraw and publish titles, move their release times, and set or call off a branch's move. Each is a ban or a grant, and is checked as a revocation is. Faults now include `continue-without` and a far archive.

@@ -10,7 +10,7 @@ fn play(seeds: &[u64]) {
 
 #[test]
 fn no_image_of_a_running_edge_serves_without_a_confirmed_change() {
-    play(&[880064559, 880056848]);
+    play(&[880064559, 880056848, 470014250]);
 }
 
 #[test]
@@ -25,5 +25,5 @@ fn no_key_is_used_for_too_long_after_machines_were_suspended() {
 
 #[test]
 fn every_healed_fleet_settles() {
-    play(&[990030463]);
+    play(&[990030463, 470014992, 470018113, 470025286]);
 }

@@ -54,6 +54,8 @@ pub struct Cluster {
 }
 
 enum Event {
+    /// Each round trip to the archive takes as long as one then does.
+    AfterRoundTrips(u32, Box<Event>),
     /// For whichever process runs on the machine then.
     Input(Input),
     /// For the process with this number.
@@ -149,6 +151,10 @@ impl Cluster {
                 _ = store.contents().objects.entry(key).or_insert(bytes)
             }
             Event::Request(process, request) => self.perform(index, process, request),
+            Event::AfterRoundTrips(left @ 1.., event) if !self.archive_latency.is_zero() => {
+                self.schedule(index, self.archive_latency, Event::AfterRoundTrips(left - 1, event))
+            }
+            Event::AfterRoundTrips(_, event) => self.happen(index, *event),
             _ if machine.paused_at.is_some() => self.backlog.push((index, event)),
             Event::Own(of, _) if machine.process.as_ref().is_none_or(|it| it.number != of) => {}
             Event::Input(input) => self.turn(index, input),
@@ -238,8 +244,8 @@ impl Cluster {
             let delay = Duration::from_millis(self.rng.random_range(0..15_000));
             self.schedule(index, delay, Event::LatePut(store.clone(), key, bytes));
         }
-        let delay = self.archive_delay() + self.archive_latency * (round_trips - 1);
-        self.schedule(index, delay, Event::Own(process, Own::Reply(reply)));
+        let (delay, reply) = (self.archive_delay(), Event::Own(process, Own::Reply(reply)));
+        self.schedule(index, delay, Event::AfterRoundTrips(round_trips - 1, reply.into()));
     }
 
     fn end_write(&mut self, index: usize, is_torn: bool) {

@@ -6,14 +6,14 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use super::agreed::majority_value;
-use super::host::{Host, Rule};
+use super::host::{Host, Rule, within};
 use super::state::Node;
 use super::state::archive_client::Purpose;
 use crate::archive::Job;
 
 /// Every other look is at the next slot, so that is read each second.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// A group that has yet to serve makes no look for this long, so that its writes wait for none.
+/// A group that has yet to serve makes no look between its writes for this long, so that they wait for none.
 const STARTS_WITHIN: Duration = Duration::from_secs(4);
 /// How long a leader that gets nothing confirmed keeps the lead. The others have tried their archives by then.
 const PATIENCE: Duration = Duration::from_secs(7);
@@ -63,7 +63,9 @@ impl Node {
             let job = Job::Write { after: self.chain.place(after)?, entries };
             return Some((Purpose::Store(group, in_force), job));
         }
-        let is_starting = !member.applied.serves && host.now() - member.entered < STARTS_WITHIN;
+        let is_starting = !member.applied.serves
+            && host.now() - member.entered < STARTS_WITHIN
+            && within(self.archive.answered_at, LOOK_EVERY, host.now());
         if is_starting || host.now() < archiver.look_at || host.breaks(Rule::WatchNextSlot) {
             return None;
         }
