@@ -14,7 +14,8 @@ use cap_std::fs::{
 use rustix::fs::{FallocateFlags, OFlags};
 use twox_hash::XxHash3_64;
 
-use super::{Change, Disk, FileStat, Room, Stat, User, users};
+use super::operations::{Change, Disk, FileStat, Room, Stat, User};
+use super::users;
 use crate::error::{Error, Result, cant};
 use crate::manifest::{WORK, parent};
 

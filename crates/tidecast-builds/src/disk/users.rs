@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use super::User;
+use super::operations::User;
 
 /// `folder` must be absolute, with no link in it. It may also be one file.
 pub fn of(folder: &Path) -> Vec<User> {

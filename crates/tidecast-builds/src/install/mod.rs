@@ -87,7 +87,7 @@ impl Install {
         folder: impl AsRef<Path>,
         events: &mut dyn FnMut(Event),
     ) -> Result<Installed> {
-        self.options.name = self.options.name.preview().ok_or(crate::Error::NotABuild)?;
+        self.options.name = self.options.name.preview().ok_or(crate::error::Error::NotABuild)?;
         self.work_on(folder.as_ref(), events, |disk, source, preview| {
             preload(disk, source, preview).map(|()| 0)
         })

@@ -4,7 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{BuildId, Draft, Kind, Manifest};
+use super::entries::{BuildId, Kind, Manifest};
+use super::rules::Draft;
 use crate::error::{Result, malformed, require};
 
 /// The longest encoding. It is more than any manifest within the other limits takes.
@@ -26,7 +27,7 @@ impl Manifest {
         for entry in self.entries() {
             let path = entry.path.as_bytes();
             let shared = path.iter().zip(previous).take_while(|(a, b)| a == b).count();
-            let hashes = self.hashes[entry.piece_numbers()].as_flattened();
+            let hashes = self.hashes()[entry.piece_numbers()].as_flattened();
             let encoded = Encoded { shared, rest: &path[shared..], kind: entry.kind, hashes };
             bytes = postcard::to_extend(&encoded, bytes).expect("a vector takes anything");
             previous = path;

@@ -2,7 +2,7 @@
 
 use icu_normalizer::DecomposingNormalizerBorrowed;
 
-use super::{Kind, Manifest, PIECE, hash_piece, join, parent};
+use super::entries::{Kind, Manifest, PIECE, PieceHash, hash_piece, join, parent};
 use crate::error::{Error, Result};
 
 /// The folder, at the top of an install, in which an update keeps its own files.
@@ -16,8 +16,23 @@ const MAX_TEXT: usize = 160 << 20;
 const MAX_PATH: usize = 4095;
 const MAX_NAME: usize = 255;
 
+/// A manifest whose entries have not been checked against each other yet.
+#[derive(Default)]
+pub struct Draft(Manifest);
+
+impl Draft {
+    /// Entries must come in the manifest's order, each file with the hashes of all its pieces.
+    pub fn push(&mut self, path: &str, kind: Kind, hashes: &[PieceHash]) -> Result<()> {
+        check_next(&self.0, path, kind, hashes.len()).map(|()| self.0.push(path, kind, hashes))
+    }
+
+    pub fn finish(self) -> Result<Manifest> {
+        check_whole(&self.0).map(|()| self.0)
+    }
+}
+
 /// Checks an entry against those that come before it.
-pub fn check_next(before: &Manifest, path: &str, kind: Kind, hashes: usize) -> Result<()> {
+fn check_next(before: &Manifest, path: &str, kind: Kind, hashes: usize) -> Result<()> {
     let names = || path.split('/');
     let why = match kind {
         _ if names().any(|name| matches!(name, "" | "." | "..")) => {
@@ -34,7 +49,7 @@ pub fn check_next(before: &Manifest, path: &str, kind: Kind, hashes: usize) -> R
             "it is listed twice, or out of order"
         }
         _ if !is_folder(before, parent(path)) => "it is not in one of the build's folders",
-        _ if before.rows.len() >= MAX_ENTRIES => "a build may have 2,000,000 entries",
+        _ if before.entries().len() >= MAX_ENTRIES => "a build may have 2,000,000 entries",
         _ if before.text.len() > MAX_TEXT => "a build's paths may have 160 MiB in all",
         _ if kind.size() > MAX_BYTES - before.size() => "a build may have 1 TiB",
         _ if kind.size().div_ceil(PIECE) != hashes as u64 => "its hashes don't match its size",
@@ -51,7 +66,7 @@ pub fn check_next(before: &Manifest, path: &str, kind: Kind, hashes: usize) -> R
     Err(forbidden(path, why.into()))
 }
 
-pub fn check_whole(manifest: &Manifest) -> Result<()> {
+fn check_whole(manifest: &Manifest) -> Result<()> {
     for entry in manifest.entries() {
         if let Kind::Link { target } = entry.kind
             && !stays_inside(entry.path, target, |path| is_folder(manifest, path))

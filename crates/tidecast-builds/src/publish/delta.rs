@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::HashMap;
 
-use super::Build;
+use super::scan::Build;
 use super::signature::Signature;
 use crate::disk::{Folder, read_stream};
 use crate::error::Result;

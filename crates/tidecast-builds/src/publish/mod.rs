@@ -9,5 +9,4 @@ mod tally;
 
 pub use release::Release;
 pub use scan::{Build, OutwardLinks};
-use tally::Tally;
 pub use tally::{Report, Task};

@@ -10,8 +10,9 @@ use rayon::prelude::*;
 use tidecast_wire::ids::{Name, ObjectId};
 
 use super::delta::Differ;
+use super::scan::Build;
 use super::signature::Signature;
-use super::{Build, Report, Tally, Task};
+use super::tally::{Report, Tally, Task};
 use crate::cipher::PartKey;
 use crate::compression::compress;
 use crate::disk::{Disk, read_stream};

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 use tidecast_wire::ids::Name;
 
-use super::{Build, Report, packer};
+use super::packer;
+use super::scan::Build;
+use super::tally::Report;
 use crate::error::{Error, Result, cant};
 use crate::index::{Index, Part, Patch};
 

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use rayon::prelude::*;
 
-use super::{Report, Tally, Task};
+use super::tally::{Report, Tally, Task};
 use crate::disk::{Disk, Folder, Stat};
 use crate::error::{Error, Result};
 use crate::manifest::{BuildId, Draft, Kind, Manifest, PIECE, hash_piece, join, stays_inside};

@@ -11,7 +11,8 @@ use fastcdc::v2020::FastCDC;
 use rayon::prelude::*;
 use twox_hash::XxHash3_64;
 
-use super::{Build, Report, Tally, Task};
+use super::scan::Build;
+use super::tally::{Report, Tally, Task};
 use crate::disk::read_stream;
 use crate::error::Result;
 

@@ -6,8 +6,9 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use super::arrived::{Arrived, PacketCount, time};
 use super::feeds::Feed;
-use super::{Arrived, PacketCount, SLICE, time};
+use super::tally::SLICE;
 use crate::change::Conditions;
 use crate::model::line::normal_conditions;
 use crate::model::{Nanos, SECOND, ip_bytes, nanos};

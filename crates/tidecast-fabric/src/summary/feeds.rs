@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::{FlowTallies, SLICE, Tally, ToSwitch};
+use super::mail::ToSwitch;
+use super::tally::{FlowTallies, SLICE, Tally};
 use crate::Health;
 use crate::address::Flow;
 use crate::model::Nanos;

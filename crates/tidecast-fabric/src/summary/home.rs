@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 
+use super::arrived::{Arrived, time};
 use super::downlink::{Carried, FluidDownlink, Slices};
 use super::feeds::Feeds;
-use super::{Arrived, Membership, ToSwitch, time};
+use super::mail::{Membership, ToSwitch};
 use crate::address::Flow;
 use crate::change::Changes;
 use crate::frame::Join;

@@ -10,9 +10,11 @@ use bytes::Bytes;
 use tidecast_net::Waker;
 use tidecast_wire::time::Time;
 
+use super::arrived::{Arrived, time};
 use super::feeds::Feeds;
 use super::home::{Home, Shared};
-use super::{Arrived, LineEvent, Mailbox, SLICE, ToLines, ToSwitch, time};
+use super::mail::{LineEvent, Mailbox, ToLines, ToSwitch};
+use super::tally::SLICE;
 use crate::address::edge_of;
 use crate::change::Changes;
 use crate::model::timers::Every;

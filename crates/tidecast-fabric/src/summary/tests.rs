@@ -1,13 +1,15 @@
 //! The fluid downlink against the one that carries packets.
 
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use super::downlink::{Carried, FluidDownlink};
 use super::feeds::Feeds;
 use super::*;
+use crate::address::Flow;
 use crate::model::line::Downlink;
 use crate::model::{Moment, SECOND};
-use crate::{Addressee, Topology};
+use crate::{Addressee, Health, Topology};
 
 const PAYLOAD: usize = 1222;
 /// A line of 50 Mbit/s carries this many such packets in a slice.

@@ -1,4 +1,4 @@
-//! The modules of the fleet and of the report import each other in one direction only.
+//! A crate's modules import each other in one direction only.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -13,14 +13,33 @@ use crate::{entries, root};
 type Module = Vec<String>;
 type Graph = BTreeMap<Module, BTreeSet<Module>>;
 
+/// The crates that have no circle, with a count of files that shows that each was read.
+const CRATES: &[(&str, usize)] = &[
+    ("amt", 2),
+    ("archive", 2),
+    ("bench", 2),
+    ("builds", 30),
+    ("disk", 2),
+    ("fleet", 30),
+    ("fleet-sim", 10),
+    ("migrate", 2),
+    ("repeater", 2),
+    ("report", 30),
+    ("sender", 30),
+    ("udp", 1),
+];
+
 #[test]
 fn no_modules_import_each_other() {
-    for name in ["tidecast-fleet", "tidecast-report", "tidecast-sender"] {
+    let mut found = Vec::new();
+    for (name, fewer) in CRATES {
+        let name = &format!("tidecast-{name}");
         let mut files = BTreeMap::new();
         read_folder(&root().join("crates").join(name).join("src"), &[], &mut files);
-        assert!(files.len() > 30, "found only {} files in {name}", files.len());
-        assert_eq!(on_cycles(&files), [""; 0], "in {name}");
+        assert!(files.len() > *fewer, "found only {} files in {name}", files.len());
+        found.extend(on_cycles(&files).iter().map(|module| format!("{name}::{module}")));
     }
+    assert_eq!(found, [""; 0]);
 }
 
 #[test]

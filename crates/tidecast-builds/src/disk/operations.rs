@@ -1,0 +1,148 @@
+//! All that an update asks of a file system, so that tests can give it one that loses power.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use crate::error::Result;
+use crate::manifest::{Entry, Manifest, join, parent};
+
+/// A folder. Paths start at its top, which is the empty path, and their last name is never followed.
+pub trait Disk {
+    /// What is at `path`, if anything.
+    fn stat(&mut self, path: &str) -> Result<Option<Stat>>;
+    /// The names in a folder, or none if it is not there.
+    fn list(&mut self, path: &str) -> Result<Vec<String>>;
+    /// Fills all of `buffer`. If it fails, the bytes that it could not read are left as they were.
+    fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<()>;
+    /// A power cut may undo a change until [`Self::sync`] has returned.
+    fn change(&mut self, path: &str, change: Change) -> Result<()>;
+    /// Makes every change so far durable, including those of a process that was killed.
+    fn sync(&mut self) -> Result<()>;
+    /// The room for more.
+    fn room(&mut self) -> Result<Room>;
+    /// The files that any program has open.
+    fn users(&mut self) -> Vec<User>;
+    /// The record of what is installed, or no bytes.
+    fn record(&mut self) -> Result<Vec<u8>>;
+    /// Replaces the record at once, and durably.
+    fn set_record(&mut self, record: &[u8]) -> Result<()>;
+}
+
+/// Something to do to a path.
+#[derive(Clone, Debug)]
+pub enum Change<'a> {
+    /// Puts these bytes at this offset, in a new file if there is none.
+    Write(u64, &'a [u8]),
+    /// Sets the length, of a new file if there is none.
+    Resize(u64),
+    /// Gives back the room of these bytes, which become zeros.
+    Punch(Range<u64>),
+    /// Sets the permissions.
+    SetMode(u16),
+    /// Moves a file to this path, in place of any file or link.
+    MoveTo(&'a str),
+    /// Makes a folder that only its owner can use.
+    MakeFolder,
+    /// Makes a symbolic link to this.
+    Link(&'a str),
+    /// Deletes what is not a folder.
+    Remove,
+    /// Deletes a folder if it is empty.
+    RemoveIfEmpty,
+}
+
+/// What is at a path.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Stat {
+    /// A folder, with its mode.
+    Folder(u16),
+    /// A regular file.
+    File(FileStat),
+    /// A symbolic link, with its target.
+    Link(String),
+    /// A pipe, a socket or a device.
+    Special,
+}
+
+/// A regular file.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FileStat {
+    /// Its permissions.
+    pub mode: u16,
+    /// Its length.
+    pub size: u64,
+    /// The room that it takes.
+    pub allocated: u64,
+    /// Whether it has another name, under which its bytes must stay as they are.
+    pub is_shared: bool,
+    /// Changes whenever the file does.
+    pub stamp: u64,
+}
+
+/// A disk's free space.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// The bytes that this user may still take.
+    pub free: u64,
+    /// Whether files can have holes.
+    pub can_punch: bool,
+}
+
+/// A program that has a file open.
+pub struct User {
+    /// The file.
+    pub path: String,
+    /// The name and number of the process.
+    pub program: String,
+    /// Whether it may write.
+    pub is_writing: bool,
+}
+
+/// Fills `buffer` from a build's stream. It goes on past a file that it can't read, and then fails.
+pub fn read_stream(
+    disk: &mut dyn Disk,
+    manifest: &Manifest,
+    mut offset: u64,
+    mut buffer: &mut [u8],
+) -> Result<()> {
+    let mut outcome = Ok(());
+    while !buffer.is_empty() {
+        let file = manifest.file_at(offset);
+        let length = (file.start + file.kind.size() - offset).min(buffer.len() as u64);
+        let part =
+            buffer.split_off_mut(..length as usize).expect("it is no longer than the buffer");
+        outcome = outcome.and(disk.read(file.path, offset - file.start, part));
+        offset += length;
+    }
+    outcome
+}
+
+/// Looks up a manifest's entries, in its order, without looking through a link that has taken the
+/// place of one of its folders.
+#[derive(Default)]
+pub struct Walk<'a> {
+    absent_folders: HashSet<&'a str>,
+}
+
+impl<'a> Walk<'a> {
+    pub fn stat(&mut self, disk: &mut dyn Disk, entry: Entry<'a>) -> Result<Option<Stat>> {
+        let is_reachable = !self.absent_folders.contains(parent(entry.path));
+        let found = if is_reachable { disk.stat(entry.path)? } else { None };
+        if entry.kind.is_folder() && !matches!(found, Some(Stat::Folder(_))) {
+            self.absent_folders.insert(entry.path);
+        }
+        Ok(found)
+    }
+}
+
+/// Deletes whatever is at `path`. It is only for an update's own files.
+pub fn remove_all(disk: &mut dyn Disk, path: &str) -> Result<()> {
+    match disk.stat(path)? {
+        None => Ok(()),
+        Some(Stat::Folder(_)) => {
+            disk.list(path)?.iter().try_for_each(|name| remove_all(disk, &join(path, name)))?;
+            disk.change(path, Change::RemoveIfEmpty)
+        }
+        Some(_) => disk.change(path, Change::Remove),
+    }
+}
