@@ -75,9 +75,3 @@ An edge that was started under a new limit, with 750,000 in its history, aborted
 The size of the history's file was no use for this, as short identities cost far more memory for each byte. One entry is still opened whole, so a migrated fleet's first entry, which has the entire list, is not covered.
 
 The 2 kB came from the old log. On three edges with 750,000 identities of 128 bytes, in one run, peak address space grew for each by 516 bytes as they were revoked, 604 at a restart, 708 in catching up from nothing, and 721 in a cold start after a third had been let back in and revoked again. The allowance is now 1 kB.
-
-## The counts of an edge that is down
-
-`status` added up the edges that answered, so a dead edge's finished downloads vanished from the totals until it returned. Each edge now sends every other the changes in its counts four times a second, and everything every 30 s, since a restarted edge has no copies.
-A reader asks four edges for their copies of those that are silent, and keeps the latest. Putting counts in the fleet's log was weighed and not built: it would write to the archive all day for figures that nobody needs confirmed.
-Links' counts are not copied, as there may be 16,000 of them.

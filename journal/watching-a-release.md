@@ -69,7 +69,7 @@ Links' counts are not copied, since 16,000 of them would be sent to 23 edges sev
 - The cost at 16,000 links and 500,000 members is not settled. An edge adds up all its links for each answer, and only then keeps the worst 50. If that is slow, rank first. `link_scale` could time `Stats::link_statuses`, but needs over 150 s at that size.
 - Two runs of `network set` that race can both succeed if one finds its map in effect already, as it then writes nothing.
 - The dashboard's queries are tested in Prometheus, but the file has not been loaded in Grafana.
-- Each part of a build is shown as a title of its own.
+- A build's full title and patches are not added up, since a console that takes two patches would count twice.
 - The lab does not tell its fleet of a scenario's sites, so its page does not group the edges.
 - An edge sends every live title and relay in each answer, which has not been tried with thousands of them.
 - `network set` compares maps by name. One that equals the map made by `init` is not written either.

@@ -1,11 +1,12 @@
 //! The figures that the page shows. Their size does not grow with the map or the crowd.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
 use tidecast_edge::admin::{Health, LinkStatus, Look, RelayStatus, Status, TitleStatus};
 use tidecast_sender::census::Histogram;
+use tidecast_trust::units::Size;
 use tidecast_wire::ids::Name;
 
 use super::concerns;
@@ -59,8 +60,16 @@ impl View {
 }
 
 fn busiest(look: &Look) -> Vec<&TitleStatus> {
-    let mut titles =
-        Vec::from_iter(look.titles.iter().filter(|it| !it.withdrawn && arrived(it) > 0));
+    let parts = look.titles.iter().filter(|it| it.name.is_part());
+    let builds = BTreeSet::from_iter(parts.map(|it| it.name.whole()));
+    // A console that has a build's index has only begun, so an index counts only while it holds some up.
+    let has_crowd = |title: &TitleStatus| match builds.contains(title.name.as_str())
+        || title.name.is_preview()
+    {
+        true => title.waiting() + title.failed > 0,
+        false => arrived(title) > 0,
+    };
+    let mut titles = Vec::from_iter(look.titles.iter().filter(|it| !it.withdrawn && has_crowd(it)));
     titles.sort_by_key(|it| Reverse((it.consoles + it.waiting(), it.completed)));
     titles.truncate(TITLES);
     titles
@@ -73,8 +82,13 @@ fn arrived(title: &TitleStatus) -> u64 {
 fn title(title: &TitleStatus, curve: &Curve) -> Value {
     let crowd = title.crowd.clone().unwrap_or_default();
     let median_and = |share, of: &Histogram| [of.quantile(0.5), of.quantile(share)];
+    let label = match title.name.is_part() {
+        true => format!("{}: its download of {}", title.name.whole(), Size(title.bytes)),
+        false => title.name.to_string(),
+    };
     json!({
         "name": title.name,
+        "label": label,
         "bytes": title.bytes,
         "release_at": title.release_at,
         "waiting": crowd.waiting,

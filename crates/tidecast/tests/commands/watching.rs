@@ -95,6 +95,22 @@ fn the_page_follows_a_release_through_the_death_of_an_edge_and_then_of_all() {
 }
 
 #[test]
+fn a_build_is_not_shown_as_finished_when_only_its_index_is() {
+    let (work, mut up) = Workdir::with_fleet();
+    let page = page_of(&mut up, "watch: ");
+    fs::create_dir(work.path("game")).unwrap();
+    work.write("game/pack", 5_000_000);
+    work.run("publish --fleet fleet game --name game");
+    let _get = work.start("get --fleet fleet game -o copy --max-rate 200kbit");
+    let titles = || figures(&work, &page)["titles"].clone();
+    let is_part = |title: &Value| {
+        title["label"].as_str().is_some_and(|it| it.starts_with("game: its download of "))
+    };
+    wait_for("the full title", || is_part(&titles()[0]));
+    assert_eq!((&titles()[0]["completed"], &titles()[1]), (&json!(0), &Value::Null));
+}
+
+#[test]
 fn every_query_of_the_dashboard_has_an_answer_in_prometheus() {
     let (work, _up) = Workdir::with_fleet();
     let relay = work.run("init-relay --fleet fleet relay --link backbone --address 127.0.0.5:4433 --rate 1Gbit --size 1GB --out relay");

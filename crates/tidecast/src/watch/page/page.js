@@ -81,7 +81,8 @@ function showTitle({ titles, at }) {
   // A list that is replaced while it is open would close.
   const [list, names] = [byId("title"), titles.map((it) => it.name).sort()];
   if (names.length !== list.length || names.some((name, place) => name !== list[place].value)) {
-    list.replaceChildren(...names.map((name) => new Option(name, name)));
+    const label = (name) => titles.find((it) => it.name === name).label;
+    list.replaceChildren(...names.map((name) => new Option(label(name), name)));
   }
   if (list.value !== title.name) list.value = title.name;
   byId("about").textContent = scaled(title.bytes, "B");
