@@ -77,6 +77,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | Entry | Question |
 |---|---|
 | [Relays](relays.md) | Where do homes without multicast get their bytes, and how do the promises hold there? |
+| [Cold relays](cold-relays.md) | How does a relay serve a title that it is still fetching, and which titles does it keep? |
 | [The repeater](repeater.md) | How can one small program copy multicast for a home, and for 10,000? |
 | [Routes](repeater-routes.md) | How does a console choose between multicast and repeaters? |
 | [HTTPS](https.md) | How does a home without UDP download, and which transport should a relay use? |

@@ -52,6 +52,7 @@ pub struct Download {
     sockets: &'static dyn Sockets,
     on_one_thread: bool,
     hurries_all_wanted: bool,
+    takes_wanted_on_top: bool,
     settings: Settings,
     observer: Observer,
 }
@@ -125,6 +126,7 @@ impl Download {
             sockets: &KernelSockets,
             on_one_thread: false,
             hurries_all_wanted: false,
+            takes_wanted_on_top: false,
             observer: Box::new(|_| {}),
         }
     }
@@ -160,6 +162,12 @@ impl Download {
     /// Lifts the budget of [`Control::want`], for an application that wants only what can't wait.
     pub fn hurrying_all_wanted(self) -> Self {
         Self { hurries_all_wanted: true, ..self }
+    }
+
+    /// For a relay: see [`Client::take_wanted_on_top`].
+    #[doc(hidden)]
+    pub fn taking_wanted_on_top(self) -> Self {
+        Self { takes_wanted_on_top: true, ..self }
     }
 
     /// Asks for [`Event::Key`], which has the secrets that a channel's members share. It is for audits.
@@ -282,6 +290,9 @@ impl Download {
             let place = self.line.join(now(), socket.waker());
             let mut client = Client::new(now(), config);
             client.share_tokens(self.control.tokens(), crate::expiry::guess_life);
+            if self.takes_wanted_on_top {
+                client.take_wanted_on_top();
+            }
             if self.hurries_all_wanted {
                 client.hurry_all_wanted();
             }

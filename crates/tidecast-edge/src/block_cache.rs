@@ -43,14 +43,14 @@ impl BlockCache {
         self.recent().blocks.get(&(*layout, index)).cloned()
     }
 
-    /// A proven block, or `None` while the stored copy is bad. It may wait for the disk.
+    /// A proven block, or `None` while the stored one is bad or missing. It may wait for the disk.
     pub fn block(&self, layout: &Layout, index: BlockIndex) -> Option<Arc<ProvenBlock>> {
         if let Some(block) = self.cached(layout, index) {
             return Some(block);
         }
         let buffer = self.recent().make_room();
         // The store logs a bad block and heals it.
-        let block = self.object(layout)?.read(index, buffer).ok()?;
+        let block = self.store.copy(&layout.stored())?.read(index, buffer).ok()?;
         let block = Arc::new(block.with_mtu(layout.mtu()));
         self.fingerprints.of(layout).learn(&block);
         let mut recent = self.recent();
@@ -76,7 +76,7 @@ impl BlockCache {
         let length = (hashes.len() * PART_BYTES).min(layout.proven_len(index).checked_sub(start)?);
         buffer.resize(length.max(buffer.len()), 0);
         let parts = &mut buffer[..length];
-        self.object(layout)?.read_cached(index, start, parts).ok()?;
+        self.store.copy(&layout.stored())?.read_cached(index, start, parts).ok()?;
         // After a mismatch the caller reads the whole block, which is how the store learns of it.
         let is_sound = parts.chunks(PART_BYTES).map(hash).eq(hashes.iter().copied());
         parts.get(piece.start - start..piece.end - start).filter(|_| is_sound)

@@ -20,8 +20,8 @@ use tidecast_wire::token::{Claims, TokenKeys};
 
 use crate::Stats;
 use crate::context::View;
-use crate::disk::Disk;
 use crate::load::Load;
+use tidecast_sender::Blocks;
 
 /// The least time between wakes. QUIC's pacer sends no more than 2 ms of a window at once.
 const WAKE_INTERVAL: Duration = Duration::from_millis(2);
@@ -50,10 +50,10 @@ pub trait Surroundings: Send + 'static {
 }
 
 /// Starts a thread for each socket, which runs until `stop` is set. `make` gives each its parts.
-pub fn start_shards<S: Service + Send + 'static, W: Surroundings>(
+pub fn start_shards<S: Service + Send + 'static, B: Blocks + Send + 'static, W: Surroundings>(
     sockets: Vec<Socket>,
     (stats, stop): (&Arc<Stats>, &Arc<AtomicBool>),
-    mut make: impl FnMut(usize) -> io::Result<(Server<S>, Disk, W)>,
+    mut make: impl FnMut(usize) -> io::Result<(Server<S>, B, W)>,
 ) -> io::Result<Vec<JoinHandle<io::Result<()>>>> {
     let (queues, strays): (Vec<_>, Vec<_>) =
         sockets.iter().map(|_| mpsc::sync_channel(STRAYS)).unzip();
@@ -61,6 +61,7 @@ pub fn start_shards<S: Service + Send + 'static, W: Surroundings>(
     let start = |(index, (socket, strays))| {
         let (server, disk, surroundings) = make(index)?;
         let (siblings, stats, stop) = (siblings.clone(), stats.clone(), stop.clone());
+        let disk = Box::new(disk);
         let shard = Shard { index, siblings, server, disk, surroundings, stats, stop };
         thread::Builder::new().name(format!("shard-{index}")).spawn(move || {
             // On Linux this applies to the calling thread alone.
@@ -76,7 +77,7 @@ struct Shard<S, W> {
     /// Every shard's queue of strays, and the waker of its socket.
     siblings: Vec<(SyncSender<Stray>, Waker)>,
     server: Server<S>,
-    disk: Disk,
+    disk: Box<dyn Blocks + Send>,
     surroundings: W,
     stats: Arc<Stats>,
     stop: Arc<AtomicBool>,
@@ -133,7 +134,7 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
             let (moment, host) = self.surroundings.turn();
             let began = moment.now;
             self.stats.admissions.note(self.index, began, self.server.refusal(moment, host));
-            self.server.handle_timeout(moment, &mut self.disk, host);
+            self.server.handle_timeout(moment, &mut *self.disk, host);
             while let Some(transmit) = self.server.poll_transmit(now(), &mut buffer) {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
                 self.server.limit_window(socket.send_window(transmit.to));

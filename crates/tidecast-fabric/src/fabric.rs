@@ -92,9 +92,9 @@ impl Fabric {
                 .map(|hosts| hosts.clone().map(|host| (host as u16, weights[host])).collect());
             let mut directory = Directory::new(&self.topology, hosts);
             // What a relay sends crosses shared links, which only the edges' hosts model.
-            let Topology { edges, relays, relay_uplinks, .. } = &self.topology;
-            for (edge, &line) in (*edges..).zip(relays).chain((*edges..).zip(relay_uplinks)) {
-                directory.move_line(line, self.host_of_edge(edge) as u16);
+            for relay in 0..self.topology.relays.len() {
+                let host = self.host_of_edge(self.topology.edges + relay) as u16;
+                self.topology.lines_of_relay(relay).for_each(|line| directory.move_line(line, host));
             }
             for (&second, &first) in &self.topology.housemates {
                 directory.move_line(second, directory.host(first as usize) as u16);

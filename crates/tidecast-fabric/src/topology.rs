@@ -31,8 +31,8 @@ pub struct Topology {
     /// The line of each relay. A relay fills itself through that line as a console would. It also serves, at the line's
     /// rate, the lines below its link, to which relay `n` is edge number `edges + n`.
     pub relays: Vec<u32>,
-    /// The line on which each relay reports to its edge, since a line has only one socket.
-    pub relay_uplinks: Vec<u32>,
+    /// More lines, which are dealt to the relays in turn, since a line has only one socket.
+    pub more_relay_lines: Vec<u32>,
     /// Members and pauses are counted over aligned runs of this many groups. It is a power of two.
     pub groups_per_channel: u32,
     /// The shared links. The first is the backbone.
@@ -176,7 +176,7 @@ pub struct Line {
 impl Default for Topology {
     /// One edge, and nothing below it.
     fn default() -> Self {
-        let (links, line_kinds, lines, relays, relay_uplinks) = Default::default();
+        let (links, line_kinds, lines, relays, more_relay_lines) = Default::default();
         Self {
             seed: 0,
             edges: 1,
@@ -185,7 +185,7 @@ impl Default for Topology {
             summarised: Vec::new(),
             port_bps: None,
             relays,
-            relay_uplinks,
+            more_relay_lines,
             groups_per_channel: 1,
             links,
             line_kinds,
@@ -214,7 +214,7 @@ impl Topology {
         require(
             self.relays
                 .iter()
-                .chain(&self.relay_uplinks)
+                .chain(&self.more_relay_lines)
                 .all(|&line| (line as usize) < self.lines.len()),
             || "a relay names a line that does not exist".into(),
         )?;
@@ -297,6 +297,12 @@ impl Topology {
 
     pub(crate) fn edge_delay(&self, edge: usize) -> u64 {
         self.edge_delays.get(edge).map_or(0, |delay| MAX_SPAN.min(*delay).as_nanos() as u64)
+    }
+
+    /// All the lines of one relay.
+    pub fn lines_of_relay(&self, relay: usize) -> impl Iterator<Item = u32> {
+        let all = self.relays.iter().chain(&self.more_relay_lines);
+        all.skip(relay).step_by(self.relays.len()).copied()
     }
 
     /// How many edges and relays there are.

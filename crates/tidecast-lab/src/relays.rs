@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use tidecast_edge::admin::Status;
 use tidecast_fabric::{Fabric, FabricSockets, edge_address};
-use tidecast_relay::Networks;
+use tidecast_relay::{DOWNLOADS, Networks};
 use tidecast_report::record::RelayRecord;
 use tidecast_report::scenario::{Action, Disk};
 use tidecast_report::{Scenario, Seeded};
@@ -72,8 +72,8 @@ pub(crate) fn config_path(bundle: &Path, relay: usize) -> PathBuf {
 pub(crate) fn main(config_file: &Path) -> Result<(), Error> {
     let (mut config, path) =
         (RelayConfig::load(config_file)?, config_file.with_file_name(NETWORKS));
-    let networks = postcard::from_bytes::<[Network; 3]>(&fs::read(&path).at(&path)?);
-    let [serving, filling, reporting] = networks.map_err(cannot("read a relay's networks"))?;
+    let networks = postcard::from_bytes::<[Network; DOWNLOADS + 2]>(&fs::read(&path).at(&path)?);
+    let [serving, filling @ .., reporting] = networks.map_err(cannot("read a relay's networks"))?;
     config.threads = std::num::NonZero::new(crate::usage::cores().div_ceil(8).min(4) as u8);
     let networks = Networks { serving, filling, reporting };
     tidecast_relay::run(&config, (&FabricSockets, Some(networks)), || ())
@@ -97,12 +97,9 @@ impl Relays {
             let folder = fleet.path().join(name.as_str());
             disk::copy(&bundle.join(name.as_str()), &folder, |_| true).at(&folder)?;
             fs::copy(fleet.console_profile_path(), folder.join("console.toml")).at(&folder)?;
-            let line = |lines: &[u32]| fabric.console_network(lines[index] as usize);
-            let networks = [
-                fabric.edge_network(server),
-                line(&topology.relays),
-                line(&topology.relay_uplinks),
-            ];
+            let lines = topology.lines_of_relay(index).map(|it| fabric.console_network(it as usize));
+            let networks = Vec::from_iter([fabric.edge_network(server)].into_iter().chain(lines));
+            let networks: [_; DOWNLOADS + 2] = networks.try_into().expect("each socket has a line");
             let networks = postcard::to_stdvec(&networks).map_err(cannot("describe a relay"))?;
             fs::write(folder.join(NETWORKS), networks).at(&folder)?;
             let relay = Relay {

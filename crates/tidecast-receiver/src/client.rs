@@ -340,6 +340,13 @@ impl Client {
         self.download.want(ranges);
     }
 
+    /// Has wanted ranges come at up to the fastest line's rate, on top of the channels, and even while
+    /// they wait to be decoded. It is for a relay's port, and must come before [`Self::resume`].
+    #[doc(hidden)]
+    pub fn take_wanted_on_top(&mut self) {
+        self.download.take_wanted_on_top();
+    }
+
     /// Has channels make room for wanted ranges however many there have been.
     pub fn hurry_all_wanted(&mut self) {
         self.download.hurry_all_wanted();

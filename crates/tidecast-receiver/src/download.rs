@@ -203,6 +203,10 @@ impl DownloadState {
         self.wanted.replace(ranges);
     }
 
+    pub(crate) fn take_wanted_on_top(&mut self) {
+        self.wanted.is_on_top = true;
+    }
+
     pub(crate) fn hurry_all_wanted(&mut self) {
         self.wanted.hurries_all = true;
     }
@@ -267,6 +271,7 @@ impl DownloadState {
         assert_eq!(holdings.blocks.capacity(), layout.blocks(), "the blocks are another object's");
         let transfer =
             self.transfer.insert(Transfer::new(now, layout, &offer, holdings, self.settings.seed));
+        transfer.ledger.races_decodes = self.wanted.is_on_top;
         transfer.last_progress = self.stall.waiting_since.min(now);
         transfer.account.waiting = (now - self.started).as_secs_f64();
         self.outbox.event(Event::Progress(transfer.progress()));

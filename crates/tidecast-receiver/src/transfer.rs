@@ -204,6 +204,7 @@ impl Transfer {
         let blocks = wanted.next_blocks(&self.layout, &self.ledger, MAX_FETCHES / 2);
         let is_hurried = allowed.fetches
             && !allowed.paused
+            && !wanted.is_on_top
             && (wanted.hurries_all || wanted.has_budget(&self.layout, self.status.spare_unicast));
         let bytes = if is_hurried { blocks.len() * self.layout.block_size() } else { 0 };
         // A waiting title's blocks come after its hash list, and its cap is what it has borrowed.

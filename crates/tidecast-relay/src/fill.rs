@@ -1,18 +1,21 @@
 //! Fills and mends a relay's copies with the console library.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{fs, io, thread};
 
 use tidecast_console::{
-    BlockReader, BlockSet, ConsoleProfile, Download, EdgeAddress, Error, Event, Layout, Line,
-    Options, ProvenBlock, Scratch, ScratchFile, Sink, SinkError, Sockets,
+    BlockReader, BlockSet, ConsoleProfile, Control, Download, EdgeAddress, Error, Event, Layout,
+    Line, Options, ProvenBlock, Scratch, ScratchFile, Sink, SinkError, Sockets,
 };
+use tidecast_net::Network;
 use tidecast_sender::CurrentLease;
 use tidecast_store::Replica;
 
+use crate::arrivals::Fills;
+use crate::lock;
 use crate::stock::{Job, Kind, Stock};
 
 const POLL: Duration = Duration::from_millis(100);
@@ -23,6 +26,8 @@ pub(crate) struct Filler {
     pub lease: CurrentLease,
     pub credential: String,
     pub sockets: &'static dyn Sockets,
+    /// One for each download that the stock may yet begin.
+    pub networks: Arc<Mutex<Vec<Network>>>,
     pub stock: Arc<Stock>,
 }
 
@@ -35,6 +40,8 @@ impl Filler {
                 continue;
             };
             let mut profile = self.profile.clone();
+            let network = lock(&self.networks).pop().expect("each download has one");
+            profile.network = network.clone();
             profile.edges.extend(self.lease.get().edges.iter().copied().map(EdgeAddress::Ip));
             let download = Download::new(Options {
                 profile,
@@ -43,24 +50,31 @@ impl Filler {
                 multicast: job.kind == Kind::Fill,
             });
             let download = download.with_sockets(self.sockets).on_line(&Line::new());
-            let (download, stock) =
-                (download.expect_hash(job.title.layout.object()), self.stock.clone());
+            let download = download.expect_hash(job.title.layout.object()).taking_wanted_on_top();
+            let (stock, networks) = (self.stock.clone(), self.networks.clone());
             stock.begin(&job, download.control());
-            thread::Builder::new()
-                .name("fill".into())
-                .spawn(move || stock.end(&job, fetch(download, &job)))?;
+            thread::Builder::new().name("fill".into()).spawn(move || {
+                let fault = fetch(download, &job, &stock.fills);
+                lock(&networks).push(network);
+                stock.end(&job, fault);
+            })?;
         }
         Ok(())
     }
 }
 
 /// If it fails, returns whether the disk is at fault.
-fn fetch(download: Download, Job { title, kind, replica, rows }: &Job) -> Option<bool> {
+fn fetch(
+    download: Download,
+    Job { title, kind, replica, rows }: &Job,
+    fills: &Fills,
+) -> Option<bool> {
     let (copy, title) =
         (Copy { replica: replica.clone(), layout: title.layout }, title.name.as_str());
     tracing::info!(title, ?kind, "downloading");
     let mut held_bytes = None;
-    let outcome = download.run(&mut ReplicaSink { copy, rows }, &mut |event| match event {
+    let mut sink = ReplicaSink { copy, rows, fills, control: download.control() };
+    let outcome = download.run(&mut sink, &mut |event| match event {
         Event::NoMulticast(cause) => tracing::warn!(%cause, "no multicast reaches this relay"),
         Event::Progress(progress) => _ = held_bytes.get_or_insert(progress.received_bytes),
         _ => {}
@@ -88,6 +102,8 @@ struct Copy {
 struct ReplicaSink<'a> {
     copy: Copy,
     rows: &'a Path,
+    fills: &'a Fills,
+    control: Control,
 }
 
 impl Sink for ReplicaSink<'_> {
@@ -97,11 +113,15 @@ impl Sink for ReplicaSink<'_> {
                 io::Error::other("the title has been published again in other blocks").into()
             );
         }
-        Ok(self.copy.replica.held())
+        let held = self.copy.replica.held();
+        self.fills.begin(self.copy.layout, held.clone(), self.control.clone());
+        Ok(held)
     }
 
     fn write(&mut self, _: u64, block: &ProvenBlock) -> Result<(), SinkError> {
-        Ok(self.copy.replica.write(block).map_err(io::Error::other)?)
+        self.copy.replica.write(block).map_err(io::Error::other)?;
+        self.fills.arrive(&self.copy.layout, block);
+        Ok(())
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {

@@ -21,16 +21,21 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::relay::Ticket;
 use tidecast_wire::time::Time;
 
+use crate::arrivals::Fills;
 use crate::caches::{CACHE_FIELD, Caches, TEST_FIELD};
 
 /// What is read at once. It is still in the processor's cache when it is encrypted.
 const PIECE_BYTES: usize = 64 << 10;
+/// Requests show one at a time, so a fill is told to expect so many more like each. A console asks for
+/// a tenth of a second at most.
+const READ_AHEAD: usize = 32;
 
 type Body = StreamBody<BoxStream<'static, io::Result<Frame<Bytes>>>>;
 
 pub(crate) struct Chunks {
     pub holders: Holders,
     pub blocks: BlockCache,
+    pub fills: Arc<Fills>,
     pub stats: Arc<Stats>,
     pub caches: Arc<Caches>,
 }
@@ -89,7 +94,14 @@ impl Chunks {
         let bytes = bytes.ok_or(StatusCode::RANGE_NOT_SATISFIABLE)?;
         let permit = self.holders.admit(now(), (ticket, &chunk.layout), bytes.len());
         let mut permit = permit.map_err(status_of)?;
-        self.blocks.object(&chunk.layout).ok_or(StatusCode::NOT_FOUND)?;
+        let Chunk { layout, .. } = chunk;
+        if self.fills.has(&layout) {
+            let (first, _) = chunk.first_piece(&bytes);
+            let count = 1 + (READ_AHEAD * bytes.len()).div_ceil(layout.block_size());
+            self.fills.expect(&layout, ticket.holder, (first..layout.blocks()).take(count));
+        } else if self.blocks.object(&layout).is_none() {
+            return Err(StatusCode::NOT_FOUND);
+        }
         while let asked = now()
             && let turn = self.holders.turn(asked, &mut permit)
             && turn > asked
@@ -125,20 +137,26 @@ impl Chunks {
         let end = piece.end.min((piece.start / PIECE_BYTES + 1) * PIECE_BYTES);
         // A proof goes with the end of its block.
         let end = if end >= chunk.layout.block_len(block) { piece.end } else { end };
-        let bytes = self.read(chunk.layout, block, piece.start..end).await;
+        let bytes = self.read(chunk.layout, (block, piece.start..end), until).await;
         let bytes = bytes.filter(|_| now() < until).ok_or(io::ErrorKind::NotFound)?;
         self.stats.unicast_bytes.add(bytes.len() as u64);
         let left = left.start + bytes.len()..left.end;
         Ok(Some((Frame::data(bytes), left)))
     }
 
-    async fn read(&self, layout: Layout, block: BlockIndex, piece: Range<usize>) -> Option<Bytes> {
+    async fn read(
+        &self,
+        layout: Layout,
+        (block, piece): (BlockIndex, Range<usize>),
+        until: Time,
+    ) -> Option<Bytes> {
         let mut buffer = Vec::new();
         if let Some(cached) = self.blocks.cached_piece(&layout, (block, piece.clone()), &mut buffer)
         {
             let start = cached.as_ptr().addr() - buffer.as_ptr().addr();
             return Some(Bytes::from(buffer).slice(start..start + piece.len()));
         }
+        tokio::time::timeout(until - now(), self.fills.wait_for(&layout, block)).await.ok()?;
         let blocks = self.blocks.clone();
         let proven =
             tokio::task::spawn_blocking(move || blocks.block(&layout, block)).await.ok()??;

@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use tidecast_console::ConsoleProfile;
 use tidecast_edge::{
     BlockCache, Fingerprints, HttpsLimits, HttpsServer, Stats, Surroundings, lock_data_dir,
     start_shards, start_unicast_disk,
@@ -22,6 +21,7 @@ use tidecast_wire::catalogue::{Catalogue, Provider};
 use tidecast_wire::token::Claims;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::blocks::RelayBlocks;
 use crate::caches::Caches;
 use crate::fill::Filler;
 use crate::https::Chunks;
@@ -36,8 +36,9 @@ const MAX_CONSOLES: u64 = 100_000;
 const MAX_SHARDS: usize = 64;
 /// Proven blocks that are kept for each thread of HTTPS, which mostly reads the page cache.
 const CACHE_BYTES: usize = 4 << 20;
-/// Titles that are downloaded at once, each at up to the fastest line's rate.
-const DOWNLOADS: usize = 4;
+/// Titles that are downloaded at once, each at up to the fastest line's rate by channel and as much
+/// again by unicast. An edge allows a relay eight connections for them.
+pub const DOWNLOADS: usize = 6;
 const POLL: Duration = Duration::from_millis(100);
 
 /// Why a relay could not start, or had to stop.
@@ -59,8 +60,8 @@ pub enum Error {
 pub struct Networks {
     /// Where it serves consoles.
     pub serving: Network,
-    /// Where it downloads.
-    pub filling: Network,
+    /// Where each of its downloads is.
+    pub filling: [Network; DOWNLOADS],
     /// Where it reports to its edge.
     pub reporting: Network,
 }
@@ -95,23 +96,18 @@ async fn serve(
     let (RelayIdentity { key, credential, tls, https }, profile) =
         (config.identity()?, config.profile()?);
     let Networks { serving, filling, reporting } = networks.unwrap_or_else(|| {
-        let [serving, filling, reporting] = [(); 3].map(|()| profile.network.clone());
+        let [serving, reporting, filling @ ..] =
+            [(); 2 + DOWNLOADS].map(|()| profile.network.clone());
         Networks { serving, filling, reporting }
     });
-    let on = |network| {
-        let mut profile: ConsoleProfile = profile.clone();
-        profile.network = network;
-        profile
-    };
     let store =
         Store::of_relay(&config.data_dir.join("objects"), config.scrub_every.map(|it| it.0))?;
-    // A simulated line takes one socket.
-    let most_downloads = if matches!(filling, Network::Fabric(_)) { 1 } else { DOWNLOADS };
     let stock = Arc::new(Stock::new(
         store.clone(),
         (config.size.0, config.data_dir.join("rows")),
-        most_downloads,
+        DOWNLOADS,
     ));
+    tokio::spawn(stock.fills.clone().steer());
     let (stats, lease) = (Arc::<Stats>::default(), CurrentLease::default());
     let (stop, fingerprints) = (Arc::<AtomicBool>::default(), Fingerprints::default());
 
@@ -128,7 +124,8 @@ async fn serve(
         let settings = ServerConfig { tls: tls.clone(), shard, shards, seed: rand::random() };
         let table = |shared, _| TicketTable::new(shared, lease.clone());
         let server = Server::offering(shared.clone(), settings, table);
-        Ok((server, start_unicast_disk(&store, &fingerprints)?, OutsideFleet::default()))
+        let disk = start_unicast_disk(&store, &fingerprints)?;
+        Ok((server, RelayBlocks { disk, fills: stock.fills.clone() }, OutsideFleet::default()))
     };
     let mut threads =
         start_shards(listening, (&stats, &stop), make).map_err(cannot("start a thread"))?;
@@ -138,6 +135,7 @@ async fn serve(
     let chunks = Arc::new(Chunks {
         holders: Holders::new(shared, lease.clone()),
         blocks: BlockCache::new(store, fingerprints, shards * CACHE_BYTES),
+        fills: stock.fills.clone(),
         stats: stats.clone(),
         caches: caches.clone(),
     });
@@ -164,7 +162,8 @@ async fn serve(
     let edges = known_edges::recall(&edges_file);
     tokio::spawn(known_edges::keep(edges_file, lease.clone()));
     let uplink = Uplink {
-        profile: on(reporting),
+        profile: profile.clone(),
+        network: reporting,
         credential: credential.clone(),
         stock: stock.clone(),
         stats,
@@ -172,7 +171,8 @@ async fn serve(
         caches,
         prefers_https: https_server.as_ref().is_some_and(|server| server.has_bbr),
     };
-    let filler = Filler { profile: on(filling), lease, credential, sockets, stock };
+    let networks = Arc::new(Vec::from(filling).into());
+    let filler = Filler { profile, lease, credential, sockets, networks, stock };
     let (stops, runtime) = ([stop.clone(), stop.clone()], tokio::runtime::Handle::current());
     let [stop_uplink, stop_filler] = stops;
     threads.push(spawn("uplink", move || uplink.run(sockets, edges, &stop_uplink))?);

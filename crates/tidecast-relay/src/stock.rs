@@ -1,6 +1,7 @@
 //! Which titles a relay holds, and what it should download next.
 
-use std::collections::{HashMap, HashSet};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -12,6 +13,8 @@ use tidecast_wire::relay::{ListedTitle, RelayState};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
+use crate::arrivals::Fills;
+use crate::demand::Demand;
 use crate::lock;
 
 /// The coded rows of a title that is being filled take up to this many times its size.
@@ -23,6 +26,7 @@ const LIGHT_DAMAGE: (u64, u64) = (64, 100);
 const RETRY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Stock {
+    pub fills: Arc<Fills>,
     store: Store,
     size: u64,
     /// The folder in which coded rows wait. A fill that is cut short resumes from them.
@@ -35,9 +39,10 @@ pub(crate) struct Stock {
 
 #[derive(Default)]
 struct State {
-    /// The titles to hold, the newest first. Until an edge has said, nothing is deleted.
+    /// The titles to hold, the most needed first. Until an edge has said, nothing is deleted.
     wanted: Option<Vec<ListedTitle>>,
     left_out: usize,
+    demand: Demand,
     swept: Option<Instant>,
     copies: HashMap<Layout, Copy>,
     failed: HashMap<Layout, Failure>,
@@ -71,6 +76,7 @@ pub(crate) struct Job {
 impl Stock {
     pub fn new(store: Store, (size, rows): (u64, PathBuf), most_downloads: usize) -> Self {
         Self {
+            fills: Arc::default(),
             store,
             size,
             rows,
@@ -80,10 +86,11 @@ impl Stock {
         }
     }
 
-    /// Takes in the titles that the fleet offers, the newest first.
-    pub fn list(&self, titles: Vec<ListedTitle>) {
-        let (offered, wanted) = (titles.len(), fitting(titles, self.size));
+    /// Takes in the titles that the fleet offers, and how many consoles need each.
+    pub fn list(&self, mut titles: Vec<ListedTitle>, consoles: &BTreeMap<u32, u32>) {
         let state = &mut *lock(&self.state);
+        state.demand.rank(&mut titles, consoles, &self.store.layouts());
+        let (offered, wanted) = (titles.len(), fitting(titles, self.size));
         state.failed.retain(|layout, _| wanted.iter().any(|title| title.layout == *layout));
         (state.left_out, state.wanted) = (offered - wanted.len(), Some(wanted));
     }
@@ -91,12 +98,21 @@ impl Stock {
     /// What it reports of its titles and its disk.
     pub fn state(&self) -> RelayState {
         let state = lock(&self.state);
-        let is_served = |title: &&ListedTitle| state.need(&title.layout) != Some(Kind::Fill);
-        let titles = Vec::from_iter(state.wanted().filter(is_served).map(|title| title.number));
+        let (mut titles, mut filling) = (Vec::new(), Vec::new());
+        for ListedTitle { number, layout, .. } in state.wanted() {
+            if state.need(layout) != Some(Kind::Fill) {
+                titles.push(*number);
+            } else if self.fills.has(layout) {
+                filling.push(*number);
+            }
+        }
+        // Edges take any change for news, so the order must not follow demand.
+        [&mut titles, &mut filling].into_iter().for_each(|it| it.sort_by_key(|it| Reverse(*it)));
         RelayState {
             titles_lacking: (state.wanted().count() - titles.len()) as u32,
             titles_left_out: state.left_out as u32,
             titles,
+            filling,
             stored_bytes: self.store.layouts().iter().map(Replica::bytes_of).sum(),
             damaged_blocks: state.copies.values().map(|copy| copy.replica.damaged_blocks()).sum(),
             disk_failing: state.is_disk_failing(),
@@ -121,17 +137,18 @@ impl Stock {
         }
         self.delete_strays(&wanted);
         let spare = self.size.saturating_sub(distinct(&wanted).iter().map(Replica::bytes_of).sum());
-        // A new title's copy may need the room that older ones' rows take.
-        if !lock(&self.state).cancel_beyond(spare) {
-            return None;
-        }
         // Copies that are on disk are opened first, since a whole one needs no rows.
         self.open_all(wanted.iter().filter(|title| stored.contains(&title.layout)));
-        let filling = lock(&self.state).next_fills(spare, self.most_downloads);
-        self.drop_rows_but(&filling);
+        let with_rows = lock(&self.state).next_fills(spare);
+        let filling = &with_rows[..with_rows.len().min(self.most_downloads)];
+        // A new title may need the place of another fill, or the room that its rows take.
+        if !lock(&self.state).cancel_fills_but(filling) {
+            return None;
+        }
+        self.drop_rows_but(&with_rows);
         self.open_all(wanted.iter());
         let state = lock(&self.state);
-        let (title, kind) = state.next(&filling, self.most_downloads)?;
+        let (title, kind) = state.next(filling, self.most_downloads)?;
         let (replica, rows) =
             (state.copies[&title.layout].replica.clone(), self.rows_of(&title.layout));
         Some(Job { title: title.clone(), kind, replica, rows })
@@ -144,6 +161,7 @@ impl Stock {
     /// Ends a download. If it has failed, `is_the_disks` says whose fault that is.
     pub fn end(&self, job: &Job, is_the_disks: Option<bool>) {
         let state = &mut *lock(&self.state);
+        self.fills.end(&job.title.layout);
         state.running.remove(&job.title.layout);
         state.note(job.title.layout, is_the_disks);
     }
@@ -256,19 +274,11 @@ impl State {
         unwanted.map(|(_, (_, control))| control.cancel()).count() == 0
     }
 
-    /// Cancels the oldest fill if their rows don't fit in `spare`, and returns whether they do.
-    fn cancel_beyond(&self, spare: u64) -> bool {
-        let running = self.running.keys().filter(|it| self.is_filling(it));
-        let fits = running.map(rows_bytes).sum::<u64>() <= spare;
-        if !fits {
-            self.cancel_oldest_fill();
-        }
-        fits
-    }
-
-    fn cancel_oldest_fill(&self) {
-        let oldest = self.wanted().filter(|it| self.is_filling(&it.layout)).last();
-        oldest.inspect(|it| self.running[&it.layout].1.cancel());
+    /// Cancels all other fills, and returns whether there are none.
+    fn cancel_fills_but(&self, kept: &[Layout]) -> bool {
+        let others =
+            self.running.iter().filter(|(it, _)| self.is_filling(it) && !kept.contains(it));
+        others.map(|(_, (_, control))| control.cancel()).count() == 0
     }
 
     /// The download to begin. Mending goes first, and makes room for itself.
@@ -279,18 +289,24 @@ impl State {
         let (title, kind) = needs.min_by_key(|(_, kind)| *kind == Kind::Fill)?;
         let has_room = self.running.len() < most;
         if !has_room && kind == Kind::Mend && self.running.keys().all(|it| self.is_filling(it)) {
-            self.cancel_oldest_fill();
+            filling
+                .iter()
+                .rfind(|it| self.is_filling(it))
+                .inspect(|it| self.running[it].1.cancel());
         }
         has_room.then_some((title, kind))
     }
 
-    /// The titles that may have rows on disk: those being filled, then the newest that need it.
-    fn next_fills(&self, mut spare: u64, most: usize) -> Vec<Layout> {
+    /// The titles that may have rows on disk: those that consoles need now, then those being filled,
+    /// then the others.
+    fn next_fills(&self, mut spare: u64) -> Vec<Layout> {
         let mut layouts = distinct(self.wanted.as_deref().unwrap_or_default());
         layouts.retain(|it| self.is_filling(it) || self.need(it) == Some(Kind::Fill));
-        layouts.sort_by_key(|it| (!self.is_filling(it), self.is_resting(it)));
+        layouts.sort_by_key(|it| {
+            let is_filling = self.is_filling(it);
+            (self.is_resting(it), Reverse((self.demand.claim(it, is_filling), is_filling)))
+        });
         layouts.retain(|it| spare.checked_sub(rows_bytes(it)).map(|left| spare = left).is_some());
-        layouts.truncate(most);
         layouts
     }
 }
@@ -340,6 +356,7 @@ mod tests {
             number,
             name: "title".parse().unwrap(),
             layout: Layout::new(ObjectId([gigabytes; 32]), u64::from(gigabytes) << 30, 18).unwrap(),
+            is_unreleased: false,
         }
     }
 
@@ -356,7 +373,7 @@ mod tests {
         let open = || Store::of_relay(&folder.path().join("objects"), None).unwrap();
         let layout = Layout::new(lone_block_hash(b"patch"), 5, 14).unwrap();
         let stock = Stock::new(open(), (1 << 30, folder.path().join("rows")), 1);
-        stock.list(vec![ListedTitle { layout, ..title((0, 1)) }]);
+        stock.list(vec![ListedTitle { layout, ..title((0, 1)) }], &BTreeMap::new());
         let stray = Layout::new(ObjectId([1; 32]), 5, 14).unwrap();
         drop(open().replica(&stray).unwrap());
         let job = stock.next_job().unwrap();
@@ -373,13 +390,17 @@ mod tests {
     fn as_many_are_filled_at_once_as_have_room_for_their_rows() {
         let titles = Vec::from_iter((0..).zip([20, 20, 40, 9, 8, 1]).map(title));
         let control = Control::default();
-        let running = [(titles[4].layout, (Kind::Fill, control))].into();
-        let state = State { wanted: Some(titles), running, ..State::default() };
-        let fills = |spare: u64, most| {
-            Vec::from_iter(state.next_fills(spare << 30, most).iter().map(|it| it.length() >> 30))
+        let running = [(titles[4].layout, (Kind::Fill, control.clone()))].into();
+        let mut state = State { wanted: Some(titles.clone()), running, ..State::default() };
+        let fills = |state: &State, spare: u64| {
+            Vec::from_iter(state.next_fills(spare << 30).iter().map(|it| it.length() >> 30))
         };
-        assert_eq!(fills(1000, 3), [8, 20, 40]);
-        assert_eq!(fills(44, 4), [8, 20, 9, 1]);
-        assert!(state.cancel_beyond(10 << 30) && !state.cancel_beyond(9 << 30));
+        assert_eq!(fills(&state, 1000), [8, 20, 40, 9, 1]);
+        assert_eq!(fills(&state, 44), [8, 20, 9, 1]);
+        assert!(state.cancel_fills_but(&state.next_fills(10 << 30)) && !control.is_cancelled());
+        assert!(!state.cancel_fills_but(&state.next_fills(9 << 30)) && control.is_cancelled());
+
+        state.demand.rank(&mut titles.clone(), &[(3, 1), (5, 7)].into(), &[]);
+        assert_eq!(fills(&state, 1000), [1, 9, 8, 20, 40]);
     }
 }

@@ -10,12 +10,12 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tidecast_console::{ConsoleProfile, EdgeAddress, Refusal};
 use tidecast_edge::Stats;
-use tidecast_net::{Socket, Sockets, now};
+use tidecast_net::{Network, Socket, Sockets, now};
 use tidecast_quic::{Arrival, Connection, ConnectionEvent, Endpoint};
 use tidecast_sender::CurrentLease;
 use tidecast_trust::FLEET_SERVER_NAME;
 use tidecast_wire::message::{Message, Notice, Request};
-use tidecast_wire::relay::{RELAY_REPORTS, RelayNotice, RelayRequest, RelayState};
+use tidecast_wire::relay::{ListedTitle, RELAY_REPORTS, RelayNotice, RelayRequest, RelayState};
 use tidecast_wire::time::Time;
 
 use crate::caches::Caches;
@@ -25,9 +25,12 @@ use crate::stock::Stock;
 const PATIENCE: Duration = Duration::from_millis(1200);
 /// The longest pause after an edge has failed it, and after every edge has.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(3));
+/// How often it looks for news to report, and for an answer that is late.
+const WATCH: Duration = Duration::from_millis(125);
 
 pub(crate) struct Uplink {
     pub profile: ConsoleProfile,
+    pub network: Network,
     pub credential: String,
     pub stock: Arc<Stock>,
     pub stats: Arc<Stats>,
@@ -43,6 +46,8 @@ struct Stay {
     socket: Socket,
     /// The fleet's edges, once this one has given a lease.
     edges: Option<Vec<SocketAddr>>,
+    /// The titles that this edge has listed.
+    titles: Vec<ListedTitle>,
     /// When the oldest report that has no answer was sent.
     unanswered: Option<Time>,
 }
@@ -106,10 +111,17 @@ impl Uplink {
     }
 
     fn dial(&self, sockets: &dyn Sockets, edge: SocketAddr) -> io::Result<Stay> {
-        let socket = sockets.console(&self.profile.network, edge)?;
+        let socket = sockets.console(&self.network, edge)?;
         let mut endpoint = Endpoint::console(self.profile.tls(), FLEET_SERVER_NAME, rand::random());
         let connection = endpoint.connect(now(), edge).map_err(io::Error::other)?;
-        let mut stay = Stay { endpoint, connection, socket, edges: None, unanswered: None };
+        let mut stay = Stay {
+            endpoint,
+            connection,
+            socket,
+            edges: None,
+            titles: Vec::new(),
+            unanswered: None,
+        };
         stay.send(RelayRequest::Hello(self.credential.clone()));
         Ok(stay)
     }
@@ -117,29 +129,32 @@ impl Uplink {
     /// Returns an error when the edge fails it.
     fn stay(&self, stay: &mut Stay, stop: &AtomicBool) -> io::Result<()> {
         let (mut next_report, mut counted) = (now(), (now(), self.stats.unicast_bytes.get()));
+        let mut served = Default::default();
         while !stop.load(Relaxed) {
             self.read(stay)?;
             let sent = now();
             if stay.unanswered.is_some_and(|since| sent - since > PATIENCE) {
                 return Err(io::Error::other("it does not answer"));
             }
-            if sent >= next_report {
+            // Consoles load the edges until those know that it can serve, so that is told early.
+            let state = self.stock.state();
+            let serves = (state.titles.clone(), state.filling.clone());
+            if sent >= next_report || serves != served && sent + RELAY_REPORTS / 2 >= next_report {
+                served = serves;
                 let (then, bytes) =
                     std::mem::replace(&mut counted, (sent, self.stats.unicast_bytes.get()));
-                let seconds = (sent - then).max(RELAY_REPORTS).as_secs_f64();
+                let seconds = (sent - then).max(RELAY_REPORTS / 2).as_secs_f64();
                 let state = RelayState {
                     consoles: self.stats.connections.get() as u32,
                     sent_bps: (8.0 * (counted.1 - bytes) as f64 / seconds) as u64,
                     prefers_https: self.prefers_https,
-                    ..self.stock.state()
+                    ..state
                 };
                 stay.send(RelayRequest::Report { sent, state, caches: self.caches.report(sent) });
                 (next_report, stay.unanswered) =
                     (sent + RELAY_REPORTS, stay.unanswered.or(Some(sent)));
             }
-            stay.exchange(
-                stay.unanswered.map_or(next_report, |_| next_report.min(sent + PAUSE.0)),
-            )?;
+            stay.exchange(next_report.min(sent + WATCH))?;
         }
         Ok(())
     }
@@ -170,12 +185,13 @@ impl Uplink {
         }
         for notice in notices {
             match notice {
-                Notice::Relay(RelayNotice::Titles(titles)) => self.stock.list(titles),
+                Notice::Relay(RelayNotice::Titles(titles)) => stay.titles = titles,
                 Notice::Relay(RelayNotice::Lease(lease)) => {
                     stay.unanswered = None;
                     if stay.edges.replace(lease.edges.clone()).is_none() {
                         tracing::info!(edge = %stay.connection.remote_address(), "reporting to an edge");
                     }
+                    self.stock.list(stay.titles.clone(), &lease.demand.iter().copied().collect());
                     self.lease.set(*lease);
                 }
                 Notice::Refused { reason: Refusal::BadToken, .. } => {

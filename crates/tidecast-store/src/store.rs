@@ -190,7 +190,8 @@ impl Store {
         status
     }
 
-    pub(crate) fn copy(&self, layout: &Layout) -> Option<Arc<StoredObject>> {
+    /// The copy of an object, whole or not.
+    pub fn copy(&self, layout: &Layout) -> Option<Arc<StoredObject>> {
         self.entries().get(layout).map(|entry| entry.object.clone())
     }
 

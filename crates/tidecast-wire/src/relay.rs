@@ -252,6 +252,9 @@ pub struct ListedTitle {
     /// Its object.
     #[n(2)]
     pub layout: Layout,
+    /// Whether its release is still to come.
+    #[cbor(n(3), default)]
+    pub is_unreleased: bool,
 }
 
 /// What lets a relay serve for the next few seconds.
@@ -277,6 +280,9 @@ pub struct Lease {
     /// The caches that have the relay as their origin.
     #[cbor(n(5), default)]
     pub caches: Vec<(RelayKey, SocketAddr)>,
+    /// Titles' numbers, each with how many consoles below the relay's link take it by unicast.
+    #[cbor(n(6), default)]
+    pub demand: Vec<(u32, u32)>,
 }
 
 impl Lease {
@@ -305,7 +311,7 @@ impl Lease {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 pub struct RelayState {
-    /// The numbers of the titles that it can serve.
+    /// The numbers of the titles that it has whole.
     #[n(0)]
     pub titles: Vec<u32>,
     /// How many more it is to fetch.
@@ -332,6 +338,10 @@ pub struct RelayState {
     /// Whether its TCP has BBR, without which a lossy line is far faster by QUIC.
     #[cbor(n(8), default)]
     pub prefers_https: bool,
+    /// The numbers of the titles that it serves while it fetches them.
+    #[serde(default)]
+    #[cbor(n(9), default)]
+    pub filling: Vec<u32>,
 }
 
 /// How much of a block and its proof a relay sends, after the `last` whole block on a connection.

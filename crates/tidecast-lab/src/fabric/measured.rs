@@ -1,5 +1,8 @@
 //! What the fabric counted, in a record's terms.
 
+use std::collections::BTreeMap;
+
+use tidecast_relay::DOWNLOADS;
 use serde::{Deserialize, Serialize};
 use tidecast_fabric::{Counters, Health, Series};
 use tidecast_report::checker::Findings;
@@ -59,17 +62,16 @@ impl Measured {
         record.edge_unicast_bytes =
             edges.iter().flat_map(|sent| seconds().map(move |second| at(sent, second))).sum();
         let first_line: u32 = scenario.crowds.iter().map(|crowd| crowd.consoles).sum();
-        let filling = first_line..first_line + relays.len() as u32;
+        let filling = first_line..first_line + (DOWNLOADS * relays.len()) as u32;
+        let mut records = BTreeMap::<usize, RelayRecord>::new();
         for line in counters.lines.iter().filter(|line| filling.contains(&line.line)) {
-            let relay = (line.line - first_line) as u16;
-            record.relays.push(RelayRecord {
-                relay,
-                served_bytes: relays[usize::from(relay)].total(),
-                fill_multicast_bytes: line.multicast_bytes,
-                fill_unicast_bytes: line.unicast_bytes,
-                ..RelayRecord::default()
-            });
+            let index = (line.line - first_line) as usize % relays.len();
+            let relay = records.entry(index).or_default();
+            (relay.relay, relay.served_bytes) = (index as u16, relays[index].total());
+            relay.fill_multicast_bytes += line.multicast_bytes;
+            relay.fill_unicast_bytes += line.unicast_bytes;
         }
+        record.relays.extend(records.into_values());
         record.fabric_packets = counters.health.packets;
         record.unplanned_drops = counters.health.unplanned_drops;
         record.late_packets = counters.health.late_packets;

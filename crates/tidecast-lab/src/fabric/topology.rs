@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidecast_fabric::{Fabric, Line, LineKind, Topology};
+use tidecast_relay::DOWNLOADS;
 use tidecast_report::scenario::{Copies, LinkCopy};
 use tidecast_report::{Population, Scenario};
 use tidecast_wire::catalogue::MAX_LAYERS;
@@ -15,7 +16,8 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         kind: console.crowd as u32,
         rate_bps: console.line_bps,
     });
-    // Relays' lines follow the consoles', and their kind follows the crowds'.
+    // Relays' lines follow the consoles', and their kind follows the crowds'. Each has one for
+    // every download, and a last one for its reports.
     let relays = scenario.relays.iter().map(|relay| Line {
         link: scenario.index_of(relay.under) as u32,
         kind: scenario.crowds.len() as u32,
@@ -34,9 +36,9 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         summarised: summarised.filter(|numbers| !numbers.is_empty()).collect(),
         port_bps: scenario.fleet.port_rate.map(|rate| rate.0),
         relays: (population.consoles.len() as u32..).take(relays.len()).collect(),
-        relay_uplinks: (population.consoles.len() as u32..)
+        more_relay_lines: (population.consoles.len() as u32..)
             .skip(relays.len())
-            .take(relays.len())
+            .take(DOWNLOADS * relays.len())
             .collect(),
         groups_per_channel: MAX_LAYERS as u32,
         links: scenario.copies().map(|copy| scenario.fabric_link(copy)).collect(),
@@ -45,7 +47,7 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
             .filter_map(|(line, it)| Some((line, line - it.place + it.housemate?)))
             .collect(),
         line_kinds: kinds.chain([port]).collect(),
-        lines: lines.chain(relays.clone()).chain(relays).collect(),
+        lines: lines.chain(std::iter::repeat_n(relays, DOWNLOADS + 1).flatten()).collect(),
     };
     let mut fabric = Fabric::across(topology, hosts.fabric_addresses(), hosts.edge_hosts);
     if hosts.summary_hosts > 0 {

@@ -37,6 +37,8 @@ pub(crate) struct Ledger {
     /// Generations that can be decoded, or whose rows can go, until the caller is told.
     pub ready: Vec<Generation>,
     pub obsolete: Vec<Generation>,
+    /// Whether a block is of use even while its generation waits to be decoded.
+    pub races_decodes: bool,
     /// Sums over all generations.
     needed_rows: u64,
     received_bytes: u64,
@@ -86,6 +88,7 @@ impl Ledger {
             generations,
             ready,
             obsolete,
+            races_decodes: false,
             needed_rows,
             received_bytes,
             answers: Vec::new(),
@@ -189,7 +192,8 @@ impl Ledger {
 
     /// Whether a block would be of any use.
     pub fn needs(&self, block: BlockIndex) -> bool {
-        !self.have.contains(block) && self.needed(self.coding.generation_of(block)) > 0
+        !self.have.contains(block)
+            && (self.races_decodes || self.needed(self.coding.generation_of(block)) > 0)
     }
 
     pub fn add_block(&mut self, block: BlockIndex) {

@@ -61,6 +61,8 @@ pub(crate) struct Wanted {
     pub turn: Turn,
     /// Whether channels make room past the budget too. They still start only so much later.
     pub hurries_all: bool,
+    /// Whether they come on top of the channels, as the line has room for both.
+    pub is_on_top: bool,
     /// Most urgent first. Each loses its start as that is proven.
     ranges: Vec<Range<u64>>,
     /// Whether any of their blocks was still to be received, at the last turn.
@@ -109,7 +111,7 @@ impl Wanted {
             let missing = have.next_absent_in(blocks_of(layout, range));
             missing.inspect(|block| range.start = layout.block_range(*block).start).is_some()
         });
-        if ledger.needed_rows() == 0 {
+        if ledger.needed_rows() == 0 && !ledger.races_decodes {
             return Vec::new();
         }
         let of_range = |range| {

@@ -29,6 +29,7 @@ impl Transfer {
         let (total_bps, free_bps) = self.budget(allowed);
         let allowance_bps = match wanted.turn {
             Turn::Waiting { borrowed_bps } => (borrowed_bps as f64).max(MARGIN * self.lines.0),
+            Turn::Own { .. } if wanted.is_on_top => self.lines.1.min(self.unicast_cap(allowed)),
             Turn::Own { .. } => {
                 // A test for a cap on multicast, or a stall, calls for more than the layers leave.
                 let joined_bps = self.membership.granted().map_or(0.0, Channel::joined_bps);

@@ -13,7 +13,7 @@ use tidecast_wire::proof::ProvenBlock;
 ///
 /// A read fails if it meets rot. The store then mends that, so a later read may work.
 pub trait Blocks {
-    /// Whether it has the whole object, which is all that unicast needs.
+    /// Whether it can give every block of the object, which is all that unicast needs.
     fn holds(&mut self, layout: &Layout) -> bool;
     /// Whether it has precoded the object too, so that it can send its channels.
     fn can_send(&mut self, layout: &Layout) -> bool;
@@ -33,9 +33,12 @@ pub trait Blocks {
     ) -> Option<&[u8]> {
         None
     }
+    /// Hears which blocks a ticket's holder has on order, so that a relay can fetch those it lacks.
+    fn expect(&mut self, _: &Layout, _holder: u64, _: &mut dyn Iterator<Item = BlockIndex>) {}
 }
 
-/// A read that may not have finished. Dropping it cancels it.
+/// A read that may not have finished. Dropping its last clone cancels it.
+#[derive(Clone)]
 pub struct Read<T>(Arc<OnceLock<Option<T>>>);
 
 /// Finishes a [`Read`], from any thread. Dropping it makes the read fail.

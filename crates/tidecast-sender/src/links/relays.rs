@@ -61,7 +61,7 @@ pub struct RelayStatus {
     /// For a cache, the relay that reports for it. That knows only its titles and consoles.
     #[serde(default)]
     pub origin: Option<Name>,
-    /// The titles that it can serve.
+    /// The titles that it has whole.
     pub titles: Vec<Name>,
     /// How many more the map lets it hold.
     #[serde(default)]
@@ -170,7 +170,9 @@ impl Relays {
     pub(crate) fn note(&self, now: Time, edge: Option<EdgeId>, key: RelayKey, state: RelayState) {
         let Table { map, up, .. } = &mut *lock(&self.table);
         let Some(relay) = map.as_ref().and_then(|map| map.relay_or_cache(key)) else { return };
-        let same = up.get(&key).filter(|known| known.state.titles == state.titles);
+        let same = up.get(&key).filter(|known| {
+            (&known.state.titles, &known.state.filling) == (&state.titles, &state.filling)
+        });
         self.version.add(same.is_none().into());
         let told = same.filter(|known| {
             known.edge.is_none() && is_busy(relay, &known.state) == is_busy(relay, &state)
@@ -221,6 +223,9 @@ impl Relays {
     /// The relays that a console should try for a title, in order: the nearest that have room, with
     /// consoles spread over equals by their ports' rates. Each console has an order of its own, so
     /// those that lose one relay don't all go to the same next.
+    ///
+    /// A relay that is still filling takes its consoles' blocks from the edges. So such relays come
+    /// after their equals, and in one order for all of a title's consoles, who then share those blocks.
     pub(crate) fn choose(
         &self,
         (console, address): (&ConsoleId, IpAddr),
@@ -238,15 +243,19 @@ impl Relays {
             let &Relay { key, link, origin, .. } = relay;
             let address = relay.addresses().find(|it| it.is_ipv6() == address.is_ipv6())?;
             let state = up.get(&key).map(|known| &known.state);
-            let state = state.filter(|state| state.titles.contains(&title.number));
+            let is_filling = state.is_some_and(|state| state.filling.contains(&title.number));
+            let state = state.filter(|state| is_filling || state.titles.contains(&title.number));
             let prefers_https = state.is_some_and(|state| state.prefers_https);
             let is_current = current == Some(key);
-            // A console is part of its own relay's load.
-            let is_full = !is_current && state.is_some_and(|it| is_busy(relay, it));
+            // A console is part of its own relay's load, so it stays, unless it was sent there with a crowd.
+            let is_full = (!is_current || is_filling) && state.is_some_and(|it| is_busy(relay, it));
             // Weighted rendezvous hashing.
+            let seed = if is_filling { title.number.into() } else { seed };
             let draw = (xxh3_64_with_seed(&key.0, seed) as f64 + 1.0) / u64::MAX as f64;
-            let order =
-                ((stays != Some(key), is_full, distance), -draw.ln() / relay.rate_bps as f64);
+            let order = (
+                (stays != Some(key), is_full, distance, is_filling),
+                -draw.ln() / relay.rate_bps as f64,
+            );
             let may_hold = relay.may_hold(name)
                 && origin.is_none_or(|origin| {
                     https && map.relay(origin).is_some_and(|it| it.may_hold(name))

@@ -110,6 +110,11 @@ impl Fetches {
         self.hashes.is_none() && self.blocks.is_empty()
     }
 
+    /// The blocks that are on order, in the order in which they are sent.
+    pub fn blocks(&self) -> impl Iterator<Item = BlockIndex> {
+        self.blocks.iter().map(|(block, _)| *block)
+    }
+
     /// When the console's own rate allows its next turn.
     pub fn due(&self) -> Time {
         self.pacer.free_at()

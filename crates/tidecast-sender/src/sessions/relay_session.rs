@@ -69,7 +69,7 @@ impl RelaySession {
     pub fn hear(
         &mut self,
         (message, address): (ToEdge<'_>, IpAddr),
-        moment: Moment<'_>,
+        (moment, wall_clock): (Moment<'_>, u64),
         relays: &Relays,
         tell: Tell<'_>,
     ) -> Result<(), Refusal> {
@@ -80,7 +80,7 @@ impl RelaySession {
         if self.place.1.is_lost() {
             return Err(Refusal::Superseded);
         }
-        if state.titles.len() > MAX_RELAY_TITLES
+        if state.titles.len() + state.filling.len() > MAX_RELAY_TITLES
             || !self.reports.try_spend(moment.now, RELAY_REPORTS / 2, REPORT_BURST)
         {
             return Err(Refusal::Misbehaved);
@@ -93,19 +93,21 @@ impl RelaySession {
         let is_its_own = |cache: &&Relay| cache.origin == Some(self.key);
         for (key, consoles) in caches {
             if let Some(cache) = map.relay_or_cache(key).filter(is_its_own) {
-                let mut titles = state.titles.clone();
+                let (mut titles, mut filling) = (state.titles.clone(), state.filling.clone());
                 if cache.title_prefix.is_some() {
                     let allowed = catalogue.titles.iter().filter(|(name, _)| cache.may_hold(name));
                     let allowed = BTreeSet::from_iter(allowed.map(|(_, title)| title.number));
                     titles.retain(|number| allowed.contains(number));
+                    filling.retain(|number| allowed.contains(number));
                 }
-                relays.note(now, None, key, RelayState { titles, consoles, ..Default::default() });
+                let state = RelayState { titles, filling, consoles, ..Default::default() };
+                relays.note(now, None, key, state);
             }
         }
         relays.note(now, None, self.key, state);
 
         let mut send = |notice| tell(ToConsole::Own(Notice::Relay(notice)));
-        let titles = titles_for(relay, catalogue);
+        let titles = titles_for(relay, catalogue, wall_clock);
         if self.told.as_ref() != Some(&titles) {
             send(RelayNotice::Titles(self.told.insert(titles).clone()));
         }
@@ -118,6 +120,7 @@ impl RelaySession {
             fastest_line_bps: map.description().fastest_line_bps,
             edges: edges(moment, address),
             caches: map.relays().iter().filter(is_its_own).map(|it| (it.key, it.address)).collect(),
+            demand: Default::default(),
         })));
         Ok(())
     }
@@ -222,7 +225,7 @@ fn listed<'a>(credential: &str, catalogue: &'a Catalogue) -> Option<&'a Relay> {
     catalogue.network.as_ref()?.relay(RelayKey::of_credential(credential)?)
 }
 
-fn titles_for(relay: &Relay, catalogue: &Catalogue) -> Vec<ListedTitle> {
+fn titles_for(relay: &Relay, catalogue: &Catalogue, wall_clock: u64) -> Vec<ListedTitle> {
     let allowed = |(name, title): &(&Name, &Arc<Title>)| {
         !title.withdrawn && relay.may_hold(name) && !catalogue.has_preload_keys(name)
     };
@@ -232,6 +235,7 @@ fn titles_for(relay: &Relay, catalogue: &Catalogue) -> Vec<ListedTitle> {
         number: title.number,
         name: name.clone(),
         layout: title.layout.stored(),
+        is_unreleased: title.release_at > Some(wall_clock),
     });
     titles.collect()
 }

@@ -216,8 +216,9 @@ impl SessionTable {
             (Some(Entry::Relay(relay)), message) => {
                 in_service(moment, &self.fleet_view, connections).and_then(|()| {
                     let heard = (message, address_of(session_id, connections));
+                    let times = (moment, connections.time_of_day().earliest);
                     let tell: Tell<'_> = &mut |reply| connections.tell(session_id, &reply);
-                    relay.hear(heard, moment, &self.shared.stats.relays, tell)
+                    relay.hear(heard, times, &self.shared.stats.relays, tell)
                 })
             }
             // A complaint overtakes a hello that was lost.

@@ -79,6 +79,7 @@ struct Entry {
 /// A console that has been admitted.
 struct Visit {
     layout: Layout,
+    holder: u64,
     place: (ConsoleId, Arc<Place>),
     fetches: Fetches,
     /// The rates that the console asks for, and that its ticket allows.
@@ -134,6 +135,7 @@ impl TicketTable {
             fetches.shortens_proofs = true;
             entry.visit = Some(Box::new(Visit {
                 layout,
+                holder: ticket.holder,
                 place: (holder, place),
                 fetches,
                 asked_bps: lease.slowest_line_bps,
@@ -191,12 +193,21 @@ impl TicketTable {
 }
 
 impl Visit {
-    fn hear(&mut self, now: Time, request: Request, tell: Tell<'_>) -> Result<(), Refusal> {
+    fn hear(
+        &mut self,
+        now: Time,
+        request: Request,
+        store: &mut dyn Blocks,
+        tell: Tell<'_>,
+    ) -> Result<(), Refusal> {
         if self.fetches.is_empty() {
             self.last_served = now;
         }
         match request {
-            Request::Fetch(blocks) => self.fetches.push_all(blocks, tell)?,
+            Request::Fetch(blocks) => {
+                self.fetches.push_all(blocks, tell)?;
+                store.expect(&self.layout, self.holder, &mut self.fetches.blocks());
+            }
             Request::Allow(bps) => {
                 self.asked_bps = bps;
                 self.set_rate(now);
@@ -307,7 +318,7 @@ impl Service for TicketTable {
                 self.check_ticket((now, session_id), blocks, connections)
             }
             (Message::Own(request), Some(visit)) => {
-                visit.hear(now, request, &mut |reply| connections.tell(session_id, &reply))
+                visit.hear(now, request, blocks, &mut |reply| connections.tell(session_id, &reply))
             }
             _ => Err(Refusal::Misbehaved),
         };

@@ -61,6 +61,28 @@ fn a_home_without_multicast_goes_on_at_another_relay_and_last_at_its_edge() {
 }
 
 #[test]
+fn a_relay_serves_as_it_fills_and_takes_each_block_once() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let ((work, _edge), size) = (start_fleet(bridge, "1GB"), 2 * OBJECT);
+        let hash = work.publish("patch", size as usize);
+        let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        wait_for("a fill", || state(&work, 0)["state"]["filling"][0].is_number());
+        let consoles = [11, 12, 13].map(|host| {
+            let get = format!("get --fleet fleet patch --console {host} -o {host} --unicast-only");
+            (host, bridge.on_new_host(host, || work.start(&get)))
+        });
+        for (host, mut console) in consoles {
+            console.succeed();
+            assert_eq!(work.hash(&host.to_string()), hash);
+        }
+        wait_to_hold(&work, 0, &["patch"]);
+        let (from_edge, received) = (edge_unicast(&work), bridge.bytes(RELAYS[0], RECEIVED));
+        assert!((size / 20..size).contains(&from_edge), "{from_edge} bytes came from the edge");
+        assert!(received < size * 5 / 4, "the relay took {received} bytes");
+    });
+}
+
+#[test]
 fn a_relay_holds_all_of_a_preload_but_its_keys() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "1GB");

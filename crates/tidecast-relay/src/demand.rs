@@ -1,0 +1,124 @@
+//! Ranks titles by how much a relay is needed for them.
+//!
+//! Those that consoles need now go first. The rest go by when they were last needed, and a title
+//! counts as needed when it is published and until its release.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashMap};
+
+use tidecast_console::Layout;
+use tidecast_wire::relay::ListedTitle;
+
+#[derive(Default)]
+pub(crate) struct Demand {
+    /// How many consoles below the relay's link need each object by unicast.
+    consoles: HashMap<Layout, u64>,
+    /// By title number, the last ranking in which it was needed, or 0.
+    last_needed: HashMap<u32, u64>,
+    rankings: u64,
+    newest: Option<u32>,
+}
+
+impl Demand {
+    /// Sorts titles, the most needed first, given how many `consoles` need each and which are `stored`.
+    pub fn rank(
+        &mut self,
+        titles: &mut [ListedTitle],
+        consoles: &BTreeMap<u32, u32>,
+        stored: &[Layout],
+    ) {
+        self.consoles.clear();
+        for title in &*titles {
+            let count = consoles.get(&title.number).copied().unwrap_or(0);
+            *self.consoles.entry(title.layout).or_default() += u64::from(count);
+        }
+        // After a restart, the disk is the record of what was needed.
+        let (is_first, is_stored) =
+            (self.rankings == 0, |it: &ListedTitle| stored.contains(&it.layout));
+        if is_first {
+            self.newest = titles.iter().filter(|it| is_stored(it)).map(|it| it.number).max();
+        }
+        self.rankings += 1;
+        let last_needed = |title: &ListedTitle| {
+            let is_needed = title.is_unreleased
+                || Some(title.number) > self.newest
+                || is_first && is_stored(title)
+                || self.claim_to_room(&title.layout, is_stored(title)) > 0;
+            let before = self.last_needed.get(&title.number).copied().unwrap_or(0);
+            (title.number, if is_needed { self.rankings } else { before })
+        };
+        self.last_needed = titles.iter().map(last_needed).collect();
+        self.newest = self.newest.max(titles.iter().map(|title| title.number).max());
+        titles.sort_by_cached_key(|title| {
+            let claim = self.claim_to_room(&title.layout, is_stored(title));
+            Reverse((claim, self.last_needed[&title.number], title.number))
+        });
+    }
+
+    /// The weight of an object's consoles. One that `has_place` counts double, so that two titles
+    /// with like crowds don't keep displacing each other.
+    pub fn claim(&self, layout: &Layout, has_place: bool) -> u64 {
+        self.consoles.get(layout).map_or(0, |consoles| consoles << u8::from(has_place))
+    }
+
+    /// Fetching a copy for one console saves the link nothing.
+    fn claim_to_room(&self, layout: &Layout, is_stored: bool) -> u64 {
+        self.claim(layout, is_stored).saturating_sub((!is_stored).into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_console::ObjectId;
+
+    use super::*;
+
+    fn layout(number: u32) -> Layout {
+        Layout::new(ObjectId([number as u8; 32]), 1 << 30, 18).unwrap()
+    }
+
+    /// A relay with room for two titles. Title 9 is unreleased.
+    struct Relay(Demand, Vec<u32>);
+
+    impl Relay {
+        fn keeps(&mut self, listed: &[u32], consoles: &[(u32, u32)]) -> &[u32] {
+            let mut titles = Vec::from_iter(listed.iter().map(|&number| ListedTitle {
+                number,
+                name: "title".parse().unwrap(),
+                layout: layout(number),
+                is_unreleased: number == 9,
+            }));
+            let stored = Vec::from_iter(self.1.iter().copied().map(layout));
+            self.0.rank(&mut titles, &consoles.iter().copied().collect(), &stored);
+            self.1 = titles[..2].iter().map(|title| title.number).collect();
+            &self.1
+        }
+    }
+
+    #[test]
+    fn an_old_title_in_demand_displaces_an_idle_one_and_stays() {
+        let mut relay = Relay(Demand::default(), Vec::new());
+        assert_eq!(relay.keeps(&[1, 2, 3], &[(1, 1)]), [3, 2]);
+        assert_eq!(relay.keeps(&[1, 2, 3], &[(1, 2)]), [1, 3]);
+        assert_eq!(relay.keeps(&[1, 2, 3], &[]), [1, 3]);
+        relay.0 = Demand::default();
+        assert_eq!(relay.keeps(&[1, 2, 3], &[]), [3, 1]);
+        assert_eq!(relay.keeps(&[1, 2, 3], &[(1, 1)]), [1, 3]);
+        assert_eq!(relay.keeps(&[1, 2, 3, 4], &[]), [4, 1]);
+    }
+
+    #[test]
+    fn a_title_in_use_gives_way_only_to_twice_its_crowd() {
+        let mut relay = Relay(Demand::default(), vec![1, 2]);
+        assert_eq!(relay.keeps(&[1, 2, 3], &[(1, 90), (2, 10), (3, 19)]), [1, 2]);
+        assert_eq!(relay.keeps(&[1, 2, 3], &[(1, 90), (2, 10), (3, 22)]), [1, 3]);
+    }
+
+    #[test]
+    fn an_unreleased_title_goes_before_all_that_are_idle() {
+        let mut relay = Relay(Demand::default(), vec![1, 2]);
+        assert_eq!(relay.keeps(&[1, 2, 9], &[(1, 5), (2, 4)]), [1, 2]);
+        assert_eq!(relay.keeps(&[1, 2, 9], &[(1, 5), (2, 4)]), [1, 2]);
+        assert_eq!(relay.keeps(&[1, 2, 9], &[(1, 5)]), [1, 9]);
+    }
+}
