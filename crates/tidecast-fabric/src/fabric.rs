@@ -94,7 +94,9 @@ impl Fabric {
             // What a relay sends crosses shared links, which only the edges' hosts model.
             for relay in 0..self.topology.relays.len() {
                 let host = self.host_of_edge(self.topology.edges + relay) as u16;
-                self.topology.lines_of_relay(relay).for_each(|line| directory.move_line(line, host));
+                self.topology
+                    .lines_of_relay(relay)
+                    .for_each(|line| directory.move_line(line, host));
             }
             for (&second, &first) in &self.topology.housemates {
                 directory.move_line(second, directory.host(first as usize) as u16);

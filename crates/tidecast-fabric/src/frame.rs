@@ -11,7 +11,7 @@ use bytes::{Buf, BufMut};
 use serde::{Deserialize, Serialize};
 
 /// The last byte is the format's version.
-const MAGIC: [u8; 4] = *b"TCF\x01";
+const MAGIC: [u8; 4] = *b"TCF\x02";
 
 /// The largest frame. It crosses a 60,000-byte MTU whole.
 pub const MAX_FRAME: usize = 58_000;
@@ -25,8 +25,6 @@ pub const MAX_GROUPS: usize = 256;
 pub const MAX_SOURCES: usize = 10;
 /// The `party` of a console that will take any free line.
 pub const ANY_LINE: u32 = u32::MAX;
-
-const MULTICAST_BIT: u16 = 1 << 15;
 
 /// The current time, as frames carry it.
 pub fn nanos_now() -> u64 {
@@ -177,8 +175,8 @@ impl Header {
 pub struct Entry {
     /// Toward a node, the destination. From a node, the source.
     pub address: SocketAddrV4,
-    /// Whether it was sent to a group.
-    pub multicast: bool,
+    /// The group to which it was sent, if it is multicast.
+    pub group: Option<Ipv4Addr>,
     /// From a node, when the packet arrived. Toward a node it is zero: the header's time stamps them all.
     pub arrived: u64,
     /// The payload's length.
@@ -186,7 +184,7 @@ pub struct Entry {
 }
 
 impl Entry {
-    const LEN: usize = 16;
+    const LEN: usize = 20;
 }
 
 /// The count and table of a frame being built. The payloads follow it.
@@ -221,9 +219,8 @@ impl Table {
         row[..8].copy_from_slice(&entry.arrived.to_le_bytes());
         row[8..12].copy_from_slice(&entry.address.ip().to_bits().to_le_bytes());
         row[12..14].copy_from_slice(&entry.address.port().to_le_bytes());
-        row[14..].copy_from_slice(
-            &(entry.len | if entry.multicast { MULTICAST_BIT } else { 0 }).to_le_bytes(),
-        );
+        row[14..16].copy_from_slice(&entry.len.to_le_bytes());
+        row[16..].copy_from_slice(&entry.group.map_or(0, Ipv4Addr::to_bits).to_le_bytes());
         self.bytes.extend_from_slice(&row);
         let count = self.count() as u16;
         self.bytes[..2].copy_from_slice(&count.to_le_bytes());
@@ -282,12 +279,8 @@ impl Packets {
         let arrived = row.get_u64_le();
         let address = SocketAddrV4::new(row.get_u32_le().into(), row.get_u16_le());
         let len = row.get_u16_le();
-        let entry = Entry {
-            address,
-            multicast: len & MULTICAST_BIT != 0,
-            arrived,
-            len: len & !MULTICAST_BIT,
-        };
+        let group = Some(Ipv4Addr::from(row.get_u32_le())).filter(Ipv4Addr::is_multicast);
+        let entry = Entry { address, group, arrived, len };
         let start = self.payload;
         self.payload += usize::from(entry.len);
         Some((entry, start..self.payload))

@@ -37,7 +37,7 @@ pub use model::shared_links::SharedLinks;
 pub use node::message::recode_peer_message;
 pub use node::{Node, Options};
 pub use sharing::{Activity, Neighbours, Queuing, Rival, Wifi};
-pub use socket::FabricSockets;
+pub use socket::{AttachedSocket, FabricSockets};
 pub use summary::{Arrived, PacketCount, SummaryLines};
 pub use tap::{ChannelPacket, Tap};
 pub use topology::{Line, LineKind, Link, Topology};

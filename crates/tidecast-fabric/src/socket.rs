@@ -32,8 +32,8 @@ pub struct FabricSockets;
 
 impl Sockets for FabricSockets {
     fn console(&self, network: &Network, toward: SocketAddr) -> io::Result<Socket> {
-        let Network::Fabric(at) = network else { return KernelSockets.console(network, toward) };
-        Socket::new(AttachedSocket::attach(at, Party::Console(at.line.unwrap_or(ANY_LINE)))?)
+        let Network::Fabric(_) = network else { return KernelSockets.console(network, toward) };
+        Socket::new(AttachedSocket::console(network)?)
     }
 
     fn edge(&self, network: &Network, address: SocketAddr, shards: u8) -> io::Result<Vec<Socket>> {
@@ -63,7 +63,8 @@ impl Sockets for FabricSockets {
     }
 }
 
-struct AttachedSocket {
+/// What is under a socket on the fabric.
+pub struct AttachedSocket {
     socket: UdpSocket,
     node: SocketAddr,
     /// The next frame's header, but for its kind and time.
@@ -81,6 +82,38 @@ struct AttachedSocket {
 }
 
 impl AttachedSocket {
+    /// Attaches to a console's line.
+    pub fn console(network: &Network) -> io::Result<Self> {
+        let Network::Fabric(at) = network else { return Err(io::ErrorKind::Unsupported.into()) };
+        Self::attach(at, Party::Console(at.line.unwrap_or(ANY_LINE)))
+    }
+
+    /// As [`Transport::receive`], with each multicast packet's group, which a repeater needs.
+    pub fn receive_with_groups(
+        &mut self,
+        waker: &Waker,
+        deadline: Time,
+        each: &mut dyn FnMut(Option<Ipv4Addr>, Datagram<'_>),
+    ) -> io::Result<bool> {
+        self.flush();
+        let deadline = self.repeat_joins_at.map_or(deadline, |repeat| repeat.min(deadline));
+        let readable = waker.wait([self.socket.as_fd()].into_iter(), deadline - now())? != 0;
+        let mut frames = 0;
+        while readable && frames < FRAMES_PER_RECEIVE {
+            self.incoming.clear();
+            match recv(&self.socket, spare_capacity(&mut self.incoming), RecvFlags::empty()) {
+                Ok(_) => self.counters.discarded += u64::from(self.hand_over(each).is_err()),
+                Err(Errno::AGAIN | Errno::INTR) => break,
+                Err(error) => return Err(error.into()),
+            }
+            frames += 1;
+        }
+        if self.repeat_joins_at.is_some_and(|repeat| repeat <= now()) {
+            self.send_joins();
+        }
+        Ok(frames == FRAMES_PER_RECEIVE)
+    }
+
     fn attach(attachment: &Attachment, party: Party) -> io::Result<Self> {
         if !ipv4(attachment.node.ip())?.is_loopback() {
             return Err(io::Error::new(
@@ -108,7 +141,10 @@ impl AttachedSocket {
         Ok(socket)
     }
 
-    fn hand_over(&mut self, each: &mut dyn FnMut(Datagram<'_>)) -> Result<(), Malformed> {
+    fn hand_over(
+        &mut self,
+        each: &mut dyn FnMut(Option<Ipv4Addr>, Datagram<'_>),
+    ) -> Result<(), Malformed> {
         let header = Header::decode(&self.incoming, self.header.fabric)?;
         if header.kind != Kind::Packets || header.session != self.header.session {
             return Err(Malformed::Foreign);
@@ -119,12 +155,15 @@ impl AttachedSocket {
         }
         self.account_for_losses(&header, packets.remaining());
         while let Some((entry, payload)) = packets.next(&self.incoming) {
-            each(Datagram {
-                from: entry.address.into(),
-                multicast: entry.multicast,
-                arrived: Time(Duration::from_nanos(entry.arrived)),
-                bytes: &mut self.incoming[payload],
-            });
+            each(
+                entry.group,
+                Datagram {
+                    from: entry.address.into(),
+                    multicast: entry.group.is_some(),
+                    arrived: Time(Duration::from_nanos(entry.arrived)),
+                    bytes: &mut self.incoming[payload],
+                },
+            );
         }
         Ok(())
     }
@@ -181,7 +220,7 @@ impl Transport for AttachedSocket {
             };
             let entry = Entry {
                 address,
-                multicast: address.ip().is_multicast(),
+                group: Some(*address.ip()).filter(Ipv4Addr::is_multicast),
                 arrived: 0,
                 len: packet.len() as u16,
             };
@@ -241,23 +280,7 @@ impl Transport for AttachedSocket {
         deadline: Time,
         each: &mut dyn FnMut(Datagram<'_>),
     ) -> io::Result<bool> {
-        self.flush();
-        let deadline = self.repeat_joins_at.map_or(deadline, |repeat| repeat.min(deadline));
-        let readable = waker.wait([self.socket.as_fd()].into_iter(), deadline - now())? != 0;
-        let mut frames = 0;
-        while readable && frames < FRAMES_PER_RECEIVE {
-            self.incoming.clear();
-            match recv(&self.socket, spare_capacity(&mut self.incoming), RecvFlags::empty()) {
-                Ok(_) => self.counters.discarded += u64::from(self.hand_over(each).is_err()),
-                Err(Errno::AGAIN | Errno::INTR) => break,
-                Err(error) => return Err(error.into()),
-            }
-            frames += 1;
-        }
-        if self.repeat_joins_at.is_some_and(|repeat| repeat <= now()) {
-            self.send_joins();
-        }
-        Ok(frames == FRAMES_PER_RECEIVE)
+        self.receive_with_groups(waker, deadline, &mut |_, datagram| each(datagram))
     }
 
     fn batches_multicast(&self) -> bool {

@@ -25,10 +25,10 @@ fn party() -> impl Strategy<Value = Party> {
 }
 
 fn entry() -> impl Strategy<Value = Entry> {
-    (any::<(u32, u16, bool, u64)>(), 0..=MAX_PAYLOAD as u16).prop_map(
-        |((ip, port, multicast, arrived), len)| Entry {
+    (any::<(u32, u16, Option<u32>, u64)>(), 0..=MAX_PAYLOAD as u16).prop_map(
+        |((ip, port, group, arrived), len)| Entry {
             address: SocketAddrV4::new(ip.into(), port),
-            multicast,
+            group: group.map(|bits| (0xe000_0000 | bits >> 4).into()),
             arrived,
             len,
         },

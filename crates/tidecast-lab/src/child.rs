@@ -13,7 +13,7 @@ use std::time::Duration;
 use rustix::process::{self, Pid, Signal, WaitId, WaitIdOptions};
 
 use crate::error::{At, Error};
-use crate::{console, edges, fabric, relays};
+use crate::{console, edges, fabric, relays, repeater};
 
 /// What a child of the lab plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +24,8 @@ pub enum Part {
     Edge,
     /// A relay.
     Relay,
+    /// A repeater in the map.
+    Repeater,
     /// This host's fabric node.
     Fabric,
 }
@@ -35,6 +37,7 @@ impl Part {
             Self::Console => c"lab-console",
             Self::Edge => c"lab-edge",
             Self::Relay => c"lab-relay",
+            Self::Repeater => c"lab-repeater",
             Self::Fabric => c"lab-fabric",
         }
     }
@@ -44,7 +47,8 @@ impl FromStr for Part {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let mut parts = [Self::Console, Self::Edge, Self::Relay, Self::Fabric].into_iter();
+        let mut parts =
+            [Self::Console, Self::Edge, Self::Relay, Self::Repeater, Self::Fabric].into_iter();
         let part = parts.find(|part| part.title().to_bytes() == text.as_bytes());
         part.ok_or_else(|| format!("the lab has no part {text:?}"))
     }
@@ -61,6 +65,7 @@ pub fn child_main(part: Part, parent: i32, file: &Path) -> Result<(), Error> {
         Part::Console => console::main(file),
         Part::Edge => edges::main(file),
         Part::Relay => relays::main(file),
+        Part::Repeater => repeater::main(file),
         Part::Fabric => fabric::main(file),
     }
 }

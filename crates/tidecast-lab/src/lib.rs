@@ -20,6 +20,7 @@ mod play;
 mod precoded;
 mod progress;
 mod relays;
+mod repeater;
 mod run;
 mod usage;
 

@@ -1,4 +1,4 @@
-//! This host's relays: their folders, their processes and what events do to them.
+//! This host's relays and repeaters: their folders, their processes and what events do to them.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -20,7 +20,9 @@ use crate::child::{self, Part, Process};
 use crate::edges::{disk, if_present};
 use crate::error::{At, Error, cannot};
 use crate::log::Log;
+use crate::repeater;
 
+const DATA: &str = "data";
 const NETWORKS: &str = "networks";
 /// A scenario states no size, so a relay has room for every title.
 const SIZE: Size = Size(1 << 50);
@@ -37,6 +39,8 @@ pub(crate) struct Relays {
 }
 
 struct Relay {
+    part: Part,
+    name: String,
     process: Option<Process>,
     // After the process, whose end it waits for.
     log: Log,
@@ -54,9 +58,9 @@ pub(crate) fn name(relay: usize) -> Name {
 
 /// Gives each of a scenario's relays a folder in a bundle, with a key of its own.
 pub(crate) fn prepare(scenario: &Scenario, bundle: &FleetDir) -> Result<(), Error> {
-    for relay in 0..scenario.relays.len() {
+    for relay in (0..scenario.relays.len()).filter(|it| !scenario.relays[*it].is_repeater) {
         let settings =
-            ((edge_address(usize::from(scenario.fleet.edges) + relay), None), "data".into(), SIZE);
+            ((edge_address(usize::from(scenario.fleet.edges) + relay), None), DATA.into(), SIZE);
         let folder = bundle.path().join(name(relay).as_str());
         RelayConfig::create(&folder, &bundle.console_profile(), settings)?;
     }
@@ -93,22 +97,34 @@ impl Relays {
             if fabric.host_of_edge(server) != host {
                 continue;
             }
-            let (name, config) = (name(index), config_path(fleet.path(), index));
-            let folder = fleet.path().join(name.as_str());
-            disk::copy(&bundle.join(name.as_str()), &folder, |_| true).at(&folder)?;
-            fs::copy(fleet.console_profile_path(), folder.join("console.toml")).at(&folder)?;
-            let lines = topology.lines_of_relay(index).map(|it| fabric.console_network(it as usize));
+            let lines =
+                topology.lines_of_relay(index).map(|it| fabric.console_network(it as usize));
             let networks = Vec::from_iter([fabric.edge_network(server)].into_iter().chain(lines));
             let networks: [_; DOWNLOADS + 2] = networks.try_into().expect("each socket has a line");
-            let networks = postcard::to_stdvec(&networks).map_err(cannot("describe a relay"))?;
-            fs::write(folder.join(NETWORKS), networks).at(&folder)?;
+            let (kind, number) = scenario.kind_of_relay(index);
+            let name = format!("{kind}-{number}");
+            let folder = fleet.path().join(&name);
+            let (part, config, networks) = if relay.is_repeater {
+                fs::create_dir_all(&folder).at(&folder)?;
+                let [serving, _, upstream, ..] = networks;
+                let setup = repeater::Setup { address: edge_address(server), serving, upstream };
+                (Part::Repeater, folder.join(NETWORKS), postcard::to_stdvec(&setup))
+            } else {
+                disk::copy(&bundle.join(&name), &folder, |_| true).at(&folder)?;
+                fs::copy(fleet.console_profile_path(), folder.join("console.toml")).at(&folder)?;
+                (Part::Relay, config_path(fleet.path(), index), postcard::to_stdvec(&networks))
+            };
+            fs::write(folder.join(NETWORKS), networks.map_err(cannot("describe a relay"))?)
+                .at(&folder)?;
             let relay = Relay {
+                part,
+                name: format!("{kind} {number}"),
                 process: None,
                 log: Log::create(&logs.join(format!("{name}.log")), log_bytes)?,
-                data: RelayConfig::load(&config)?.data_dir,
+                data: folder.join(DATA),
                 config,
                 head_start: relay.head_start.saturating_sub(AGREEMENT),
-                has_started: false,
+                has_started: relay.is_repeater,
                 cpu: Duration::ZERO,
             };
             own.insert(index as u16, relay);
@@ -143,6 +159,7 @@ impl Relays {
     pub fn snapshot_disks(&self) -> Result<(), Error> {
         self.own
             .values()
+            .filter(|it| it.part == Part::Relay)
             .try_for_each(|it| disk::copy(&it.data, &it.old_disk(), |_| true).at(&it.data))
     }
 
@@ -179,8 +196,8 @@ impl Relays {
             .own
             .iter_mut()
             .filter(|(_, it)| it.process.as_ref().is_some_and(Process::has_ended));
-        let describe = |(index, relay): (&u16, &mut Relay)| {
-            Some(format!("relay {index} ended by itself ({}): see its log", relay.stop()?))
+        let describe = |(_, relay): (&u16, &mut Relay)| {
+            Some(format!("{} ended by itself ({}): see its log", relay.name.clone(), relay.stop()?))
         };
         let crashes: Vec<_> = ended.filter_map(describe).collect();
         if !crashes.is_empty() {
@@ -201,10 +218,12 @@ impl Relays {
 
     fn are_filled(&self, status: &Status) -> bool {
         let titles = status.titles.len();
-        self.own.iter().filter(|(_, relay)| relay.has_started).all(|(&index, _)| {
-            let said = status.relays.iter().find(|relay| relay.name == name(index.into()));
-            said.is_some_and(|relay| relay.state.is_some() && relay.titles.len() == titles)
-        })
+        self.own.iter().filter(|(_, it)| it.has_started && it.part == Part::Relay).all(
+            |(&index, _)| {
+                let said = status.relays.iter().find(|relay| relay.name == name(index.into()));
+                said.is_some_and(|relay| relay.state.is_some() && relay.titles.len() == titles)
+            },
+        )
     }
 
     /// Brings every relay into line with the events in force.
@@ -216,7 +235,7 @@ impl Relays {
                 relay.stop();
             } else if relay.process.is_none() {
                 let spawn =
-                    |log| Process::spawn(&mut child::command(Part::Relay, &relay.config, log));
+                    |log| Process::spawn(&mut child::command(relay.part, &relay.config, log));
                 relay.process = Some(relay.log.stdio().and_then(spawn).to("start a relay")?);
             }
             let signal = if actions.contains(&Action::Pause) { Signal::STOP } else { Signal::CONT };

@@ -124,7 +124,7 @@ impl HeldPacket {
     fn entry(&self) -> Entry {
         Entry {
             address: self.packet().from,
-            multicast: self.multicast,
+            group: self.multicast.then(|| *self.packet().to.ip()),
             arrived: self.arrives,
             len: self.packet().len,
         }

@@ -93,7 +93,7 @@ impl Edges {
         let Some(shard) = index.and_then(|index| shards[index].as_mut()) else { return };
         while !shard.table.push(Entry {
             address: from,
-            multicast: false,
+            group: None,
             arrived,
             len: payload.len() as u16,
         }) {

@@ -26,6 +26,7 @@ use super::recorder::Recorder;
 use super::scratch::DigestScratch;
 use crate::error::{At, Error, cannot};
 use crate::precoded::PrecodedCopy;
+use crate::repeater::BehindRepeater;
 
 /// Steps of niceness that a console takes only at its first block. Starting needs as much CPU as
 /// dozens of wakes, so on a full host a fair share would make it take seconds.
@@ -58,7 +59,7 @@ pub(crate) fn main(path: &Path) -> Result<(), Error> {
     let edge = edge.expect("the lab gives its consoles addresses");
     let observer = recorder.clone();
     let download = Download::new(Options { profile, token, name: object, multicast })
-        .with_sockets(&FabricSockets)
+        .with_sockets(if setup.is_behind_repeater { &BehindRepeater } else { &FabricSockets })
         .reveal_channel_keys()
         .observe(move |event| observer.observe(event));
     let disk = setup.drive.map(|drive| Disk::new(drive, precoded.layout, recorder.clone()));

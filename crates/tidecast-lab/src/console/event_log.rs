@@ -98,6 +98,7 @@ pub(super) struct ConsoleSetup {
     /// The last bytes of the object, which it does not start with.
     pub lacks: u64,
     pub multicast: bool,
+    pub is_behind_repeater: bool,
     pub niceness: i32,
     pub decoding_threads: NonZero<usize>,
     pub decode_slots: DecodeSlots,

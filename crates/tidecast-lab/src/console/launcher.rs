@@ -144,6 +144,7 @@ impl LaunchSetup {
             object: object.name.clone(),
             lacks: console.lacks,
             multicast: self.multicast,
+            is_behind_repeater: self.scenario.crowds[console.crowd].repeater,
             niceness,
             // In a large crowd, more threads would only wait for each other.
             decoding_threads: if self.own.len() <= CONSOLE_CORES * cores() {

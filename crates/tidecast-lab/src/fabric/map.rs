@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use tidecast_fabric::Fabric;
+use tidecast_fabric::{Fabric, edge_address};
 use tidecast_report::Scenario;
 use tidecast_trust::RelayConfig;
 use tidecast_wire::catalogue::Provider;
@@ -36,7 +36,7 @@ pub(crate) fn network_map(scenario: &Scenario, fabric: &Fabric) -> Result<Networ
     description.try_into().map_err(cannot("describe the links to the fleet"))
 }
 
-/// The same map with the scenario's relays, whose keys are in `bundle`.
+/// The same map with the scenario's repeaters, and its relays, whose keys are in `bundle`.
 pub(crate) fn with_relays(
     map: NetworkMap,
     scenario: &Scenario,
@@ -57,7 +57,15 @@ pub(crate) fn with_relays(
             origin: None,
         })
     };
-    let relays = (0..scenario.relays.len()).map(relay).collect::<Result<_, Error>>()?;
+    let repeater = |index: usize| {
+        let link = scenario.index_of(scenario.relays[index].under) as LinkIndex;
+        (link, edge_address(usize::from(scenario.fleet.edges) + index))
+    };
+    let (repeaters, relays): (Vec<_>, _) =
+        (0..scenario.relays.len()).partition(|index| scenario.relays[*index].is_repeater);
+    let relays = relays.into_iter().map(relay).collect::<Result<_, Error>>()?;
+    let map = map.with_repeaters(repeaters.into_iter().map(repeater).collect());
+    let map = map.map_err(cannot("describe the repeaters to the fleet"))?;
     map.with_relays(relays).map_err(cannot("describe the relays to the fleet"))
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tidecast_relay::DOWNLOADS;
 use serde::{Deserialize, Serialize};
 use tidecast_fabric::{Counters, Health, Series};
+use tidecast_relay::DOWNLOADS;
 use tidecast_report::checker::Findings;
 use tidecast_report::record::{ChannelRecord, LinkRecord, RelayRecord, SummaryRecords, Traffic};
 use tidecast_report::{Record, Scenario};

@@ -10,6 +10,9 @@ use tidecast_wire::catalogue::MAX_LAYERS;
 
 use crate::hosts::Hosts;
 
+/// A line this fast hands multicast over within a millisecond. A repeater would pass a longer wait on.
+const PROMPT_BPS: u64 = 12_000_000_000;
+
 pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Hosts) -> Fabric {
     let lines = population.consoles.iter().map(|console| Line {
         link: scenario.index_of(console.under) as u32,
@@ -22,6 +25,10 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
         link: scenario.index_of(relay.under) as u32,
         kind: scenario.crowds.len() as u32,
         rate_bps: relay.rate_bps,
+    });
+    let more = relays.clone().zip(&scenario.relays).map(|(line, relay)| match relay.is_repeater {
+        true => Line { rate_bps: PROMPT_BPS, ..line },
+        false => line,
     });
     let port = LineKind { delay: Duration::ZERO, max_groups: usize::MAX, ..LineKind::default() };
     let kinds = scenario.crowds.iter().map(|crowd| crowd.line_kind.clone());
@@ -47,7 +54,7 @@ pub(crate) fn lay_out(scenario: &Scenario, population: &Population, hosts: &Host
             .filter_map(|(line, it)| Some((line, line - it.place + it.housemate?)))
             .collect(),
         line_kinds: kinds.chain([port]).collect(),
-        lines: lines.chain(std::iter::repeat_n(relays, DOWNLOADS + 1).flatten()).collect(),
+        lines: lines.chain(relays).chain(std::iter::repeat_n(more, DOWNLOADS).flatten()).collect(),
     };
     let mut fabric = Fabric::across(topology, hosts.fabric_addresses(), hosts.edge_hosts);
     if hosts.summary_hosts > 0 {

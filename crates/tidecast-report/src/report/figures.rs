@@ -49,6 +49,7 @@ tables! {
         links: BTreeMap<Name, Link>,
         edges: Edges,
         relays: Relays,
+        repeaters: Relays,
         channels: Channels,
         promises: Promises,
         fabric: Fabric,
@@ -90,7 +91,7 @@ tables! {
         cpu_s: f64, peak_cores: f64, peak_rss_bytes: u64, peak_connections: u64, joins_refused: u64,
         channel_repair_bytes: u64, unicast_repair_bytes: u64, key_handout_s: f64,
     }
-    /// All relays.
+    /// All relays, or all repeaters in the map.
     Relays { served_bytes: u64, fill_multicast_bytes: u64, fill_unicast_bytes: u64, cpu_s: f64 }
     /// The consoles whose edge was killed, and the rest.
     LostEdge { consoles: u64, stretch: Percentiles, stretch_of_others: Percentiles }
@@ -161,7 +162,8 @@ impl Figures {
             offload: ratio(delivered_bytes, backbone.multicast_bytes + backbone.unicast_bytes),
             links,
             edges: Edges::new(merged),
-            relays: Relays::new(merged),
+            relays: Relays::new(scenario, merged, false),
+            repeaters: Relays::new(scenario, merged, true),
             channels: Channels {
                 peak_members: merged.members.values().flatten().max().map_or(0, |&n| n.into()),
                 longest_gap_s: seconds(merged.longest_gap),
@@ -356,13 +358,16 @@ impl Edges {
 }
 
 impl Relays {
-    fn new(merged: &Merged) -> Self {
-        let total = |of: fn(&RelayRecord) -> u64| merged.relays.values().map(of).sum();
+    fn new(scenario: &Scenario, merged: &Merged, are_repeaters: bool) -> Self {
+        let is_one =
+            |it: &&RelayRecord| scenario.relays[usize::from(it.relay)].is_repeater == are_repeaters;
+        let records = merged.relays.values().filter(is_one);
+        let total = |of: fn(&RelayRecord) -> u64| records.clone().map(of).sum();
         Self {
             served_bytes: total(|relay| relay.served_bytes),
             fill_multicast_bytes: total(|relay| relay.fill_multicast_bytes),
             fill_unicast_bytes: total(|relay| relay.fill_unicast_bytes),
-            cpu_s: merged.relays.values().fold(0.0, |sum, relay| sum + seconds(relay.cpu)),
+            cpu_s: records.fold(0.0, |sum, relay| sum + seconds(relay.cpu)),
         }
     }
 }

@@ -11,6 +11,7 @@ use super::site::Site;
 pub(super) struct Names<'a> {
     pub edges: u16,
     pub relays: u16,
+    pub repeaters: u16,
     pub sites: &'a [Site],
     pub links: &'a [Link],
     pub crowds: &'a [Crowd],

@@ -38,6 +38,8 @@ pub struct Crowd {
     pub line_kind: LineKind,
     /// Whether its homes have two consoles each.
     pub housemates: bool,
+    /// Whether multicast ends at its homes' routers, which have repeaters.
+    pub repeater: bool,
     /// Its consoles' drives. Without them, storage takes no time.
     pub disk: Option<ConsoleDisk>,
 }

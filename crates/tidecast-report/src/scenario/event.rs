@@ -27,7 +27,7 @@ pub enum Target {
     Link(Copies),
     /// Edges.
     Edge(EdgeChoice),
-    /// These relays, in order and without repeats.
+    /// These relays or repeaters, in order and without repeats.
     Relay(Vec<u16>),
     /// Some of a crowd's consoles that are downloading at that moment.
     Crowd {
@@ -168,7 +168,7 @@ impl Action {
             Self::Loss { .. } | Self::Rate { .. } => &["link", "crowd"],
             Self::Cut | Self::BlockMulticast | Self::BlockUnicast => &["link", "crowd"],
             Self::Forge { .. } => &["link"],
-            Self::Kill { .. } | Self::Pause => &["edge", "crowd", "relay"],
+            Self::Kill { .. } | Self::Pause => &["edge", "crowd", "relay", "repeater"],
             Self::Corrupt { .. } => &["edge", "relay"],
             Self::Isolate | Self::Throttle { .. } | Self::Skew { .. } => &["edge"],
             Self::Confine { .. } => &["edge"],

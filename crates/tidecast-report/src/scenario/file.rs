@@ -28,6 +28,8 @@ pub(super) struct File {
     #[serde(default)]
     pub relay: Vec<RelayTable>,
     #[serde(default)]
+    pub repeater: Vec<RelayTable>,
+    #[serde(default)]
     pub event: Vec<EventTable>,
     #[serde(default)]
     pub expect: BTreeMap<String, Bounds>,
@@ -117,6 +119,8 @@ pub(super) struct CrowdTable {
     pub skew: Option<Span>,
     #[serde(default)]
     pub housemates: bool,
+    #[serde(default)]
+    pub repeater: bool,
     pub disk: Option<ConsoleDisk>,
 }
 
@@ -148,6 +152,7 @@ pub(super) struct EventTable {
     pub edge: Option<Indices>,
     pub site: Option<String>,
     pub relay: Option<Indices>,
+    pub repeater: Option<Indices>,
     pub crowd: Option<String>,
     pub share: Option<f64>,
     pub loss: Option<f64>,

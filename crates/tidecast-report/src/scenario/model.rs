@@ -34,7 +34,7 @@ pub struct Scenario {
     pub links: Vec<Link>,
     /// One or more.
     pub crowds: Vec<Crowd>,
-    /// Table by table, and copy by copy of their links.
+    /// Table by table, and copy by copy of their links. The repeaters come last.
     pub relays: Vec<Relay>,
     /// In order of time, and of the file where times are equal.
     pub events: Vec<Event>,
@@ -92,6 +92,12 @@ pub struct Bounds {
 }
 
 impl Scenario {
+    /// Whether one of its `relays` is a "relay" or a "repeater", and its number among those.
+    pub fn kind_of_relay(&self, index: usize) -> (&'static str, usize) {
+        let first_repeater = self.relays.partition_point(|relay| !relay.is_repeater);
+        index.checked_sub(first_repeater).map_or(("relay", index), |number| ("repeater", number))
+    }
+
     /// The length of a line's or a link's queue by default.
     pub const DEFAULT_BUFFER: Duration = Duration::from_millis(50);
 

@@ -1,10 +1,10 @@
-//! Relays, which serve homes from below the backbone.
+//! Relays and repeaters, which serve homes from below the backbone.
 
 use std::time::Duration;
 
 use super::link::LinkCopy;
 
-/// One relay. Its place in the scenario's list is its number.
+/// One relay or repeater. Its place in the scenario's list is its number.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Relay {
     /// It sits at the lower end of this link, so its traffic to homes does not cross it.
@@ -13,4 +13,6 @@ pub struct Relay {
     pub rate_bps: u64,
     /// How long before time 0 it may fill.
     pub head_start: Duration,
+    /// Whether it repeats channels, and stores nothing.
+    pub is_repeater: bool,
 }

@@ -54,8 +54,14 @@ pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
     }
     let links = tree(&file.link)?;
 
-    let mut names =
-        Names { edges: file.fleet.edges, relays: 0, sites: &sites, links: &links, crowds: &[] };
+    let mut names = Names {
+        edges: file.fleet.edges,
+        relays: 0,
+        repeaters: 0,
+        sites: &sites,
+        links: &links,
+        crowds: &[],
+    };
     let crowds = file.crowd.iter().map(|table| {
         crowd(table, &names, &objects).map_err(at(format!("crowd \"{}\"", table.name)))
     });
@@ -66,10 +72,17 @@ pub(crate) fn scenario(text: &str, find_file: &FindFile<'_>) -> Result<Scenario,
 
     let mut relays = Vec::new();
     for (index, table) in file.relay.iter().enumerate() {
-        add_relays(table, &names, &mut relays).map_err(at(format!("[[relay]] {}", index + 1)))?;
+        add_relays((table, false), &names, &mut relays)
+            .map_err(at(format!("[[relay]] {}", index + 1)))?;
     }
 
     (names.crowds, names.relays) = (&crowds, relays.len() as u16);
+    for (index, table) in file.repeater.iter().enumerate() {
+        add_relays((table, true), &names, &mut relays)
+            .map_err(at(format!("[[repeater]] {}", index + 1)))?;
+    }
+    names.repeaters = relays.len() as u16 - names.relays;
+
     let mut events = Vec::new();
     for (index, table) in file.event.into_iter().enumerate() {
         events.push(
@@ -151,18 +164,28 @@ fn object(table: &ObjectTable, file: Option<(u64, PathBuf)>) -> Result<Object, S
     })
 }
 
-fn add_relays(table: &RelayTable, names: &Names<'_>, all: &mut Vec<Relay>) -> Result<(), String> {
+fn add_relays(
+    (table, is_repeater): (&RelayTable, bool),
+    names: &Names<'_>,
+    all: &mut Vec<Relay>,
+) -> Result<(), String> {
     let (Copies { link, copies }, count) = (names.copies(&table.under)?, table.count.unwrap_or(1));
     let head_start = millis_unless(table.head_start, 0);
+    ensure(!is_repeater || table.head_start.is_none(), "a repeater takes no `head_start`")?;
     ensure(count > 0, "`count` is 1 at least")?;
     ensure(table.rate.0 > 0, "`rate` must be above 0")?;
     ensure(head_start <= MAX_TIME_LIMIT, "`head_start` is 24 hours at most")?;
     ensure(
         all.len() + copies.len() * count as usize <= MAX_RELAYS,
-        format_args!("the limit is {MAX_RELAYS} relays in all"),
+        format_args!("the limit is {MAX_RELAYS} relays in all, repeaters included"),
     )?;
     for copy in copies {
-        let relay = Relay { under: LinkCopy { link, copy }, rate_bps: table.rate.0, head_start };
+        let relay = Relay {
+            under: LinkCopy { link, copy },
+            rate_bps: table.rate.0,
+            head_start,
+            is_repeater,
+        };
         all.extend(std::iter::repeat_n(relay, count as usize));
     }
     Ok(())
@@ -179,7 +202,8 @@ fn tree(tables: &[LinkTable]) -> Result<Vec<Link>, ScenarioError> {
     let mut waiting: Vec<_> = tables.iter().collect();
     let mut links = Vec::new();
     while !waiting.is_empty() {
-        let names = Names { edges: 0, relays: 0, sites: &[], links: &links, crowds: &[] };
+        let names =
+            Names { edges: 0, relays: 0, repeaters: 0, sites: &[], links: &links, crowds: &[] };
         let parent = |table: &LinkTable| table.parent.as_ref().map(|name| names.copies(name));
         let ready = waiting.iter().position(|table| !matches!(parent(table), Some(Err(_))));
         let table = waiting.remove(ready.unwrap_or(0));
@@ -231,7 +255,10 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
     ensure(whole <= table.consoles, "`whole` is more than `consoles`")?;
     ensure(
         whole == table.consoles
-            || (line_kind(table)?.can_be_summarised() && !table.housemates && table.disk.is_none()),
+            || (line_kind(table)?.can_be_summarised()
+                && !table.housemates
+                && !table.repeater
+                && table.disk.is_none()),
         "summary consoles take only `delay`, `loss`, `burst`, `multicast`, `bucket`, `buffer` and the \
          settings of joins and leaves: put other homes in a crowd without `whole`",
     )?;
@@ -250,6 +277,7 @@ fn crowd(table: &CrowdTable, names: &Names<'_>, objects: &[Object]) -> Result<Cr
         line_max_bps: table.line.max.0,
         line_kind: line_kind(table)?,
         housemates: table.housemates,
+        repeater: table.repeater,
         disk: table.disk,
     })
 }

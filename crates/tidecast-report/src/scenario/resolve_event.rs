@@ -99,11 +99,19 @@ fn take_target(
         let other = table.edge.replace(Indices::Many(edges.collect()));
         ensure(other.is_none(), "an event takes `edge` or `site`, not both")?;
     }
-    let (key, target) = match (&table.link, &table.edge, &table.crowd, &table.relay) {
+    let relay = match (&table.relay, &table.repeater) {
+        (Some(_), Some(_)) => return Err("an event takes `relay` or `repeater`, not both".into()),
+        (Some(relay), None) => Some(("relay", relay, 0..names.relays)),
+        (None, repeater) => repeater
+            .as_ref()
+            .map(|it| ("repeater", it, names.relays..names.relays + names.repeaters)),
+    };
+    let (key, target) = match (&table.link, &table.edge, &table.crowd, relay) {
         (Some(link), None, None, None) => ("link", Target::Link(names.copies(link)?)),
         (None, Some(edge), None, None) => ("edge", Target::Edge(edge_choice(edge, names.edges)?)),
-        (None, None, None, Some(relay)) => {
-            ("relay", Target::Relay(listed(relay, "relay", names.relays)?))
+        (None, None, None, Some((key, indices, all))) => {
+            let listed = listed(indices, key, all.len() as u16)?;
+            (key, Target::Relay(listed.into_iter().map(|index| all.start + index).collect()))
         }
         (None, None, Some(crowd), None) => {
             let share = share("share", table.share.take().unwrap_or(1.0))?;

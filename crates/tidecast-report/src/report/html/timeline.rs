@@ -92,9 +92,9 @@ fn describe(scenario: &Scenario, event: &Event, hit: &PlayedEvent) -> String {
             Some(edge) if hit.edges.len() == 1 => format!("edge {edge}"),
             _ => format!("{} edges", hit.edges.len()),
         },
-        Target::Relay(relays) => match relays[..] {
-            [relay] => format!("relay {relay}"),
-            _ => format!("{} relays", relays.len()),
+        Target::Relay(relays) => match scenario.kind_of_relay(relays[0].into()) {
+            (kind, number) if relays.len() == 1 => format!("{kind} {number}"),
+            (kind, _) => format!("{} {kind}s", relays.len()),
         },
         Target::Crowd { crowd, .. } => {
             format!("{} of {}", grouped(hit.consoles.len() as u64), scenario.crowds[*crowd].name)
