@@ -28,6 +28,8 @@ const SILENCE: (Duration, u64) = (Duration::from_millis(1100), 24_000);
 const ACCEPTANCE: Duration = Duration::from_millis(700);
 /// How long orders wait for a relay. With [`SILENCE`], this bounds what a failure costs.
 const GRACE: Duration = Duration::from_millis(1400);
+/// The same after a slow relay. The rest is kept for the early returns to it, which may be in vain.
+const GRACE_AFTER_SLOW: Duration = Duration::from_millis(400);
 /// How long after a failure the next relay must be sending well, and for how long none is dialled if not.
 const PROBATION: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
 /// A relay that has failed rests about the first time, doubled for each failure in a row, up to about
@@ -88,8 +90,8 @@ pub(crate) struct Sources {
     waiting_since: Option<Time>,
     /// When a relay failed, until another has shown that it works.
     failed_at: Option<Time>,
-    /// Whether the last failure cost less than one may, which leaves time for an early return.
-    has_grace_left: bool,
+    /// How long orders wait after that failure.
+    grace: Duration,
     next_dial: Time,
     /// Whether the edge has named a better relay than the present one.
     has_better: bool,
@@ -135,7 +137,7 @@ impl Sources {
             chosen,
             waiting_since,
             failed_at: None,
-            has_grace_left: true,
+            grace: GRACE,
             next_dial: Time::default(),
             has_better: false,
             last_wanted: Time::default(),
@@ -205,8 +207,9 @@ impl Sources {
         let failures = self.rests.get(&relay.key).map_or(0, |rest| rest.failures);
         // Tickets differ at random, so a crowd does not come back together.
         let spread = 0.5 + f32::from(relay.ticket.tag[0]) / 256.0;
-        if self.chosen != Some(Source::Edge) {
-            self.failed_at.get_or_insert(now);
+        if self.chosen != Some(Source::Edge) && self.failed_at.is_none() {
+            self.failed_at = Some(now);
+            self.grace = if fault == RelayFault::Slow { GRACE_AFTER_SLOW } else { GRACE };
         }
         self.rests.insert(relay.key, Rest { since: now, spread, fault, failures: failures + 1 });
     }
@@ -294,17 +297,15 @@ impl Sources {
                 .show(relay, self.layout);
             self.dials += 1;
         }
-        let may_wait = self.chosen != Some(Source::Edge)
-            && (is_asking || self.visit.is_some())
-            && now - self.failed_at.or(self.waiting_since).unwrap_or(now) < GRACE;
+        let wait_ends =
+            self.failed_at.map_or(self.waiting_since.unwrap_or(now) + GRACE, |at| at + self.grace);
+        let may_wait = !is_edge && (is_asking || self.visit.is_some()) && now < wait_ends;
         let source = match &self.visit {
             Some(visit) if visit.is_accepted => Some(Source::Relay(self.dials)),
             _ => (!may_wait).then_some(Source::Edge),
         };
         self.waiting_since = source.is_none().then(|| self.waiting_since.unwrap_or(now));
-        if let Some(at) = self.failed_at.take_if(|_| source == Some(Source::Edge)) {
-            self.has_grace_left = now - at < GRACE;
-        }
+        self.failed_at.take_if(|_| source == Some(Source::Edge));
         if std::mem::replace(&mut self.chosen, source) != source {
             tracing::debug!(?source, allowance_bps = orders.allowance_bps, "moving the orders");
             self.pace.restart(now);
@@ -387,7 +388,7 @@ impl Sources {
     fn is_rested(&self, now: Time, key: RelayKey) -> bool {
         let end = |rest: &Rest| match self.is_line_slow() {
             true => rest.since + SLOW_LINES_REST + REST.0.mul_f32(rest.spread),
-            false => rest.end(self.chosen == Some(Source::Edge) && self.has_grace_left),
+            false => rest.end(self.chosen == Some(Source::Edge)),
         };
         now >= self.next_dial && self.rests.get(&key).is_none_or(|rest| now >= end(rest))
     }

@@ -351,9 +351,11 @@ fn a_relay_that_is_slow_for_3_s_loses_its_console_for_no_longer_than_a_dead_one(
 }
 
 #[test]
-fn a_relay_that_is_slow_for_3_s_beside_two_dead_ones_still_loses_its_console_for_long() {
-    assert!(download(&[Kind::Falters, Kind::Absent, Kind::Full], 1).from_edge < BLOCKS / 4);
-    assert!(download(&[Kind::Falters, Kind::Absent, Kind::Absent], 1).from_edge > BLOCKS / 2);
+fn a_relay_that_is_slow_for_3_s_beside_two_dead_ones_soon_has_its_console_back() {
+    for last in [Kind::Full, Kind::Absent] {
+        let outcome = download(&[Kind::Falters, Kind::Absent, last], 1);
+        assert!(outcome.from_edge < BLOCKS / 4 && outcome.lost < MOST_LOST, "{outcome:?}");
+    }
 }
 
 #[test]
