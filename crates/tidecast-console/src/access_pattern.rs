@@ -2,7 +2,7 @@
 
 pub use crate::backlog::Backlog;
 pub use crate::disk_speed::{PROBE, SLOW_DISK, WORTH_PROBING};
-pub use crate::file_sink::checkpoint::{BLOCK_INTERVAL, WRITE_OUT};
+pub use crate::file_sink::checkpoint::{WRITE_OUT, block_interval};
 pub use crate::file_sink::read_back::RUN as READ_BACK_RUN;
 pub use crate::file_sink::record::slot;
 pub use crate::scratch::format::{Format, MAX_STORED_ROW};

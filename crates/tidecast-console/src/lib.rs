@@ -63,3 +63,9 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub fn no_thread(cause: io::Error) -> io::Error {
     io::Error::other(format!("can't start a thread, as under a limit on processes: {cause}"))
 }
+
+/// The usual temporary folder may have no disk under it.
+#[cfg(test)]
+fn folder_on_disk() -> tempfile::TempDir {
+    tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap()
+}

@@ -67,7 +67,8 @@ fn describe(path: PathBuf) -> Option<Paused> {
     let found = Vec::from_iter(files.iter().flat_map(|file| file.metadata()));
     let disk_bytes = found.iter().map(|it| it.blocks() * 512).sum();
     let changed = found.iter().flat_map(|it| it.modified()).max()?;
-    let is_running = files.iter().any(|file| is_in_use(file));
+    // To open a running download's partial file would make it read that back again.
+    let is_running = files.iter().rev().any(|file| is_in_use(file));
     (!is_running).then_some(Paused { path, hash, length, disk_bytes, changed })
 }
 

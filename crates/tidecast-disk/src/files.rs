@@ -9,6 +9,7 @@ use tidecast_wire::code::{Coding, Generation, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_OBJECT_BYTES};
 
+use crate::read_back::ReadBack;
 use crate::rows::Rows;
 use crate::volume::{Calls, FileId, MEMORY, Volume};
 
@@ -30,6 +31,7 @@ pub struct Files {
     data: FileId,
     record: FileId,
     rows: Rows,
+    read_back: ReadBack,
     write_rate: Option<u64>,
     /// The blocks that no checkpoint has claimed, since when, and the bytes of them that the drive has not been given.
     claims: Vec<BlockIndex>,
@@ -51,7 +53,7 @@ enum Work {
     WriteSpan(u32),
     Checkpoint,
     Sync(FileId),
-    ReadBack(Range<u64>),
+    ReadBack(u32),
 }
 
 impl Files {
@@ -62,12 +64,14 @@ impl Files {
         let layout =
             Layout::new(scaled.object(), length, block_log2).expect("its blocks grew as it did");
         let (coding, mut volume) = (Coding::new(&layout), Volume::new(spec));
+        let data = volume.create(PREALLOCATION);
         let write_rate = (length >= real::WORTH_PROBING).then(|| probe(spec));
         Self {
             scaled: (scaled, Coding::new(&scaled)),
             layout,
             coding,
-            data: volume.create(PREALLOCATION),
+            data,
+            read_back: ReadBack::new(layout, data),
             record: volume.create(PREALLOCATION),
             rows: Rows::new(&mut volume, &layout, write_rate),
             write_rate,
@@ -100,6 +104,7 @@ impl Files {
         generation: Generation,
         bytes: usize,
     ) -> Duration {
+        self.read_back.catch_up(&mut self.volume, now);
         let (scaled_rows, real_rows) = (self.scaled.1.rows(0), self.coding.rows(0));
         let bytes = (bytes + real::MAX_STORED_ROW - ROW_BYTES) as u64 * u64::from(real_rows)
             / u64::from(scaled_rows);
@@ -111,6 +116,7 @@ impl Files {
 
     /// Writes a block that came by unicast.
     pub fn write_block(&mut self, mut now: Duration, block: BlockIndex) -> Duration {
+        self.read_back.catch_up(&mut self.volume, now);
         for block in spread(block, self.scaled.0.blocks(), self.layout.blocks()) {
             now = self.volume.write(now, self.data, self.layout.block_range(block));
             self.claim(now, block);
@@ -142,15 +148,15 @@ impl Files {
 
     /// The steps that end a download, once it has every block.
     pub fn confirm(&self) -> Vec<Step> {
-        let length = self.layout.length();
-        let runs = (0..length).step_by(real::READ_BACK_RUN);
-        let runs = runs.map(|at| Work::ReadBack(at..length.min(at + real::READ_BACK_RUN as u64)));
+        let unchecked = self.read_back.unchecked();
+        let runs = unchecked.iter().map(Work::ReadBack);
         let syncs = [Work::Checkpoint, Work::Sync(self.data), Work::Sync(self.record)];
         syncs.into_iter().chain(runs).map(Step).collect()
     }
 
     /// Takes a step.
     pub fn perform(&mut self, now: Duration, Step(work): Step) -> Duration {
+        self.read_back.catch_up(&mut self.volume, now);
         match work {
             Work::PrepareToDecode(generation) => {
                 self.rows.prepare_to_decode(&mut self.volume, now, generation)
@@ -174,7 +180,7 @@ impl Files {
                 now
             }
             Work::Sync(file) => self.volume.sync(now, file),
-            Work::ReadBack(range) => self.volume.read(now, self.data, range, false),
+            Work::ReadBack(run) => self.read_back.read(&mut self.volume, now, run),
         }
     }
 
@@ -189,7 +195,7 @@ impl Files {
         self.claims.push(block);
         self.unwritten += self.layout.block_len(block) as u64;
         let is_idle = self.volume.synced_at(self.record).is_some_and(|at| at <= now);
-        if is_idle && now >= self.claims_since + real::BLOCK_INTERVAL {
+        if is_idle && now >= self.claims_since + real::block_interval(&self.layout) {
             self.checkpoint(now);
         } else if self.unwritten >= real::WRITE_OUT as u64 {
             self.unwritten = 0;
@@ -202,6 +208,7 @@ impl Files {
         self.unwritten = 0;
         self.volume.begin_sync(now, self.data);
         for block in std::mem::take(&mut self.claims) {
+            self.read_back.note_synced(block);
             let slot = real::slot(&self.layout, block)..real::slot(&self.layout, block + 1);
             self.volume.write(now, self.record, slot);
         }

@@ -151,9 +151,14 @@ impl Volume {
         self.free_at
     }
 
-    /// Lets write-back have the drive until `now`.
-    fn advance(&mut self, now: Duration) {
+    /// Lets write-back have the drive until `now`, and returns when it fell idle, if it did.
+    pub fn idle_before(&mut self, now: Duration) -> Option<Duration> {
         while self.free_at <= now && self.write_back() {}
+        (self.free_at < now).then_some(self.free_at)
+    }
+
+    fn advance(&mut self, now: Duration) {
+        self.idle_before(now);
         self.free_at = self.free_at.max(now);
     }
 

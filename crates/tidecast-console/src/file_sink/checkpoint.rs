@@ -13,6 +13,7 @@ use tidecast_wire::code::HashList;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
 
+use super::early_check::Checks;
 use super::record::{Claim, Record};
 use crate::room::is_out_of_room;
 use crate::work_file::{WorkFile, naming};
@@ -21,8 +22,8 @@ use crate::{
     lock, page_cache,
 };
 
-/// About as much of the download as a power cut can cost, in blocks.
-pub const BLOCK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a download that gets only rows looks whether its file is still in place.
+const LOOK: Duration = Duration::from_millis(500);
 /// Past this the download waits for the disk, which is then 1 GiB of the largest blocks behind.
 const MAX_UNCLAIMED: usize = 4096;
 /// Between checkpoints, the disk is given blocks this many bytes at a time.
@@ -31,6 +32,11 @@ pub const WRITE_OUT: usize = 8 << 20;
 pub const GENERATIONS_PER_DOUBLE: usize = 100;
 /// With less room than this, which is four of the largest generations, none is on disk twice.
 const TIGHT_BYTES: u64 = 192 << 20;
+
+/// About as much of the download as a power cut can cost, in blocks. A checkpoint takes a hard disk 50 ms.
+pub fn block_interval(layout: &Layout) -> Duration {
+    Duration::from_millis(if layout.length() < 256 << 20 { 500 } else { 2000 })
+}
 
 /// The thread, which ends when this is dropped.
 pub struct Checkpoints {
@@ -53,6 +59,7 @@ struct Shared {
 #[derive(Default)]
 struct State {
     scratch: Option<Arc<ScratchFile>>,
+    checks: Option<Arc<Checks>>,
     /// Whether synced data leaves the page cache.
     bypasses_cache: bool,
     waiting: Work,
@@ -68,8 +75,8 @@ struct Work {
     claims: Vec<Claim>,
     /// Bytes of their blocks that the disk has not been given.
     unwritten: usize,
-    /// When the first of the claims came.
-    claims_since: Option<Instant>,
+    /// When the claims are to be made.
+    claims_due: Option<Instant>,
     released: Vec<Generation>,
 }
 
@@ -121,7 +128,9 @@ impl Checkpoints {
         lock(&self.shared.state).scratch = None;
     }
 
-    pub fn claims(&self) -> Claims {
+    /// From now on, `checks` is told of each block that has been synced.
+    pub fn claims(&self, checks: Arc<Checks>) -> Claims {
+        lock(&self.shared.state).checks = Some(checks);
         Claims(self.shared.clone())
     }
 
@@ -149,11 +158,11 @@ impl Claims {
         let unwritten = state.waiting.unwritten;
         state.waiting.unwritten += layout.block_len(block);
         let is_enough = unwritten < WRITE_OUT && state.waiting.unwritten >= WRITE_OUT;
-        if state.waiting.claims_since.is_none()
+        if state.waiting.claims_due.is_none()
             || state.waiting.claims.len() == MAX_UNCLAIMED
             || is_enough
         {
-            state.waiting.claims_since.get_or_insert_with(Instant::now);
+            state.waiting.claims_due.get_or_insert_with(|| Instant::now() + block_interval(layout));
             self.0.changed.notify_all();
         }
         state.take_failure()
@@ -173,13 +182,12 @@ impl Drop for Checkpoints {
 impl State {
     /// When the next checkpoint starts, if there is work for one.
     fn due(&self) -> Option<Instant> {
-        let Work { claims, claims_since, released, .. } = &self.waiting;
+        let Work { claims, claims_due, released, .. } = &self.waiting;
         let is_urgent = !released.is_empty() || claims.len() >= MAX_UNCLAIMED;
-        let first = claims_since.map(|since| since + BLOCK_INTERVAL);
-        if is_urgent || (self.is_flushing && first.is_some()) {
+        if is_urgent || (self.is_flushing && claims_due.is_some()) {
             Some(Instant::now())
         } else {
-            first
+            *claims_due
         }
     }
 
@@ -235,6 +243,8 @@ impl Shared {
             if bypasses_cache {
                 page_cache::release(self.data.file());
             }
+            let checks = lock(&self.state).checks.clone();
+            checks.inspect(|it| it.note_synced(work.claims.iter().map(|claim| claim.block)));
             self.record.claim(&work.claims).map_err(naming("can't write", self.record.0.path()))?;
         }
         if let Some(scratch) = &scratch {
@@ -292,7 +302,7 @@ impl Scratch for CheckpointedScratch {
 
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
         let mut checked = lock(&self.checked);
-        if checked.elapsed() >= BLOCK_INTERVAL {
+        if checked.elapsed() >= LOOK {
             // Only rows may come for hours, and no checkpoint would notice that the file has gone.
             self.shared.data.check_in_place()?;
             *checked = Instant::now();

@@ -3,13 +3,16 @@
 //! Bytes go to `PATH.partial`, each block's proof to `PATH.resume`, and coded rows to
 //! `PATH.partial-rows`. Invariants:
 //! - A file takes the name `PATH` only once each block has been proven, synced and read back from the
-//!   disk at the very end. A file that has the name already is held to the same.
+//!   disk, with no other writer since. A file that has the name already is held to the same.
 //! - A block's proof is written only after its bytes are synced.
 //! - No file is trusted: a block from an earlier download is held only once it is proven again.
 //! - No verdict outlives a download: the next one to the same sink checks the file again.
 
 pub(crate) mod checkpoint;
+mod data_file;
 mod destination;
+mod early_check;
+mod lease;
 mod permissions;
 pub(crate) mod read_back;
 mod reader;
@@ -24,7 +27,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use checkpoint::{Checkpoints, GENERATIONS_PER_DOUBLE};
+use data_file::DataFile;
 use destination::{Destination, Stamp};
+use early_check::EarlyCheck;
+use read_back::Checker;
 pub use reader::ProvenReader;
 use record::Record;
 pub(crate) use record::recorded_in;
@@ -53,6 +59,8 @@ pub struct FileSink {
     /// Whether a file was there when the working files were made.
     replaces: bool,
     partial: Arc<WorkFile>,
+    /// All reads and writes of that go through this.
+    data: Arc<DataFile>,
     record: Arc<Record>,
     checkpoints: Checkpoints,
     rows: Option<Arc<ScratchFile>>,
@@ -61,6 +69,7 @@ pub struct FileSink {
     written: BlockSet,
     has_searched: bool,
     writer: Option<Arc<Writer>>,
+    early_check: Option<EarlyCheck>,
     /// The present download's.
     control: Control,
     repairs: u32,
@@ -117,6 +126,8 @@ impl FileSink {
             written: BlockSet::default(),
             has_searched: false,
             writer: None,
+            early_check: None,
+            data: DataFile::new(partial.file().clone()),
             control,
             repairs: 0,
             state: State::Unchecked,
@@ -140,11 +151,11 @@ impl FileSink {
     }
 
     fn survey(&mut self, layout: &Layout) -> io::Result<()> {
-        let file = self.partial.file();
-        self.writer = None;
-        let Survey { proven, checksums, written } =
-            Survey::read(layout, (file, None), Some(&self.record), &self.control)?;
-        self.held.reset(*layout, file.clone(), proven, checksums);
+        (self.writer, self.early_check) = (None, None);
+        let Survey { proven, checksums, written } = self
+            .data
+            .cached(|file| Survey::read(layout, (file, None), Some(&self.record), &self.control))?;
+        self.held.reset(*layout, self.data.clone(), proven, checksums);
         (self.written, self.has_searched, self.state) = (written, false, State::Surveyed(*layout));
         Ok(())
     }
@@ -187,7 +198,7 @@ impl FileSink {
         if !proven.is_full() {
             return Ok(false);
         }
-        self.held.reset(*layout, file.into(), proven, checksums);
+        self.held.reset(*layout, DataFile::new(file.into()), proven, checksums);
         self.state = State::Adopted(found.into());
         // To check the version that is installed must not end the download of the next.
         let pending = self.record.layout().map(|pending| pending.object());
@@ -201,6 +212,7 @@ impl FileSink {
     }
 
     fn prepare(&mut self, layout: &Layout) -> io::Result<()> {
+        self.early_check = None;
         self.held.want(Some(layout.object()));
         if self.partial.is_empty() && self.replaces != self.destination.stamp().is_some() {
             // It was made with the wrong permissions.
@@ -260,11 +272,15 @@ impl FileSink {
     }
 
     fn start_writer(&mut self, layout: Layout) {
-        let (partial, held) = (self.partial.clone(), self.held.clone());
-        let is_direct = page_cache::suits_direct_writes(partial.file(), layout.length());
-        let direct = is_direct.then(|| partial.open_direct(File::options().write(true)));
-        let (claims, direct) = (self.checkpoints.claims(), direct.flatten().into());
-        self.writer = Some(Arc::new(Writer { layout, partial, held, claims, direct }));
+        let (partial, data, held) = (self.partial.clone(), self.data.clone(), self.held.clone());
+        let checker = Checker { layout, data: data.clone(), held: held.clone() };
+        let checks =
+            self.early_check.insert(EarlyCheck::start(checker, self.control.clone())).checks();
+        let writes_spans_directly =
+            page_cache::suits_direct_writes(partial.file(), layout.length());
+        let claims = self.checkpoints.claims(checks.clone());
+        let writer = Writer { layout, partial, held, claims, data, writes_spans_directly, checks };
+        self.writer = Some(writer.into());
     }
 
     /// What the download asks of its disk, if `stored` bytes of the object have their room.
@@ -302,7 +318,7 @@ impl FileSink {
         }
         self.partial.file().sync_all().map_err(naming("can't sync", self.partial.path()))?;
         let before = self.stamp()?;
-        let wrong = read_back::wrong_blocks(layout, &self.partial, &self.held, &self.control)?;
+        let wrong = self.early_check.as_mut().expect("the sink is open").finish(&self.control)?;
         wrong.iter().for_each(|block| self.held.remove(*block));
         if wrong.is_empty() && self.stamp()? == before {
             self.state = State::Confirmed(layout, before);
@@ -340,7 +356,7 @@ impl FileSink {
         let (State::Open(layout) | State::Confirmed(layout, _)) = self.state else {
             return error.into();
         };
-        self.state = State::Unchecked;
+        (self.state, self.early_check) = (State::Unchecked, None);
         if !room::is_disk_full(&error) {
             return error.into();
         }
@@ -446,7 +462,7 @@ impl Sink for FileSink {
         let (State::Open(layout), false) = (self.state, self.has_searched) else { return vec![] };
         let (held, mut found) = (self.held.blocks(), Vec::<Arc<dyn BlockReader>>::new());
         if self.written.iter().any(|block| !held.contains(block)) {
-            let (file, written) = (self.partial.file().clone(), self.written.clone());
+            let (file, written) = (self.data.clone(), self.written.clone());
             found.push(Arc::new(Leftovers { layout, file, written }));
         }
         if let Some(previous) = self.destination.open() {

@@ -1,55 +1,55 @@
-//! Reads a finished file back from the disk itself.
-//!
-//! A disk can lose a write and report success, and nothing tells reliably whether another program has
-//! changed a file. So no earlier check stands in for this one.
+//! Reads synced blocks back from the disk itself, since a disk can lose a write and report success.
 
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::{io, thread};
 
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::pages::Pages;
 
+use super::data_file::DataFile;
 use super::reader::ProvenReader;
 use super::survey::unless_cancelled;
 use crate::page_cache::{self, PAGE};
-use crate::work_file::{WorkFile, read_direct};
 use crate::{BlockReader, Control, Layout, lock};
 
-/// The most in one read. It is a multiple of every block size.
-pub const RUN: usize = 1 << 20;
+/// The most in one read, of which a hard disk spends a sixth on its seek. It is a multiple of every block size.
+pub const RUN: usize = 4 << 20;
 /// With one read at a time, the disk would idle while each is checked.
 const READS_AT_ONCE: usize = 2;
 
-struct Checker<'a> {
-    layout: Layout,
-    file: &'a File,
-    held: &'a ProvenReader,
+/// The number of an aligned run of the file.
+pub type Run = u32;
+
+pub struct Checker {
+    pub layout: Layout,
+    pub data: Arc<DataFile>,
+    pub held: ProvenReader,
 }
 
-/// Reads every block of a whole and synced file, and returns those that have changed or can't be read.
-pub fn wrong_blocks(
-    layout: Layout,
-    partial: &WorkFile,
-    held: &ProvenReader,
-    control: &Control,
-) -> io::Result<Vec<BlockIndex>> {
-    // For a file system that has no direct I/O, and for pages that were read before a direct write.
-    page_cache::release(partial.file());
-    let direct = read_direct(partial.path(), partial.file());
-    let checker = Checker { layout, file: direct.as_ref().unwrap_or(partial.file()), held };
-    let wrong = checker.wrong_blocks(control);
-    unless_cancelled(control).map(|()| wrong)
-}
+impl Checker {
+    pub fn runs(&self) -> Range<Run> {
+        0..self.layout.length().div_ceil(RUN as u64) as Run
+    }
 
-impl Checker<'_> {
-    fn wrong_blocks(&self, control: &Control) -> Vec<BlockIndex> {
-        let (count, per_run) = (self.layout.blocks(), RUN / self.layout.block_size());
-        let runs = (0..count)
-            .step_by(per_run)
-            .map(|first| first..count.min(first + per_run as BlockIndex));
+    pub fn run_of(&self, block: BlockIndex) -> Run {
+        block / self.blocks_per_run()
+    }
+
+    pub fn blocks_in(&self, run: Run) -> Range<BlockIndex> {
+        run * self.blocks_per_run()..self.layout.blocks().min((run + 1) * self.blocks_per_run())
+    }
+
+    /// The blocks of these runs that have changed or can't be read.
+    pub fn wrong_blocks(
+        &self,
+        runs: impl Iterator<Item = Run> + Send,
+        control: &Control,
+    ) -> io::Result<Vec<BlockIndex>> {
+        // For a file system that has no direct I/O, and for pages that were read before a direct write.
+        page_cache::release(self.data.file());
         let (runs, wrong) = (Mutex::new(runs), Mutex::new(Vec::new()));
         let check = || {
             let mut buffer = Pages::new(RUN);
@@ -66,16 +66,22 @@ impl Checker<'_> {
             }
             check();
         });
-        std::mem::take(&mut lock(&wrong))
+        unless_cancelled(control).map(|()| std::mem::take(&mut *lock(&wrong)))
     }
 
-    fn wrong_in(&self, run: Range<BlockIndex>, buffer: &mut [u8]) -> Vec<BlockIndex> {
-        let start = self.layout.block_range(run.start).start;
-        let length = (self.layout.block_range(run.end - 1).end - start) as usize;
-        let read = self.file.read_at(&mut buffer[..length.next_multiple_of(PAGE)], start);
+    pub fn wrong_in(&self, run: Run, buffer: &mut [u8]) -> Vec<BlockIndex> {
+        let start = u64::from(run) * RUN as u64;
+        let length = (self.layout.length() - start).min(RUN as u64) as usize;
+        let pages = &mut buffer[..length.next_multiple_of(PAGE)];
+        let read = self.data.direct(|file| file.read_at(pages, start));
         let mut found = buffer[..read.unwrap_or(0).min(length)].chunks(self.layout.block_size());
-        run.filter(|block| !found.next().is_some_and(|it| self.held.is_as_proven(*block, it)))
-            .collect()
+        let is_wrong =
+            |block: &_| !found.next().is_some_and(|it| self.held.is_as_proven(*block, it));
+        self.blocks_in(run).filter(is_wrong).collect()
+    }
+
+    fn blocks_per_run(&self) -> u32 {
+        (RUN / self.layout.block_size()) as u32
     }
 }
 

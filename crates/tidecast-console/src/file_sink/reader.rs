@@ -1,14 +1,13 @@
 //! Reading an object while it downloads.
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_wire::ids::BlockIndex;
 
+use super::data_file::DataFile;
 use crate::{BlockReader, BlockSet, Layout, ObjectId};
 
 /// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
@@ -39,7 +38,7 @@ enum Standing {
 struct Held {
     standing: Standing,
     layout: Layout,
-    file: Arc<File>,
+    file: Arc<DataFile>,
     blocks: BlockSet,
     checksums: Vec<Checksum>,
     has_failed: Arc<AtomicBool>,
@@ -49,7 +48,7 @@ struct Held {
 
 /// Where a block is on disk, and what it should be.
 struct Stored {
-    file: Arc<File>,
+    file: Arc<DataFile>,
     range: Range<u64>,
     checksum: Checksum,
     has_failed: Arc<AtomicBool>,
@@ -212,7 +211,7 @@ impl ProvenReader {
     pub(super) fn reset(
         &self,
         layout: Layout,
-        file: Arc<File>,
+        file: Arc<DataFile>,
         blocks: BlockSet,
         checksums: Vec<Checksum>,
     ) {
@@ -227,8 +226,7 @@ impl ProvenReader {
     }
 
     /// Adds a block that was just written.
-    pub(super) fn insert(&self, block: BlockIndex, data: &[u8]) {
-        let checksum = checksum(data);
+    pub(super) fn insert(&self, block: BlockIndex, checksum: Checksum) {
         if let Some(held) = &mut *self.lock() {
             held.checksums[block as usize] = checksum;
             held.blocks.insert(block);

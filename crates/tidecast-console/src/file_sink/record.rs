@@ -23,13 +23,14 @@ pub struct Record(pub WorkFile);
 
 /// A proof, and where in the record it goes.
 pub struct Claim {
+    pub block: BlockIndex,
     offset: u64,
     proof: Box<[Node]>,
 }
 
 impl Claim {
     pub fn new(layout: &Layout, block: BlockIndex, proof: &[Node]) -> Self {
-        Self { offset: slot(layout, block), proof: proof.into() }
+        Self { block, offset: slot(layout, block), proof: proof.into() }
     }
 }
 

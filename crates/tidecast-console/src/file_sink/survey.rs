@@ -10,6 +10,7 @@ use std::sync::Arc;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::{NO_SIBLING, Node, check_leaf, leaf_hash, level_above, root_hash};
 
+use super::data_file::DataFile;
 use super::read_back::DirectReader;
 use super::reader::{Checksum, checksum};
 use super::record::Record;
@@ -89,13 +90,13 @@ fn is_whole(layout: &Layout, mut level: Vec<Node>) -> bool {
 /// The partial file as an old version: bytes of another version, or those whose proofs were lost.
 pub struct Leftovers {
     pub layout: Layout,
-    pub file: Arc<File>,
+    pub file: Arc<DataFile>,
     pub written: BlockSet,
 }
 
 impl BlockReader for Leftovers {
     fn read_block(&self, offset: u64, bytes: &mut [u8]) -> bool {
         let block = (offset >> self.layout.block_log2()) as BlockIndex;
-        self.written.contains(block) && self.file.read_block(offset, bytes)
+        self.written.contains(block) && self.file.read_exact_at(bytes, offset).is_ok()
     }
 }

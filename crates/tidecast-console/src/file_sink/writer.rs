@@ -4,15 +4,17 @@
 //! cache does. A single block is too small for that, as its writer would mostly wait.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::Arc;
 
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
 
 use super::checkpoint::Claims;
-use super::reader::ProvenReader;
+use super::data_file::DataFile;
+use super::early_check::Checks;
+use super::reader::{Checksum, ProvenReader, checksum};
 use crate::room::is_disk_full;
 use crate::work_file::{WorkFile, naming};
 use crate::{Layout, ProvenBlock, ProvenSpan, SpanWriter};
@@ -22,15 +24,15 @@ pub struct Writer {
     pub partial: Arc<WorkFile>,
     pub held: ProvenReader,
     pub claims: Claims,
-    /// The file again, for direct I/O. A write through the cache takes the lock for itself, since
-    /// the system does not keep the two kinds in step.
-    pub direct: RwLock<Option<File>>,
+    pub data: Arc<DataFile>,
+    pub writes_spans_directly: bool,
+    pub checks: Arc<Checks>,
 }
 
 impl Writer {
     pub fn write_block(&self, block: &ProvenBlock) -> io::Result<()> {
         self.write(block.index(), block.data(), false)?;
-        self.note(block.index(), (block.data(), block.proof()))
+        self.note(block.index(), checksum(block.data()), block.proof())
     }
 
     /// Rows make way if the disk turns out to be full, as no count of its room is exact.
@@ -45,21 +47,16 @@ impl Writer {
 
     fn try_write(&self, first: BlockIndex, bytes: &[u8], is_span: bool) -> io::Result<()> {
         let offset = self.layout.block_range(first).start;
-        let direct = self.direct.read().unwrap_or_else(PoisonError::into_inner);
-        let written = direct.as_ref().filter(|_| is_span).map(|it| it.write_all_at(bytes, offset));
-        drop(direct);
-        // Direct I/O refuses the object's ragged end.
-        written
-            .filter(|it| !it.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidInput))
-            .unwrap_or_else(|| {
-                let _alone = self.direct.write();
-                self.partial.file().write_all_at(bytes, offset)
-            })
-            .map_err(naming("can't write", self.partial.path()))
+        let write = |file: &File| file.write_all_at(bytes, offset);
+        let written = self.checks.yielding_to(|| match is_span && self.writes_spans_directly {
+            true => self.data.direct(write),
+            false => self.data.cached(write),
+        });
+        written.map_err(naming("can't write", self.partial.path()))
     }
 
-    fn note(&self, block: BlockIndex, (data, proof): (&[u8], &[Node])) -> io::Result<()> {
-        self.held.insert(block, data);
+    fn note(&self, block: BlockIndex, checksum: Checksum, proof: &[Node]) -> io::Result<()> {
+        self.held.insert(block, checksum);
         self.claims.add(&self.layout, block, proof)
     }
 }
@@ -69,8 +66,11 @@ impl SpanWriter for Writer {
         if span.layout().stored() != self.layout.stored() {
             return Err(io::Error::other("the sink is not open for this object"));
         }
+        // After the write, the bytes would have left the processor's cache.
+        let checksums = Vec::from_iter(span.blocks().map(|block| checksum(span.parts_of(block).0)));
         self.write(span.blocks().start, span.data(), true)?;
-        span.blocks().try_for_each(|block| self.note(block, span.parts_of(block)))
+        let mut blocks = span.blocks().zip(checksums);
+        blocks.try_for_each(|(block, checksum)| self.note(block, checksum, span.parts_of(block).1))
     }
 }
 
@@ -82,9 +82,7 @@ mod tests {
 
     #[test]
     fn a_write_that_the_disk_loses_is_found_though_no_other_program_had_the_file() {
-        // The usual temporary folder may have no disk under it.
-        let folder =
-            tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+        let folder = crate::folder_on_disk();
         let bytes = vec![7; 40 << 20];
         let layout = Layout::new(lone_block_hash(&bytes), bytes.len() as u64, 18).unwrap();
         let mut sink = FileSink::new(folder.path().join("game")).unwrap();
@@ -94,7 +92,7 @@ mod tests {
             let mut stored = block.data().to_vec();
             stored[9000] ^= u8::from(block.index() == 77);
             writer.write(block.index(), &stored, false).unwrap();
-            writer.note(block.index(), (block.data(), block.proof())).unwrap();
+            writer.note(block.index(), super::checksum(block.data()), block.proof()).unwrap();
         }
         assert!(!sink.confirm().unwrap());
         assert!(sink.open(&layout).unwrap().complement().iter().eq([77]));

@@ -14,14 +14,9 @@ use super::rows::Rows;
 use super::scan::PIECE;
 use super::syncer::Syncer;
 use crate::work_file::WorkFile;
-use crate::{Generation, Layout, ObjectId, ReceivedRow, lock};
+use crate::{Generation, Layout, ObjectId, ReceivedRow, folder_on_disk, lock};
 
 const SLOW: Option<u64> = Some(50_000_000);
-
-/// The usual temporary folder may have no disk under it.
-fn folder() -> TempDir {
-    tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap()
-}
 
 /// The title is too large for a page cache.
 fn open(folder: &TempDir, write_rate: Option<u64>) -> Rows {
@@ -60,7 +55,7 @@ fn assert_has(rows: &Rows, generation: Generation, count: u64) {
 #[test]
 fn rows_come_back_as_they_were_kept_from_memory_or_the_file_and_memory_stays_in_bounds() {
     for write_rate in [SLOW, None] {
-        let (folder, mut random) = (folder(), SmallRng::seed_from_u64(1));
+        let (folder, mut random) = (folder_on_disk(), SmallRng::seed_from_u64(1));
         let (rows, mut counts) = (open(&folder, write_rate), [0; 200]);
         let syncer = Syncer::start(rows.store.clone()).unwrap();
         for step in 0..16_000 {
@@ -86,7 +81,7 @@ fn rows_come_back_as_they_were_kept_from_memory_or_the_file_and_memory_stays_in_
 
 #[test]
 fn a_generation_that_comes_whole_is_never_written_to_a_slow_disk() {
-    let folder = folder();
+    let folder = folder_on_disk();
     let rows = open(&folder, SLOW);
     for generation in 0..5 {
         (0..3090).for_each(|nth| rows.store.keep(&row(&rows, generation, nth)).unwrap());
@@ -99,7 +94,7 @@ fn a_generation_that_comes_whole_is_never_written_to_a_slow_disk() {
 
 #[test]
 fn a_slow_disks_small_buffers_wait_while_rows_come_and_are_synced_once_none_does() {
-    let folder = folder();
+    let folder = folder_on_disk();
     let rows = open(&folder, SLOW);
     (0..100).for_each(|generation| rows.store.keep(&row(&rows, generation, 0)).unwrap());
     let synced = [(); 2].map(|()| {
