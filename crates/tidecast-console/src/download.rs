@@ -1,10 +1,10 @@
 //! One download, from its options to its outcome.
 
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::{io, thread};
 
 use tidecast_net::{KernelSockets, Network, Sockets, now};
 use tidecast_profile::FLEET_SERVER_NAME;
@@ -22,8 +22,9 @@ use crate::{
     ProvenBlock, Refusal, Sink, SinkError, TimeSpent, Tokens, Wait,
 };
 
-/// With this many threads, a decode waits for even a fast disk.
-const MOST_THREADS: usize = 4;
+/// With this many threads, a decode keeps even a fast disk busy. One core needs as many, since each
+/// waits for its own reads and writes.
+const THREADS: usize = 4;
 
 /// A slow disk needs several seconds to read a title of this length.
 const SLOW_TO_CHECK: u64 = 256 << 20;
@@ -112,11 +113,14 @@ impl From<io::Error> for Error {
 impl Download {
     /// A download that has not started.
     pub fn new(options: Options) -> Self {
-        let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
         let control = Control::default();
         control.renew_token(&options.token);
         Self {
-            settings: Settings { uses_channels: options.multicast, threads, old_versions: vec![] },
+            settings: Settings {
+                uses_channels: options.multicast,
+                threads: THREADS,
+                old_versions: vec![],
+            },
             options,
             control,
             line: Line::of_process(),
@@ -193,7 +197,7 @@ impl Download {
         self
     }
 
-    /// Decodes on this many threads, which run only meanwhile. The default is one a core, up to four.
+    /// Decodes on this many threads, which run only meanwhile. The default is four.
     pub fn decoding_threads(mut self, threads: NonZero<usize>) -> Self {
         self.settings.threads = threads.get();
         self

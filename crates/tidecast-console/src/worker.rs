@@ -85,6 +85,7 @@ struct Shift {
     is_stopped: Arc<AtomicBool>,
     spare: Spare,
     buffers: Mutex<Pages>,
+    cores: usize,
 }
 
 impl Worker {
@@ -103,6 +104,7 @@ impl Worker {
             is_stopped: is_stopped.clone(),
             spare: spare.clone(),
             buffers,
+            cores: thread::available_parallelism().map_or(1, usize::from),
         };
         let thread = thread::Builder::new().name("decode".into()).spawn(move || {
             let wake = shift.wake.clone();
@@ -214,7 +216,8 @@ impl Shift {
             scratch
                 .read_on(generation, &|work| self.spread(work), &|rows| loader.add_rows(rows))?;
         }
-        let solved = match decoder.solve(|work| self.spread(&|_| work())) {
+        // Solving never waits, so more threads than cores would only crowd each other out of the cache.
+        let solved = match decoder.solve(|work| self.spread_over(self.cores, &|_| work())) {
             Ok(solved) => solved,
             Err(rows) => return Ok(Decoded::Short(rows)),
         };
@@ -303,10 +306,14 @@ impl Shift {
 
     /// Runs `work` on every thread at once. One that can't be started leaves more to the others.
     fn spread(&self, work: &(dyn Fn(&mut [u8]) + Sync)) {
+        self.spread_over(self.inputs.threads, work);
+    }
+
+    fn spread_over(&self, most_threads: usize, work: &(dyn Fn(&mut [u8]) + Sync)) {
         let mut buffers = lock(&self.buffers);
         let (own, others) = buffers.split_at_mut(BUFFER);
         thread::scope(|scope| {
-            for buffer in others.chunks_mut(BUFFER) {
+            for buffer in others.chunks_mut(BUFFER).take(most_threads - 1) {
                 let named = thread::Builder::new().name("decode".into());
                 let _ = named.spawn_scoped(scope, || work(buffer));
             }

@@ -15,8 +15,8 @@ use crate::volume::{Calls, FileId, MEMORY, Volume};
 
 /// ext4 sets this much aside for a file that is written out of order.
 const PREALLOCATION: u64 = 8 << 20;
-/// One core's time to check, solve and prove a byte, from a profile of a real download.
-const DECODE_NANOS: f64 = 1.24;
+/// One core's time to solve a byte, from a profile of a real download. Checking and proving overlap the drive's work.
+const SOLVE_NANOS: f64 = 0.5;
 
 /// The files of one download, on a drive of their own.
 ///
@@ -137,7 +137,7 @@ impl Files {
             let pieces = (0..self.rows.len_of(generation)).step_by(real::PIECE);
             steps.extend(pieces.map(|at| Work::ReadRows(generation, at)));
             let bytes = f64::from(self.coding.rows(generation)) * ROW_BYTES as f64;
-            steps.push(Work::Compute(Duration::from_nanos((bytes * DECODE_NANOS) as u64)));
+            steps.push(Work::Compute(Duration::from_nanos((bytes * SOLVE_NANOS) as u64)));
             steps.push(Work::DropRows(generation));
             let spans =
                 self.coding.spans_of(generation).skip(held.len() >> self.coding.span_height());
