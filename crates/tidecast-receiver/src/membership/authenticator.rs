@@ -10,12 +10,16 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::ids::{ChannelId, LayerIndex};
-use tidecast_wire::processor::prefetch;
 use tidecast_wire::tesla::{Anchor, ChainKey, DISCLOSURE_LAG, INTERVAL, Tag, Verifier};
 use tidecast_wire::time::Time;
 
-/// A gigabit line brings 19 MB while a key is on its way. Past this the oldest packets are dropped.
-const MOST_BYTES: usize = 48 << 20;
+use super::symbol_queue::SymbolQueue;
+
+/// A line of 2.5 Gbit/s brings up to 60 MB while a key is on its way. Past this the oldest packets are dropped.
+const MOST_BYTES: usize = 72 << 20;
+/// The most packets that are judged for each row that comes, which has up to 16. A gigabit line's whole
+/// interval would take 4 ms, in which Linux's stock receive buffer overflows.
+const JUDGED_AT_ONCE: usize = 32;
 /// How far the path's delay may have dipped, unseen, as a packet passed.
 const MARGIN: Duration = Duration::from_millis(25);
 /// A run has at least this many packets, since an overfull line may let few of the edge's through.
@@ -42,8 +46,10 @@ pub(super) enum Verdict {
 
 pub(super) struct Authenticator {
     verifier: Verifier,
-    waiting: VecDeque<(Packet, Vec<u8>)>,
-    spare: Vec<Vec<u8>>,
+    waiting: VecDeque<Packet>,
+    symbols: SymbolQueue,
+    /// The packet that disclosed the latest key, while some are yet to be judged by that.
+    discloser: Option<Packet>,
     delay: Delay,
 }
 
@@ -67,7 +73,8 @@ struct Run {
 impl Authenticator {
     pub fn new(channel: ChannelId) -> Self {
         let verifier = Verifier::new(channel);
-        Self { verifier, waiting: VecDeque::new(), spare: Vec::new(), delay: Delay::default() }
+        let (waiting, symbols, discloser, delay) = Default::default();
+        Self { verifier, waiting, symbols, discloser, delay }
     }
 
     pub fn anchor(&mut self, sequence: u64, anchor: Anchor) {
@@ -75,14 +82,11 @@ impl Authenticator {
     }
 
     pub fn hold(&mut self, packet: Packet, symbol: &[u8]) {
-        let is_full = self.waiting.len() * symbol.len() >= MOST_BYTES;
-        let oldest = self.waiting.pop_front_if(|_| is_full).map(|(_, buffer)| buffer);
-        let mut buffer = oldest.or_else(|| self.spare.pop()).unwrap_or_default();
-        buffer.clear();
-        buffer.extend_from_slice(symbol);
-        self.waiting.push_back((packet, buffer));
-        // A fast line's packets wait for longer than the processor's cache keeps them.
-        self.spare.last().inspect(|next| prefetch(&next[..]));
+        if self.waiting.len() * symbol.len() >= MOST_BYTES {
+            self.pop();
+        }
+        self.waiting.push_back(packet);
+        self.symbols.push(symbol);
     }
 
     /// Takes the key that a packet disclosed, and judges what it can. The console's
@@ -94,12 +98,29 @@ impl Authenticator {
         packet_time: f64,
         mut each: impl FnMut(&Packet, &[u8], Verdict),
     ) {
+        if self.discloser.is_some_and(|last| by.interval > last.interval) {
+            self.judge(usize::MAX, packet_time, &mut each);
+        }
         let disclosed = by.interval.checked_sub(DISCLOSURE_LAG);
-        let Some(disclosed) = disclosed.filter(|it| self.verifier.disclose(*it, key)) else {
-            return;
-        };
-        while let Some((packet, symbol)) = self.waiting.front() {
-            self.waiting.get(1).inspect(|(_, next)| prefetch(&next[..]));
+        if disclosed.is_some_and(|it| self.verifier.disclose(it, key)) {
+            self.discloser.get_or_insert(*by);
+        }
+        self.judge(JUDGED_AT_ONCE, packet_time, &mut each);
+    }
+
+    /// It stops at the discloser at the latest, so no packet that came after a key is judged by its delay.
+    fn judge(
+        &mut self,
+        most: usize,
+        packet_time: f64,
+        each: &mut impl FnMut(&Packet, &[u8], Verdict),
+    ) {
+        let Some(by) = self.discloser.take() else { return };
+        let disclosed = by.interval - DISCLOSURE_LAG;
+        for _ in 0..most {
+            let (Some(packet), symbol) = (self.waiting.front(), self.symbols.front()) else {
+                return;
+            };
             let Packet { interval: its, layer, number, tag, .. } = *packet;
             let verdict = match self.verifier.verify(its, layer, number, symbol, tag) {
                 Some(false) => Verdict::Forged,
@@ -108,7 +129,7 @@ impl Authenticator {
                     // With little to look back on, it looks ahead. False packets there can cost only one run.
                     let ahead = if self.delay.is_fresh { 0 } else { RUN_PACKETS };
                     let next = self.waiting.iter().skip(1).take(ahead);
-                    let delay = next.fold(delay, |least, (it, _)| least.min(it.lateness()));
+                    let delay = next.fold(delay, |least, it| least.min(it.lateness()));
                     if packet.beat_its_key(delay) { Verdict::True } else { Verdict::TooLate }
                 }
                 None if its <= disclosed => Verdict::TooLate,
@@ -117,8 +138,14 @@ impl Authenticator {
                 None => return,
             };
             each(packet, symbol, verdict);
-            self.spare.extend(self.waiting.pop_front().map(|(_, buffer)| buffer));
+            self.pop();
         }
+        self.discloser = Some(by);
+    }
+
+    fn pop(&mut self) {
+        self.waiting.pop_front();
+        self.symbols.pop();
     }
 }
 

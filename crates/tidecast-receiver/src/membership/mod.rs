@@ -7,6 +7,7 @@ mod layer;
 mod numbers;
 mod read_delay;
 mod sources;
+mod symbol_queue;
 
 use std::net::IpAddr;
 use std::time::Duration;
