@@ -406,6 +406,11 @@ tidecast_status tidecast_client_new(const char *profile,
 tidecast_status tidecast_client_set_cap(const struct tidecast_client *client,
                                         uint64_t bits_per_second);
 
+// Lets each download that starts from now on keep so many more `bytes` of coded rows in memory, which
+// spares its disk writing and reading them. A crash loses those rows. The default is 0.
+tidecast_status tidecast_client_offer_memory(const struct tidecast_client *client,
+                                             uint64_t bytes);
+
 // Frees a client, or does nothing with NULL. Its downloads go on, under its last cap.
 void tidecast_client_free(struct tidecast_client *client);
 

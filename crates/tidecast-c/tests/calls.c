@@ -178,6 +178,7 @@ static void bad_arguments(void) {
     FAILS(tidecast_client_new(NULL, 0, &other), BAD_PROFILE, "missing field");
     FAILS(tidecast_client_new("\xff", 1, &other), BAD_PROFILE, "not UTF-8");
     FAILS(tidecast_client_new("a = \1", 5, &other), BAD_PROFILE, "line 1");
+    INVALID(tidecast_client_offer_memory(NULL, 1), "`client` is NULL");
     INVALID(tidecast_client_set_cap(NULL, 1), "`client` is NULL");
 
     tidecast_download *download;
@@ -250,10 +251,12 @@ static void bad_arguments(void) {
     // None of that has used up the download, and extreme values are only values.
     OK(tidecast_download_set_cap(download, UINT64_MAX));
     OK(tidecast_client_set_cap(client, UINT64_MAX));
+    OK(tidecast_client_offer_memory(client, UINT64_MAX));
     OK(tidecast_download_set_priority(download, INT32_MIN));
     tidecast_range ranges[] = {{0, 0}, {UINT64_MAX - 1, UINT64_MAX}, {5, UINT64_MAX}};
     OK(tidecast_download_want(download, ranges, 3));
     OK(tidecast_download_to_file(download, file, NULL));
+    OK(tidecast_client_offer_memory(client, 0));
     CHECK(same_files("small", "copy-\xff"));
     OK(tidecast_file_read(file, UINT64_MAX, &count, sizeof count, &copied));
     CHECK(copied == 0);

@@ -40,8 +40,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let hashes = hash_list(length)?;
     let (layout, (wake, woken)) = (*hashes.layout(), mpsc::channel());
-    let settings =
-        Settings { uses_channels: true, threads: threads.parse()?, old_versions: vec![] };
+    let settings = Settings { threads: threads.parse()?, ..Settings::default() };
     let (mut sink, coding, clock) = (FileSink::new(path)?, Coding::new(&layout), Clock::start());
     let mut storage =
         Storage::open(&mut sink, layout, &settings, Arc::new(move || _ = wake.send(())))?;

@@ -22,10 +22,6 @@ use crate::{
     ProvenBlock, Refusal, Sink, SinkError, TimeSpent, Tokens, Wait,
 };
 
-/// With this many threads, a decode keeps even a fast disk busy. One core needs as many, since each
-/// waits for its own reads and writes.
-const THREADS: usize = 4;
-
 /// A slow disk needs several seconds to read a title of this length.
 const SLOW_TO_CHECK: u64 = 256 << 20;
 
@@ -116,11 +112,7 @@ impl Download {
         let control = Control::default();
         control.renew_token(&options.token);
         Self {
-            settings: Settings {
-                uses_channels: options.multicast,
-                threads: THREADS,
-                old_versions: vec![],
-            },
+            settings: Settings { uses_channels: options.multicast, ..Settings::default() },
             options,
             control,
             line: Line::of_process(),
@@ -223,6 +215,7 @@ impl Download {
         sink: &mut dyn Sink,
         events: &mut dyn FnMut(Event),
     ) -> Result<Summary, Error> {
+        self.settings.extra_memory = self.line.extra_memory();
         sink.begin(self.expected, &self.control);
         self.fill(sink, events).map_err(|error| match error {
             Error::Sink(SinkError::Io(cause))

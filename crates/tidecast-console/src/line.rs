@@ -55,6 +55,7 @@ pub struct Line(Arc<Mutex<Shared>>);
 #[derive(Default)]
 struct Shared {
     cap_bps: Option<u64>,
+    extra_memory: usize,
     /// In the order in which they came.
     members: BTreeMap<u64, Member>,
     next_id: u64,
@@ -149,6 +150,16 @@ impl Line {
             shared.halved_until = Time::default();
         }
         shared.wake_all();
+    }
+
+    /// Lets each download that starts from now on keep so many more bytes of rows in memory, which spares
+    /// its disk writing and reading them. A crash loses those rows. A download that waits for its turn holds none.
+    pub fn offer_memory(&self, bytes: u64) {
+        self.shared().extra_memory = bytes.try_into().unwrap_or(usize::MAX);
+    }
+
+    pub(crate) fn extra_memory(&self) -> usize {
+        self.shared().extra_memory
     }
 
     /// When an edge last sent a message to any of its downloads.

@@ -21,12 +21,23 @@ use crate::{
     SinkError, SpanWriter,
 };
 
+/// With this many threads, a decode keeps even a fast disk busy. One core needs as many, since each
+/// waits for its own reads and writes.
+const THREADS: usize = 4;
+
 /// How a download stores and decodes.
 #[derive(Clone)]
 pub struct Settings {
     pub uses_channels: bool,
     pub threads: usize,
+    pub extra_memory: usize,
     pub old_versions: Vec<Arc<dyn BlockReader>>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { uses_channels: true, threads: THREADS, extra_memory: 0, old_versions: Vec::new() }
+    }
 }
 
 pub struct Storage {
@@ -117,7 +128,8 @@ impl Storage {
         let had_old_rows = scratch.as_ref().is_some_and(|scratch| scratch.has_old_rows());
         let takes_rows = settings.uses_channels && scratch.is_some() && missing_bytes > 0;
         let for_rows = scratch.as_ref().filter(|_| takes_rows);
-        let disk_rate = for_rows.and_then(|scratch| scratch.prepare(missing_bytes, 0));
+        let disk_rate =
+            for_rows.and_then(|scratch| scratch.prepare(missing_bytes, settings.extra_memory));
         tracing::debug!(disk_rate, "opened the storage");
         let mut storage = Self {
             worker: None,

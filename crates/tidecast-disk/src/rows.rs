@@ -95,7 +95,7 @@ impl Rows {
         mut now: Duration,
         generation: Generation,
     ) -> Duration {
-        if !self.policy.is_slow && self.regions[generation as usize].since.is_some() {
+        if !self.policy.holds_rows() && self.regions[generation as usize].since.is_some() {
             now = self.write(volume, now, generation);
         }
         self.memory.1 = self.policy.memory(self.regions.len(), true) as u64;

@@ -52,7 +52,7 @@ fn the_model_reads_and_writes_as_often_and_as_much_as_the_real_storage() {
 
     let (folder, (wake, woken)) = (tempfile::tempdir().unwrap(), mpsc::channel());
     let mut sink = FileSink::new(folder.path().join("game")).unwrap();
-    let settings = Settings { uses_channels: true, threads: 1, old_versions: vec![] };
+    let settings = Settings { threads: 1, ..Settings::default() };
     let mut storage =
         Storage::open(&mut sink, layout, &settings, Arc::new(move || _ = wake.send(()))).unwrap();
     storage.learn_hashes(HashList::of(&layout, &bytes).unwrap().into()).unwrap();

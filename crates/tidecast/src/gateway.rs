@@ -54,6 +54,9 @@ pub struct Gateway {
     /// The most to take from the line for all titles together, such as 50Mbit
     #[arg(long, value_name = "RATE")]
     max_rate: Option<Rate>,
+    /// More memory for coded rows, such as 1GB. It spares the disk, and a crash loses what is in it
+    #[arg(long, value_name = "SIZE")]
+    extra_memory: Option<Size>,
     /// The interface on which to join channels [default: the one that leads to the edges]
     #[arg(long)]
     interface: Option<String>,
@@ -64,7 +67,7 @@ pub struct Gateway {
 impl Gateway {
     pub fn run(self) -> Result<()> {
         ensure!(self.max_rate != Some(Rate(0)), "--max-rate must be above 0");
-        crate::memory::fit_download()?;
+        crate::memory::fit_download(self.extra_memory)?;
         let _log = self.log.start_queued()?;
         let runtime =
             Builder::new_multi_thread().max_blocking_threads(READERS).enable_all().build()?;

@@ -2,7 +2,9 @@
 
 use anyhow::{Result, ensure};
 use indicatif::BinaryBytes;
+use tidecast_console::Line;
 use tidecast_edge::memory;
+use tidecast_trust::units::Size;
 
 /// The program, the blocks that may wait for a slow disk, and a decode of rows that are on it.
 const LEAST: u64 = 144 << 20;
@@ -12,9 +14,11 @@ pub const FOR_CHANNELS: u64 = 256 << 20;
 /// generation. It gets one heap for so much of the limit.
 const FOR_A_HEAP: u64 = 1 << 30;
 
-/// Returns whether a download has enough for channels.
-pub fn fit_download() -> Result<bool> {
-    Ok(fit("a download", LEAST)? >= FOR_CHANNELS)
+/// Offers downloads any `extra` memory, and returns whether they have enough for channels.
+pub fn fit_download(extra: Option<Size>) -> Result<bool> {
+    let Some(Size(extra)) = extra else { return Ok(fit("a download", LEAST)? >= FOR_CHANNELS) };
+    Line::of_process().offer_memory(extra);
+    fit("a download with that --extra-memory", FOR_CHANNELS.saturating_add(extra)).map(|_| true)
 }
 
 pub fn fit_edge(threads: Option<usize>) -> Result<()> {

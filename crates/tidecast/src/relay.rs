@@ -34,7 +34,7 @@ pub struct Relay {
 impl Relay {
     pub fn run(self) -> Result<()> {
         let config = RelayConfig::load(&self.config)?;
-        crate::memory::fit_download()?;
+        crate::memory::fit_download(None)?;
         let _log = self.log.start_queued()?;
         Ok(tidecast_relay::run(&config, (&FabricSockets, None), || {
             if let Err(error) = sd_notify::notify(&[NotifyState::Ready]) {

@@ -37,6 +37,13 @@ pub extern "C" fn tidecast_client_set_cap(client: Option<&Client>, bits_per_seco
     guard(|| required(client, "client").map(|client| client.line.set_cap(cap(bits_per_second))))
 }
 
+/// Lets each download that starts from now on keep so many more `bytes` of coded rows in memory, which
+/// spares its disk writing and reading them. A crash loses those rows. The default is 0.
+#[unsafe(no_mangle)]
+pub extern "C" fn tidecast_client_offer_memory(client: Option<&Client>, bytes: u64) -> Status {
+    guard(|| required(client, "client").map(|client| client.line.offer_memory(bytes)))
+}
+
 /// Frees a client, or does nothing with NULL. Its downloads go on, under its last cap.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidecast_client_free(client: Option<Box<Client>>) {

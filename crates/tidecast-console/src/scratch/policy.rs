@@ -43,14 +43,19 @@ impl WritePolicy {
         own.saturating_add(self.extra_memory).max(2 * CHUNK * generations)
     }
 
+    /// Whether rows stay in memory while there is room, so that a decode may find them there.
+    pub fn holds_rows(&self) -> bool {
+        self.is_slow || self.extra_memory > 0
+    }
+
     /// Whether a buffer is written at once, though there is memory to spare.
     pub fn is_full(&self, bytes: usize) -> bool {
-        !self.is_slow && bytes >= LARGE_WRITE
+        !self.holds_rows() && bytes >= LARGE_WRITE
     }
 
     /// Whether a buffer is written for its age.
     pub fn is_overdue(&self, bytes: usize, age: Duration) -> bool {
-        age >= PATIENCE && (!self.is_slow || bytes >= LARGE_WRITE)
+        self.extra_memory == 0 && age >= PATIENCE && (!self.is_slow || bytes >= LARGE_WRITE)
     }
 
     /// Whether to sync so many bytes in so many regions. Until then, the page cache merges a slow disk's writes.

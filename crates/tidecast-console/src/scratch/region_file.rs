@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::{pwritev, retry_on_intr};
@@ -132,9 +133,9 @@ impl RegionFile {
         Ok(())
     }
 
-    /// Writes and syncs what the policy asks for, or everything if no row has come since the last call.
+    /// Writes and syncs what the policy asks for, or everything once the download stands still.
     pub fn tick(&self) -> io::Result<()> {
-        if !self.has_grown.swap(false, Relaxed) {
+        if !self.has_grown.swap(false, Relaxed) && !self.regions().is_draining() {
             self.regions().pool.empty();
             return self.sync_if_changed();
         }
@@ -175,8 +176,8 @@ impl RegionFile {
     /// Frees the memory that the first decode needs.
     pub fn prepare_to_decode(&self) {
         let mut regions = self.regions();
-        regions.has_decoded = true;
-        if regions.pool.size() > regions.memory().next_multiple_of(HUGE_PAGE) {
+        regions.decoded = Some(Instant::now());
+        if regions.pool.size().saturating_sub(HUGE_PAGE) >= regions.memory() {
             regions.pool.empty();
             drop(regions);
             let _the_next_write_reports_a_failure = self.flush_all();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::mem;
 use std::ops::{Index, IndexMut};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::format::{MAX_STORED_ROW, Tally};
 use super::policy::WritePolicy;
@@ -13,13 +13,16 @@ use crate::{Generation, ReceivedRow};
 
 /// Threads that write keep this much memory free, which is 35 ms of a gigabit line.
 pub const WRITERS_LEAD: usize = 4 << 20;
+/// A slow disk takes about 2 s.
+const LONGEST_DECODE: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Regions {
     regions: Vec<Region>,
     pub pool: Pool,
     pub policy: WritePolicy,
-    pub has_decoded: bool,
+    /// When the last decode began.
+    pub decoded: Option<Instant>,
     /// The regions that have rows in memory, in the order in which they are to be written.
     queue: BTreeSet<(Urgency, Generation)>,
 }
@@ -74,7 +77,12 @@ impl Regions {
 
     /// The most memory that the pool may have.
     pub fn memory(&self) -> usize {
-        self.policy.memory(self.regions.len(), self.has_decoded)
+        self.policy.memory(self.regions.len(), self.decoded.is_some())
+    }
+
+    /// Whether decodes are using up the rows that are held in memory.
+    pub fn is_draining(&self) -> bool {
+        self.policy.holds_rows() && self.decoded.is_some_and(|at| at.elapsed() < LONGEST_DECODE)
     }
 
     pub fn has_room_for_a_row(&self) -> bool {

@@ -102,8 +102,8 @@ impl Rows {
 
     /// A generation's rows of a previous version and of this one, each with what is to be added to their ids.
     fn scans(&self, generation: Generation) -> io::Result<[(Scan<'_>, RowId); 2]> {
-        // Then no crash during a decode costs a row. A slow disk has no time for that.
-        if !self.store.regions().policy.is_slow {
+        // Then no crash during a decode costs a row.
+        if !self.store.regions().policy.holds_rows() {
             // Rows that find no room are missed at the decode, like any that are lost.
             let failure = self.store.flush(generation).err();
             failure.filter(|error| !room::is_out_of_room(error)).map_or(Ok(()), Err)?;

@@ -93,6 +93,29 @@ fn a_generation_that_comes_whole_is_never_written_to_a_slow_disk() {
 }
 
 #[test]
+fn rows_that_fit_in_offered_memory_are_written_only_once_the_download_stands_still() {
+    for write_rate in [SLOW, None] {
+        let folder = folder_on_disk();
+        let rows = open(&folder, write_rate);
+        rows.store.regions().policy = WritePolicy::new(write_rate, usize::MAX);
+        (0..15_000)
+            .for_each(|nth| rows.store.keep(&row(&rows, nth % 5, u64::from(nth / 5))).unwrap());
+        for generation in 0..4 {
+            rows.store.prepare_to_decode();
+            rows.store.tick().unwrap();
+            assert_has(&rows, generation, 3000);
+            assert!(rows.store.drop_unwritten(generation, 1));
+        }
+        assert!(rows.file().taken() < 1 << 20);
+        rows.store.regions().decoded = None;
+        rows.store.tick().unwrap();
+        assert_eq!(rows.store.regions().pool.size(), 0);
+        drop(rows);
+        assert_has(&open(&folder, write_rate), 4, 3000);
+    }
+}
+
+#[test]
 fn a_slow_disks_small_buffers_wait_while_rows_come_and_are_synced_once_none_does() {
     let folder = folder_on_disk();
     let rows = open(&folder, SLOW);

@@ -213,7 +213,7 @@ impl<'a, S: Sink> Run<'a, S> {
 }
 
 pub fn settings() -> Settings {
-    Settings { uses_channels: true, threads: 2, old_versions: Vec::new() }
+    Settings { threads: 2, ..Settings::default() }
 }
 
 /// Resumes to the end, checks the copy, and returns how many rows that took.

@@ -15,7 +15,7 @@ use indicatif::{BinaryBytes, DecimalBytes, HumanDuration};
 use tidecast_console::{Event, Name, Options, Progress, Refusal, Wait, no_thread};
 use tidecast_edge::admin::Client;
 use tidecast_net::Network;
-use tidecast_trust::units::{Rate, Span};
+use tidecast_trust::units::{Rate, Size, Span};
 use tidecast_trust::{ConsoleProfile, FleetDir};
 use tidecast_wire::ids::ConsoleId;
 
@@ -69,6 +69,9 @@ pub struct Get {
     /// The most to take from the line, multicast included, such as 50Mbit
     #[arg(long, value_name = "RATE")]
     max_rate: Option<Rate>,
+    /// More memory for coded rows, such as 1GB. It spares the disk, and a crash loses what is in it
+    #[arg(long, value_name = "SIZE")]
+    extra_memory: Option<Size>,
     /// The interface on which to join channels [default: the one that leads to the edges]
     #[arg(long)]
     interface: Option<String>,
@@ -92,7 +95,8 @@ impl Get {
             self.output != Path::new("-"),
             "blocks arrive in any order, so the output must be a file, and can't be standard output"
         );
-        if !memory::fit_download()? && !mem::replace(&mut self.unicast_only, true) {
+        if !memory::fit_download(self.extra_memory)? && !mem::replace(&mut self.unicast_only, true)
+        {
             note!(
                 "Channels need {} of memory, so this comes by unicast",
                 BinaryBytes(memory::FOR_CHANNELS)
