@@ -30,56 +30,78 @@ pub struct Run<'a> {
     pub packets: std::slice::ChunksMut<'a, u8>,
 }
 
+/// What the kernel says of a [`Run`].
+#[derive(Clone, Copy)]
+pub(crate) struct Envelope {
+    from: SocketAddr,
+    to: Option<IpAddr>,
+    interface: u32,
+    stamp: Option<Duration>,
+    pub len: usize,
+    segment_size: usize,
+}
+
 impl Default for Reader {
     fn default() -> Self {
-        Self {
-            buffer: vec![0; MAX_DATAGRAM],
-            control: nix::cmsg_space!(libc::timespec, libc::in6_pktinfo, i32),
-        }
+        Self { buffer: vec![0; MAX_DATAGRAM], control: control_space() }
     }
 }
 
 impl Reader {
     /// Reads once. `None`: nothing is waiting.
     pub fn read(&mut self, socket: &UdpSocket) -> io::Result<Option<Run<'_>>> {
-        let mut parts = [IoSliceMut::new(&mut self.buffer)];
-        let message = match recvmsg::<SockaddrStorage>(
-            socket.as_raw_fd(),
-            &mut parts,
-            Some(&mut self.control),
-            MsgFlags::empty(),
-        ) {
-            Ok(message) => message,
-            Err(Errno::EAGAIN | Errno::EINTR) => return Ok(None),
-            Err(error) => return Err(error.into()),
-        };
-        let from =
-            message.address.as_ref().and_then(socket_address).ok_or(io::ErrorKind::InvalidData)?;
-        let (len, mut segment_size, mut to, mut interface) =
-            (message.bytes, message.bytes, None, 0);
-        let mut age = Duration::ZERO;
-        for control in message.cmsgs()? {
-            match control {
-                ControlMessageOwned::UdpGroSegments(size) => segment_size = size as usize,
-                ControlMessageOwned::ScmTimestampns(stamp) => age = age_of(stamp.into()),
-                ControlMessageOwned::Ipv4PacketInfo(info) => {
-                    to = Some(info.ipi_addr.s_addr.to_ne_bytes().into());
-                    interface = info.ipi_ifindex as u32;
-                }
-                ControlMessageOwned::Ipv6PacketInfo(info) => {
-                    (to, interface) = (Some(info.ipi6_addr.s6_addr.into()), info.ipi6_ifindex);
-                }
-                _ => {}
-            }
-        }
-        Ok(Some(Run {
-            from,
-            to,
-            interface,
-            age,
-            packets: self.buffer[..len].chunks_mut(segment_size.max(1)),
-        }))
+        let envelope = receive(socket, &mut self.buffer, &mut self.control)?;
+        Ok(envelope.map(|envelope| envelope.open(&mut self.buffer)))
     }
+}
+
+impl Envelope {
+    pub fn open(self, buffer: &mut [u8]) -> Run<'_> {
+        let Self { from, to, interface, stamp, len, segment_size } = self;
+        let packets = buffer[..len].chunks_mut(segment_size.max(1));
+        Run { from, to, interface, age: stamp.map_or(Duration::ZERO, age_of), packets }
+    }
+}
+
+pub(crate) fn control_space() -> Vec<u8> {
+    nix::cmsg_space!(libc::timespec, libc::in6_pktinfo, i32)
+}
+
+pub(crate) fn receive(
+    socket: &UdpSocket,
+    buffer: &mut [u8],
+    control: &mut [u8],
+) -> io::Result<Option<Envelope>> {
+    let mut parts = [IoSliceMut::new(buffer)];
+    let message = match recvmsg::<SockaddrStorage>(
+        socket.as_raw_fd(),
+        &mut parts,
+        Some(control),
+        MsgFlags::empty(),
+    ) {
+        Ok(message) => message,
+        Err(Errno::EAGAIN | Errno::EINTR) => return Ok(None),
+        Err(error) => return Err(error.into()),
+    };
+    let from =
+        message.address.as_ref().and_then(socket_address).ok_or(io::ErrorKind::InvalidData)?;
+    let (len, mut segment_size, mut to, mut interface) = (message.bytes, message.bytes, None, 0);
+    let mut stamp = None;
+    for control in message.cmsgs()? {
+        match control {
+            ControlMessageOwned::UdpGroSegments(size) => segment_size = size as usize,
+            ControlMessageOwned::ScmTimestampns(at) => stamp = Some(at.into()),
+            ControlMessageOwned::Ipv4PacketInfo(info) => {
+                to = Some(info.ipi_addr.s_addr.to_ne_bytes().into());
+                interface = info.ipi_ifindex as u32;
+            }
+            ControlMessageOwned::Ipv6PacketInfo(info) => {
+                (to, interface) = (Some(info.ipi6_addr.s6_addr.into()), info.ipi6_ifindex);
+            }
+            _ => {}
+        }
+    }
+    Ok(Some(Envelope { from, to, interface, stamp, len, segment_size }))
 }
 
 /// The kernel stamps packets by the wall clock. Only their age is used, so a step of that clock misdates only the

@@ -30,6 +30,15 @@ impl Waker {
         let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
     }
 
+    /// It is readable from a wake until [`Self::clear`].
+    pub(crate) fn descriptor(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+
+    pub(crate) fn clear(&self) {
+        let _fails_if_it_is_clear = rustix::io::read(&self.0, &mut [0; 8]);
+    }
+
     /// Waits for a wake, the timeout, or one of up to 16 `sockets`. Bit `i` of the result: socket `i` is readable.
     pub fn wait<'a>(
         &'a self,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use tidecast_wire::time::Time;
@@ -29,7 +29,7 @@ pub(super) struct Groups {
 }
 
 pub(super) struct GroupSocket {
-    pub(super) socket: UdpSocket,
+    pub(super) socket: udp::Inlet,
     /// Each joined group's sources.
     pub(super) joined: BTreeMap<IpAddr, Vec<IpAddr>>,
     bound: SocketAddr,
@@ -136,6 +136,7 @@ impl Groups {
 impl GroupSocket {
     fn bind(bound: SocketAddr) -> io::Result<Self> {
         let socket = udp::bind_for_groups(bound, SOCKET_BUFFER)?;
+        let socket = udp::Inlet::with_room(socket, SOCKET_BUFFER);
         Ok(Self { socket, joined: BTreeMap::new(), bound })
     }
 

@@ -10,7 +10,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrStorage, sendmsg};
-use tidecast_udp::{Reader, Waker, options};
+use tidecast_udp::{Inlet, Reader, Waker, options};
 use tidecast_wire::time::Time;
 
 use self::groups::Groups;
@@ -21,7 +21,6 @@ use crate::{
 };
 
 const SOCKET_BUFFER: usize = 8 << 20;
-const READS_PER_SOCKET: usize = 64;
 /// The most segments and bytes that every kernel with GSO takes in one send.
 const MAX_SEGMENTS: usize = 64;
 const MAX_BATCH_BYTES: usize = 65_000;
@@ -48,7 +47,10 @@ impl Sockets for KernelSockets {
         settings(network)?;
         let others = udp::bind_one_family(other, shards.into(), SOCKET_BUFFER)?;
         let both = |(socket, other): (KernelSocket, _)| {
-            Socket::new(KernelSocket { other_family: Some(prepared(other)?), ..socket })
+            Socket::new(KernelSocket {
+                other_family: Some(prepared(Inlet::from(other))?),
+                ..socket
+            })
         };
         KernelSocket::edge(one, shards)?.into_iter().zip(others).map(both).collect()
     }
@@ -71,9 +73,9 @@ fn settings(network: &Network) -> io::Result<(Option<&str>, u8)> {
 }
 
 struct KernelSocket {
-    unicast: UdpSocket,
+    unicast: Inlet,
     is_ipv6: bool,
-    other_family: Option<UdpSocket>,
+    other_family: Option<Inlet>,
     /// Whether it opens `other_family` on first need.
     is_console: bool,
     groups: Groups,
@@ -88,26 +90,26 @@ struct KernelSocket {
 impl KernelSocket {
     fn console(interface: Option<&str>, toward: SocketAddr) -> io::Result<Self> {
         interface::index(interface)?;
-        let bind = |family| udp::bind(wildcard(family, 0), SOCKET_BUFFER);
         // A system without IPv6 can still reach a profile's later edges.
-        let socket = bind(toward).or_else(|_| bind((Ipv4Addr::UNSPECIFIED, 0).into()))?;
+        let socket =
+            bind_console(toward).or_else(|_| bind_console((Ipv4Addr::UNSPECIFIED, 0).into()))?;
         Ok(Self { is_console: true, ..Self::new(socket, interface)? })
     }
 
     fn edge(address: SocketAddr, shards: u8) -> io::Result<Vec<Self>> {
         udp::bind_shared(address, shards.into(), SOCKET_BUFFER)?
             .into_iter()
-            .map(|socket| Self::new(socket, None))
+            .map(|socket| Self::new(socket.into(), None))
             .collect()
     }
 
     fn sender(interface: Option<&str>, ttl: u8, source: IpAddr) -> io::Result<Self> {
         let socket = udp::bind(SocketAddr::new(source, 0), SOCKET_BUFFER)?;
         let outlet = Some(Outlet::new(&socket, interface, source, ttl)?);
-        Ok(Self { outlet, ..Self::new(socket, None)? })
+        Ok(Self { outlet, ..Self::new(socket.into(), None)? })
     }
 
-    fn new(unicast: UdpSocket, interface: Option<&str>) -> io::Result<Self> {
+    fn new(unicast: Inlet, interface: Option<&str>) -> io::Result<Self> {
         Ok(Self {
             is_ipv6: unicast.local_addr()?.is_ipv6(),
             unicast: prepared(unicast)?,
@@ -138,7 +140,12 @@ impl KernelSocket {
     }
 }
 
-fn prepared(unicast: UdpSocket) -> io::Result<UdpSocket> {
+/// A repeater's channels come to this socket, so it needs as much room as a group's.
+fn bind_console(family: SocketAddr) -> io::Result<Inlet> {
+    Ok(Inlet::with_room(udp::bind(wildcard(family, 0), SOCKET_BUFFER)?, SOCKET_BUFFER))
+}
+
+fn prepared(unicast: Inlet) -> io::Result<Inlet> {
     options::forbid_fragments(&unicast, unicast.local_addr()?.ip())?;
     options::receive_stamped_batches(&unicast)?;
     Ok(unicast)
@@ -147,7 +154,7 @@ fn prepared(unicast: UdpSocket) -> io::Result<UdpSocket> {
 impl Transport for KernelSocket {
     fn send(&mut self, to: SocketAddr, packets: &[u8], segment_size: usize) {
         if self.is_console && to.is_ipv6() != self.is_ipv6 && self.other_family.is_none() {
-            self.other_family = udp::bind(wildcard(to, 0), SOCKET_BUFFER).and_then(prepared).ok();
+            self.other_family = bind_console(to).and_then(prepared).ok();
         }
         self.outlet.iter_mut().for_each(|outlet| outlet.follow_interface(&self.unicast));
         let segments = (MAX_BATCH_BYTES / segment_size).clamp(1, MAX_SEGMENTS);
@@ -196,24 +203,22 @@ impl Transport for KernelSocket {
         let unicast = std::iter::once(&self.unicast).chain(&self.other_family);
         let sockets = unicast.map(|socket| (socket, None)).chain(group_sockets);
         let ready =
-            waker.wait(sockets.clone().map(|(socket, _)| socket.as_fd()), deadline - now())?;
+            waker.wait(sockets.clone().map(|(socket, _)| socket.readiness()), deadline - now())?;
         let mut behind = false;
         for (_, (socket, joined)) in
             sockets.enumerate().filter(|(index, _)| ready >> index & 1 == 1)
         {
-            for read in 1..=READS_PER_SOCKET {
-                let Some(run) = self.reader.read(socket)? else { break };
-                behind |= read == READS_PER_SOCKET;
+            behind |= socket.read(&mut self.reader, |run| {
                 // A group socket also gets unicast sent to its port, and holds packets of groups since left.
                 if joined.is_some_and(|joined| !run.to.is_some_and(|to| joined.contains_key(&to))) {
                     self.counters.discarded += 1;
-                    continue;
+                    return;
                 }
                 let arrived = now() - run.age;
                 for bytes in run.packets {
                     each(Datagram { from: run.from, multicast: joined.is_some(), arrived, bytes });
                 }
-            }
+            })?;
         }
         Ok(behind)
     }
@@ -245,7 +250,7 @@ impl Transport for KernelSocket {
 
     /// The group sockets ask for as much, and so have as much.
     fn receive_buffer(&self) -> Option<usize> {
-        socket2::SockRef::from(&self.unicast).recv_buffer_size().ok()
+        self.unicast.room()
     }
 
     fn counters(&self) -> SocketCounters {
