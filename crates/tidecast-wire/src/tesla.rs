@@ -8,6 +8,9 @@
 //! A true tag means something only if its packet arrived before the key was public. The receiver
 //! checks that.
 
+#[cfg(target_arch = "x86_64")]
+mod wide_gmac;
+
 use std::time::Duration;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -48,6 +51,9 @@ pub struct Verifier {
     tagger: Tagger,
     /// Newest first.
     epochs: Vec<KnownKeys>,
+    /// For the latest interval, key and length of symbol.
+    #[cfg(target_arch = "x86_64")]
+    wide: Option<((u64, ChainKey, usize), Option<wide_gmac::WideGmac>)>,
 }
 
 /// The start of an epoch's chain, as far as it has been disclosed.
@@ -60,7 +66,12 @@ struct KnownKeys {
 impl Verifier {
     /// Starts with no anchors.
     pub fn new(channel: ChannelId) -> Self {
-        Self { tagger: Tagger::new(channel), epochs: Vec::new() }
+        Self {
+            tagger: Tagger::new(channel),
+            epochs: Vec::new(),
+            #[cfg(target_arch = "x86_64")]
+            wide: None,
+        }
     }
 
     /// Takes an epoch's anchor. It keeps as many as an [`Opener`] keeps keys.
@@ -111,6 +122,16 @@ impl Verifier {
     ) -> Option<bool> {
         let (sequence, index) = split(interval);
         let key = *self.epochs.iter().find(|held| held.sequence == sequence)?.keys.get(index)?;
+        #[cfg(target_arch = "x86_64")]
+        {
+            let wanted = (interval, key, symbol.len());
+            self.wide.take_if(|(made_for, _)| *made_for != wanted);
+            let bytes = || hash(Purpose::Tag, self.tagger.channel, interval, key);
+            let make = || (wanted, wide_gmac::WideGmac::new(&bytes(), symbol.len()));
+            if let (_, Some(wide)) = self.wide.get_or_insert_with(make) {
+                return Some(wide.tag(nonce(layer, number), symbol) == tag);
+            }
+        }
         Some(self.tagger.tag(interval, key, layer, number, symbol) == tag)
     }
 }
@@ -182,13 +203,17 @@ impl Tagger {
             let cipher = UnboundKey::new(&AES_128_GCM, &bytes).expect("it has the right length");
             ((interval, key), LessSafeKey::new(cipher))
         });
-        let mut nonce = [0; NONCE_LEN];
-        nonce[3] = layer;
-        nonce[4..].copy_from_slice(&number.to_be_bytes());
-        let nonce = Nonce::assume_unique_for_key(nonce);
+        let nonce = Nonce::assume_unique_for_key(nonce(layer, number));
         let tag = cipher.seal_in_place_separate_tag(nonce, Aad::from(symbol), &mut []);
         prefix(tag.expect("a symbol is far below the cipher's limit").as_ref())
     }
+}
+
+fn nonce(layer: LayerIndex, number: u64) -> [u8; NONCE_LEN] {
+    let mut nonce = [0; NONCE_LEN];
+    nonce[3] = layer;
+    nonce[4..].copy_from_slice(&number.to_be_bytes());
+    nonce
 }
 
 /// What a hash of a key is for.
