@@ -161,7 +161,12 @@ impl Endpoint {
 
     /// Asks an edge whether it is there, without the cost of a handshake.
     pub fn probe(&mut self, edge: SocketAddr) {
-        self.queued.push_back((edge, PROBE.to_vec()));
+        self.send_bare(edge, PROBE.to_vec());
+    }
+
+    /// Sends a datagram that belongs to no connection. The caller limits how many.
+    pub fn send_bare(&mut self, to: SocketAddr, datagram: Vec<u8>) {
+        self.queued.push_back((to, datagram));
     }
 
     /// Tells a console that the edge is there, and how it fares.

@@ -5,6 +5,7 @@
 //! for as long as its keys last.
 
 mod dispatch;
+mod key_pass;
 mod last_report;
 mod offers;
 mod relays;

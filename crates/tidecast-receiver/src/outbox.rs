@@ -8,6 +8,7 @@ use std::time::Duration;
 use crate::event::Event;
 use tidecast_wire::code::{Generation, HashList, ReceivedRow};
 use tidecast_wire::frame::Frame;
+use tidecast_wire::key_pass::KeyPass;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{Request, ToEdge};
 use tidecast_wire::proof::ProvenBlock;
@@ -63,6 +64,8 @@ pub enum Command {
     Send(ToEdge<'static>),
     /// The fleet has these edges.
     LearnEdges(Vec<SocketAddr>),
+    /// Show this to other edges if the next key is overdue.
+    KeepPass(KeyPass),
     /// The edge has made an offer, and so has a place for the console.
     Admitted,
     /// The edge has asked for a packet, or has shown that it hears the console.

@@ -98,6 +98,8 @@ stats! {
     Counter bare_refusals,
     /// Times that a member had not confirmed a key when its epoch began.
     Counter late_keys,
+    /// Keys given for a key pass, to members whose own edge had not sent them.
+    Counter keys_by_pass,
     /// Channels taken over from another edge that stopped sending them.
     Counter takeovers,
     /// Reports from consoles.

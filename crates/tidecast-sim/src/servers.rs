@@ -12,7 +12,7 @@ use tidecast_sender::{
 };
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
-use tidecast_wire::message::Message;
+use tidecast_wire::message::{MAX_NOTICE_LEN, Message, ToConsole};
 use tidecast_wire::token::Claims;
 
 use crate::Sabotage;
@@ -131,6 +131,13 @@ impl Host for Watcher<'_, '_> {
 
     fn wall_clock(&self) -> u64 {
         self.around.now.0.as_secs()
+    }
+
+    fn observe_answer(&mut self, to: SocketAddr, mut messages: &[u8]) {
+        let Some(console) = self.console_at(to) else { return };
+        while let Ok(Some(message)) = ToConsole::decode(&mut messages, MAX_NOTICE_LEN) {
+            self.around.checks.answered_pass(self.around.now, (self.edge, console), &message);
+        }
     }
 
     fn observe(&mut self, session_id: SessionId, activity: Activity<'_>) {

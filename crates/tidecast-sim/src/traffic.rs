@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidecast_wire::key_pass;
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
 use tidecast_wire::time::Time;
 
@@ -22,6 +23,8 @@ pub enum Cause {
     Handshake,
     /// A probe that looks for an edge, or its answer.
     EdgeProbe,
+    /// A key pass, or its answer.
+    KeyPass,
     /// A large packet of a connection.
     Data,
     /// A small one.
@@ -75,6 +78,7 @@ impl Cause {
     pub(crate) fn of_unicast(packet: &[u8]) -> Self {
         match packet.len() {
             EDGE_PROBE_BYTES => Self::EdgeProbe,
+            _ if key_pass::is_request(packet) || key_pass::is_answer(packet) => Self::KeyPass,
             _ if packet[0] & LONG_HEADER != 0 => Self::Handshake,
             LARGE.. => Self::Data,
             _ => Self::Control,

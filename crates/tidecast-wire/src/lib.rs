@@ -9,6 +9,7 @@ pub mod frame;
 pub mod grace;
 pub mod https;
 pub mod ids;
+pub mod key_pass;
 pub mod keys;
 pub mod layout;
 pub mod message;

@@ -12,6 +12,7 @@ use crate::catalogue::{MAX_CHANNELS, Plan};
 use crate::frame::Frame;
 use crate::grace::GraceProof;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
+use crate::key_pass::KeyPass;
 use crate::layout::Layout;
 use crate::reception::{Obstacle, RepeaterInUse};
 use crate::refusal::Refusal;
@@ -311,6 +312,9 @@ pub enum Notice {
     /// Answers a report of completion, and ends the session.
     #[n(14)]
     Counted,
+    /// Follows a member's keys. With it, any edge gives the next without a connection.
+    #[n(15)]
+    KeyPass(#[n(0)] KeyPass),
     /// Says that the console's token expires this long from now, by the fleet's time of day.
     #[n(20)]
     TokenExpiring(#[n(0)] Duration),

@@ -2,12 +2,14 @@
 
 use std::fmt;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use zeroize::ZeroizeOnDrop;
 
 /// 32 secret bytes, which are never printed and are wiped when dropped.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, ZeroizeOnDrop)]
-pub struct Secret([u8; 32]);
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, ZeroizeOnDrop)]
+#[cbor(transparent)]
+pub struct Secret(#[cbor(with = "minicbor::bytes")] [u8; 32]);
 
 impl Secret {
     /// Wraps bytes that are already secret and uniformly random.

@@ -5,10 +5,12 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ConsoleId, Name};
 use crate::refusal::Refusal;
+use crate::tagged;
 
 /// The most token keys in a fleet. A token that names none is tried against each of its algorithm.
 pub const MAX_TOKEN_KEYS: usize = 16;
@@ -58,6 +60,16 @@ impl TokenKey {
         if self.is_shared { self.shared_id() } else { self.public.fingerprint() }
     }
 
+    /// A digest of all but its public key. With no entry, it is that of a key in an edge's config.
+    pub fn settings(key: Option<&Self>) -> Fingerprint {
+        let bare = Self::from(PublicKey::EdDSA(Vec::new()));
+        let Self { public: _, kid, platform, audience, issuer, title_prefix, grace, is_shared } =
+            key.unwrap_or(&bare);
+        let mut bytes = Vec::new();
+        tagged::put(&mut bytes, &(kid, platform, audience, issuer, title_prefix, grace, is_shared));
+        Fingerprint::of(&bytes)
+    }
+
     /// The name that it has if it is shared, as it may have been before a restore.
     pub fn shared_id(&self) -> Fingerprint {
         let own = self.public.fingerprint();
@@ -102,9 +114,27 @@ impl PublicKey {
 }
 
 /// The name of a token key: the start of its BLAKE3 hash.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
 #[serde(transparent)]
-pub struct Fingerprint(#[serde(with = "hex")] [u8; 8]);
+#[cbor(transparent)]
+pub struct Fingerprint(
+    #[serde(with = "hex")]
+    #[cbor(with = "minicbor::bytes")]
+    [u8; 8],
+);
 
 impl Fingerprint {
     fn of(bytes: &[u8]) -> Self {

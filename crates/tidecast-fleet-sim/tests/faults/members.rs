@@ -38,6 +38,24 @@ fn a_fleet_grows_from_one_edge_and_outlives_its_founder() {
 }
 
 #[test]
+fn every_epoch_that_a_removed_edge_has_seen_is_marked_as_exposed_and_later_ones_are_not() {
+    for (removed, seconds) in [(0, 0.0), (1, 4.9), (0, 5.3), (1, 7.0)] {
+        let mut fleet = fleet(3);
+        fleet.run_for(s(seconds));
+        assert_eq!(fleet.node(2).catalogue().exposed_epoch, 0);
+        let last_at = |it: &Cluster, at| it.node(at).catalogue().epochs.last().map(|it| it.sequence);
+        let mut seen = last_at(&fleet, removed);
+        fleet.edit(2, Edit::RemoveEdge(EdgeId(removed as u16))).unwrap();
+        fleet.run_until(s(30.0), |it| {
+            seen = seen.max(last_at(it, removed));
+            false
+        });
+        let exposed = fleet.node(2).catalogue().exposed_epoch;
+        assert!((seen.unwrap()..last_at(&fleet, 2).unwrap()).contains(&exposed), "{exposed}");
+    }
+}
+
+#[test]
 fn a_removed_leader_is_shut_out_and_its_id_is_not_used_again() {
     let mut fleet = fleet(3);
     remove(&mut fleet, 0);

@@ -143,6 +143,14 @@ impl State {
         }
     }
 
+    /// A count that rises whenever an edge may have lost its right to epochs' secrets. A removed voter
+    /// counts twice, as it gets them until it has given up its vote.
+    pub(crate) fn expulsions(&self) -> usize {
+        let Members { edges, removed, .. } = &*self.members;
+        let gone = removed.iter().filter(|id| !edges.contains_key(id)).count();
+        removed.len() + gone + self.revoked_certificates.len()
+    }
+
     fn put_off(&mut self, name: &Name, at: u64) {
         self.edit_title(name, |title| title.release_at = title.release_at.max(Some(at)));
     }

@@ -38,6 +38,9 @@ pub struct Agreed {
     pub serves: bool,
     pub era: Era,
     pub epochs: Vec<Epoch>,
+    /// The chain's count of expulsions as of the last epoch, and the first epoch that had that count.
+    #[serde(default)]
+    pub expulsions: (usize, u64),
     /// By when the keys of every earlier group and era have run out.
     pub stragglers_until: FleetTime,
 }

@@ -86,6 +86,10 @@ impl Node {
         }
         let (start, secret) = (end.max(time.unwrap_or(end)), Secret::new(host.random().random()));
         next.epochs.push(Epoch { sequence, start, end: start + EPOCH_LENGTH, secret });
+        let expulsions = self.chain.state().expulsions();
+        if next.expulsions.0 != expulsions {
+            next.expulsions = (expulsions, sequence);
+        }
         next.epochs.drain(..next.epochs.len().saturating_sub(EPOCHS_KEPT));
         Some(next)
     }

@@ -2,6 +2,7 @@
 
 mod dialer;
 mod lookups;
+mod pass_holder;
 mod paths;
 mod retries;
 
@@ -13,17 +14,19 @@ use rand::Rng;
 use tidecast_quic::{
     Arrival, Availability, Connection, ConnectionEvent, DATA_BYTES, Endpoint, Transmit,
 };
+use tidecast_wire::key_pass;
 use tidecast_wire::message::Notice;
 use tidecast_wire::time::Time;
 
 use self::dialer::{Call, Dialer, Need, OVERLOADED_GRACE, Pace};
 use self::lookups::Lookups;
+use self::pass_holder::PassHolder;
 pub use self::retries::Retries;
 use crate::download::DownloadState;
 use crate::event::{Event, Wait};
 use crate::outbox::{Command, Failure};
 use crate::stall::{HOPELESS, LONGEST_SILENCE, PATIENCE, SHORT_PATIENCE, STALL};
-use crate::tuning::{DOUBT, LONG_QUEUE};
+use crate::tuning::{DOUBT, LONG_QUEUE, SILENCE};
 
 /// How long one handshake may take before it is abandoned.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
@@ -41,6 +44,7 @@ pub(crate) struct Connections {
     dialer: Dialer,
     retries: Retries,
     lookups: Lookups,
+    pass_holder: PassHolder,
     attempts: Vec<Attempt>,
     /// How long the line keeps a handshake's packet from being answered, and when that is over for
     /// the last. A repeat or another handshake that went sooner would only queue behind it.
@@ -54,9 +58,9 @@ pub(crate) struct Connections {
     last_turn: Time,
     /// Whether channels were bringing blocks at the last turn.
     is_served: bool,
-    /// If an edge has said since then that it has no room, how much of the console's rest it
+    /// Any edge that has said since then that it has no room, and how much of the console's rest it
     /// named, if the console rests.
-    turned_away: Option<Option<Duration>>,
+    turned_away: Option<(SocketAddr, Option<Duration>)>,
     /// How long it goes with only small packets before it takes its path to drop large ones, and
     /// whether that time is up.
     narrow_after: Duration,
@@ -104,6 +108,7 @@ impl Connections {
             dialer,
             retries,
             lookups: Lookups::new(seed),
+            pass_holder: PassHolder::new(seed),
             attempts,
             line_delay: Duration::ZERO,
             uplink_free: now,
@@ -122,6 +127,10 @@ impl Connections {
     /// Returns whether the datagram was for the present connection.
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         self.retries.new_since = None;
+        if key_pass::is_answer(datagram) {
+            self.pass_holder.hear(from, datagram);
+            return false;
+        }
         let arrival = self.endpoint.handle(arrived, from, datagram);
         let Arrival::ForConnection(handle, event) = arrival else {
             match arrival {
@@ -166,8 +175,18 @@ impl Connections {
             self.probe(home);
             self.shake_hands(now, home);
         }
-        if let Some(rest) = self.turned_away.take() {
+        if let Some(messages) = self.pass_holder.take_answer() {
+            download.hear_answer_to_pass(now, &messages);
+        }
+        if let Some((edge, rest)) = self.turned_away.take() {
             download.turned_away(now, rest);
+            if download.waited(now) >= SILENCE
+                && self.dialer.edges().any(|known| known == edge)
+                && let Some((_, ask)) = download.keys()
+                && let Some(request) = self.pass_holder.ask_for_sources(ask)
+            {
+                self.endpoint.send_bare(edge, request);
+            }
         }
         self.follow_handshakes(now, download);
         let Some(Current { connection, run, has_lost_tunnel, .. }) = &mut self.current else {
@@ -213,6 +232,7 @@ impl Connections {
                     }
                 }
                 Command::LearnEdges(edges) => self.dialer.learn(&edges),
+                Command::KeepPass(pass) => self.pass_holder.keep(pass),
                 Command::Admitted => self.dialer.admitted(),
                 Command::Answer => self.retries.earn(now),
                 Command::Ping => self.current.iter_mut().for_each(|it| it.connection.ping()),
@@ -242,6 +262,11 @@ impl Connections {
 
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
     pub fn dial(&mut self, now: Time, download: &mut DownloadState) {
+        if let Some((edge, request)) =
+            self.pass_holder.show(now, download.keys(), self.dialer.edges())
+        {
+            self.endpoint.send_bare(edge, request);
+        }
         self.retries.note_channels(download.channel_packets());
         self.line_delay = download.line().map_or(Duration::ZERO, handshake_delay);
         let pressed = download.is_pressed(now);
@@ -355,7 +380,10 @@ impl Connections {
             }
         });
         let dial = self.dialer.deadline().map(|due| due.max(self.uplink_free));
-        attempts.chain([current, self.patience_ends, dial]).flatten().min()
+        attempts
+            .chain([current, self.patience_ends, dial, self.pass_holder.deadline()])
+            .flatten()
+            .min()
     }
 
     pub fn close(&mut self, now: Time) {
@@ -374,6 +402,7 @@ impl Connections {
     }
 
     fn on_probe_answer(&mut self, now: Time, edge: SocketAddr, availability: Availability) {
+        self.pass_holder.live_edge = Some(edge);
         // A full edge ends the handshake before it refuses, and by then the console has left its own.
         if availability != Availability::Open && self.is_moving_to(now, edge) {
             return self.give_up_handshakes(now, edge);
@@ -383,7 +412,7 @@ impl Connections {
             if self.dialer.has_rejected(edge) { Availability::Open } else { availability };
         let rest = self.dialer.answered(now, edge, availability);
         if let Availability::Full(named) = availability {
-            self.turned_away = Some(rest.map(|rest| rest.min(named)));
+            self.turned_away = Some((edge, rest.map(|rest| rest.min(named))));
             self.retries.reached(now + rest.unwrap_or_default());
         }
         let Some(need) = self.dialer.need() else { return };

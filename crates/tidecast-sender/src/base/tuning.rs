@@ -94,6 +94,10 @@ pub const TURNS_AT_ONCE: usize = 128;
 pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(5500)..=millis(7500);
 /// The same for a member whose report is not yet due, which must have the key 10 s early.
 pub const LEAST_KEY_LEAD: RangeInclusive<Duration> = millis(10_750)..=millis(11_500);
+/// A shard answers one key pass at one address this often, with bursts of up to the second.
+pub const PASS_COST: (Duration, Duration) = (millis(250), millis(1000));
+/// Passes share so many pacers, which together allow more than a shard has time for.
+pub const PASS_PACERS: usize = 1 << 14;
 
 // Consoles that wait for a release.
 

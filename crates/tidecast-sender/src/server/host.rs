@@ -29,6 +29,8 @@ pub trait Host {
     }
     /// Is shown each step of every session, in order, and can change none of them.
     fn observe(&mut self, _session_id: SessionId, _activity: Activity<'_>) {}
+    /// Is shown the encoded messages with which a key pass is answered.
+    fn observe_answer(&mut self, _to: SocketAddr, _messages: &[u8]) {}
 }
 
 /// One step of a session.

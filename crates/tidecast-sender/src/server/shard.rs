@@ -8,6 +8,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::{
     Arrival, Availability, ConnectionEvent, Endpoint, Incoming, Transmit, is_from_newcomer,
 };
+use tidecast_wire::key_pass::{self, KeyRequest};
 use tidecast_wire::message::{Message, Request};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
@@ -29,6 +30,8 @@ const RETRY_PAST: usize = 1024;
 const MAX_HANDSHAKES: usize = 4096;
 /// The least that a handshake's first datagram may have (RFC 9000, section 14.1).
 const HANDSHAKE_BYTES: usize = 1200;
+/// The most key passes that wait for the next turn, which is as many datagrams as a turn reads.
+const MAX_PASSES: usize = 1024;
 
 /// What sets one [`Server`] of an edge apart.
 pub struct ServerConfig {
@@ -59,6 +62,7 @@ pub struct Server<S = SessionTable> {
     refusals: Pacer,
     ramp: Ramp,
     waiting_list: WaitingList,
+    passes: Vec<(SocketAddr, Vec<u8>)>,
     /// When the last datagram arrived, and whether later ones are waiting to be read.
     last_arrival: Time,
     has_backlog: bool,
@@ -91,6 +95,7 @@ impl<S: Service> Server<S> {
             refusals: Pacer::default(),
             ramp: Ramp::default(),
             waiting_list: WaitingList::default(),
+            passes: Vec::new(),
             last_arrival: Time::default(),
             has_backlog: false,
         }
@@ -126,6 +131,9 @@ impl<S: Service> Server<S> {
         host: &mut dyn Host,
     ) {
         self.last_arrival = self.last_arrival.max(arrived);
+        if key_pass::is_request(datagram) {
+            return self.take_pass(from, datagram);
+        }
         if is_from_newcomer(datagram) && !self.sessions.hear_newcomer(arrived) {
             return self.shared.stats.dropped_datagrams.add(1);
         }
@@ -163,6 +171,10 @@ impl<S: Service> Server<S> {
     /// again if it heard nothing, so it is told to hold off, or that there is no room.
     pub fn shed_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) {
         self.last_arrival = self.last_arrival.max(arrived);
+        // An answer costs little more than a refusal, and keeps a member on its channel.
+        if key_pass::is_request(datagram) {
+            return self.take_pass(from, datagram);
+        }
         self.shared.stats.dropped_datagrams.add(1);
         // Even to refuse a handshake takes its keys, and the console also sends probes.
         if datagram.len() >= HANDSHAKE_BYTES {
@@ -191,6 +203,12 @@ impl<S: Service> Server<S> {
             moment.now
         });
         self.ramp.update(moment.now, self.sessions.is_strained());
+        for (from, datagram) in std::mem::take(&mut self.passes) {
+            match self.answer_pass(moment, (from, &datagram), host) {
+                Some(()) => self.shared.stats.keys_by_pass.add(1),
+                None => self.shared.stats.dropped_datagrams.add(1),
+            }
+        }
         while let Some(session_id) = self.connections.pop_unread() {
             if !self.read(moment, session_id, blocks, host) {
                 self.close(moment.now, session_id, host);
@@ -236,6 +254,30 @@ impl<S: Service> Server<S> {
     /// Whether it had more unicast to send than one [`Self::handle_timeout`] at `now` could queue.
     pub fn is_behind(&self, now: Time) -> bool {
         self.sessions_due <= now
+    }
+
+    fn take_pass(&mut self, from: SocketAddr, datagram: &[u8]) {
+        if self.passes.len() < MAX_PASSES && datagram.len() < HANDSHAKE_BYTES {
+            self.passes.push((from, datagram.to_vec()));
+        } else {
+            self.shared.stats.dropped_datagrams.add(1);
+        }
+    }
+
+    fn answer_pass(
+        &mut self,
+        moment: Moment<'_>,
+        (from, datagram): (SocketAddr, &[u8]),
+        host: &mut dyn Host,
+    ) -> Option<()> {
+        let request = KeyRequest::open(datagram, moment.catalogue)?;
+        let Self { connections: table, sessions, control_bytes, .. } = self;
+        let messages =
+            sessions.answer_pass(moment, (from, &request), &Hosted { table, host, control_bytes })?;
+        self.endpoint.send_bare(from, request.reply.seal(&messages)?);
+        host.observe_answer(from, &messages);
+        *control_bytes += messages.len();
+        Some(())
     }
 
     /// Answers every console, since one that is ignored waits in silence. Returns false if its

@@ -11,11 +11,13 @@ use std::time::Duration;
 use tidecast_wire::catalogue::{Epoch, KEY_LEAD, LayerIndex, MAX_CHANNELS, Stack, Title};
 use tidecast_wire::frame::{self, ChannelState, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex, Name};
+use tidecast_wire::key_pass::{KeyPass, Seat};
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::time::Time;
 
 use super::connections::Tell;
+use super::identity::Identity;
 use super::keyring::Keyring;
 use crate::base::moment::Moment;
 use crate::channels::reach::SilentSenders;
@@ -136,6 +138,23 @@ impl Grants {
             self.held().for_each(|grant| self.keyring.send_key(grant.channel, epoch, tell));
         }
         self.keyed > before
+    }
+
+    /// Follows the keys that a member has just been sent with a pass for the next.
+    pub fn give_passes(
+        &self,
+        (identity, stack, opening): (&Identity, Stack, Opening),
+        moment: Moment<'_>,
+        tell: Tell<'_>,
+    ) {
+        let epoch = current_and_coming(moment).find(|it| it.sequence == self.keyed);
+        for &Grant { channel, .. } in self.held() {
+            let open_layers = opening[usize::from(channel)];
+            let seat = Seat { channel, open_layers, is_added_ipv6: stack == Stack::AddedIpv6 };
+            if let Some((terms, epoch)) = identity.terms(seat, self.keyed).zip(epoch) {
+                tell(ToConsole::Own(Notice::KeyPass(KeyPass::new(&terms, epoch))));
+            }
+        }
     }
 
     pub fn note_confirmed(&mut self, sequence: u64, moment: Moment<'_>, shared: &SharedState) {
@@ -268,14 +287,19 @@ impl Grant {
     fn follow_sources(&mut self, current: &Arc<[IpAddr]>, least: Urgency, tell: Tell<'_>) {
         if Urgency::of(&self.sources, current) >= Some(least) {
             self.sources = current.clone();
-            let (channel, sender, standbys) = (self.channel, current[0], current[1..].into());
-            tell(ToConsole::Own(Notice::Sources { channel, sender, standbys }));
+            tell_sources(self.channel, current, tell);
         }
     }
 }
 
+pub(super) fn tell_sources(channel: ChannelIndex, sources: &[IpAddr], tell: Tell<'_>) {
+    if let [sender, ref standbys @ ..] = *sources {
+        tell(ToConsole::Own(Notice::Sources { channel, sender, standbys: standbys.into() }));
+    }
+}
+
 /// The epoch in use and those that start within [`KEY_LEAD`], oldest first.
-fn current_and_coming(moment: Moment<'_>) -> impl Iterator<Item = &Epoch> {
+pub(super) fn current_and_coming(moment: Moment<'_>) -> impl Iterator<Item = &Epoch> {
     let is_near = |epoch: &Epoch, now| now < epoch.end && epoch.start - now <= KEY_LEAD;
     let epochs = moment.catalogue.epochs.iter();
     epochs.filter(move |epoch| moment.fleet_now.is_some_and(|now| is_near(epoch, now)))

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::{ConsoleId, Name};
+use tidecast_wire::key_pass::{Seat, Terms};
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
@@ -14,7 +15,9 @@ use tidecast_wire::pass::Pass;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayKey;
 use tidecast_wire::time::TimeOfDay;
-use tidecast_wire::token::{EXPIRY_WARNING, Fingerprint, LONGEST_LIFE, TokenKeys, token_mark};
+use tidecast_wire::token::{
+    EXPIRY_WARNING, Fingerprint, LONGEST_LIFE, TokenKey, TokenKeys, token_mark,
+};
 
 use super::connections::{Connections, SessionId, Tell};
 use crate::base::moment::Moment;
@@ -92,6 +95,28 @@ impl Identity {
             Self { console, name, branch, voucher, expires, lapses, is_warned, renewals };
         identity.follow_branch(catalogue, time);
         Ok(identity)
+    }
+
+    /// The identity that a key pass was made for, unless its token key has other settings now.
+    /// It must then pass the same checks as a session's.
+    pub fn of_key_pass(terms: &Terms, catalogue: &Catalogue) -> Result<Self, Refusal> {
+        let ((key, settings), keys) = (terms.token_key, catalogue.token_keys.clone());
+        let is_same = |now| TokenKey::settings(Some(now)) == settings;
+        if keys.as_ref().is_some_and(|keys| !keys.get(&key).is_some_and(is_same)) {
+            return Err(Refusal::BadToken);
+        }
+        let (console, name, lapses) = (terms.console.clone(), terms.name.clone(), terms.lapses);
+        let (voucher, (branch, is_warned, renewals)) =
+            (Voucher::TokenKey(key, keys), Default::default());
+        Ok(Self { console, name, branch, voucher, expires: lapses, lapses, is_warned, renewals })
+    }
+
+    /// The terms of its key pass. Relays and publishers get none, as they are too few to crowd an edge.
+    pub fn terms(&self, seat: Seat, since: u64) -> Option<Terms> {
+        let Voucher::TokenKey(key, then) = &self.voucher else { return None };
+        let token_key = (*key, TokenKey::settings(then.as_ref().and_then(|keys| keys.get(key))));
+        let (console, name) = (self.console.clone(), self.name.clone());
+        Some(Terms { console, name, token_key, lapses: self.lapses, seat, since })
     }
 
     /// Takes the title that its branch names now, if it asked for one. A session keeps its title.

@@ -1,8 +1,9 @@
 //! What a server offers above QUIC: an edge's sessions, or a relay's.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use tidecast_quic::Availability;
+use tidecast_wire::key_pass::KeyRequest;
 use tidecast_wire::message::ToEdge;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -29,6 +30,14 @@ pub trait Service {
     }
     fn afford_handshake(&self, _now: Time, _address: IpAddr) -> bool {
         true
+    }
+    fn answer_pass(
+        &mut self,
+        _: Moment<'_>,
+        _: (SocketAddr, &KeyRequest),
+        _: &dyn Connections,
+    ) -> Option<Vec<u8>> {
+        None
     }
     fn connect(&mut self, now: Time, session_id: SessionId);
     fn disconnect(&mut self, session_id: SessionId);
@@ -86,6 +95,15 @@ impl Service for SessionTable {
 
     fn afford_handshake(&self, now: Time, address: IpAddr) -> bool {
         self.afford_handshake(now, address)
+    }
+
+    fn answer_pass(
+        &mut self,
+        moment: Moment<'_>,
+        request: (SocketAddr, &KeyRequest),
+        connections: &dyn Connections,
+    ) -> Option<Vec<u8>> {
+        self.answer_pass(moment, request, connections)
     }
 
     fn connect(&mut self, now: Time, session_id: SessionId) {

@@ -194,9 +194,15 @@ impl Session {
         }
     }
 
+    fn give_passes(&self, moment: Moment<'_>, tell: Tell<'_>) {
+        let member = (&self.identity, self.stack, self.attachment.opening());
+        self.grants.give_passes(member, moment, tell);
+    }
+
     /// Sends the keys of the epochs that start within `lead`, with what can share their packet.
     fn rotate(&mut self, lead: Duration, context: Context<'_>, tell: Tell<'_>) {
         if self.grants.rotate(context.moment, lead, tell) {
+            self.give_passes(context.moment, tell);
             self.follow_sources(context.fleet_view, Urgency::WithNextKey, tell);
             self.send_channel_status(context.moment, tell);
         }

@@ -1,5 +1,6 @@
 //! Serves a share of an edge's consoles: admits or refuses them, and takes them in turn.
 
+mod passes;
 mod sweep;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
 use tidecast_wire::time::Time;
 
+use self::passes::Passes;
 use super::admission::{edges, in_service, may_be_stale, released, standing};
 use super::connections::{Connections, SessionId, Tell};
 use super::identity::Identity;
@@ -46,6 +48,7 @@ pub struct SessionTable {
     entries: Vec<Option<Entry>>,
     /// By title number.
     keyrings: BTreeMap<u32, Arc<Keyring>>,
+    passes: Passes,
     turns: Turns,
     sweep_from: SessionId,
     last_sweep: Time,
@@ -79,13 +82,14 @@ enum Entry {
 }
 
 impl SessionTable {
-    /// An empty session table. The seed only spreads retry times.
+    /// An empty session table. The seed only spreads retry times and passes.
     pub fn new(shared: Arc<SharedState>, seed: u64) -> Self {
         Self {
             fleet_view: shared.fleet_view(),
             shared,
             entries: Vec::new(),
             keyrings: BTreeMap::new(),
+            passes: Passes::new(seed),
             turns: Turns::default(),
             sweep_from: 0,
             last_sweep: Time::default(),
@@ -326,6 +330,7 @@ impl SessionTable {
         if moment.now >= self.last_sweep + tick {
             self.fleet_view = self.shared.fleet_view();
             self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
+            self.passes.expire(moment.now, &self.shared);
             self.sweep_sources(moment.now - self.last_sweep, connections);
             self.plan_sweep(moment, connections.time_of_day());
         }
@@ -430,15 +435,18 @@ impl SessionTable {
         title: &Arc<Title>,
         connections: &mut dyn Connections,
     ) {
-        let keyring = self.keyrings.entry(title.number);
         let session = Session::new(
             (identity, place, address_of(session_id, connections)),
-            keyring.or_insert_with(|| Keyring::new(title).into()).clone(),
+            self.keyring(title).clone(),
             Context { moment, shared: &self.shared, fleet_view: &self.fleet_view },
             &mut |offer| connections.tell(session_id, &offer),
         );
         session.identity.give_proof(moment.catalogue, &mut |it| connections.tell(session_id, &it));
         self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));
+    }
+
+    fn keyring(&mut self, title: &Arc<Title>) -> &Arc<Keyring> {
+        self.keyrings.entry(title.number).or_insert_with(|| Keyring::new(title).into())
     }
 
     /// Gives a console a turn, if it has fetches.

@@ -4,6 +4,7 @@ mod channel_sender;
 mod fleet;
 mod floods;
 mod handover;
+mod key_passes;
 mod links;
 mod out_of_cpu;
 mod pacing;

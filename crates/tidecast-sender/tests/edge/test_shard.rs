@@ -10,6 +10,7 @@ use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::frame::Frame;
 use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::ChannelId;
+use tidecast_wire::key_pass::KeyPass;
 use tidecast_wire::message::{
     ChannelStatus, Measurements, Message, Notice, Request, ToConsole, ToEdge,
 };
@@ -49,6 +50,8 @@ pub struct Transcript {
     pub tokens: BTreeMap<&'static str, Claims>,
     /// The last proof that any console was given, which every hello shows.
     pub grace: Option<GraceProof>,
+    /// The last that any console was given.
+    pub key_pass: Option<KeyPass>,
     pub wall_clock: u64,
     pub clock_doubt: u64,
     pub is_stale: bool,
@@ -82,6 +85,7 @@ impl Connections for Transcript {
             Message::Draft(Frame::Key(key)) => Told::Key(key.sequence),
             Message::Own(Notice::Unavailable(_)) => Told::Unavailable,
             Message::Own(Notice::Grace(proof)) => return self.grace = Some(*proof),
+            Message::Own(Notice::KeyPass(pass)) => return self.key_pass = Some(pass.clone()),
             Message::Own(Notice::Relay(notice)) => return self.of_relays.push(notice.clone()),
             Message::Own(Notice::ChannelStatus(status)) => {
                 return drop(self.statuses.insert(session_id, status.clone()));

@@ -207,6 +207,20 @@ impl<'a> Checks<'a> {
         self.overload.heard(party, message);
     }
 
+    /// An edge put a message in its answer to a console's key pass.
+    pub fn answered_pass(
+        &mut self,
+        now: Time,
+        (edge, console): (usize, usize),
+        message: &ToConsole<'_>,
+    ) {
+        if let Message::Draft(Frame::Key(key)) = message {
+            self.trace(now, format_args!("edge {edge} answers console {console}'s pass: {key:?}"));
+            let result = self.lockout.keyed(console, key);
+            self.record(result);
+        }
+    }
+
     /// An edge sent a console a message.
     pub fn told(&mut self, now: Time, party: Party, message: &ToConsole<'_>) {
         let Party { edge, console, .. } = party;

@@ -52,6 +52,9 @@ pub struct Catalogue {
     pub branches: BTreeMap<Name, Branch>,
     /// The last few epochs, oldest first.
     pub epochs: Vec<Epoch>,
+    /// The last epoch whose secret an edge may have that has since been removed or revoked, or else 0.
+    #[serde(skip)]
+    pub exposed_epoch: u64,
     /// Consoles that get no further key. Copies share what they have in common, so a change to a
     /// million costs as little as one to a few, both to make and to free.
     pub revoked: SetS<ConsoleId>,

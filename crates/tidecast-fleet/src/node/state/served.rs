@@ -60,9 +60,9 @@ impl Served {
     pub fn show(&mut self, agreed: &Agreed) {
         let catalogue = &self.restricted.catalogue;
         if !Arc::ptr_eq(catalogue, &self.shown_from) || self.shown.epochs != agreed.epochs {
-            let epochs = agreed.epochs.clone();
+            let (epochs, exposed_epoch) = (agreed.epochs.clone(), agreed.expulsions.1);
             self.last_epoch_end = epochs.last().map_or(self.last_epoch_end, |epoch| epoch.end);
-            self.shown = Arc::new(Catalogue { epochs, ..Catalogue::clone(catalogue) });
+            self.shown = Arc::new(Catalogue { epochs, exposed_epoch, ..Catalogue::clone(catalogue) });
             self.shown_from = catalogue.clone();
         }
     }

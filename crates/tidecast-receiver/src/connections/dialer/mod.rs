@@ -157,6 +157,11 @@ impl Dialer {
         self.edges[known..].shuffle(&mut self.rng);
     }
 
+    /// The fleet's edges, in the console's own order.
+    pub fn edges(&self) -> impl ExactSizeIterator<Item = SocketAddr> + Clone {
+        self.edges.iter().map(|edge| edge.address)
+    }
+
     /// Starts, goes on with or ends the search for an edge.
     pub fn set_need(&mut self, now: Time, need: Option<Need>) {
         for edge in &mut self.edges {

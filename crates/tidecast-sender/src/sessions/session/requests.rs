@@ -105,7 +105,9 @@ impl Session {
             && fleet_view.sources.get(&title.number).is_some_and(|sources| {
                 self.grants.grant((channel, sources.of(channel, self.stack)), moment, shared, tell)
             });
-        if !granted {
+        if granted {
+            self.give_passes(moment, tell);
+        } else {
             shared.stats.joins_refused.add(1);
             if !is_open {
                 self.send_channel_status(moment, tell);
