@@ -6,7 +6,8 @@
 //!         ip link set out up && ip address add 10.0.0.1/24 dev out &&
 //!         target/release/examples/send_speed kernel out'
 //!
-//! A number after the interface spreads the channels over that many threads.
+//! A number after the interface spreads the channels over that many threads, and a second is how many
+//! titles share the bytes.
 
 use std::error::Error;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -40,8 +41,8 @@ const OBJECT_BYTES: u64 = 1 << 30;
 const PROVIDER: Provider = Provider {
     slowest_line_bps: 25_000_000,
     fastest_line_bps: 1_000_000_000,
-    backbone_bps: 14_000_000_000,
-    narrowest_link_bps: 14_000_000_000,
+    backbone_bps: 400_000_000_000,
+    narrowest_link_bps: 400_000_000_000,
 };
 const SOURCE: IpAddr = IpAddr::V4(Ipv4Addr::new(10, 0, 0, 1));
 const SENDER: EdgeId = EdgeId(0);
@@ -56,15 +57,16 @@ fn main() -> Outcome<()> {
     let arguments: Vec<_> = env::args().skip(1).collect();
     let network = match &arguments[..] {
         [kind] if kind == "fabric" => fabric_that_discards()?,
-        [kind, interface] | [kind, interface, _] if kind == "kernel" => {
+        [kind, interface, ..] if kind == "kernel" => {
             Network::Kernel { interface: Some(interface.clone()), ttl: 1 }
         }
-        _ => return Err("usage: send_speed fabric | kernel INTERFACE [THREADS]".into()),
+        _ => return Err("usage: send_speed fabric | kernel INTERFACE [THREADS [TITLES]]".into()),
     };
     let threads: usize = arguments.get(2).map_or(Ok(1), |count| count.parse())?;
     let scratch = tempfile::tempdir()?;
-    let (store, title) = stored_title(scratch.path())?;
-    let (heartbeats, catalogue) = (members_on_every_channel(&title), catalogue_of(title)?);
+    let count = arguments.get(3).map_or(Ok(1), |count| count.parse())?;
+    let (store, titles) = stored_titles(scratch.path(), count)?;
+    let (heartbeats, catalogue) = (members_on_every_channel(&titles), catalogue_of(titles)?);
     let stats = Arc::new(Stats::default());
     let shared = SharedState::new(stats.clone(), Limits { members: 0, connections: 0 }, PROVIDER);
     let (mut channel_sender, first) = ChannelSender::new(SENDER, &[SOURCE], shared);
@@ -167,7 +169,7 @@ fn fabric_that_discards() -> Outcome<Network> {
     Ok(Network::Fabric(Attachment { node, fabric: 0, line: None }))
 }
 
-fn stored_title(scratch: &std::path::Path) -> Outcome<(Store, Title)> {
+fn stored_titles(scratch: &std::path::Path, count: u32) -> Outcome<(Store, Vec<Title>)> {
     let address = (Ipv4Addr::LOCALHOST, 1).into();
     let peer_address = (Ipv4Addr::LOCALHOST, 2).into();
     let edges = vec![EdgeSpec {
@@ -180,46 +182,63 @@ fn stored_title(scratch: &std::path::Path) -> Outcome<(Store, Title)> {
     let fleet = FleetDir::create(scratch.join("fleet"), &spec)?;
     let mut config = EdgeConfig::load(fleet.edge_config_path(SENDER))?;
     let objects = config.shared_objects.insert(scratch.join("objects"));
-    let block_log2 = plan::block_log2(OBJECT_BYTES, &PROVIDER);
-    let layout = tidecast_store::import(objects, OBJECT_BYTES, block_log2, &|at, bytes| {
-        blake3::Hasher::new().update(&at.to_le_bytes()).finalize_xof().fill(bytes);
-        Ok(())
-    })?;
-    let store = Store::open(&config)?;
-    let object = store.object(&layout).ok_or("the import left no object")?;
-    let coding = Coding::new(&layout);
-    // The disk's speed is not what is measured, so the rows start in the page cache.
-    for generation in 0..coding.generations() {
-        for id in 0..coding.rows(generation) {
-            object.read_row(generation, id.into(), Wait::ForDisk)?;
+    let bytes = OBJECT_BYTES / u64::from(count);
+    let import = |number: u32| {
+        tidecast_store::import(objects, bytes, plan::block_log2(bytes, &PROVIDER), &|at, bytes| {
+            let seed = [u64::from(number), at].map(u64::to_le_bytes);
+            blake3::Hasher::new().update(seed.as_flattened()).finalize_xof().fill(bytes);
+            Ok(())
+        })
+    };
+    let layouts = (0..count).map(import).collect::<Result<Vec<_>, _>>()?;
+    let (store, mut titles) = (Store::open(&config)?, Vec::new());
+    for (number, layout) in (0..).zip(layouts) {
+        let object = store.object(&layout).ok_or("the import left no object")?;
+        let coding = Coding::new(&layout);
+        // The disk's speed is not what is measured, so the rows start in the page cache.
+        for generation in 0..coding.generations() {
+            for id in 0..coding.rows(generation) {
+                object.read_row(generation, id.into(), Wait::ForDisk)?;
+            }
         }
+        let plan = plan::derive(&layout, &PROVIDER, None);
+        titles.push(Title { number, ..Title::new(layout, plan, Secret::new(rand::random())) });
     }
-    let title =
-        Title::new(layout, plan::derive(&layout, &PROVIDER, None), Secret::new(rand::random()));
-    Ok((store, title))
+    Ok((store, titles))
 }
 
-fn catalogue_of(title: Title) -> Outcome<Catalogue> {
+fn catalogue_of(titles: Vec<Title>) -> Outcome<Catalogue> {
+    let named = |title: Title| Ok((format!("bench-{}", title.number).parse()?, Arc::new(title)));
     let epoch = |index: u32| {
         let (start, secret) = (FleetTime(EPOCH_LENGTH * index), Secret::new(rand::random()));
         Epoch { sequence: u64::from(index) + 1, start, end: start + EPOCH_LENGTH, secret }
     };
     Ok(Catalogue {
         edges: [SENDER, PEER].map(|edge| (edge, (SOURCE, 1).into())).into(),
-        titles: [("bench".parse()?, Arc::new(title))].into(),
+        titles: titles.into_iter().map(named).collect::<Outcome<_>>()?,
         epochs: (0..3).map(epoch).collect(),
         ..Catalogue::default()
     })
 }
 
-/// Heartbeats of an edge whose members may use every layer.
-fn members_on_every_channel(title: &Title) -> Vec<Vec<u8>> {
-    let channels = (0..).take(title.plan.channels.len());
-    let layers = title.plan.layers.len() as u8;
-    let mut items: Vec<_> =
-        channels.map(|channel| Item::Members { title: 0, channel, layers }).collect();
-    // It lacks the title, so every channel falls to the sender.
-    let (hears, lacks) = (vec![SENDER], vec![0]);
+/// Heartbeats of an edge with members on every channel.
+fn members_on_every_channel(titles: &[Title]) -> Vec<Vec<u8>> {
+    let mut items = Vec::new();
+    for Title { number, plan, .. } in titles {
+        // The fewer takers that a title has, the slower is the fastest of their lines.
+        let most = match number {
+            0..2 => u8::MAX,
+            2..6 => 10,
+            6..16 => 9,
+            16..30 => 8,
+            _ => 7,
+        };
+        let (title, layers) = (*number, most.min(plan.layers.len() as u8));
+        let channels = (0..).take(plan.channels.len());
+        items.extend(channels.map(|channel| Item::Members { title, channel, layers }));
+    }
+    // It lacks the titles, so every channel falls to the sender.
+    let (hears, lacks) = (vec![SENDER], titles.iter().map(|title| title.number).collect());
     items.push(Item::Edge {
         ready: true,
         hears,

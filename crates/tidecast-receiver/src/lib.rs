@@ -32,7 +32,7 @@ pub use blocks::Holdings;
 pub use client::{Client, Config};
 // For the edge's load generator, whose stand-ins must load it as consoles do.
 #[doc(hidden)]
-pub use connections::Retries;
+pub use connections::{Call, Dialer, Need, Pace, Retries};
 pub use download::{DownloadState, LAST_REPORT_PATIENCE, Settings, WORTH_TELLING};
 pub use edge_fault::EdgeFault;
 pub use event::{Event, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Wait};

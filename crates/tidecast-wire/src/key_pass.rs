@@ -144,7 +144,11 @@ impl KeyRequest {
             (minicbor::decode(&terms).ok()?, minicbor::decode(&ask).ok()?);
         let reply = Reply { secret, request_bytes: datagram.len() };
         // An edge could otherwise write itself a pass, and go on getting keys after its removal.
-        (catalogue.exposed_epoch < terms.since && terms.since <= sequence).then_some(Self { terms, ask, reply })
+        (catalogue.exposed_epoch < terms.since && terms.since <= sequence).then_some(Self {
+            terms,
+            ask,
+            reply,
+        })
     }
 }
 

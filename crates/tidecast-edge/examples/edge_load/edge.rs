@@ -22,7 +22,7 @@ pub struct Edge {
     pub fleet: FleetDir,
     pub address: SocketAddr,
     pub title: Name,
-    /// A login service's, if the consoles don't use the fleet's own key.
+    /// Those that a login service gave, or that were made beforehand.
     tokens: Vec<String>,
     _scratch: TempDir,
 }
@@ -52,12 +52,13 @@ impl Edge {
         Client::new(&fleet)?.found()?;
         let path = fleet.edge_config_path(EdgeId(0));
         let mut config = EdgeConfig::load(&path)?;
-        config.threads = Some(shards);
+        (config.threads, config.max_connections) = (Some(shards), Some(1_000_000));
         config.save(&path)?;
-        let mut command = Command::new(env::current_exe()?);
+        let program = env::var_os("EDGE_PROGRAM").unwrap_or(env::current_exe()?.into());
+        let mut command = Command::new(&program);
         if let Some(cores) = cores {
             command = Command::new("taskset");
-            command.args(["-c", cores]).arg(env::current_exe()?);
+            command.args(["-c", cores]).arg(program);
         }
         let process = command.arg("edge").arg(path).stdout(Stdio::piped()).spawn()?;
         let object = scratch.path().join("object");
@@ -95,6 +96,12 @@ impl Edge {
         let each = (tidecast_net::now() - began) / self.tokens.len().max(1) as u32;
         let bytes = self.tokens.last().map_or(0, String::len);
         println!("tokens of {bytes} bytes, checked in {each:.0?} each");
+        Ok(())
+    }
+
+    /// Makes so many consoles' tokens now, so that a crowd can arrive at once.
+    pub fn issue_tokens(&mut self, consoles: usize) -> Outcome<()> {
+        self.tokens = (0..consoles).map(|console| self.token(console)).collect::<Outcome<_>>()?;
         Ok(())
     }
 

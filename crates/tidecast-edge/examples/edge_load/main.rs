@@ -3,9 +3,12 @@
 //!
 //!     cargo build --release -p tidecast-edge --example edge_load
 //!     unshare -rn sh -c 'ip link set lo up && target/release/examples/edge_load members 10000'
+//!
+//! To compare two builds under one load, set `EDGE_PROGRAM` to the other's `edge_load`.
 
 mod crowd;
 mod edge;
+mod members;
 mod stand_in;
 mod unicast;
 
@@ -27,7 +30,7 @@ struct Options {
 #[derive(Subcommand)]
 enum Load {
     /// Stand-ins say all that consoles on lines of 25 to 1,000 Mbit/s would, but join no group
-    Members(crowd::Settings),
+    Members(members::Settings),
     /// Real consoles download by unicast
     Unicast(unicast::Settings),
     /// The edge's own process
@@ -37,7 +40,7 @@ enum Load {
 
 fn main() -> Outcome<()> {
     match Options::parse().load {
-        Load::Members(settings) => crowd::measure(&settings),
+        Load::Members(settings) => members::measure(&settings),
         Load::Unicast(settings) => unicast::measure(&settings),
         Load::Edge { config } => {
             Ok(tidecast_edge::run(EdgeConfig::load(config)?, &KernelSockets, || println!())?)

@@ -25,6 +25,9 @@ pub const LINES_BPS: RangeInclusive<u64> = 25_000_000..=1_000_000_000;
 /// A console asks for its hash list before it has this many bits, which is 30% of 48 GB.
 const HASHES_WITHIN: f64 = 0.3 * 48e9 * 8.0;
 
+/// As a console does, it repeats a handshake's packet after this long at least, and gives up after the second.
+const HANDSHAKE: (Duration, Duration) = (Duration::from_millis(700), Duration::from_secs(6));
+
 /// What all stand-ins have done so far.
 #[derive(Default)]
 pub struct Deeds {
@@ -52,6 +55,8 @@ pub struct StandIn {
     pub connection: Connection,
     /// A real console's budget for packets that go unanswered, on a clean line.
     pub retries: Retries,
+    /// Until it is connected: when it may repeat a packet, and how many it may send before that.
+    handshake: Option<(Time, u8)>,
     habits: Habits,
     line_bps: f64,
     /// Known from the offer: the object, and how many layers fill its line.
@@ -96,6 +101,7 @@ impl StandIn {
         Self {
             connection,
             retries,
+            handshake: Some((now, 1)),
             habits,
             line_bps,
             title: None,
@@ -124,6 +130,12 @@ impl StandIn {
             deeds.lapses.fetch_add(1, Relaxed);
         }
         self.listen(now, deeds)?;
+        if !self.is_connected() {
+            if self.has_given_up(now) {
+                self.end("no answer".into(), deeds);
+            }
+            return Ok(self.began + HANDSHAKE.1);
+        }
         if self.connection.take_acknowledged() {
             self.retries.answered();
         }
@@ -139,7 +151,38 @@ impl StandIn {
         Ok(self.next_report)
     }
 
-    pub fn is_member(&self) -> bool {
+    pub fn is_connected(&self) -> bool {
+        self.handshake.is_none()
+    }
+
+    pub fn has_given_up(&self, now: Time) -> bool {
+        !self.is_connected() && now >= self.began + HANDSHAKE.1
+    }
+
+    /// When it may send again, if it may not now.
+    pub fn blocked_until(&self, now: Time) -> Option<Time> {
+        match self.handshake {
+            Some((repeat, credit)) => (credit == 0 && now < repeat).then_some(repeat),
+            None => self.retries.blocked_until(now),
+        }
+    }
+
+    pub fn note_packet(&mut self, now: Time, is_data: bool) {
+        self.handshake.iter_mut().for_each(|(_, credit)| *credit = 2);
+        if is_data {
+            self.retries.on_data(now);
+        }
+    }
+
+    pub fn note_sent(&mut self, now: Time) {
+        if let Some((repeat, credit)) = &mut self.handshake {
+            (*repeat, *credit) =
+                (now + HANDSHAKE.0.max(now - self.began), credit.saturating_sub(1));
+        }
+        self.retries.sent(now, self.is_member());
+    }
+
+    fn is_member(&self) -> bool {
         self.channel.is_some()
     }
 
@@ -147,7 +190,7 @@ impl StandIn {
         let mut heard = Vec::new();
         while let Some(event) = self.connection.poll() {
             match event {
-                ConnectionEvent::Connected => {}
+                ConnectionEvent::Connected => self.handshake = None,
                 ConnectionEvent::Readable => {
                     self.connection.receive::<Notice>(&mut |message| match message {
                         Message::Block { bytes, .. } => {

@@ -43,7 +43,8 @@ fn every_epoch_that_a_removed_edge_has_seen_is_marked_as_exposed_and_later_ones_
         let mut fleet = fleet(3);
         fleet.run_for(s(seconds));
         assert_eq!(fleet.node(2).catalogue().exposed_epoch, 0);
-        let last_at = |it: &Cluster, at| it.node(at).catalogue().epochs.last().map(|it| it.sequence);
+        let last_at =
+            |it: &Cluster, at| it.node(at).catalogue().epochs.last().map(|it| it.sequence);
         let mut seen = last_at(&fleet, removed);
         fleet.edit(2, Edit::RemoveEdge(EdgeId(removed as u16))).unwrap();
         fleet.run_until(s(30.0), |it| {

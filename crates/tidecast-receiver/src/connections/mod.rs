@@ -18,7 +18,8 @@ use tidecast_wire::key_pass;
 use tidecast_wire::message::Notice;
 use tidecast_wire::time::Time;
 
-use self::dialer::{Call, Dialer, Need, OVERLOADED_GRACE, Pace};
+use self::dialer::OVERLOADED_GRACE;
+pub use self::dialer::{Call, Dialer, Need, Pace};
 use self::lookups::Lookups;
 use self::pass_holder::PassHolder;
 pub use self::retries::Retries;

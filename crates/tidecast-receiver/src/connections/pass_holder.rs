@@ -41,7 +41,17 @@ impl PassHolder {
     pub fn new(seed: u64) -> Self {
         let (pass, is_renewed, live_edge, next_edge, next_try, due, answer) = Default::default();
         let turn = f64::from(seed as u32) / f64::from(u32::MAX);
-        Self { pass, turn, is_renewed, live_edge, asked_for_sources: 0, next_edge, next_try, due, answer }
+        Self {
+            pass,
+            turn,
+            is_renewed,
+            live_edge,
+            asked_for_sources: 0,
+            next_edge,
+            next_try,
+            due,
+            answer,
+        }
     }
 
     pub fn keep(&mut self, pass: KeyPass) {

@@ -272,8 +272,11 @@ impl<S: Service> Server<S> {
     ) -> Option<()> {
         let request = KeyRequest::open(datagram, moment.catalogue)?;
         let Self { connections: table, sessions, control_bytes, .. } = self;
-        let messages =
-            sessions.answer_pass(moment, (from, &request), &Hosted { table, host, control_bytes })?;
+        let messages = sessions.answer_pass(
+            moment,
+            (from, &request),
+            &Hosted { table, host, control_bytes },
+        )?;
         self.endpoint.send_bare(from, request.reply.seal(&messages)?);
         host.observe_answer(from, &messages);
         *control_bytes += messages.len();

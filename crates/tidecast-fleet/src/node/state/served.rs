@@ -62,7 +62,8 @@ impl Served {
         if !Arc::ptr_eq(catalogue, &self.shown_from) || self.shown.epochs != agreed.epochs {
             let (epochs, exposed_epoch) = (agreed.epochs.clone(), agreed.expulsions.1);
             self.last_epoch_end = epochs.last().map_or(self.last_epoch_end, |epoch| epoch.end);
-            self.shown = Arc::new(Catalogue { epochs, exposed_epoch, ..Catalogue::clone(catalogue) });
+            self.shown =
+                Arc::new(Catalogue { epochs, exposed_epoch, ..Catalogue::clone(catalogue) });
             self.shown_from = catalogue.clone();
         }
     }

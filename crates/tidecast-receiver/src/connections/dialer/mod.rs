@@ -34,7 +34,8 @@ const MAX_EDGES: usize = 256;
 
 /// Why a console wants a new connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Need {
+#[doc(hidden)]
+pub enum Need {
     /// It has none.
     Connection,
     /// Its edge is silent, or no use. It keeps that connection until it has another.
@@ -43,7 +44,8 @@ pub(crate) enum Need {
 
 /// How fast to go round the fleet.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Pace {
+#[doc(hidden)]
+pub enum Pace {
     Steady,
     /// The console's silence is nearing its limit. A search that begins so late makes its first
     /// round twice as fast.
@@ -54,14 +56,16 @@ pub(crate) enum Pace {
 
 /// Something to send to an edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Call {
+#[doc(hidden)]
+pub enum Call {
     Handshake(SocketAddr),
     /// Ask whether it is there, and pass its answer to [`Dialer::answered`].
     Probe(SocketAddr),
 }
 
 /// Takes a console through the fleet's edges in an order of its own.
-pub(crate) struct Dialer {
+#[doc(hidden)]
+pub struct Dialer {
     edges: Vec<Edge>,
     next_probed: usize,
     search: Option<Search>,
