@@ -9,11 +9,14 @@ use tidecast_sender::Strain;
 use tidecast_wire::time::Time;
 
 const WINDOW: Duration = Duration::from_millis(250);
-/// A window is strained if the thread ran for this share of it,
+/// A window is strained if the thread ran for this share of it, handshakes aside,
 const BUSIEST: f64 = 0.95;
 /// or if datagrams waited this long on average. Past twice the delay that QUIC allows an
 /// acknowledgement, consoles begin to repeat themselves, which adds to the load.
 const LONGEST_WAIT: Duration = Duration::from_millis(50);
+/// The least that a newcomer costs. Newcomers take all the time that is left, so a full core is no
+/// strain while several hundred a second still fit in it.
+const HANDSHAKE: Duration = Duration::from_micros(100);
 /// With fewer datagrams than this, consoles are not the load, and refusing them would not help.
 const FEWEST_DATAGRAMS: u32 = 100;
 /// So many strained windows in the last 32 s are a burst, such as a lost edge's consoles. Those
@@ -30,7 +33,7 @@ const REPLACED: (f64, Duration) = (0.8, Duration::from_millis(250));
 const STALE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Load {
-    /// When this window began, and the thread's CPU time then.
+    /// When this window began, and the thread's CPU time then, with that of handshakes since.
     since: (Time, Duration),
     datagrams: u32,
     waited: Duration,
@@ -72,6 +75,11 @@ impl Load {
     /// unicast slows down before anything else does.
     pub fn note_unicast_backlog(&mut self) {
         self.has_filled_up = true;
+    }
+
+    /// Notes that so many handshakes have begun.
+    pub fn note_handshakes(&mut self, count: u32) {
+        self.since.1 += HANDSHAKE * count;
     }
 
     /// How strained the shard is, while its edge has `connections`. `cpu_time` reads the thread's CPU clock.
@@ -183,6 +191,18 @@ mod tests {
             load.note_unicast_backlog();
             assert_eq!(load.strain(Time(WINDOW * window), 1000, || WINDOW * window), Strain::None);
         }
+    }
+
+    #[test]
+    fn a_core_that_handshakes_fill_takes_newcomers_until_members_leave_it_little() {
+        let strain = |handshakes| {
+            let mut load = Load::new(Time::default(), Duration::ZERO);
+            (1..20).fold(Strain::None, |_, window| {
+                load.note_handshakes(handshakes);
+                load.strain(Time(WINDOW * window), 1000, || WINDOW * window)
+            })
+        };
+        assert_eq!([800, 150, 100].map(strain), [Strain::None, Strain::None, Strain::Full]);
     }
 
     #[test]

@@ -139,10 +139,12 @@ impl<S: Service, W: Surroundings> Shard<S, W> {
                 socket.send(transmit.to, &buffer, transmit.segment_size);
                 self.server.limit_window(socket.send_window(transmit.to));
             }
+            load.note_handshakes(self.server.take_handshakes());
             let connections = self.stats.connections.get();
             self.server.set_strain(load.strain(now(), connections, cpu_time));
 
-            let mut earliest = began + WAKE_INTERVAL;
+            let mut earliest =
+                if self.server.has_newcomers() { began } else { began + WAKE_INTERVAL };
             if self.server.is_behind(began) {
                 load.note_unicast_backlog();
                 earliest = began;

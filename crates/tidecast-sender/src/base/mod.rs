@@ -7,6 +7,5 @@ pub mod faults;
 pub mod lock;
 pub mod moment;
 pub mod places;
-pub mod ramp;
 pub mod tally;
 pub mod tuning;

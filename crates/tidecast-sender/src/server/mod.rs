@@ -1,6 +1,7 @@
 //! One shard of an edge, QUIC included, as a state machine.
 
 mod connection_table;
+mod handshake_queue;
 mod host;
 mod shard;
 mod waiting_list;

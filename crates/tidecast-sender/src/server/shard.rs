@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -15,11 +16,11 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
 
 use super::connection_table::{ConnectionTable, Entry};
+use super::handshake_queue::HandshakeQueue;
 use super::host::{Activity, Host, Hosted};
 use super::waiting_list::{TURN, WaitingList};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
-use crate::base::ramp::Ramp;
 use crate::base::tuning::BURST;
 use crate::channels::shared::SharedState;
 use crate::sessions::{Service, SessionId, SessionTable, Strain, in_service};
@@ -30,6 +31,10 @@ const RETRY_PAST: usize = 1024;
 const MAX_HANDSHAKES: usize = 4096;
 /// The least that a handshake's first datagram may have (RFC 9000, section 14.1).
 const HANDSHAKE_BYTES: usize = 1200;
+/// Even to refuse a handshake takes its keys. So of those that there is no time for, one is refused
+/// this often, with bursts of up to the second. The others' consoles learn why from their probes.
+const BARE_REFUSAL_COST: (Duration, Duration) =
+    (Duration::from_millis(1), Duration::from_millis(250));
 /// The most key passes that wait for the next turn, which is as many datagrams as a turn reads.
 const MAX_PASSES: usize = 1024;
 
@@ -60,7 +65,10 @@ pub struct Server<S = SessionTable> {
     control_bytes: usize,
     handshakes: usize,
     refusals: Pacer,
-    ramp: Ramp,
+    bare_refusals: Pacer,
+    newcomers: HandshakeQueue,
+    /// Handshakes that have begun since that was last asked.
+    accepted: u32,
     waiting_list: WaitingList,
     passes: Vec<(SocketAddr, Vec<u8>)>,
     /// When the last datagram arrived, and whether later ones are waiting to be read.
@@ -93,7 +101,9 @@ impl<S: Service> Server<S> {
             control_bytes: 0,
             handshakes: 0,
             refusals: Pacer::default(),
-            ramp: Ramp::default(),
+            bare_refusals: Pacer::default(),
+            newcomers: HandshakeQueue::default(),
+            accepted: 0,
             waiting_list: WaitingList::default(),
             passes: Vec::new(),
             last_arrival: Time::default(),
@@ -137,33 +147,13 @@ impl<S: Service> Server<S> {
         if is_from_newcomer(datagram) && !self.sessions.hear_newcomer(arrived) {
             return self.shared.stats.dropped_datagrams.add(1);
         }
-        let used = match self.endpoint.handle(arrived, from, datagram) {
-            Arrival::ForConnection(handle, event) => {
-                self.sessions.prefetch(handle.0);
-                let entry = self.connections.mark_unread(handle.0);
-                let deliver = |entry: &mut Entry| {
-                    entry.heard = arrived;
-                    self.endpoint.deliver(&mut entry.connection, event)
-                };
-                entry.map(deliver).is_some()
-            }
-            Arrival::Incoming(incoming) => self.answer(arrived, *incoming, host),
-            Arrival::Probe => {
-                let availability = match self.sessions.availability(arrived, from.ip()) {
-                    open @ (Availability::Open | Availability::Congested)
-                        if self.ramp.invite(arrived) =>
-                    {
-                        open
-                    }
-                    _ => self.waiting_list.turn_away(arrived),
-                };
-                self.endpoint.answer_probe(from, availability);
-                true
-            }
-            Arrival::ProbeAnswer(_) | Arrival::Dropped => false,
-        };
-        if !used {
-            self.shared.stats.dropped_datagrams.add(1);
+        if !is_from_newcomer(datagram)
+            || datagram.len() < HANDSHAKE_BYTES
+            || self.newcomers.lets_pass(self.has_backlog)
+        {
+            self.route(arrived, (from, datagram), true, host);
+        } else if self.sessions.is_strained() || !self.newcomers.push(arrived, from, datagram) {
+            self.turn_away(arrived, (from, datagram), host);
         }
     }
 
@@ -184,7 +174,7 @@ impl<S: Service> Server<S> {
             Arrival::ForConnection(handle, _) => self.sessions.note_flood(arrived, handle.0),
             Arrival::Incoming(incoming) => self.endpoint.refuse(*incoming),
             Arrival::Probe => {
-                self.endpoint.answer_probe(from, self.waiting_list.turn_away(arrived))
+                self.endpoint.answer_probe(from, self.waiting_list.turn_away(arrived, TURN))
             }
             Arrival::ProbeAnswer(_) | Arrival::Dropped => {}
         }
@@ -202,7 +192,13 @@ impl<S: Service> Server<S> {
         } else {
             moment.now
         });
-        self.ramp.update(moment.now, self.sessions.is_strained());
+        while let Some((_, from, datagram)) = self.newcomers.pop_stale(moment.now) {
+            self.turn_away(moment.now, (from, &datagram), host);
+        }
+        while let Some((arrived, from, datagram)) = self.newcomers.pop(moment.now, self.has_backlog)
+        {
+            self.route(arrived, (from, &datagram), true, host);
+        }
         for (from, datagram) in std::mem::take(&mut self.passes) {
             match self.answer_pass(moment, (from, &datagram), host) {
                 Some(()) => self.shared.stats.keys_by_pass.add(1),
@@ -244,7 +240,8 @@ impl<S: Service> Server<S> {
 
     /// When [`Self::handle_timeout`] is due if nothing arrives first.
     pub fn poll_timeout(&self) -> Time {
-        let unread = self.connections.has_unread().then(Time::default);
+        let unread =
+            (self.connections.has_unread() || !self.newcomers.is_empty()).then(Time::default);
         [unread, self.connections.next_timer()]
             .into_iter()
             .flatten()
@@ -254,6 +251,57 @@ impl<S: Service> Server<S> {
     /// Whether it had more unicast to send than one [`Self::handle_timeout`] at `now` could queue.
     pub fn is_behind(&self, now: Time) -> bool {
         self.sessions_due <= now
+    }
+
+    /// Whether newcomers are waiting for its time.
+    pub fn has_newcomers(&self) -> bool {
+        !self.newcomers.is_empty()
+    }
+
+    /// How many handshakes it has begun since the last call.
+    pub fn take_handshakes(&mut self) -> u32 {
+        std::mem::take(&mut self.accepted)
+    }
+
+    fn turn_away(&mut self, now: Time, datagram: (SocketAddr, &[u8]), host: &mut dyn Host) {
+        match self.bare_refusals.try_spend(now, BARE_REFUSAL_COST.0, BARE_REFUSAL_COST.1) {
+            true => self.route(now, datagram, false, host),
+            false => self.shared.stats.dropped_datagrams.add(1),
+        }
+    }
+
+    /// Passes a datagram to QUIC. A handshake is refused unless the shard `has_time` for it.
+    fn route(
+        &mut self,
+        arrived: Time,
+        (from, datagram): (SocketAddr, &[u8]),
+        has_time: bool,
+        host: &mut dyn Host,
+    ) {
+        let used = match self.endpoint.handle(arrived, from, datagram) {
+            Arrival::ForConnection(handle, event) => {
+                self.sessions.prefetch(handle.0);
+                let entry = self.connections.mark_unread(handle.0);
+                let deliver = |entry: &mut Entry| {
+                    entry.heard = arrived;
+                    self.endpoint.deliver(&mut entry.connection, event)
+                };
+                entry.map(deliver).is_some()
+            }
+            Arrival::Incoming(incoming) => self.answer(arrived, *incoming, has_time, host),
+            Arrival::Probe => {
+                let availability = match self.sessions.availability(arrived, from.ip()) {
+                    Availability::Full(_) => self.waiting_list.turn_away(arrived, TURN),
+                    open => self.newcomers.turn_away(arrived).unwrap_or(open),
+                };
+                self.endpoint.answer_probe(from, availability);
+                true
+            }
+            Arrival::ProbeAnswer(_) | Arrival::Dropped => false,
+        };
+        if !used {
+            self.shared.stats.dropped_datagrams.add(1);
+        }
     }
 
     fn take_pass(&mut self, from: SocketAddr, datagram: &[u8]) {
@@ -285,17 +333,21 @@ impl<S: Service> Server<S> {
 
     /// Answers every console, since one that is ignored waits in silence. Returns false if its
     /// packet was no good.
-    fn answer(&mut self, now: Time, incoming: Incoming, host: &mut dyn Host) -> bool {
+    fn answer(
+        &mut self,
+        now: Time,
+        incoming: Incoming,
+        has_time: bool,
+        host: &mut dyn Host,
+    ) -> bool {
         // A refusal with a reason takes a whole handshake, so most are bare.
-        let too_costly = self.sessions.is_strained()
+        let too_costly = !has_time
+            || self.sessions.is_strained()
             || (self.sessions.is_full() && !self.refusals.try_spend(now, TURN, BURST));
         let is_busy = too_costly || self.handshakes >= MAX_HANDSHAKES;
         if !is_busy && self.handshakes >= RETRY_PAST && !incoming.remote_address_validated() {
             self.endpoint.retry(incoming);
-        } else if is_busy
-            || !self.ramp.admit(now)
-            || !self.sessions.afford_handshake(now, incoming.remote_address().ip())
-        {
+        } else if is_busy || !self.sessions.afford_handshake(now, incoming.remote_address().ip()) {
             self.shared.stats.bare_refusals.add(1);
             self.endpoint.refuse(incoming);
         } else {
@@ -305,6 +357,7 @@ impl<S: Service> Server<S> {
             host.observe(session_id, Activity::Opened(address));
             self.sessions.connect(now, session_id);
             self.handshakes += 1;
+            self.accepted += 1;
         }
         true
     }

@@ -17,9 +17,9 @@ pub(super) struct WaitingList {
 }
 
 impl WaitingList {
-    /// The answer to a probe from a console that there is no room for.
-    pub fn turn_away(&mut self, now: Time) -> Availability {
-        self.last_turn = (self.last_turn.max(now) + TURN).min(now + Availability::LONGEST_WAIT);
+    /// The answer to a probe from a console that there is no room for. Turns are `gap` apart.
+    pub fn turn_away(&mut self, now: Time, gap: Duration) -> Availability {
+        self.last_turn = (self.last_turn.max(now) + gap).min(now + Availability::LONGEST_WAIT);
         Availability::Full(self.last_turn - now)
     }
 }
@@ -37,7 +37,7 @@ mod tests {
         let mut due: BinaryHeap<_> = (0..crowd).map(|nth| Reverse(minute * nth / crowd)).collect();
         let probes = std::iter::from_fn(|| {
             let Reverse(at) = due.pop()?;
-            let Availability::Full(wait) = list.turn_away(Time(at)) else { return None };
+            let Availability::Full(wait) = list.turn_away(Time(at), TURN) else { return None };
             due.push(Reverse(at + wait.max(Duration::from_secs(3))));
             Some(at)
         });

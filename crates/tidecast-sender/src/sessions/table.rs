@@ -33,7 +33,6 @@ use super::waiter::{Outlook, Rest, Waiter};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::ramp::Ramp;
 use crate::base::tuning::{HELLO_PATIENCE, MESSAGES_A_TURN, SWAMPED_TURN, SWEEP, TURNS_AT_ONCE};
 use crate::channels::shared::{FleetView, SharedState};
 
@@ -65,7 +64,6 @@ pub struct SessionTable {
     outlook: Outlook,
     /// How many more consoles that have waited may get their offers in this tick.
     offers: usize,
-    late_offers: Ramp,
     has_backlog: bool,
     rng: SmallRng,
 }
@@ -101,7 +99,6 @@ impl SessionTable {
             swamped_turn: Time::default(),
             outlook: Outlook::default(),
             offers: 0,
-            late_offers: Ramp::default(),
             has_backlog: false,
             rng: SmallRng::seed_from_u64(seed),
         }

@@ -44,7 +44,6 @@ impl SessionTable {
         if self.shared.stats.waiting.get() > 0 {
             self.outlook = Outlook::new((moment, time), (&self.shared, &self.fleet_view));
         }
-        self.late_offers.update(moment.now, self.is_strained());
         self.offers = if self.has_backlog { 0 } else { TURNS_AT_ONCE };
     }
 
@@ -99,10 +98,9 @@ impl SessionTable {
                     *rest = waiter.rest(self.outlook);
                     return Ok(());
                 }
-                // Those that it had no time for come in as newcomers do: slowly, and only if there is room.
+                // Those that it had no time for come in as newcomers do, only if there is room.
                 if self.offers > 0
-                    && (!waiter.is_overdue()
-                        || (!self.is_strained() && self.late_offers.admit(moment.now)))
+                    && (!waiter.is_overdue() || !self.is_strained())
                     && self.afford_handshake(moment.now, address)
                 {
                     self.offers -= 1;
