@@ -336,6 +336,7 @@ impl DownloadState {
         let outbox = &mut self.outbox;
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
+            (Message::Own(Notice::KeySlot(lead)), _) => self.reporter.key_slot = lead,
             (Message::Own(Notice::TokenAccepted { mark, left }), _) => {
                 self.token.accept(now, mark, left)
             }

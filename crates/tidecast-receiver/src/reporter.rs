@@ -2,12 +2,13 @@
 //!
 //! A report is the console's heartbeat. It goes at a calm pace while a channel delivers, and at a
 //! prompt one otherwise. The edge sends a new key just before one is due, or else in answer to it.
+//! An edge with a crowd offers each member a slot for its keys. One that takes it reports when they come.
 
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tidecast_wire::catalogue::KEY_LEAD;
+use tidecast_wire::catalogue::{EPOCH_LENGTH, KEY_LEAD};
 use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reported, Request};
 use tidecast_wire::time::Time;
 
@@ -16,11 +17,19 @@ use crate::transfer::Transfer;
 
 /// The next key is overdue once the console holds keys for less than this.
 const KEY_OVERDUE: Duration = Duration::from_secs(KEY_LEAD.as_secs() / 2);
+/// One that has a later slot is overdue this long after it.
+const SLOT_MARGIN: Duration = Duration::from_millis(500);
+/// A console that loses over one packet in so many takes no slot, and so gets its keys early.
+const SLOT_LOSS_ONE_IN: u64 = 10;
 
 pub(crate) struct Reporter {
     /// The last epoch whose key the edge has been told of, and the interval that it expects.
     confirmed: Option<u64>,
     declared: Duration,
+    /// How long before their epochs its edge has offered to send keys.
+    pub key_slot: Option<Duration>,
+    /// Channel packets that had arrived by the last report, and that had been lost.
+    packets: (u64, u64),
     told: Option<Measurements>,
     /// What edges are known to have been told.
     reported: Reported,
@@ -37,6 +46,8 @@ impl Reporter {
         Self {
             confirmed: None,
             declared: CALM_REPORTS,
+            key_slot: None,
+            packets: (0, 0),
             told: None,
             reported: Reported::default(),
             has_moved: false,
@@ -49,6 +60,7 @@ impl Reporter {
     /// Forgets what the last edge was told.
     pub fn disconnected(&mut self) {
         (self.confirmed, self.declared, self.told) = (None, CALM_REPORTS, None);
+        self.key_slot = None;
     }
 
     /// Notes that an edge which had made an offer is lost.
@@ -81,7 +93,9 @@ impl Reporter {
     }
 
     pub fn is_key_overdue(&self, now: Time, transfer: &Transfer) -> bool {
-        transfer.membership.keys_end().is_some_and(|end| now + KEY_OVERDUE > end)
+        let slot = self.key_slot.filter(|_| self.declared == EPOCH_LENGTH);
+        let lead = slot.map_or(KEY_OVERDUE, |it| KEY_OVERDUE.min(it.saturating_sub(SLOT_MARGIN)));
+        transfer.membership.keys_end().is_some_and(|end| now + lead > end)
     }
 
     /// Sends what is due.
@@ -97,7 +111,7 @@ impl Reporter {
         let latest = transfer.membership.granted().and_then(|channel| channel.last_sequence());
         if self.confirmed.is_some()
             && latest > self.confirmed
-            && self.next_report - now < CALM_REPORTS / 2
+            && (self.next_report - now < CALM_REPORTS / 2 || self.declared == EPOCH_LENGTH)
         {
             self.next_report = now;
         }
@@ -117,12 +131,22 @@ impl Reporter {
         }
         let acknowledgement = channel.and_then(|channel| channel.acknowledgement(now));
         let is_calm = acknowledgement.is_some() || transfer.ledger.needed_rows() == 0;
-        let interval = if is_calm { CALM_REPORTS } else { PROMPT_REPORTS };
+        let (heard, lost) = (transfer.account.channel_packets, transfer.account.lost);
+        let before = std::mem::replace(&mut self.packets, (heard, lost));
+        let is_clean = lost.saturating_sub(before.1) * SLOT_LOSS_ONE_IN < heard - before.0;
+        let (interval, spread) = match self.key_slot {
+            _ if !is_calm => (PROMPT_REPORTS, 0.95..1.05),
+            // The key should come first.
+            Some(_) if is_clean && latest.is_some() && !transfer.breaker.is_open() => {
+                (EPOCH_LENGTH, 1.04..1.06)
+            }
+            _ => (CALM_REPORTS, 0.95..1.05),
+        };
         acknowledgement.into_iter().for_each(|frame| outbox.send_with_next(frame));
         if std::mem::replace(&mut self.declared, interval) != interval {
             outbox.send(Request::ReportInterval(interval));
         }
         outbox.send(Request::Report(*self.told.insert(transfer.measurements(now))));
-        self.next_report = now + interval.mul_f32(self.rng.random_range(0.95..1.05));
+        self.next_report = now + interval.mul_f32(self.rng.random_range(spread));
     }
 }

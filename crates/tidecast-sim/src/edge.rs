@@ -173,6 +173,9 @@ impl Edge {
         let stats = Arc::<Stats>::default();
         self.stats.push(stats.clone());
         let shared = SharedState::new(stats.clone(), limits, scenario.provider);
+        if scenario.is_crowd {
+            shared.set_crowd(0);
+        }
         let disk = std::mem::replace(&mut self.disk, Disk::Kept);
         let (me, source) = (EdgeId(index as u16), edge_address(index).ip());
         let (channel_sender, transmitter) = ChannelSender::new(me, &[source], shared.clone());

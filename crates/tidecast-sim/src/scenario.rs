@@ -30,6 +30,8 @@ pub struct Scenario {
     pub edges: usize,
     /// Each edge's limits.
     pub limits: Limits,
+    /// Whether edges treat their few members as they would a crowd.
+    pub is_crowd: bool,
     /// The network, as the operator states it and as it is.
     pub provider: Provider,
     /// The network that the title's channels are planned for, if it is another.
@@ -154,6 +156,7 @@ impl Scenario {
             release: None,
             https: false,
             has_old_versions: false,
+            is_crowd: false,
             forged_share: 0.0,
             meddling: None,
             faults: Vec::new(),

@@ -315,6 +315,10 @@ pub enum Notice {
     /// Follows a member's keys. With it, any edge gives the next without a connection.
     #[n(15)]
     KeyPass(#[n(0)] KeyPass),
+    /// Offers a member each key this long before its epoch, or ends that offer. The member takes it by
+    /// naming an epoch as its [`Request::ReportInterval`], and then reports when a key comes.
+    #[n(16)]
+    KeySlot(#[n(0)] Option<Duration>),
     /// Says that the console's token expires this long from now, by the fleet's time of day.
     #[n(20)]
     TokenExpiring(#[n(0)] Duration),

@@ -30,9 +30,9 @@ pub struct Settings {
     /// `scenarios/changing-morning.toml`
     #[arg(long, default_value_t = 0.03)]
     unicast: f64,
-    /// The share of its reports that come early, to ask for another layer, in percent. The default
+    /// How many times a minute a member reports early, to ask for another layer. The default
     /// gives the packets a second of that scenario's consoles
-    #[arg(long, default_value_t = 70.0)]
+    #[arg(long, default_value_t = 11.0)]
     early_reports: f64,
     /// Have all wait for the release, and time that wait and the start
     #[arg(long)]
@@ -95,7 +95,7 @@ pub fn measure(settings: &Settings) -> Outcome<()> {
     let spacing = Duration::from_secs_f64(settings.threads as f64 / settings.arrivals);
     let habits = Habits {
         unicast_share: settings.unicast / 100.0,
-        early_reports: settings.early_reports / 100.0,
+        early_reports: settings.early_reports / 60.0,
     };
     thread::scope(|scope| {
         let run = |first| {

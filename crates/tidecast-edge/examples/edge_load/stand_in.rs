@@ -9,6 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{Connection, ConnectionEvent};
 use tidecast_receiver::Retries;
+use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::frame::{self, ChannelState, Frame};
 use tidecast_wire::ids::{ChannelId, Name};
 use tidecast_wire::layout::Layout;
@@ -47,7 +48,7 @@ pub struct Deeds {
 pub struct Habits {
     /// The share of its bytes that it fetches by unicast.
     pub unicast_share: f64,
-    /// The share of its reports that come early, to ask for another layer.
+    /// How many times a second it reports early, to ask for another layer.
     pub early_reports: f64,
 }
 
@@ -63,6 +64,10 @@ pub struct StandIn {
     title: Option<(Layout, u8)>,
     channel: Option<ChannelId>,
     is_waiting: bool,
+    /// Whether it has been offered a slot for its keys, and whether it has taken that.
+    slot: (bool, bool),
+    /// When it next wants another layer, and so reports early.
+    next_early: Time,
     /// The latest key, until the next report confirms it.
     unconfirmed: Option<u64>,
     /// The fleet's time at the offer, and when its keys end.
@@ -107,6 +112,8 @@ impl StandIn {
             title: None,
             channel: None,
             is_waiting: false,
+            slot: (false, false),
+            next_early: now,
             unconfirmed: None,
             offered: FleetTime::default(),
             keys_end: None,
@@ -217,12 +224,13 @@ impl StandIn {
                 }
                 Message::Own(Notice::Epoch { sequence, end, .. }) => {
                     self.unconfirmed = Some(sequence);
-                    if self.measurements.elapsed_ms > 0 && self.next_report - now < CALM_REPORTS / 2
-                    {
+                    let is_due = self.slot.1 || self.next_report - now < CALM_REPORTS / 2;
+                    if self.measurements.elapsed_ms > 0 && is_due {
                         self.next_report = now;
                     }
                     self.keys_end = Some(self.began + (end - self.offered));
                 }
+                Message::Own(Notice::KeySlot(lead)) => self.slot.0 = lead.is_some(),
                 Message::Draft(Frame::Join(join)) => {
                     deeds.members.fetch_add(1, Relaxed);
                     self.channel = Some(join.channel);
@@ -289,9 +297,19 @@ impl StandIn {
             self.send(Request::Hashes { from: 0 });
         }
         let seconds = (now - std::mem::replace(&mut self.last_report, now)).as_secs_f64();
-        let is_early = self.rng.random_bool(self.habits.early_reports);
-        let share = self.rng.random_range(if is_early { 0.0..0.95 } else { 0.95..1.05 });
-        self.next_report = now + CALM_REPORTS.mul_f64(share);
+        let (has_slot, had_slot) = self.slot;
+        let (interval, spread) =
+            if has_slot { (EPOCH_LENGTH, 1.04..1.06) } else { (CALM_REPORTS, 0.95..1.05) };
+        if has_slot != had_slot {
+            self.slot.1 = has_slot;
+            self.send(Request::ReportInterval(interval));
+        }
+        if self.next_early <= now {
+            let seconds = -self.rng.random::<f64>().ln() / self.habits.early_reports;
+            self.next_early = now + Duration::from_secs_f64(seconds.min(1e6));
+        }
+        self.next_report =
+            self.next_early.min(now + interval.mul_f64(self.rng.random_range(spread)));
 
         let packets = (self.line_bps * seconds) as u64 / layout.packet_bits();
         self.measurements = Measurements {

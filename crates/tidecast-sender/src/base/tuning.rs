@@ -94,6 +94,13 @@ pub const TURNS_AT_ONCE: usize = 128;
 pub const UNASKED_KEY_LEAD: RangeInclusive<Duration> = millis(5500)..=millis(7500);
 /// The same for a member whose report is not yet due, which must have the key 10 s early.
 pub const LEAST_KEY_LEAD: RangeInclusive<Duration> = millis(10_750)..=millis(11_500);
+/// An edge with this many members spreads their keys over the epoch. With fewer, the peak is no load.
+pub const CROWD: u64 = 2000;
+/// It does so only for a title that has one in so many of those. A sender that is not acknowledged
+/// every few seconds seems to reach nobody.
+pub const CROWD_ONE_IN: u64 = 100;
+/// The keys go out over this long. The last come 5.5 s early, before their members would show passes.
+pub const KEY_SPREAD: Duration = millis(8500);
 /// A shard answers one key pass at one address this often, with bursts of up to the second.
 pub const PASS_COST: (Duration, Duration) = (millis(250), millis(1000));
 /// Passes share so many pacers, which together allow more than a shard has time for.
@@ -121,8 +128,9 @@ pub const HELLO_PATIENCE: Duration = millis(8000);
 
 // Consoles that are not heard.
 
-/// A report may come this many times its interval after the last. A console is silent this much later.
-pub const OVERDUE: (f32, Duration) = (1.2, millis(1100));
+/// A report may be late by one part in so many of its interval, or of a calm console's if that is less.
+/// A console is silent this much later.
+pub const OVERDUE: (u32, Duration) = (5, millis(1100));
 /// How long a console keeps its place after a report was due, and how long while many are silent.
 /// Rebuilding a crowd's connections would cost a handshake each.
 pub const PATIENCE: Duration = millis(10_000);

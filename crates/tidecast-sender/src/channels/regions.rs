@@ -13,7 +13,7 @@ use std::time::Duration;
 use tidecast_wire::ids::Name;
 use tidecast_wire::time::Time;
 
-/// How long a poll lasts. Every console reports within it.
+/// How long a poll lasts. Most consoles report within it.
 const POLL: Duration = Duration::from_secs(8);
 /// How unlikely it must be that a sender's consoles all lack multicast by chance.
 const CHANCE: f64 = 1e-4;

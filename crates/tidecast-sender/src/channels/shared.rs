@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_wire::catalogue::{LayerIndex, Provider, Title};
@@ -15,6 +16,7 @@ use crate::base::count::Count;
 use crate::base::lock::lock;
 use crate::base::places::Places;
 use crate::base::tally::Tally;
+use crate::base::tuning::{CROWD, CROWD_ONE_IN};
 use crate::links::{EdgeLoads, LinkTable, Port};
 use crate::stats::Stats;
 
@@ -26,6 +28,7 @@ pub struct SharedState {
     /// Relays' reporting connections, and their count. They get in even when the edge is full.
     pub(crate) relay_places: (Places, Count),
     pub(crate) port: Port,
+    crowd: AtomicU64,
     demand: Mutex<Demand>,
     fleet_view: Mutex<Arc<FleetView>>,
 }
@@ -113,6 +116,7 @@ impl SharedState {
             places,
             relay_places,
             port,
+            crowd: CROWD.into(),
             demand,
             fleet_view: Arc::new(fleet_view).into(),
         })
@@ -132,6 +136,18 @@ impl SharedState {
     pub fn is_in_service(&self) -> bool {
         let fleet_view = self.fleet_view();
         fleet_view.in_touch && !fleet_view.draining
+    }
+
+    /// Has it treat so few members as a crowd, so that a simulation can play a part of one.
+    pub fn set_crowd(&self, members: u64) {
+        self.crowd.store(members, Relaxed);
+    }
+
+    /// Whether a title's members are to get their keys spread over the epoch.
+    pub(crate) fn has_crowd(&self, title: &Title) -> bool {
+        let crowd = self.crowd.load(Relaxed);
+        self.stats.members.get() >= crowd
+            && u64::from(self.demand().title(title).receivers) >= crowd / CROWD_ONE_IN
     }
 
     pub(crate) fn demand(&self) -> MutexGuard<'_, Demand> {

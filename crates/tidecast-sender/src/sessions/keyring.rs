@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
-use tidecast_wire::catalogue::{EPOCH_LEAD, Epoch, LayerIndex, Title};
+use tidecast_wire::catalogue::{EPOCH_LEAD, EPOCH_LENGTH, Epoch, LayerIndex, Title};
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
 use tidecast_wire::keys::CHANNEL_SUITE;
@@ -51,7 +50,7 @@ impl Keyring {
             max_rate_kibps: plan.prefix_bps(layout, plan.layers.len() as LayerIndex).div_ceil(1024),
             max_authentication_delay: INTERVAL * (DISCLOSURE_LAG as u32 + 1),
             // Acknowledgements ride with reports, and only time brings one forward.
-            max_ack_delay: Duration::mul_f32(CALM_REPORTS, OVERDUE.0),
+            max_ack_delay: EPOCH_LENGTH + CALM_REPORTS / OVERDUE.0,
             ack_eliciting_threshold: u32::MAX.into(),
             reordering_threshold: 0,
         })));

@@ -13,6 +13,7 @@ mod fetches;
 mod grants;
 mod holders;
 mod identity;
+mod key_slots;
 mod keyring;
 mod lateness;
 mod progress;

@@ -28,7 +28,7 @@ use super::silence::Contact;
 use super::turn::Turn;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{HOLD, LEAST_KEY_LEAD, SWEEP, UNASKED_KEY_LEAD};
+use crate::base::tuning::{HOLD, KEY_SPREAD, LEAST_KEY_LEAD, SWEEP, UNASKED_KEY_LEAD};
 use crate::census::Counted;
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
@@ -45,6 +45,8 @@ pub(super) struct Session {
     /// The addresses and groups by which it is served.
     stack: Stack,
     pub grants: Grants,
+    /// The lead of its keys in a crowd, and whether it has been offered that.
+    slot: (Duration, bool),
     fetches: Fetches,
     progress: Progress,
     attachment: Attachment,
@@ -83,7 +85,7 @@ impl Session {
     /// Begins a session, and offers the title.
     pub fn new(
         (identity, place, address): (Identity, Arc<Place>, IpAddr),
-        keyring: Arc<Keyring>,
+        (keyring, key_lead): (Arc<Keyring>, Duration),
         context: Context<'_>,
         tell: Tell<'_>,
     ) -> Self {
@@ -116,6 +118,7 @@ impl Session {
             attachment,
             counted,
             grants: Grants::new(keyring),
+            slot: (key_lead, false),
             relays: NearRelays::default(),
             turn: Turn::default(),
             contact: Contact::new(now),
@@ -179,9 +182,11 @@ impl Session {
         let (latest, earliest) =
             if is_in_touch { LEAST_KEY_LEAD } else { UNASKED_KEY_LEAD }.into_inner();
         let has_hold = is_swamped && self.contact.is_held_from(moment.now);
-        let lead = match has_hold || self.contact.will_report_within(moment.now, 2 * SWEEP) {
-            true => KEY_LEAD,
-            false => latest + (earliest - latest).mul_f32(turn),
+        let lead = match self.key_slot() {
+            _ if has_hold => KEY_LEAD,
+            Some(_) => KEY_LEAD - KEY_SPREAD,
+            None if self.contact.will_report_within(moment.now, 2 * SWEEP) => KEY_LEAD,
+            None => latest + (earliest - latest).mul_f32(turn),
         };
         self.rotate(lead, context, tell);
         self.follow_sources(fleet_view, Urgency::Soon, tell);
@@ -194,15 +199,26 @@ impl Session {
         }
     }
 
-    fn give_passes(&self, moment: Moment<'_>, tell: Tell<'_>) {
+    /// How long before their epochs its keys are due, if it has taken a slot.
+    pub fn key_slot(&self) -> Option<Duration> {
+        (self.slot.1 && self.contact.reports_with_keys()).then_some(self.slot.0)
+    }
+
+    /// Tells a member that has just been sent keys how it will get the next.
+    fn follow_keys(&mut self, Context { moment, shared, .. }: Context<'_>, tell: Tell<'_>) {
+        // One with no pass needs all of its lead to find another edge.
+        let has_crowd = !self.identity.is_early() && shared.has_crowd(self.grants.title());
+        if std::mem::replace(&mut self.slot.1, has_crowd) != has_crowd {
+            tell(ToConsole::Own(Notice::KeySlot(has_crowd.then_some(self.slot.0))));
+        }
         let member = (&self.identity, self.stack, self.attachment.opening());
         self.grants.give_passes(member, moment, tell);
     }
 
     /// Sends the keys of the epochs that start within `lead`, with what can share their packet.
-    fn rotate(&mut self, lead: Duration, context: Context<'_>, tell: Tell<'_>) {
+    pub fn rotate(&mut self, lead: Duration, context: Context<'_>, tell: Tell<'_>) {
         if self.grants.rotate(context.moment, lead, tell) {
-            self.give_passes(context.moment, tell);
+            self.follow_keys(context, tell);
             self.follow_sources(context.fleet_view, Urgency::WithNextKey, tell);
             self.send_channel_status(context.moment, tell);
         }

@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::message::{CALM_REPORTS, Notice, PROMPT_REPORTS};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -65,7 +66,12 @@ impl Contact {
 
     /// Takes in how far apart it says its reports will be.
     pub fn expect_reports(&mut self, interval: Duration) {
-        self.expected = interval.clamp(PROMPT_REPORTS, CALM_REPORTS);
+        self.expected = interval.clamp(PROMPT_REPORTS, EPOCH_LENGTH);
+    }
+
+    /// Whether it reports only when a key comes.
+    pub fn reports_with_keys(&self) -> bool {
+        self.expected == EPOCH_LENGTH
     }
 
     /// Notes that it is deaf, with much data unacknowledged.
@@ -116,8 +122,9 @@ impl Contact {
 
     /// How long ago its report was due at the latest.
     fn lateness(&self, now: Time) -> Duration {
-        let expected = if self.was_held_lately(now) { CALM_REPORTS } else { self.expected };
-        now - (self.heard + expected.mul_f32(OVERDUE.0))
+        let least = if self.was_held_lately(now) { CALM_REPORTS } else { PROMPT_REPORTS };
+        let expected = self.expected.max(least);
+        now - (self.heard + expected + expected.min(CALM_REPORTS) / OVERDUE.0)
     }
 
     fn is_silent(&self, now: Time) -> bool {

@@ -23,6 +23,7 @@ use self::passes::Passes;
 use super::admission::{edges, in_service, may_be_stale, released, standing};
 use super::connections::{Connections, SessionId, Tell};
 use super::identity::Identity;
+use super::key_slots::{KeySlots, lead_of};
 use super::keyring::Keyring;
 use super::relay_session::RelaySession;
 use super::session::{Context, Session, answer_complaint};
@@ -47,6 +48,7 @@ pub struct SessionTable {
     entries: Vec<Option<Entry>>,
     /// By title number.
     keyrings: BTreeMap<u32, Arc<Keyring>>,
+    key_slots: KeySlots,
     passes: Passes,
     turns: Turns,
     sweep_from: SessionId,
@@ -87,6 +89,7 @@ impl SessionTable {
             shared,
             entries: Vec::new(),
             keyrings: BTreeMap::new(),
+            key_slots: KeySlots::default(),
             passes: Passes::new(seed),
             turns: Turns::default(),
             sweep_from: 0,
@@ -329,6 +332,7 @@ impl SessionTable {
             self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
             self.passes.expire(moment.now, &self.shared);
             self.sweep_sources(moment.now - self.last_sweep, connections);
+            self.hand_out_keys(moment, connections);
             self.plan_sweep(moment, connections.time_of_day());
         }
         self.sweep(moment, blocks, connections);
@@ -434,7 +438,7 @@ impl SessionTable {
     ) {
         let session = Session::new(
             (identity, place, address_of(session_id, connections)),
-            self.keyring(title).clone(),
+            (self.keyring(title).clone(), lead_of(session_id)),
             Context { moment, shared: &self.shared, fleet_view: &self.fleet_view },
             &mut |offer| connections.tell(session_id, &offer),
         );

@@ -92,7 +92,7 @@ impl Session {
     fn join(
         &mut self,
         channel: ChannelIndex,
-        Context { moment, shared, fleet_view }: Context<'_>,
+        context @ Context { moment, shared, fleet_view }: Context<'_>,
         tell: Tell<'_>,
     ) -> Result<(), Refusal> {
         let title = self.grants.title();
@@ -106,7 +106,7 @@ impl Session {
                 self.grants.grant((channel, sources.of(channel, self.stack)), moment, shared, tell)
             });
         if granted {
-            self.give_passes(moment, tell);
+            self.follow_keys(context, tell);
         } else {
             shared.stats.joins_refused.add(1);
             if !is_open {
@@ -142,7 +142,7 @@ impl Session {
             self.grants.note_silence(moment.now, place, shared);
         }
         if !self.progress.is_complete() {
-            self.rotate(KEY_LEAD, context, tell);
+            self.rotate(self.key_slot().unwrap_or(KEY_LEAD), context, tell);
         }
         if self.invited.is_none()
             && self.progress.is_worth_moving(&layout)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidecast_wire::catalogue::KEY_LEAD;
 use tidecast_wire::message::ToConsole;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::{Time, TimeOfDay};
@@ -30,6 +31,25 @@ impl SessionTable {
             if let Some(Entry::Admitted(session)) = &mut self.entries[session_id] {
                 let tell: Tell<'_> = &mut |message| connections.tell(session_id, &message);
                 session.follow_sources(&self.fleet_view, Urgency::AtOnce, tell);
+            }
+        }
+    }
+
+    /// Sends the keys whose slots have come. They go ahead of any datagrams that are unread.
+    pub(super) fn hand_out_keys(&mut self, moment: Moment<'_>, connections: &mut dyn Connections) {
+        let due = self.key_slots.take_due(moment, moment.now - self.last_sweep, self.entries.len());
+        let context = Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
+        let time = connections.time_of_day();
+        for (at, &session_id) in due.iter().enumerate() {
+            if let Some(&next) = due.get(at + 1) {
+                self.prefetch(next);
+            }
+            // The sweep refuses one that has lost its standing.
+            if let Some(Entry::Admitted(session)) = &mut self.entries[session_id]
+                && session.key_slot().is_some()
+                && session.standing(context, time).is_ok()
+            {
+                session.rotate(KEY_LEAD, context, &mut |key| connections.tell(session_id, &key));
             }
         }
     }
