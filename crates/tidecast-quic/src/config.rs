@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig,
     ValidationTokenConfig,
@@ -12,6 +12,7 @@ use tidecast_wire::layout::MAX_UDP_PAYLOAD;
 use tidecast_wire::message::ALPN;
 
 use crate::congestion::SideChannel;
+use crate::server_tls::ServerTls;
 
 /// A connection outlives an outage of a minute. An edge closes a silent one sooner when there is none.
 const IDLE: Duration = Duration::from_secs(90);
@@ -72,7 +73,7 @@ pub(crate) fn server(
         .minimum_change(MAX_UDP_PAYLOAD as u16 - LEAST_UDP_PAYLOAD)
         .black_hole_cooldown(Duration::from_secs(5));
     transport.mtu_discovery_config(Some(discovery));
-    let crypto = QuicServerConfig::try_from(tls).expect(SUITE);
+    let crypto = ServerTls::new(tls.into()).expect(SUITE);
     let mut config = ServerConfig::with_crypto(Arc::new(crypto));
     config.transport_config(Arc::new(transport)).validation_token_config(tokens);
     config

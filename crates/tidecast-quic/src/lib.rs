@@ -15,6 +15,7 @@ mod event;
 mod hearing;
 mod last_flight;
 mod pacing;
+mod server_tls;
 mod stream;
 
 use std::net::SocketAddr;
