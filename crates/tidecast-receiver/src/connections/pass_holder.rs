@@ -85,10 +85,12 @@ impl PassHolder {
         let (due, count) = (self.next_try.max(end - lead), edges.len());
         self.due = Some(due).filter(|due| *due < end - LAST_LEAD && count > 0);
         self.due.filter(|due| now >= *due)?;
+        let is_first = self.next_try < due;
         self.next_try = now + (lead - LAST_LEAD) / count.max(FEWEST_TRIES) as u32;
         self.due = Some(self.next_try);
         // An answer's address can be forged, so only one of the fleet's is believed.
-        let live = self.live_edge.take().filter(|live| edges.clone().any(|edge| edge == *live));
+        let live =
+            self.live_edge.filter(|live| is_first && edges.clone().any(|edge| edge == *live));
         let edge = live.or_else(|| {
             self.next_edge += 1;
             edges.nth(self.next_edge % count)

@@ -322,7 +322,7 @@ impl<S: Service> Server<S> {
         let Self { connections: table, sessions, control_bytes, .. } = self;
         let messages = sessions.answer_pass(
             moment,
-            (from, &request),
+            (from.ip(), &request),
             &Hosted { table, host, control_bytes },
         )?;
         self.endpoint.send_bare(from, request.reply.seal(&messages)?);

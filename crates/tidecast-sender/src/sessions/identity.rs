@@ -97,12 +97,12 @@ impl Identity {
         Ok(identity)
     }
 
-    /// The identity that a key pass was made for, unless its token key has other settings now.
+    /// The identity that a key pass was made for, if the log has its token key with the same settings.
     /// It must then pass the same checks as a session's.
     pub fn of_key_pass(terms: &Terms, catalogue: &Catalogue) -> Result<Self, Refusal> {
         let ((key, settings), keys) = (terms.token_key, catalogue.token_keys.clone());
-        let is_same = |now| TokenKey::settings(Some(now)) == settings;
-        if keys.as_ref().is_some_and(|keys| !keys.get(&key).is_some_and(is_same)) {
+        let now = keys.as_ref().and_then(|keys| keys.get(&key));
+        if now.is_none() || TokenKey::settings(now) != settings {
             return Err(Refusal::BadToken);
         }
         let (console, name, lapses) = (terms.console.clone(), terms.name.clone(), terms.lapses);

@@ -1,6 +1,6 @@
 //! What a server offers above QUIC: an edge's sessions, or a relay's.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 
 use tidecast_quic::Availability;
 use tidecast_wire::key_pass::KeyRequest;
@@ -34,7 +34,7 @@ pub trait Service {
     fn answer_pass(
         &mut self,
         _: Moment<'_>,
-        _: (SocketAddr, &KeyRequest),
+        _: (IpAddr, &KeyRequest),
         _: &dyn Connections,
     ) -> Option<Vec<u8>> {
         None
@@ -100,7 +100,7 @@ impl Service for SessionTable {
     fn answer_pass(
         &mut self,
         moment: Moment<'_>,
-        request: (SocketAddr, &KeyRequest),
+        request: (IpAddr, &KeyRequest),
         connections: &dyn Connections,
     ) -> Option<Vec<u8>> {
         self.answer_pass(moment, request, connections)

@@ -1,6 +1,6 @@
 //! What a key pass gets from an edge that has never seen its holder.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr};
 use std::time::Duration;
 
 use tidecast_wire::frame::{self, Frame};
@@ -14,7 +14,7 @@ use tidecast_wire::token::{Claims, PublicKey, TokenKey, TokenKeys};
 use crate::test_shard::TestShard;
 use crate::{moment, room_for};
 
-const HOME: SocketAddr = SocketAddr::new(IpAddr::V6(Ipv6Addr::LOCALHOST), 1);
+const HOME: IpAddr = IpAddr::V6(Ipv6Addr::LOCALHOST);
 
 /// Console 0, whose token expires at second 100, and an edge with no room for it.
 struct Orphan {
@@ -89,6 +89,7 @@ fn whatever_ends_a_session_ends_a_pass_and_those_that_follow_from_it() {
         |it| it.title().withdrawn = true,
         |it| it.title().release_at = Some(50),
         |it| trust(it, None),
+        |it| it.edge.catalogue.token_keys = None,
         |it| trust(it, Some(token_key(Some(60)))),
         |it| trust(it, Some(TokenKey { title_prefix: "x".parse().ok(), ..token_key(None) })),
         |it| it.transcript.is_stale = true,
@@ -126,7 +127,7 @@ fn copies_of_a_request_get_few_answers_and_leave_its_holder_its_own() {
     let mut orphan = Orphan::new(None);
     orphan.shard.run_until(16_000);
     let copy = orphan.request();
-    let copy = (SocketAddr::new(HOME.ip(), 2), &copy);
+    let copy = (IpAddr::from([192, 0, 2, 1]), &copy);
     let TestShard { edge, session_tables: [table, _], transcript, .. } = &mut orphan.shard;
     let answer = |_| table.answer_pass(moment(edge.now, &edge.catalogue), copy, transcript);
     assert_eq!((0..100).filter_map(answer).count(), 5);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::net::SocketAddr;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use tidecast_wire::catalogue::{LayerIndex, Stack, Title};
@@ -39,7 +39,7 @@ impl SessionTable {
     pub fn answer_pass(
         &mut self,
         moment: Moment<'_>,
-        (from, request): (SocketAddr, &KeyRequest),
+        (from, request): (IpAddr, &KeyRequest),
         connections: &dyn Connections,
     ) -> Option<Vec<u8>> {
         let KeyRequest { terms, ask, reply } = request;
@@ -110,11 +110,15 @@ impl Passes {
         *end = until.max(*end);
     }
 
-    /// Each address has its own allowance, or an onlooker's copies could use up the holder's.
-    fn afford(&mut self, now: Time, mark: u64, from: SocketAddr) -> bool {
+    /// Each home has its own allowance, or an onlooker's copies could use up the holder's.
+    fn afford(&mut self, now: Time, mark: u64, from: IpAddr) -> bool {
         self.pacers.resize(PASS_PACERS, Pacer::default());
         let mut digest = DefaultHasher::new();
-        (self.salt, mark, from).hash(&mut digest);
+        let home = match from.to_canonical() {
+            IpAddr::V4(address) => address.to_bits().into(),
+            IpAddr::V6(address) => address.to_bits() >> 64,
+        };
+        (self.salt, mark, home).hash(&mut digest);
         let index = digest.finish() as usize % PASS_PACERS;
         self.pacers[index].try_spend(now, PASS_COST.0, PASS_COST.1)
     }
