@@ -76,6 +76,9 @@ pub const PORT_STEPS: (f64, f64) = (0.85, 1.01);
 
 /// Every console is looked at this often. It is sent at most one channel status unasked in that time.
 pub const SWEEP: Duration = millis(500);
+/// A calm member of a crowd is passed over for this long, unless its links have news. It learns that
+/// much later of a ban, but gets no key meanwhile.
+pub const LULL: Duration = millis(2400);
 /// While datagrams are unread, it looks at only this many before it reads 64 more. A sweep that kept
 /// its pace could take all the time that there is. A member sends a packet every 4 s or so, so each
 /// is still looked at every second while the shard keeps up.

@@ -129,6 +129,11 @@ impl Attachment {
         self.hops[0].link
     }
 
+    /// Its [`LinkTable::path_version`] at the last [`Self::update`].
+    pub fn counted_version(&self) -> u32 {
+        self.counted.1
+    }
+
     /// The name of the console's own link.
     pub fn link_name(&self) -> &Name {
         &self.table.map.link(self.hops[0].link).name
@@ -213,7 +218,7 @@ impl Attachment {
     }
 
     fn version(&self) -> u32 {
-        self.hops.iter().map(|hop| self.table.version(hop.link)).fold(0, u32::wrapping_add)
+        self.table.path_version(self.link()).expect("its link is from this table")
     }
 
     fn recount(&mut self, now: Time, needs: Needs) {

@@ -97,6 +97,12 @@ impl LinkTable {
         self.versions[usize::from(index)].load(Relaxed)
     }
 
+    /// Changes whenever a link, or one above it, has news.
+    pub fn path_version(&self, index: LinkIndex) -> Option<u32> {
+        let versions = self.has(index).then(|| self.map.path(index).map(|link| self.version(link)));
+        Some(versions?.fold(0, u32::wrapping_add))
+    }
+
     pub(super) fn note_news(&self, index: LinkIndex) {
         self.versions[usize::from(index)].fetch_add(1, Relaxed);
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::message::{ToConsole, ToEdge};
+use tidecast_wire::processor::prefetch;
 use tidecast_wire::time::{Time, TimeOfDay};
 use tidecast_wire::token::Claims;
 
@@ -58,6 +59,10 @@ impl Connections for Hosted<'_> {
             self.host.observe(session_id, Activity::Sent(message));
             *self.control_bytes += entry.connection.send(message);
         }
+    }
+
+    fn prefetch(&mut self, session_id: SessionId) {
+        self.table.get_mut(session_id).into_iter().for_each(|entry| prefetch(&*entry));
     }
 
     fn has_room(&mut self, session_id: SessionId) -> bool {

@@ -18,6 +18,8 @@ pub(super) type Tell<'a> = &'a mut dyn FnMut(ToConsole<'_>);
 pub trait Connections {
     /// Sends a message on the control stream.
     fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>);
+    /// Starts to load a connection that is about to be sent something.
+    fn prefetch(&mut self, _session_id: SessionId) {}
     /// Whether the data stream has taken all that it was given.
     fn has_room(&mut self, session_id: SessionId) -> bool;
     /// Says that up to so many bytes are about to be sent on the data stream.

@@ -16,6 +16,7 @@ mod identity;
 mod key_slots;
 mod keyring;
 mod lateness;
+mod lull;
 mod progress;
 mod relay_session;
 mod service;

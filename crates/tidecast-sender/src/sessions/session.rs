@@ -22,13 +22,14 @@ use super::fetches::Fetches;
 use super::grants::Grants;
 use super::identity::Identity;
 use super::keyring::Keyring;
+use super::lull::Lull;
 use super::progress::Progress;
 use super::relay_session::NearRelays;
 use super::silence::Contact;
 use super::turn::Turn;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
-use crate::base::tuning::{HOLD, KEY_SPREAD, LEAST_KEY_LEAD, SWEEP, UNASKED_KEY_LEAD};
+use crate::base::tuning::{HOLD, KEY_SPREAD, LEAST_KEY_LEAD, LULL, SWEEP, UNASKED_KEY_LEAD};
 use crate::census::Counted;
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
@@ -202,6 +203,20 @@ impl Session {
     /// How long before their epochs its keys are due, if it has taken a slot.
     pub fn key_slot(&self) -> Option<Duration> {
         (self.slot.1 && self.contact.reports_with_keys()).then_some(self.slot.0)
+    }
+
+    /// Until when nothing is due to it, if it is a calm member of a crowd.
+    pub fn calm_until(&self, now: Time) -> Option<Time> {
+        let is_idle = self.key_slot().is_some()
+            && self.fetches.is_empty()
+            && self.relays.link_in_use().is_none();
+        self.contact.calm_until(now).filter(|_| is_idle)
+    }
+
+    /// What follows a look at it. News of its links may be waiting if it has only just had some.
+    pub fn lull(&self, now: Time) -> Option<Lull> {
+        let until = self.calm_until(now).filter(|_| now - self.told.2 >= SWEEP)?.min(now + LULL);
+        Some(Lull::new(until, self.attachment.link(), self.attachment.counted_version()))
     }
 
     /// Tells a member that has just been sent keys how it will get the next.

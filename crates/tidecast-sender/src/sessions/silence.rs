@@ -101,6 +101,12 @@ impl Contact {
         (now..=now + span).contains(&(self.heard + self.expected))
     }
 
+    /// When its next report is due, if it shows no sign of trouble.
+    pub fn calm_until(&self, now: Time) -> Option<Time> {
+        let is_troubled = self.is_link_jammed || self.shows_jam(now) || self.was_held_lately(now);
+        (!is_troubled).then_some(self.heard + self.expected)
+    }
+
     pub fn is_held(&self, now: Time) -> bool {
         now < self.held_until
     }
@@ -195,6 +201,13 @@ impl Silence {
             }
         }
         Verdict::Nothing
+    }
+
+    /// Counts a calm console without a look at it, unless there is an outage. Returns whether it did.
+    pub fn pass_over(&mut self, now: Time) -> bool {
+        let may_pass = now >= self.outage_until;
+        self.counted.0 += usize::from(may_pass);
+        may_pass
     }
 
     /// A console has complained. One answer would be lost in a flood of its data, so it gets many.

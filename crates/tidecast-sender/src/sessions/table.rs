@@ -25,6 +25,7 @@ use super::connections::{Connections, SessionId, Tell};
 use super::identity::Identity;
 use super::key_slots::{KeySlots, lead_of};
 use super::keyring::Keyring;
+use super::lull::Lull;
 use super::relay_session::RelaySession;
 use super::session::{Context, Session, answer_complaint};
 use super::silence::Silence;
@@ -46,6 +47,8 @@ pub struct SessionTable {
     shared: Arc<SharedState>,
     fleet_view: Arc<FleetView>,
     entries: Vec<Option<Entry>>,
+    /// One for each entry.
+    lulls: Vec<Lull>,
     /// By title number.
     keyrings: BTreeMap<u32, Arc<Keyring>>,
     key_slots: KeySlots,
@@ -88,6 +91,7 @@ impl SessionTable {
             fleet_view: shared.fleet_view(),
             shared,
             entries: Vec::new(),
+            lulls: Vec::new(),
             keyrings: BTreeMap::new(),
             key_slots: KeySlots::default(),
             passes: Passes::new(seed),
@@ -163,6 +167,7 @@ impl SessionTable {
         self.disconnect(session_id);
         if self.entries.len() <= session_id {
             self.entries.resize_with(session_id + 1, || None);
+            self.lulls.resize(session_id + 1, Lull::default());
         }
         self.entries[session_id] =
             Some(Entry::Unadmitted { until: now + HELLO_PATIENCE, refused: false });
@@ -265,6 +270,10 @@ impl SessionTable {
                 })
             }
         };
+        if matches!(&self.entries[session_id], Some(Entry::Admitted(it)) if it.calm_until(moment.now).is_none())
+        {
+            self.lulls[session_id] = Lull::default();
+        }
         let is_complete =
             matches!(&self.entries[session_id], Some(Entry::Admitted(it)) if it.is_complete());
         match outcome {
@@ -353,6 +362,7 @@ impl SessionTable {
 
     fn remove(&mut self, session_id: SessionId, refusal: Option<Refusal>) {
         let shared = &*self.shared;
+        self.lulls.get_mut(session_id).map(std::mem::take);
         match self.entries.get_mut(session_id).and_then(Option::take) {
             Some(Entry::Admitted(session)) => session.depart(shared, refusal),
             Some(Entry::Relay(relay)) => relay.end(shared),

@@ -41,14 +41,13 @@ impl SessionTable {
         let context = Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
         let time = connections.time_of_day();
         for (at, &session_id) in due.iter().enumerate() {
-            if let Some(&next) = due.get(at + 1) {
-                self.prefetch(next);
-            }
+            self.prefetch_ahead(&due[at..]);
             // The sweep refuses one that has lost its standing.
             if let Some(Entry::Admitted(session)) = &mut self.entries[session_id]
                 && session.key_slot().is_some()
                 && session.standing(context, time).is_ok()
             {
+                connections.prefetch(session_id);
                 session.rotate(KEY_LEAD, context, &mut |key| connections.tell(session_id, &key));
             }
         }
@@ -77,28 +76,54 @@ impl SessionTable {
         let count = if self.has_backlog { self.unswept.min(most) } else { self.unswept };
         self.unswept -= count;
         let time = connections.time_of_day();
+        let mut due = Vec::new();
         for _ in 0..count {
             let session_id = self.sweep_from % self.entries.len();
             self.sweep_from = session_id + 1;
             if session_id == 0 {
+                self.look_at(&std::mem::take(&mut due), moment, blocks, connections);
                 self.silence.end_sweep(moment.now);
             }
-            if let Some(Entry::Waiting(_, rest)) = &self.entries[session_id]
-                && rest.lasts(self.outlook, time)
-            {
-                continue;
-            }
-            // Few sessions are in cache, so those that come next start to load.
-            self.prefetch(session_id + 8);
-            match self.entries.get(session_id + 4) {
-                Some(Some(Entry::Admitted(session))) => session.prefetch_parts(),
-                Some(Some(Entry::Waiting(waiter, _))) => waiter.prefetch_parts(),
-                _ => {}
-            }
+            let may_pass = match &self.entries[session_id] {
+                None => true,
+                Some(Entry::Waiting(_, rest)) => rest.lasts(self.outlook, time),
+                Some(_) => {
+                    self.lulls[session_id].lasts(moment.now, &self.fleet_view.links)
+                        && self.strain != Strain::Swamped
+                        && !connections.is_deaf(session_id, moment.now)
+                        && self.silence.pass_over(moment.now)
+                }
+            };
+            due.extend((!may_pass).then_some(session_id));
+        }
+        self.look_at(&due, moment, blocks, connections);
+    }
+
+    fn look_at(
+        &mut self,
+        due: &[SessionId],
+        moment: Moment<'_>,
+        blocks: &mut dyn Blocks,
+        connections: &mut dyn Connections,
+    ) {
+        for (at, &session_id) in due.iter().enumerate() {
+            self.prefetch_ahead(&due[at..]);
             self.review_contact(moment.now, session_id, connections);
             if let Err(reason) = self.review(moment, session_id, blocks, connections) {
                 self.refuse(moment, session_id, reason, connections);
+            } else if let Some(Entry::Admitted(session)) = &self.entries[session_id] {
+                self.lulls[session_id] = session.lull(moment.now).unwrap_or_default();
             }
+        }
+    }
+
+    /// Few sessions are in cache, so those that come soon start to load.
+    fn prefetch_ahead(&self, coming: &[SessionId]) {
+        coming.get(4).into_iter().for_each(|&session_id| self.prefetch(session_id));
+        match coming.get(2).and_then(|&session_id| self.entries[session_id].as_ref()) {
+            Some(Entry::Admitted(session)) => session.prefetch_parts(),
+            Some(Entry::Waiting(waiter, _)) => waiter.prefetch_parts(),
+            _ => {}
         }
     }
 
