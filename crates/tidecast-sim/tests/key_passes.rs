@@ -32,8 +32,8 @@ fn they_keep_their_channels_and_their_speed() {
         |it: &Outcome| it.traffic[10..90].iter().map(|it| it.delivered as f64).sum::<f64>();
     let usual = run(&calm(), false).unwrap();
     assert_eq!(keys_by_pass(&usual), 0);
-    for second in [10, 13, 17] {
-        let outcome = run(&takeover(second), false).unwrap();
+    for (second, is_crowd) in [(10, false), (13, true), (17, false), (19, true)] {
+        let outcome = run(&Scenario { is_crowd, ..takeover(second) }, false).unwrap();
         let speed = delivered(&outcome) / delivered(&usual);
         assert_eq!(outcome.missed_a_key, [0; 0], "when edges died at {second} s");
         assert!(keys_by_pass(&outcome) >= 10 && speed > 0.98, "{speed} at {second} s");

@@ -5,6 +5,7 @@ mod fleet;
 mod floods;
 mod handover;
 mod key_passes;
+mod key_slots;
 mod links;
 mod out_of_cpu;
 mod pacing;

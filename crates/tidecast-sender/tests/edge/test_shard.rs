@@ -52,6 +52,8 @@ pub struct Transcript {
     pub grace: Option<GraceProof>,
     /// The last that any console was given.
     pub key_pass: Option<KeyPass>,
+    /// The lead that each console was last offered for its keys.
+    pub key_slots: BTreeMap<SessionId, Option<Duration>>,
     pub wall_clock: u64,
     pub clock_doubt: u64,
     pub is_stale: bool,
@@ -86,6 +88,9 @@ impl Connections for Transcript {
             Message::Own(Notice::Unavailable(_)) => Told::Unavailable,
             Message::Own(Notice::Grace(proof)) => return self.grace = Some(*proof),
             Message::Own(Notice::KeyPass(pass)) => return self.key_pass = Some(pass.clone()),
+            Message::Own(Notice::KeySlot(lead)) => {
+                return self.key_slots.extend([(session_id, *lead)]);
+            }
             Message::Own(Notice::Relay(notice)) => return self.of_relays.push(notice.clone()),
             Message::Own(Notice::ChannelStatus(status)) => {
                 return drop(self.statuses.insert(session_id, status.clone()));
