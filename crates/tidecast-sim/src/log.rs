@@ -80,6 +80,7 @@ impl Log {
             members: Members::first((0..scenario.edges).map(|index| edge(index).into())),
             titles: (0..).map(title_name).zip(titles.iter().cloned()).collect(),
             network: Some(scenario.network_map(1.0).into()),
+            token_keys: Some(crate::token::keys().into()),
             ..Genesis::default()
         };
         let mut cluster =

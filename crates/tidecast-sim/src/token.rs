@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidecast_wire::time::Time;
-use tidecast_wire::token::Claims;
+use tidecast_wire::token::{Claims, Fingerprint, PublicKey, TokenKeys};
 
 /// A token, and when it expires. With no `life`, it never does.
 pub(crate) fn issue(console: usize, now: Time, life: Option<Duration>) -> (String, Option<Time>) {
@@ -19,4 +19,9 @@ pub(crate) fn verify(token: &str) -> Option<Claims> {
         None => (token, u64::MAX),
     };
     Some(Claims { expires, ..Claims::unlimited(console.parse().ok()?) })
+}
+
+/// The log's entry for the key that every token is taken to be signed by.
+pub(crate) fn keys() -> TokenKeys {
+    [(Fingerprint::default(), PublicKey::EdDSA(vec![0; 32]).into())].into()
 }

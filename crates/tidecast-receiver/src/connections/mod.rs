@@ -27,7 +27,7 @@ use crate::download::DownloadState;
 use crate::event::{Event, Wait};
 use crate::outbox::{Command, Failure};
 use crate::stall::{HOPELESS, LONGEST_SILENCE, PATIENCE, SHORT_PATIENCE, STALL};
-use crate::tuning::{DOUBT, LONG_QUEUE, SILENCE};
+use crate::tuning::{DOUBT, LONG_QUEUE};
 
 /// How long one handshake may take before it is abandoned.
 const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(6);
@@ -181,7 +181,7 @@ impl Connections {
         }
         if let Some((edge, rest)) = self.turned_away.take() {
             download.turned_away(now, rest);
-            if download.waited(now) >= SILENCE
+            if download.may_have_lost_sender(now)
                 && self.dialer.edges().any(|known| known == edge)
                 && let Some((_, ask)) = download.keys()
                 && let Some(request) = self.pass_holder.ask_for_sources(ask)

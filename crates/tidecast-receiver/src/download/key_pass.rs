@@ -17,6 +17,12 @@ impl DownloadState {
         Some((transfer.membership.keys_end()?, Ask { has, layers: transfer.layers_in_reach }))
     }
 
+    /// Whether its channel is silent, with no sign that a jammed link is to blame.
+    pub(crate) fn may_have_lost_sender(&self, now: Time) -> bool {
+        let is_silent = self.transfer.as_ref().is_some_and(|it| it.measurements(now).silent);
+        is_silent && !self.is_path_full()
+    }
+
     pub(crate) fn hear_answer_to_pass(&mut self, now: Time, mut messages: &[u8]) {
         let Some(transfer) = &mut self.transfer else { return };
         while let Ok(Some(message)) = ToConsole::decode(&mut messages, MAX_NOTICE_LEN) {

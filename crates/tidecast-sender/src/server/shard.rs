@@ -7,7 +7,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tidecast_quic::{
-    Arrival, Availability, ConnectionEvent, Endpoint, Incoming, Transmit, is_from_newcomer,
+    Arrival, Availability, ConnectionEvent, Endpoint, Incoming, PROBE, Transmit, is_from_newcomer,
 };
 use tidecast_wire::key_pass::{self, KeyRequest};
 use tidecast_wire::message::{Message, Request};
@@ -202,6 +202,10 @@ impl<S: Service> Server<S> {
         for (from, datagram) in std::mem::take(&mut self.passes) {
             match self.answer_pass(moment, (from, &datagram), host) {
                 Some(()) => self.shared.stats.keys_by_pass.add(1),
+                // Its console is looking for an edge, and can hear from this one why it has no key.
+                None if self.refusal(moment, host).is_some() => {
+                    self.route(moment.now, (from, PROBE), true, host)
+                }
                 None => self.shared.stats.dropped_datagrams.add(1),
             }
         }

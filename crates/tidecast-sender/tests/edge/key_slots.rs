@@ -43,7 +43,10 @@ fn each_member_gets_its_key_in_the_slot_that_it_was_offered_and_no_second_is_muc
 
 #[test]
 fn a_member_that_takes_no_slot_gets_its_key_10_s_early() {
-    let leads = leads(&mut crowd(0));
+    let mut shard = crowd(0);
+    shard.run_until(5000);
+    (0..MEMBERS).for_each(|id| drop(shard.report(id, 1)));
+    let leads = leads(&mut shard);
     assert_eq!(leads.iter().filter(|(_, lead)| *lead >= 10_000).count(), MEMBERS);
 }
 
