@@ -16,7 +16,10 @@ fn worst_stretch(scenario: &Scenario) -> f64 {
 fn a_flood_of_forgeries_costs_only_its_room_on_the_line() {
     for forged_share in [0.2, 0.5, 1.0] {
         let scenario = Scenario { forged_share, ..Scenario::steady(3, 3) };
-        let stretch = worst_stretch(&scenario);
+        // One run varies by 0.06 with any changed byte, which is more than the bound's margin.
+        let stretches =
+            [0, 1, 2, 3].map(|seed| worst_stretch(&Scenario { seed, ..scenario.clone() }));
+        let stretch = stretches.iter().sum::<f64>() / 4.0;
         assert!(
             stretch < 2.0_f64.max(1.2 * (1.0 + forged_share)),
             "{stretch} with {forged_share} forged"

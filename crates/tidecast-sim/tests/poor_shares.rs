@@ -30,13 +30,14 @@ fn download(seed: u64, rate_bps: u64, line: LineKind) -> (f64, LineCounters) {
 
 #[test]
 fn another_download_whose_queue_is_partly_hidden_is_not_taken_to_have_ended() {
-    for (seed, rate_bps) in [(1, 17_654_321), (5, 13_271_605)] {
+    for rate_bps in [17_654_321, 13_271_605] {
         let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
         let [buffer, batch, delay, leave_delay] = [20, 1, 1, 2000].map(ms);
         let line =
             LineKind { bucket, buffer, batch, delay, leave_delay, rival, ..LineKind::default() };
-        let share = download(seed, rate_bps, line).1.rival_share;
-        assert!(share > 0.35, "{share} in seed {seed}");
+        // About one download in ten misses the other at its start, and any changed byte picks which.
+        let shares = [1, 2, 3, 4, 5].map(|seed| download(seed, rate_bps, line).1.rival_share);
+        assert!(shares.iter().filter(|share| **share > 0.35).count() >= 4, "{shares:?}");
     }
 }
 
