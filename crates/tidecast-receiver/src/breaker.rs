@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use crate::stall::STALL;
+use crate::stall::{SHORT_PATIENCE, STALL};
 use crate::tuning::{CLOCK_DRIFT, DOUBT, HEAVY_LOSS, LONG_QUEUE, SAMPLE};
 
 /// The path is judged at intervals of at least this long, in which a sample's packets were due.
@@ -181,7 +181,9 @@ impl Breaker {
         let cut = (1.0 - HEAVY_LOSS) * came / length.as_secs_f64();
         self.heat = self.heat.min(1.0);
         let is_unheard = self.unanswered_since.is_some_and(|at| interval.until - at > INTERVAL / 2);
-        let trips = (self.heat == 1.0 && is_unheard)
+        // A home that only caps multicast loses a ping now and then, but seldom its repeat too.
+        let is_mute = self.unanswered_since.is_some_and(|at| interval.until - at > SHORT_PATIENCE);
+        let trips = (self.heat == 1.0 && (is_mute || is_unheard && self.has_collapsed))
             || (self.is_link_jammed && self.heat > 0.0)
             || (is_overloaded && self.blames_link() && cut < least)
             || (is_overloaded && is_unheard && self.state != State::Closed);

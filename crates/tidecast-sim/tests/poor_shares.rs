@@ -36,7 +36,8 @@ fn another_download_whose_queue_is_partly_hidden_is_not_taken_to_have_ended() {
         let line =
             LineKind { bucket, buffer, batch, delay, leave_delay, rival, ..LineKind::default() };
         // About one download in ten misses the other at its start, and any changed byte picks which.
-        let shares = [1, 2, 3, 4, 5].map(|seed| download(seed, rate_bps, line).1.rival_share);
+        let shares =
+            [1, 2, 3, 4, 5].map(|seed| download(seed, rate_bps, line.clone()).1.rival_share);
         assert!(shares.iter().filter(|share| **share > 0.35).count() >= 4, "{shares:?}");
     }
 }
