@@ -6,6 +6,7 @@ use tidecast_wire::time::Time;
 
 use super::RateController;
 use super::ceiling::Ceiling;
+use super::climb::Climb;
 use super::gauge::Congestion;
 use super::overflow::Overflow;
 use super::state::State;
@@ -167,7 +168,16 @@ impl RateController {
                 let queued = self.gauge().queued(&conditions.monitor.since(Time::default()));
                 // A loss that it did not cause may have been the sender's stall.
                 self.beliefs.is_policed = is_own && queued < LOSS && drain.congestion.queue == 0.0;
-                self.settle(drain.then);
+                // A shared link that a rise overflows can leave less than the line carried two steps
+                // before. That has measured nothing, so it climbs again.
+                let is_short = is_own
+                    && self.beliefs.line_bps < self.menu.rate(drain.before) / DOUBLING * FULL;
+                match Climb::begin(&self.menu, self.layers, DOUBLING / 4.0, self.rate())
+                    .filter(|_| is_short)
+                {
+                    Some((climb, layers)) => self.enter(State::Climb(climb), layers),
+                    None => self.settle(drain.then),
+                }
             }
             Outcome::Delay(seconds) => {
                 conditions.monitor.raise_base(seconds);
