@@ -43,8 +43,8 @@ fn they_keep_their_channels_and_their_speed() {
 /// Each runs under the lockout checks, which count the keys that passes get.
 #[test]
 fn they_are_locked_out_when_they_are_revoked_or_their_tokens_expire() {
-    let bans: [(fn(usize) -> Trouble, _); _] = [
-        (Trouble::Revoke, Sabotage::ForgetRevocations),
+    let bans = [
+        (Trouble::Revoke as fn(usize) -> Trouble, Sabotage::ForgetRevocations),
         (Trouble::WithholdToken, Sabotage::IgnoreExpiry),
     ];
     for (ban, sabotage) in bans {
