@@ -3,46 +3,31 @@
 //! Once a key is public, any member can make a true tag with it. Such a forgery is at least two
 //! intervals later than the edge's packets around it. So each packet is compared with those just before
 //! it and with the one that discloses its key. That needs no common clock, and a queue of any length may
-//! build up.
+//! build up. A packet that is late by that test may still pass by its layer's [order](super::order),
+//! unless there has lately been a sign of a forger.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use tidecast_wire::catalogue::EPOCH_LENGTH;
-use tidecast_wire::ids::{ChannelId, LayerIndex};
-use tidecast_wire::tesla::{Anchor, ChainKey, DISCLOSURE_LAG, INTERVAL, Tag, Verifier};
+use tidecast_wire::ids::ChannelId;
+use tidecast_wire::tesla::{Anchor, ChainKey, DISCLOSURE_LAG, INTERVAL, Verifier};
 use tidecast_wire::time::Time;
 
+use super::order::Order;
+use super::packet::{Packet, RUN_PACKETS, Verdict};
 use super::symbol_queue::SymbolQueue;
+use crate::tuning::DOUBT;
 
 /// A line of 2.5 Gbit/s brings up to 60 MB while a key is on its way. Past this the oldest packets are dropped.
 const MOST_BYTES: usize = 72 << 20;
 /// The most packets that are judged for each row that comes, which has up to 16. A gigabit line's whole
 /// interval would take 4 ms, in which Linux's stock receive buffer overflows.
 const JUDGED_AT_ONCE: usize = 32;
-/// How far the path's delay may have dipped, unseen, as a packet passed.
-const MARGIN: Duration = Duration::from_millis(25);
-/// A run has at least this many packets, since an overfull line may let few of the edge's through.
-const RUN_PACKETS: usize = 4;
-
-/// A packet that some holder of the channel's key has sealed.
-#[derive(Clone, Copy)]
-pub(super) struct Packet {
-    pub arrived: Time,
-    pub layer: LayerIndex,
-    pub number: u64,
-    pub interval: u64,
-    /// When it was due, from the start of epoch 0 if no epoch had a gap before it.
-    pub due: Duration,
-    pub tag: Tag,
-}
-
-pub(super) enum Verdict {
-    True,
-    Forged,
-    /// Nothing can show any more whether it is true.
-    TooLate,
-}
+/// A layer that meets no queue may be so many intervals ahead of the last key, if its rows end seldom.
+const MOST_LEAD: u64 = 40;
 
 pub(super) struct Authenticator {
     verifier: Verifier,
@@ -51,6 +36,17 @@ pub(super) struct Authenticator {
     /// The packet that disclosed the latest key, while some are yet to be judged by that.
     discloser: Option<Packet>,
     delay: Delay,
+    /// For each layer.
+    orders: Vec<Order>,
+    suspicion: Suspicion,
+}
+
+/// After a sign of a forger, no late packet passes for a while. Each spell is twice as long as the
+/// last, so a forger who lies low between its tries gets only a few in a download.
+#[derive(Default)]
+struct Suspicion {
+    until: Time,
+    spells: u32,
 }
 
 /// The path's delay: the least lateness of the last two runs of packets with true tags. A forger can be
@@ -71,10 +67,18 @@ struct Run {
 }
 
 impl Authenticator {
-    pub fn new(channel: ChannelId) -> Self {
-        let verifier = Verifier::new(channel);
-        let (waiting, symbols, discloser, delay) = Default::default();
-        Self { verifier, waiting, symbols, discloser, delay }
+    pub fn new(channel: ChannelId, layers: usize) -> Self {
+        let (waiting, symbols, discloser, delay, suspicion) = Default::default();
+        let orders = (0..layers).map(|_| Order::default()).collect();
+        Self {
+            verifier: Verifier::new(channel),
+            waiting,
+            symbols,
+            discloser,
+            delay,
+            orders,
+            suspicion,
+        }
     }
 
     pub fn anchor(&mut self, sequence: u64, anchor: Anchor) {
@@ -118,26 +122,40 @@ impl Authenticator {
         let Some(by) = self.discloser.take() else { return };
         let disclosed = by.interval - DISCLOSURE_LAG;
         for _ in 0..most {
-            let (Some(packet), symbol) = (self.waiting.front(), self.symbols.front()) else {
-                return;
-            };
-            let Packet { interval: its, layer, number, tag, .. } = *packet;
-            let verdict = match self.verifier.verify(its, layer, number, symbol, tag) {
+            let Self { verifier, waiting, symbols, delay, orders, suspicion, .. } = self;
+            let (Some(packet), symbol) = (waiting.front(), symbols.front()) else { return };
+            let Packet { arrived, interval: its, layer, number, tag, .. } = *packet;
+            let later = waiting.iter().skip(1);
+            let is_suspicious = arrived < suspicion.until;
+            let verdict = match verifier.verify(its, layer, number, symbol, tag) {
                 Some(false) => Verdict::Forged,
                 Some(true) => {
-                    let delay = self.delay.note(packet, packet_time).min(by.lateness());
+                    let least = delay.note(packet, packet_time).min(by.lateness());
                     // With little to look back on, it looks ahead. False packets there can cost only one run.
-                    let ahead = if self.delay.is_fresh { 0 } else { RUN_PACKETS };
-                    let next = self.waiting.iter().skip(1).take(ahead);
-                    let delay = next.fold(delay, |least, it| least.min(it.lateness()));
-                    if packet.beat_its_key(delay) { Verdict::True } else { Verdict::TooLate }
+                    let ahead = if delay.is_fresh { 0 } else { RUN_PACKETS };
+                    let least = later.take(ahead).fold(least, |least, it| least.min(it.lateness()));
+                    if packet.beat_its_key(least) { Verdict::True } else { Verdict::TooLate }
                 }
-                None if its <= disclosed => Verdict::TooLate,
-                // It came before packets that were sent long before it was due.
-                None if its > by.interval + DISCLOSURE_LAG => Verdict::Forged,
+                None if its <= disclosed => {
+                    each(packet, symbol, Verdict::TooLate);
+                    self.pop();
+                    continue;
+                }
+                None if is_early(packet, &by, later, is_suspicious) => Verdict::Forged,
                 None => return,
             };
-            each(packet, symbol, verdict);
+            let is_sign = matches!(verdict, Verdict::Forged)
+                || orders[usize::from(layer)].is_broken_by(packet, symbol);
+            if is_sign {
+                suspicion.renew(arrived);
+                orders.iter_mut().for_each(|order| order.give_up(each));
+            }
+            let is_late = matches!(verdict, Verdict::TooLate);
+            if is_sign || is_suspicious && is_late {
+                each(packet, symbol, verdict);
+            } else {
+                orders[usize::from(layer)].push(*packet, symbol, is_late, each);
+            }
             self.pop();
         }
         self.discloser = Some(by);
@@ -149,16 +167,25 @@ impl Authenticator {
     }
 }
 
-impl Packet {
-    /// How many seconds after it was due it arrived, by clocks that differ.
-    fn lateness(&self) -> f64 {
-        self.arrived.0.as_secs_f64() - self.due.as_secs_f64()
-    }
+/// Whether a packet came before others that were sent long before it was due. With no sign of a
+/// forger, those must be of its own layer, as another may just have a longer queue.
+fn is_early<'a>(
+    packet: &Packet,
+    by: &Packet,
+    mut later: impl Iterator<Item = &'a Packet>,
+    is_suspicious: bool,
+) -> bool {
+    let overtook = |other: &Packet| packet.interval > other.interval + DISCLOSURE_LAG;
+    overtook(by)
+        && (is_suspicious
+            || packet.interval > by.interval + MOST_LEAD
+            || later.any(|it| it.layer == packet.layer && overtook(it)))
+}
 
-    /// Whether it was sent before its key was public, on a path with this delay.
-    fn beat_its_key(&self, delay: f64) -> bool {
-        let public = INTERVAL.as_secs_f64() * (self.interval + DISCLOSURE_LAG) as f64;
-        self.arrived.0.as_secs_f64() - delay + MARGIN.as_secs_f64() < public
+impl Suspicion {
+    fn renew(&mut self, now: Time) {
+        self.spells += u32::from(now >= self.until);
+        self.until = now + DOUBT * (1 << self.spells.min(10)) / 2;
     }
 }
 
@@ -183,84 +210,5 @@ impl Delay {
             self.run.get_or_insert(Run { began: packet.arrived, packets: 0, least: f64::MAX });
         (run.packets, run.least) = (run.packets + 1, run.least.min(packet.lateness()));
         run.least.min(self.previous.unwrap_or(f64::MAX))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidecast_wire::catalogue::{Plan, Title};
-    use tidecast_wire::descriptor::Descriptor;
-    use tidecast_wire::ids::ObjectId;
-    use tidecast_wire::layout::Layout;
-    use tidecast_wire::secret::Secret;
-    use tidecast_wire::tesla::Tagger;
-
-    use super::*;
-
-    fn packet(due: u64, delay: u64) -> Packet {
-        let (arrived, interval) = (Time(Duration::from_millis(due + delay)), due / 50);
-        let due = Duration::from_millis(due);
-        Packet { arrived, layer: 0, number: 0, interval, due, tag: Tag::default() }
-    }
-
-    #[test]
-    fn the_delay_is_not_fresh_for_the_first_run_after_a_gap() {
-        let mut path = Delay::default();
-        let mut looks_ahead = |dues: std::ops::Range<u64>| {
-            dues.step_by(10).for_each(|due| _ = path.note(&packet(due, 120), 0.01));
-            !path.is_fresh
-        };
-        assert_eq!([0..500, 3000..3020, 3020..3200].map(&mut looks_ahead), [false, true, false]);
-    }
-
-    #[test]
-    fn a_late_forgery_does_not_pass_for_a_packet_of_the_queue_that_emptied_in_a_gap() {
-        let layout = Layout::new(ObjectId([0; 32]), 1 << 20, 14).unwrap();
-        let plan = Plan { layers: vec![800], channels: std::iter::once(0..1).collect() };
-        let channel = Descriptor::new(&Title::new(layout, plan, Secret::new([1; 32])), 0);
-        let (keys, mut tagger) = (channel.chain_keys(0), Tagger::new(channel.channel_id()));
-        let mut authenticator = Authenticator::new(channel.channel_id());
-        authenticator.anchor(0, channel.anchor(0));
-
-        let queued = (0..500).step_by(10).map(|due| packet(due, 400));
-        // Both are sent once their keys are public, and the second discloses the key of the first.
-        let forged = [3000, 3150].map(|due| packet(due, 220));
-        let prompt = (3400..4000).step_by(10).map(|due| packet(due, 20));
-        let mut packets = Vec::from_iter(queued.chain(forged).chain(prompt));
-        packets.push(packet(3300, 20));
-        packets.sort_by_key(|it| it.arrived);
-        let mut passed = Vec::new();
-        for mut packet in packets {
-            let [disclosed, own] =
-                [0, DISCLOSURE_LAG].map(|it| keys[(packet.interval + it) as usize]);
-            packet.tag = tagger.tag(packet.interval, own, 0, 0, b"symbol");
-            authenticator.hold(packet, b"symbol");
-            // The one true packet between the forgeries is not the last of its row.
-            if packet.due.as_millis() != 3300 {
-                authenticator.disclose(&packet, disclosed, 0.01, |it, _, verdict| {
-                    passed.extend(matches!(verdict, Verdict::True).then_some(it.due.as_millis()));
-                });
-            }
-        }
-        assert_eq!(
-            [3000, 3150, 3300, 3400].map(|due| passed.contains(&due)),
-            [false, false, true, true]
-        );
-    }
-
-    #[test]
-    fn a_packet_that_is_two_intervals_late_is_dropped_until_the_path_proves_that_slow() {
-        let mut path = Delay::default();
-        let mut admits = |due, delay| {
-            let packet = packet(due, delay);
-            packet.beat_its_key(path.note(&packet, 0.0))
-        };
-        assert!(admits(1000, 20) && !admits(949, 121) && admits(1060, 20));
-        // Packets may overtake each other a little.
-        assert!(admits(1070, 20) && admits(1065, 30));
-        // All are lost for a while, and forgeries are the first to come.
-        assert!(!admits(1249, 121) && !admits(1349, 121) && !admits(1449, 121) && admits(1560, 20));
-        let slower = Vec::from_iter((1600..1800).step_by(10).map(|due| admits(due, 400)));
-        assert!(!slower[..5].contains(&true) && !slower[10..].contains(&false), "{slower:?}");
     }
 }

@@ -20,9 +20,10 @@ use tidecast_wire::secret::Secret;
 use tidecast_wire::tesla::{self, Anchor};
 use tidecast_wire::time::Time;
 
-use super::authenticator::{Authenticator, Packet, Verdict};
+use super::authenticator::Authenticator;
 use super::keyring::Epoch;
 use super::layer::Layer;
+use super::packet::{Packet, Verdict};
 use super::sources::Sources;
 use crate::event::Event;
 use crate::outbox::Outbox;
@@ -84,7 +85,7 @@ impl Channel {
             sources,
             is_granted: false,
             keys: Vec::new(),
-            authenticator: Authenticator::new(announce.channel),
+            authenticator: Authenticator::new(announce.channel, plan.layers.len()),
             layers: plan.layers.iter().map(|_| None).collect(),
             silent_since: Time::default(),
             renewed: Time::default(),
@@ -265,6 +266,11 @@ impl Channel {
 
     pub fn joined_bps(&self) -> f64 {
         self.joined().map(|layer| layer.rate_bps).sum()
+    }
+
+    /// The rate of those layers that have brought something since they were joined.
+    pub fn flowing_bps(&self) -> f64 {
+        self.joined().filter(|layer| layer.heard.is_some()).map(|layer| layer.rate_bps).sum()
     }
 
     /// The layer with which other routes are probed.

@@ -5,6 +5,8 @@ mod channel;
 mod keyring;
 mod layer;
 mod numbers;
+mod order;
+mod packet;
 mod read_delay;
 mod sources;
 mod symbol_queue;
