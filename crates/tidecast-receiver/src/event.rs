@@ -79,7 +79,7 @@ pub enum Event {
     },
 }
 
-/// A way by which the packets of channels reach a console.
+/// A way by which a title reaches a console.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub enum Route {
@@ -89,13 +89,15 @@ pub enum Route {
     HomeRouter(SocketAddr),
     /// As unicast, from a repeater that the edge has named.
     Provider(SocketAddr),
+    /// With no channel, as blocks from a relay or the edge, because multicast has proved far slower.
+    Unicast,
 }
 
 impl Route {
     /// Its repeater's address.
     pub fn repeater(self) -> Option<SocketAddr> {
         match self {
-            Self::Native => None,
+            Self::Native | Self::Unicast => None,
             Self::HomeRouter(address) | Self::Provider(address) => Some(address),
         }
     }
@@ -105,6 +107,7 @@ impl std::fmt::Display for Route {
     fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Native => write!(out, "native multicast"),
+            Self::Unicast => write!(out, "unicast alone, as multicast is slow here"),
             Self::HomeRouter(address) => write!(out, "the home router's repeater at {address}"),
             Self::Provider(address) => write!(out, "the provider's repeater at {address}"),
         }

@@ -12,7 +12,7 @@ use crate::tuning::SILENCE;
 
 pub(super) struct Candidate {
     pub route: Route,
-    /// Every route but the native one has one.
+    /// Only a repeater has one.
     pub tunnel: Option<Box<tidecast_amt::Gateway>>,
     /// How its joins and leaves behave. The transfer holds this for the route in use.
     pub gateway: Gateway,

@@ -24,12 +24,17 @@ pub(crate) struct Reception {
     /// Whether rate control has turned to unicast for that, or is still looking for more.
     pub is_given_up: bool,
     pub is_rising: bool,
-    /// The bits of channel packets that have come, and those that are still needed.
+    /// The rate of the layers that have begun to come, and the queue that they meet.
+    pub flowing_bps: f64,
+    pub queue: Duration,
+    /// The bits that have come by such a route, and those that are still needed.
     pub bits: u64,
     pub needed_bits: f64,
     /// A route that brings less than the first is poor, and none can bring more than the second.
     pub poor_bps: f64,
     pub most_bps: f64,
+    /// The slowest and the fastest lines on sale.
+    pub lines_bps: (f64, f64),
     /// How long the layers would go on loading the line after a change of route.
     pub clears_in: Duration,
     /// Whether the console's links have room for a copy of its own.
@@ -55,9 +60,10 @@ impl Routes {
 
     /// Probes the routes that are worth it, and says if the console should [`Self::switch`].
     pub fn review(&mut self, reception: &Reception, outbox: &mut Outbox) -> Option<Switch> {
-        self.meter.note(reception.now, reception.bits);
+        self.meter.note(reception);
+        self.note_best(reception);
         let mut others = std::mem::take(&mut self.others);
-        for other in &mut others {
+        for other in others.iter_mut().filter(|it| it.route != Route::Unicast) {
             let is_wanted = self.is_usable(other)
                 && (reception.silence >= self.patience(other).0
                     || self.deserves_trial(other, reception));
@@ -72,6 +78,10 @@ impl Routes {
         self.fail_over(reception)
             .or_else(|| self.end_trial(reception))
             .or_else(|| self.start_trial(reception))
+            .or_else(|| match self.takes_layers() {
+                true => self.leave_layers(reception),
+                false => self.return_to_layers(reception),
+            })
     }
 
     /// After how much silence it probes another route, and after how much it takes it.
@@ -106,10 +116,14 @@ impl Routes {
     fn deserves_trial(&self, other: &Candidate, reception: &Reception) -> bool {
         let is_due = self.incumbent.is_none() && reception.now >= other.next_trial;
         let Some(bps) = self.meter.rate_bps().filter(|_| is_due) else { return false };
+        if (self.current.route, other.route) == (Route::Unicast, Route::Native) {
+            return self.deserves_retrial(reception, bps);
+        }
         let is_poor = bps < reception.poor_bps;
         let cost = (STEADY_SPAN + reception.clears_in).as_secs_f64();
         let is_worth = match is_poor {
             true => reception.needed_bits > 2.0 * cost * bps,
+            false if !self.takes_layers() => 2.0 * TRIAL_SHARE * reception.needed_bits > cost * bps,
             false => {
                 TRIAL_SHARE * reception.needed_bits > cost * bps && self.is_measured(reception)
             }
@@ -140,6 +154,9 @@ impl Routes {
     /// The dearer of two routes has to bring clearly more.
     fn end_trial(&mut self, reception: &Reception) -> Option<Switch> {
         let bps = self.meter.rate_bps().filter(|_| self.is_measured(reception))?;
+        if !self.takes_layers() || self.is_retrial() {
+            return None;
+        }
         let route = self.incumbent.take().filter(|route| self.offered.contains(route))?;
         let is_cheaper = self.rank(self.current.route) < self.rank(route);
         let incumbent = self.others.iter_mut().find(|it| it.route == route)?;
@@ -167,7 +184,7 @@ impl Routes {
 }
 
 /// Each defeat doubles a route's wait for its next trial. A crowd's waits are spread out.
-fn put_off(loser: &mut Candidate, now: Time, rng: &mut impl Rng) {
+pub(super) fn put_off(loser: &mut Candidate, now: Time, rng: &mut impl Rng) {
     loser.next_trial =
         now + (DOUBT * (1 << loser.defeats.min(5))).mul_f64(rng.random_range(1.0..2.0));
     loser.defeats += 1;

@@ -1,11 +1,22 @@
 //! Measures what the route in use brings.
 
+use std::time::Duration;
+
 use tidecast_wire::time::Time;
 
-use crate::tuning::STEADY_SPAN;
+use super::Reception;
+use crate::tuning::{CAP_TEST, SAMPLE, STEADY_SPAN};
 
 /// The median of so many spans leaves out a climb, or the burst that a token bucket lets through.
 pub(super) const SPANS: usize = 3;
+/// A quick measurement lasts this long, which is more than Wi-Fi holds multicast for three beacons.
+const GLANCE: Duration = Duration::from_millis(330);
+/// It ends early once so many turns in a row have each brought some packets, but too few. A pause does not look so.
+const SHORT_TURNS: u32 = 4;
+/// Layers are choked if a queue lets under this share of them through. Wi-Fi's own loss leaves more.
+const CHOKED: f64 = 0.85;
+/// More delay than this is a queue, or a wait for a beacon.
+const QUEUE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Meter {
@@ -14,16 +25,67 @@ pub(super) struct Meter {
     latest_bps: [f64; SPANS],
     /// How many spans have ended.
     pub spans: usize,
+    /// When the route first brought anything. Glances count from then.
+    pub first_bits: Option<Time>,
+    glance: Option<Glance>,
+    /// What came in the last glance.
+    pub glance_bps: Option<f64>,
+    /// The share of the layers that this was, if a queue held the rest back.
+    pub choked_to: Option<f64>,
+    /// When packets last met a queue.
+    pub met_queue: Option<Time>,
+    /// The last turn that brought any, and the start and number of those in a row that brought too few.
+    last_turn: Option<Glance>,
+    short_turns: Option<(Glance, u32)>,
+    /// Whether packets have ever come as fast as they were sent.
+    pub has_kept_up: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Glance {
+    began: Time,
+    bits: u64,
+    flowing_bps: f64,
 }
 
 impl Meter {
-    /// Takes in how many bits of channel packets the download has had in all.
-    pub fn note(&mut self, now: Time, bits: u64) {
+    pub fn note(&mut self, reception: &Reception) {
+        let Reception { now, bits, .. } = *reception;
         let (began, bits_then) = *self.began.get_or_insert((now, bits));
+        self.first_bits = self.first_bits.or((bits > bits_then).then_some(now));
+        self.met_queue = (reception.queue > QUEUE).then_some(now).or(self.met_queue);
+        if self.first_bits.is_some() {
+            self.note_glance(reception);
+        }
         if now - began >= STEADY_SPAN {
             self.latest_bps[self.spans % SPANS] =
                 (bits - bits_then) as f64 / (now - began).as_secs_f64();
             (self.began, self.spans) = (Some((now, bits)), self.spans + 1);
+        }
+    }
+
+    fn note_glance(&mut self, reception: &Reception) {
+        let Reception { now, heard_until, bits, flowing_bps, .. } = *reception;
+        let heard_until = if flowing_bps > 0.0 { heard_until } else { now };
+        let next = Glance { began: heard_until, bits, flowing_bps };
+        let last = *self.last_turn.get_or_insert(next);
+        if bits > last.bits && heard_until - last.began >= SAMPLE.0 / 3 {
+            let is_short = last.bps_until(next) < (1.0 - CAP_TEST) * last.flowing_bps;
+            let (first, turns) = self.short_turns.unwrap_or((last, 0));
+            self.short_turns = is_short.then_some((first, turns + 1));
+            self.has_kept_up |= !is_short;
+            self.last_turn = Some(next);
+        }
+        let glance = self.glance.get_or_insert(next);
+        glance.flowing_bps = glance.flowing_bps.min(flowing_bps);
+        let early = self.short_turns.take_if(|it| it.1 >= SHORT_TURNS && reception.queue > QUEUE);
+        let whole = Some(*glance).filter(|it| heard_until - it.began >= GLANCE);
+        if let Some(ended) = early.map(|(first, _)| first).or(whole) {
+            let bps = ended.bps_until(next);
+            let is_choked = bps < CHOKED * ended.flowing_bps && self.met_queue > Some(ended.began);
+            self.glance_bps = Some(bps);
+            self.choked_to = is_choked.then(|| bps / ended.flowing_bps);
+            *glance = next;
         }
     }
 
@@ -33,5 +95,11 @@ impl Meter {
         let rates = &mut rates[..self.spans.min(SPANS)];
         rates.sort_by(f64::total_cmp);
         (rates.len() > 1).then(|| rates[rates.len() / 2])
+    }
+}
+
+impl Glance {
+    fn bps_until(self, end: Self) -> f64 {
+        (end.bits - self.bits) as f64 / (end.began - self.began).as_secs_f64()
     }
 }

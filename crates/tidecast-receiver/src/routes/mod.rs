@@ -1,8 +1,10 @@
 //! The routes by which a channel's packets can reach a console: natively, or through a repeater.
+//! The last and dearest route is to hold no layer, and to take blocks by unicast.
 //!
 //! One route is in use, and all the layers are joined through it. Another is first *probed* with
 //! the lowest layer alone. It is taken at once if the present one is silent. Otherwise it gets a
-//! *trial* of a few seconds, and the one that gave more is kept. `choice` has those rules.
+//! *trial* of a few seconds, and the one that gave more is kept. `choice` has those rules,
+//! and `unicast` those of the last route.
 
 mod candidate;
 mod choice;
@@ -10,6 +12,7 @@ mod meter;
 mod probe;
 #[cfg(test)]
 mod tests;
+mod unicast;
 
 use std::net::SocketAddr;
 
@@ -34,6 +37,10 @@ pub(crate) struct Routes {
     /// While the current route is on trial, the one that it has to beat.
     incumbent: Option<Route>,
     meter: Meter,
+    /// The most that layers have lately brought, and when they last came near that.
+    best: (f64, Time),
+    /// From when unicast has had the line to itself, and has not brought enough.
+    unicast_due: Time,
     rng: StdRng,
 }
 
@@ -41,10 +48,12 @@ impl Routes {
     pub fn new(seed: u64) -> Self {
         Self {
             current: Candidate::new(Route::Native, [0; 32]),
-            others: Vec::new(),
-            offered: vec![Route::Native],
+            others: vec![Candidate::new(Route::Unicast, [0; 32])],
+            offered: vec![Route::Native, Route::Unicast],
             incumbent: None,
             meter: Meter::default(),
+            best: Default::default(),
+            unicast_due: Time::default(),
             rng: StdRng::seed_from_u64(seed),
         }
     }
@@ -53,9 +62,8 @@ impl Routes {
         self.current.route
     }
 
-    /// Whether it knows of any repeater.
-    pub fn has_choice(&self) -> bool {
-        !self.others.is_empty()
+    pub fn takes_layers(&self) -> bool {
+        self.current.route != Route::Unicast
     }
 
     /// Takes in where repeaters may be: at the home's router, and where the edge says.
@@ -65,6 +73,7 @@ impl Routes {
         offered.truncate(1);
         offered.extend(router.filter(|it| !named.contains(it)).map(Route::HomeRouter));
         offered.extend(named.iter().copied().map(Route::Provider));
+        offered.push(Route::Unicast);
         others.retain(|it| offered.contains(&it.route) || !it.may_be_forgotten());
         for &route in offered.iter() {
             if route != current.route && others.iter().all(|it| it.route != route) {
@@ -138,6 +147,10 @@ impl Routes {
                 .drain(..)
                 .for_each(|(group, sources)| tunnel.set_sources(now.0, group, &sources));
         }
+    }
+
+    fn other(&mut self, route: Route) -> &mut Candidate {
+        self.others.iter_mut().find(|it| it.route == route).expect("it is offered, and not in use")
     }
 
     fn all(&mut self) -> impl Iterator<Item = &mut Candidate> {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidecast_wire::code::ROW_BYTES;
+use tidecast_wire::ids::LayerIndex;
 use tidecast_wire::reception::RepeaterInUse;
 use tidecast_wire::time::Time;
 
@@ -15,14 +16,11 @@ use crate::tuning::{CAP_TEST, SLOW_LEAVE};
 
 impl Transfer {
     pub(super) fn review_routes(&mut self, now: Time, menu: Menu, outbox: &mut Outbox) {
-        if !self.routes.has_choice() {
-            return;
-        }
         let Some(reception) = self.reception(now, menu) else {
             return self.routes.rest(now, outbox);
         };
         let Some(switch) = self.routes.review(&reception, outbox) else { return };
-        tracing::debug!(?switch, "changing routes");
+        tracing::debug!(at = ?now.0, ?switch, "changing routes");
         if let Some(channel) = self.membership.granted_mut() {
             channel.hold(now, |_| false, (&self.gateway, false), outbox);
         }
@@ -30,7 +28,7 @@ impl Transfer {
         self.routes.switch(now, route, &mut self.gateway, outbox);
         self.monitor.forget();
         // Unicast that has stood in goes on until packets come. Otherwise the route is measured afresh.
-        if !self.rate.is_silent() {
+        if !self.rate.is_silent() || !self.routes.takes_layers() {
             self.rate = RateController::new(now, self.lines.0, self.layout.packet_bits() as f64);
         }
         if !matches!(switch, Switch::Failover(_)) {
@@ -41,6 +39,15 @@ impl Transfer {
         {
             self.rate.start_from(now, gave_bps);
         }
+    }
+
+    /// The one layer to hold in place of rate control's, until the route has shown that it carries that.
+    pub(super) fn first_step(&self) -> Option<LayerIndex> {
+        let plan = self.membership.plan();
+        let rate = |layer: &LayerIndex| plan.rate_bps(&self.layout, *layer) as f64;
+        let highest = self.rate.layers().iter().last().filter(|_| !self.rate.is_silent())?;
+        let most_bps = self.routes.first_step_bps(rate(&highest))?;
+        (0..highest).rfind(|layer| rate(layer) <= most_bps)
     }
 
     /// How many times its own size a channel packet takes of the line.
@@ -61,10 +68,18 @@ impl Transfer {
     }
 
     fn reception(&self, now: Time, menu: Menu) -> Option<Reception> {
-        let channel = self.membership.granted().filter(|channel| channel.joined_bps() > 0.0)?;
+        let takes_layers = self.routes.takes_layers();
+        let channel =
+            self.membership.granted().filter(|it| it.joined_bps() > 0.0 || !takes_layers)?;
         let heard_until = self.membership.read_delay.heard_until(now);
-        let packet_bits = self.layout.packet_bits();
-        let usual_gap = Duration::from_secs_f64(3.0 * packet_bits as f64 / channel.joined_bps());
+        let (packet_bits, joined_bps) = (self.layout.packet_bits(), channel.joined_bps());
+        let usual_gap = Duration::from_secs_f64(3.0 * packet_bits as f64 / joined_bps.max(1.0));
+        // Blocks count as the channel packets that would have brought as much.
+        let packets = match takes_layers {
+            true => self.account.channel_packets,
+            false => self.account.unicast_bytes / self.layout.symbol_size() as u64,
+        };
+        let clears_in = self.gateway.leave_delay() + self.queue().min(SLOW_LEAVE);
         let most_bps = menu.first(self.status.open_layers[usize::from(channel.index)]).most_bps();
         // Where unicast has shown that the line has more room, any rate is poor.
         let has_room = self.rate.leaves_line_to_unicast() && !self.rate.is_silent();
@@ -77,11 +92,16 @@ impl Transfer {
             is_given_up: self.rate.is_silent()
                 && channel.silence(heard_until) > self.gateway.patience() + usual_gap,
             is_rising: self.rate.is_rising(),
-            bits: self.account.channel_packets * packet_bits,
+            flowing_bps: channel.flowing_bps(),
+            queue: self
+                .queue()
+                .max(Duration::from_secs_f64(self.monitor.last_queue.clamp(0.0, 60.0))),
+            bits: packets * packet_bits,
             needed_bits: 8.0 * (self.ledger.needed_rows() * ROW_BYTES as u64) as f64,
             poor_bps: (1.0 - CAP_TEST) * line_bps,
             most_bps,
-            clears_in: self.gateway.leave_delay() + self.queue().min(SLOW_LEAVE),
+            lines_bps: self.lines,
+            clears_in: if takes_layers { clears_in } else { Duration::ZERO },
             spare_unicast: self.status.spare_unicast && !self.breaker.blames_link(),
         })
     }

@@ -59,10 +59,13 @@ impl Transfer {
         let was_by_unicast = self.is_by_unicast;
         // Asking for a channel is no reason to give up the block that is arriving.
         let lacks_channel = index.is_none()
+            || !self.routes.takes_layers()
             || self.breaker.is_resting()
             || now < self.membership.refused_until
             || was_by_unicast && self.membership.granted().is_none();
-        if let Some(menu) = self.pass_breaker(now, menu, outbox) {
+        if let Some(menu) = self.pass_breaker(now, menu, outbox)
+            && self.routes.takes_layers()
+        {
             self.hold_layers(now, awake_since, menu, outbox);
         }
         self.routes.offer(allowed.router, &self.status.repeaters);
@@ -75,6 +78,7 @@ impl Transfer {
         let (room_bps, others_share) = wanted.room(total_bps);
         self.lent_bps = free_bps.min(room_bps) * others_share;
         let reach_bps = self.rate.reach_bps().min(cap(allowed));
+        let reach_bps = if self.routes.takes_layers() { reach_bps } else { 1.0 };
         self.layers_in_reach = if has_use { menu.layers_for(reach_bps) as u8 } else { 0 };
     }
 
@@ -161,7 +165,12 @@ impl Transfer {
             spare_unicast: self.status.spare_unicast,
         });
         let limits = (&self.gateway, self.rate.may_overfill());
-        channel.hold(now, |layer| layers.contains(layer), limits, outbox);
+        let first_step = self.first_step();
+        let wanted = |layer| first_step.map_or(layers.contains(layer), |first| layer == first);
+        self.membership
+            .granted_mut()
+            .into_iter()
+            .for_each(|it| it.hold(now, wanted, limits, outbox));
     }
 
     /// How long a leave takes, if it has been seen to be slow.

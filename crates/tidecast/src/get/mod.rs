@@ -245,6 +245,9 @@ impl Get {
                 Ok(News::Event(Event::NoMulticast(cause))) => {
                     meter.say(&format!("No multicast, so this comes by unicast: {cause}"))
                 }
+                Ok(News::Event(Event::Rerouted(tidecast_console::Route::Unicast))) => {
+                    meter.say("Multicast is slow here, as on much Wi-Fi, so this comes by unicast")
+                }
                 Ok(News::Event(Event::Rerouted(route))) => {
                     meter.say(&format!("Channels now come by {route}"))
                 }

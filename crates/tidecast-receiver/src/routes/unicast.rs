@@ -1,0 +1,178 @@
+//! When a console leaves every layer and takes blocks by unicast, and when it goes back.
+//!
+//! Wi-Fi sends multicast at a fixed *basic rate*, in the air time that unicast would use far better.
+//! That looks like a slow line, and only a trial tells them apart. A busy or changing line, or a
+//! link in trouble, differs in one way: sooner or later its layers bring more. So unicast has to beat
+//! the best that layers have lately brought, and layers get further trials for as long as it does.
+//! `journal/leaving-multicast.md` has the measurements.
+
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::candidate::Candidate;
+use super::choice::put_off;
+use super::meter::SPANS;
+use super::{Reception, Routes, Switch};
+use crate::event::Route;
+use crate::tuning::*;
+
+/// Unicast must bring this many times what layers did, if its edge has it to spare, and if not.
+const GAIN: (f64, f64) = (1.15, 2.0);
+/// A line that is sold at some rate carries at least this share of it. The highest basic rate that
+/// every device must support, 24 Mbit/s, is under this share of a line of 25.
+const AS_SOLD: f64 = 0.975;
+/// Another download's slow start at most doubles a line's load, and so lets more than this share of the layers through.
+const SEVERE: f64 = 0.53;
+/// No line that works carries under this share of the slowest on sale.
+const STARVED: f64 = 1.0 - CAP_TEST;
+/// The low end of the lines on sale reaches so many times the slowest, or this share of the fastest.
+/// With lines of 25 to 1,000 Mbit/s, either takes in every basic rate.
+const LOW_END: (f64, f64) = (2.2, 0.055);
+/// The layer that comes nearest under this is well over the lowest basic rate.
+const FIRST_STEP_BPS: f64 = 3.2e6;
+/// How long unicast has to show its rate, once the line is clear and its first bytes have come.
+const TRIAL: Duration = Duration::from_millis(1000);
+/// Where nothing points to Wi-Fi, a trial may take this share of the rest of the title by unicast.
+const BLIND_SHARE: f64 = 0.001;
+/// Layers get their first new trial after this long, and each next after four times as long, up to the second.
+const RETRIAL: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(600));
+
+impl Routes {
+    /// The most to join for now, in place of a start at `start_bps`. Each second of 16 Mbit/s would leave an access point that sends at
+    /// 1 Mbit/s with 15 s of queue, so native multicast first shows that it can keep up with less.
+    pub fn first_step_bps(&self, start_bps: f64) -> Option<f64> {
+        let Self { meter, best, .. } = self;
+        let is_over = meter.has_kept_up || meter.spans > 0 || best.0 > FIRST_STEP_BPS;
+        let is_needed = self.current.route == Route::Native && start_bps > 2.0 * FIRST_STEP_BPS;
+        (is_needed && !is_over).then_some(FIRST_STEP_BPS)
+    }
+
+    /// Keeps the best that layers have lately brought by any route.
+    pub(super) fn note_best(&mut self, reception: &Reception) {
+        let now = reception.now;
+        let Some(bps) = self.meter.glance_bps.filter(|_| self.takes_layers()) else { return };
+        if bps >= self.best.0 || now - self.best.1 > MEMORY {
+            self.best = (bps.max(self.meter.rate_bps().unwrap_or(0.0)), now);
+        } else if bps >= FULL * self.best.0 {
+            self.best.1 = now;
+        }
+        // What a link or the application holds back says nothing of the home.
+        if !reception.spare_unicast || bps >= FULL * reception.most_bps {
+            let unicast = self.other(Route::Unicast);
+            unicast.next_trial = unicast.next_trial.max(now + RETRY);
+        }
+    }
+
+    /// On layers: says if they are to be left, for a trial of unicast or after one of their own.
+    pub(super) fn leave_layers(&mut self, reception: &Reception) -> Option<Switch> {
+        let (now, best_bps) = (reception.now, self.best.0);
+        let spans = if reception.is_rising { 3 * SPANS } else { SPANS - 1 };
+        if !self.is_choked(reception) && now - self.meter.first_bits? < STEADY_SPAN * spans as u32 {
+            return None;
+        }
+        let is_leaving = match self.is_retrial() {
+            true => self.end_retrial(reception),
+            false => self.unicast_deserves_trial(reception),
+        };
+        if !is_leaving {
+            return None;
+        }
+        let wait = (RETRIAL.0 * (1 << (2 * self.current.defeats.min(8)))).min(RETRIAL.1);
+        self.current.next_trial = now + wait.mul_f64(self.rng.random_range(1.0..2.0));
+        (self.current.gave_bps, self.current.defeats) = (Some(best_bps), self.current.defeats + 1);
+        // An access point's queue keeps what it could not send, and takes that much longer over it.
+        let carried = self.meter.choked_to.map_or(1.0, |share| share.max(0.25));
+        self.unicast_due = now + reception.clears_in.div_f64(carried);
+        self.incumbent = Some(self.current.route);
+        Some(Switch::Trial(Route::Unicast))
+    }
+
+    /// The more that points to Wi-Fi, the more of the rest of the title a trial may cost the edges.
+    fn unicast_deserves_trial(&mut self, reception: &Reception) -> bool {
+        let best_bps = self.best.0;
+        let share = match best_bps / reception.lines_bps.0 {
+            ..STARVED => 0.5,
+            _ if self.current.route != Route::Native => 0.0,
+            ..AS_SOLD => 2.0 * TRIAL_SHARE,
+            _ if STEADY_SPAN * self.meter.spans as u32 > DOUBT => BLIND_SHARE,
+            _ => 0.0,
+        };
+        let Candidate { defeats, next_trial, .. } = *self.other(Route::Unicast);
+        let share = share / f64::from(1 << (3 * defeats.min(8)));
+        share * reception.needed_bits > TRIAL.as_secs_f64() * best_bps
+            && self.may_be_basic(reception)
+            && self.incumbent.is_none()
+            && reception.now >= next_trial
+    }
+
+    /// Returns whether the layers have lost again.
+    fn end_retrial(&mut self, reception: &Reception) -> bool {
+        self.incumbent = None;
+        // The first verdict may have come before the edge had found its link short of room.
+        let is_allowed = reception.spare_unicast || self.current.defeats > 1;
+        let (is_suspect, bar_bps) = (self.may_be_basic(reception), self.bar_bps(reception));
+        let unicast = self.others.iter_mut().find(|it| it.route == Route::Unicast);
+        let unicast = unicast.expect("it is always offered");
+        let has_lost = is_suspect && is_allowed && unicast.gave_bps >= Some(bar_bps);
+        if !has_lost {
+            put_off(unicast, reception.now, &mut self.rng);
+        }
+        has_lost
+    }
+
+    /// Whether a basic rate could explain what layers bring. A rate well inside the range of the
+    /// lines on sale is far more likely to be a line's.
+    fn may_be_basic(&self, reception: &Reception) -> bool {
+        let (slowest_bps, fastest_bps) = reception.lines_bps;
+        let low_bps = (LOW_END.0 * slowest_bps).max(LOW_END.1 * fastest_bps);
+        let most_bps = WIFI_MULTICAST_BPS.min(low_bps).min(FULL * reception.most_bps);
+        self.meter.met_queue.is_some() && self.best.0 < most_bps
+    }
+
+    /// On unicast: says if that has failed its trial, or has stopped paying since.
+    pub(super) fn return_to_layers(&mut self, reception: &Reception) -> Option<Switch> {
+        let now = reception.now;
+        if self.meter.glance_bps > Some(self.bar_bps(reception)) {
+            self.unicast_due = self.unicast_due.max(now);
+            // A token bucket lets one glance pass.
+            if self.meter.spans >= SPANS && self.meter.rate_bps() > Some(self.bar_bps(reception)) {
+                self.incumbent = None;
+            }
+        }
+        // A relay takes a moment to dial, and Wi-Fi or an edge may pause for a few seconds.
+        let has_begun = self.meter.first_bits.filter(|_| self.incumbent.is_some());
+        let ends =
+            has_begun.map_or(self.unicast_due + RETRY, |at| at.max(self.unicast_due) + TRIAL);
+        if now < ends {
+            return None;
+        }
+        if self.incumbent.is_some() {
+            put_off(&mut self.current, now, &mut self.rng);
+        }
+        let route = self.incumbent.take().filter(|route| self.offered.contains(route));
+        Some(Switch::Back(route.unwrap_or(Route::Native), self.best.0))
+    }
+
+    /// Whether native multicast, which has lost to unicast, is to show if it still brings so little.
+    pub(super) fn deserves_retrial(&self, reception: &Reception, unicast_bps: f64) -> bool {
+        let cost = (STEADY_SPAN + SLOW_LEAVE / 2).as_secs_f64();
+        TRIAL_SHARE * reception.needed_bits > cost * (unicast_bps - self.best.0)
+    }
+
+    pub(super) fn is_retrial(&self) -> bool {
+        self.current.route == Route::Native && self.incumbent == Some(Route::Unicast)
+    }
+
+    /// Whether the layers overfill a queue, and yet bring less than any line carries. They then
+    /// take all the air, so there is no time to measure them better.
+    fn is_choked(&self, reception: &Reception) -> bool {
+        let of_line = self.best.0 / reception.lines_bps.0;
+        let is_severe = |share| share < SEVERE || of_line < LEAST_SHARE;
+        of_line < AS_SOLD && self.meter.choked_to.is_some_and(is_severe)
+    }
+
+    fn bar_bps(&self, reception: &Reception) -> f64 {
+        self.best.0 * if reception.spare_unicast { GAIN.0 } else { GAIN.1 }
+    }
+}
