@@ -40,7 +40,7 @@ pub use room::Room;
 pub use scratch::temporary::scratch_folder;
 pub use scratch::{EachBatch, Need, Scratch, ScratchFile, SymbolCounts, Threads};
 pub use sink::{BlockReader, Sink, SinkError, SpanWriter, open_old_version};
-pub use tidecast_net::Sockets;
+pub use tidecast_net::{Sockets, run_watchdog, use_watchdog};
 pub use tidecast_profile::{ConsoleProfile, EdgeAddress, InvalidProfile, LoadError};
 pub use tidecast_receiver::{
     Event, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Tokens, Wait,

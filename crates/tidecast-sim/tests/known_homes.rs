@@ -12,22 +12,41 @@ fn figures(home: &str) -> Figures {
     )
 }
 
-#[test]
-#[should_panic(expected = "slower than by unicast")]
-fn channels_at_a_basic_rate_cost_a_console_on_wifi_little() {
+fn assert_as_quick_as_by_unicast(home: &str) {
     let [channels, unicast] =
-        ["fair-air", "fair-air+unicast-only"].map(|home| figures(home).downloads[0].seconds);
+        [home, &format!("{home}+unicast-only")].map(|home| figures(home).downloads[0].seconds);
     assert!(channels < 1.1 * unicast, "slower than by unicast: {channels} s and {unicast} s");
 }
 
 #[test]
-#[should_panic(expected = "Silence")]
+fn channels_at_a_basic_rate_cost_a_console_on_wifi_little() {
+    for home in ["fair-air", "plain-air+basic=1", "plain-air+basic=12", "fair-air+basic=24"] {
+        assert_as_quick_as_by_unicast(home);
+    }
+}
+
+#[test]
+#[should_panic(expected = "slower than by unicast")]
+fn a_short_download_on_wifi_with_slow_leaves_is_as_quick_as_by_unicast() {
+    assert_as_quick_as_by_unicast("plain-air+slow-leave");
+}
+
+/// A trial of unicast may bring a tenth of so short a title, and a wrong verdict nearly all of it.
+#[test]
+fn a_console_on_a_busy_line_or_a_crowded_link_keeps_to_multicast() {
+    for home in ["cubic+stays+queue=500", "video", "consoles=3+link=40+cubic-neighbours+gb=0.04"] {
+        for download in figures(home).downloads {
+            assert!(download.unicast_percent < 20.0, "{home}: {download:?}");
+        }
+    }
+}
+
+#[test]
 fn a_console_whose_multicast_fills_an_access_points_queue_keeps_hearing_its_edge() {
     assert_eq!(figures("plain-air+basic=1+queue=400+gb=0.02").breaches, []);
 }
 
 #[test]
-#[should_panic(expected = "titles were carried")]
 fn a_console_keeps_the_packets_that_a_fair_queue_delays() {
     let carried = figures("fq+queue=400").downloads[0].carried;
     assert!(carried < 1.2, "{carried} titles were carried");
@@ -42,8 +61,8 @@ fn probes_give_a_game_no_lag() {
 
 #[test]
 #[should_panic(expected = "channels kept the line")]
-fn a_stopped_console_frees_its_line_within_a_minute() {
-    let seconds = figures("stopped+consoles=2+gb=4+scale=50").downloads[1].unheard_seconds;
+fn a_sleeping_console_frees_its_line_within_a_minute() {
+    let seconds = figures("asleep+consoles=2+gb=4+scale=50").downloads[1].unheard_seconds;
     assert!(seconds < 60.0, "channels kept the line for {seconds} s");
 }
 

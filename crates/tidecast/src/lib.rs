@@ -47,6 +47,7 @@ mod watch;
 mod workable;
 
 use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -146,11 +147,19 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     #[command(hide = true)]
     LocalFabric(up::LocalFabric),
+    #[command(hide = true)]
+    Watchdog,
 }
 
 /// Runs the command that this process's arguments name.
 pub fn main() -> ExitCode {
     let command = Command::try_parse().unwrap_or_else(|error| secrets::without_urls(error).exit());
+    tidecast_console::use_watchdog(|| {
+        // This is the running program, even after an upgrade has replaced its file.
+        let mut watchdog = std::process::Command::new("/proc/self/exe");
+        watchdog.arg0("tidecast").arg("watchdog");
+        watchdog
+    });
     command.run().unwrap_or_else(|error| {
         if error.downcast_ref().is_some_and(admin::Error::is_unconfirmed) {
             note!("The fleet has the change: {}", error.root_cause());
@@ -205,6 +214,7 @@ impl Command {
             Self::RemoveEdge(edge) => edge.remove()?,
             Self::ContinueWithout(command) => command.run()?,
             Self::LocalFabric(command) => command.run()?,
+            Self::Watchdog => tidecast_console::run_watchdog()?,
             Self::Lab(command) => return Ok(command.run()),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsFd;
 use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
+use super::watchdog::{Ended, HEARTBEAT, Watchdog};
 use super::{SOCKET_BUFFER, interface, options, wildcard};
 use crate::{MulticastPath, now, udp};
 
@@ -26,6 +28,9 @@ pub(super) struct Groups {
     /// How many MLDv1 reports it had sent before the first join.
     mld_v1_reports: Option<u64>,
     pub(super) sockets: Vec<GroupSocket>,
+    watchdog: Option<Watchdog>,
+    /// When that is next lent the sockets, once a group has been joined.
+    next_heartbeat: Option<Time>,
 }
 
 pub(super) struct GroupSocket {
@@ -45,6 +50,8 @@ impl Groups {
             next_check,
             mld_v1_reports,
             sockets,
+            watchdog: None,
+            next_heartbeat: None,
         }
     }
 
@@ -52,6 +59,21 @@ impl Groups {
     pub(super) fn follow_route(&mut self, now: Time) {
         if now >= self.next_check && !self.sockets.is_empty() {
             self.check_route(now);
+        }
+    }
+
+    /// Shows the watchdog that the console still runs, and joins again if that has left the groups.
+    pub(super) fn feed_watchdog(&mut self, now: Time) {
+        if self.next_heartbeat.is_none_or(|due| now < due) {
+            return;
+        }
+        self.next_heartbeat = Some(now + HEARTBEAT);
+        let Some(watchdog) = &mut self.watchdog else { return };
+        let sockets = Vec::from_iter(self.sockets.iter().map(|it| it.socket.as_fd()));
+        let groups = self.sockets.iter().flat_map(|it| it.joined.keys());
+        if let Err(ended) = watchdog.lend(&sockets, self.interface, groups) {
+            self.watchdog = if ended == Ended::LeftGroups { Watchdog::start() } else { None };
+            self.join_afresh();
         }
     }
 
@@ -81,6 +103,10 @@ impl Groups {
             return;
         }
         self.mld_v1_reports = name.as_deref().and_then(interface::mld_v1_reports);
+        self.join_afresh();
+    }
+
+    fn join_afresh(&mut self) {
         // Closing a socket leaves its groups.
         for GroupSocket { joined, bound, .. } in std::mem::take(&mut self.sockets) {
             for (group, sources) in joined {
@@ -92,6 +118,9 @@ impl Groups {
 
     pub(super) fn join(&mut self, group: SocketAddr, sources: &[IpAddr]) -> io::Result<()> {
         self.source = sources.first().copied();
+        if self.next_heartbeat.replace(Time::default()).is_none() {
+            self.watchdog = Watchdog::start();
+        }
         if now() >= self.next_check {
             self.check_route(now());
         }
@@ -130,6 +159,7 @@ impl Groups {
             socket.leave(self.interface, group.ip());
         }
         self.sockets.retain(|socket| !socket.joined.is_empty());
+        self.next_heartbeat = self.next_heartbeat.map(|_| Time::default());
     }
 }
 

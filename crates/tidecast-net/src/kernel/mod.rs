@@ -4,6 +4,7 @@ mod groups;
 mod interface;
 mod outlet;
 mod router;
+mod watchdog;
 
 use std::io::{self, IoSlice};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -16,6 +17,7 @@ use tidecast_wire::time::Time;
 use self::groups::Groups;
 pub use self::interface::has_route;
 use self::outlet::Outlet;
+pub use self::watchdog::{run_watchdog, use_watchdog};
 use crate::{
     Datagram, MulticastPath, Network, Socket, SocketCounters, Sockets, Transport, now, udp,
 };
@@ -198,6 +200,7 @@ impl Transport for KernelSocket {
         each: &mut dyn FnMut(Datagram<'_>),
     ) -> io::Result<bool> {
         self.groups.follow_route(now());
+        self.groups.feed_watchdog(now());
         let group_sockets =
             self.groups.sockets.iter().map(|group| (&group.socket, Some(&group.joined)));
         let unicast = std::iter::once(&self.unicast).chain(&self.other_family);

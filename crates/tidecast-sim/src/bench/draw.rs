@@ -24,6 +24,8 @@ const SLOWED: (f64, f64) = (100.0, 5.0);
 const STOP: f64 = 400.0;
 /// A router forgets a silent member 260 s after its last report, and asks for one every 125 s (RFC 3376, section 8).
 const FORGETTING: std::ops::Range<f64> = 135.0..260.0;
+/// A stopped console's watchdog leaves its groups within 0.5 s, and a slow leave takes 2 s more.
+const WATCHDOG: f64 = 2.5;
 
 /// How much is downloaded.
 #[derive(Clone, Copy, Debug)]
@@ -215,10 +217,9 @@ impl Draw<'_> {
         if console % 2 == 1 && (self.case.has(Word::Stopped) || self.case.has(Word::Asleep)) {
             let stops = arrives + need * self.rng.random_range(0.1..0.3);
             self.add(stops, STOP, Trouble::FreezeConsole(console));
-            if self.case.has(Word::Asleep) {
-                let forgotten = stops + self.rng.random_range(FORGETTING);
-                self.add(forgotten, 1.0, Trouble::ExpireGroups(console));
-            }
+            let is_asleep = self.case.has(Word::Asleep);
+            let joined_for = if is_asleep { self.rng.random_range(FORGETTING) } else { WATCHDOG };
+            self.add(stops + joined_for, 1.0, Trouble::ExpireGroups(console));
         }
     }
 

@@ -75,9 +75,9 @@ pub enum Word {
     Video,
     /// Every second console is in the home of the one before, and starts while that one downloads.
     Housemates,
-    /// Every second console stops for 400 s, and stays joined.
+    /// Every second console stops for 400 s, and its watchdog leaves its groups.
     Stopped,
-    /// The same, but it answers no query, so its gateway forgets it after 135 to 260 s.
+    /// The same, but its whole machine sleeps, so its gateway forgets it after 135 to 260 s.
     Asleep,
     /// Consoles don't try channels.
     UnicastOnly,

@@ -29,6 +29,7 @@ mod seeding;
 mod setup;
 mod several_titles;
 mod sources;
+mod stopped;
 mod stray_keys;
 mod studios;
 mod temporary_rows;
