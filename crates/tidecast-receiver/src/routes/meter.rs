@@ -30,8 +30,8 @@ pub(super) struct Meter {
     glance: Option<Glance>,
     /// What came in the last glance.
     pub glance_bps: Option<f64>,
-    /// The share of the layers that this was, if a queue held the rest back.
-    pub choked_to: Option<f64>,
+    /// The share of the layers that this was, if a queue held the rest back, and in how many glances in a row one has.
+    pub choked_to: Option<(f64, u32)>,
     /// When packets last met a queue.
     pub met_queue: Option<Time>,
     /// The last turn that brought any, and the start and number of those in a row that brought too few.
@@ -84,7 +84,8 @@ impl Meter {
             let bps = ended.bps_until(next);
             let is_choked = bps < CHOKED * ended.flowing_bps && self.met_queue > Some(ended.began);
             self.glance_bps = Some(bps);
-            self.choked_to = is_choked.then(|| bps / ended.flowing_bps);
+            let glances = self.choked_to.map_or(1, |(_, glances)| glances + 1);
+            self.choked_to = is_choked.then(|| (bps / ended.flowing_bps, glances));
             *glance = next;
         }
     }

@@ -82,7 +82,7 @@ impl Routes {
         self.current.next_trial = now + wait.mul_f64(self.rng.random_range(1.0..2.0));
         (self.current.gave_bps, self.current.defeats) = (Some(best_bps), self.current.defeats + 1);
         // An access point's queue keeps what it could not send, and takes that much longer over it.
-        let carried = self.meter.choked_to.map_or(1.0, |share| share.max(0.25));
+        let carried = self.meter.choked_to.map_or(1.0, |(share, _)| share.max(0.25));
         self.unicast_due = now + reception.clears_in.div_f64(carried);
         self.incumbent = Some(self.current.route);
         Some(Switch::Trial(Route::Unicast))
@@ -168,7 +168,11 @@ impl Routes {
     /// take all the air, so there is no time to measure them better.
     fn is_choked(&self, reception: &Reception) -> bool {
         let of_line = self.best.0 / reception.lines_bps.0;
-        let is_severe = |share| share < SEVERE || of_line < LEAST_SHARE;
+        // With a share under `of_line`, they add up to more than the slowest line. Beside another
+        // download they would then soon bring more.
+        let is_severe = |(share, glances)| {
+            share < SEVERE || share < of_line && glances > 2 || of_line < LEAST_SHARE
+        };
         of_line < AS_SOLD && self.meter.choked_to.is_some_and(is_severe)
     }
 
