@@ -20,7 +20,7 @@ fn no_clone_uses_an_epoch_number_again() {
 
 #[test]
 fn no_key_is_used_for_too_long_after_machines_were_suspended() {
-    play(&[880031953, 880042484]);
+    play(&[880031953, 880042484, 471037400]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use tidecast_fleet::node::{CopyBytes, Input, Node, TICK};
 use tidecast_wire::ids::EdgeId;
 
 use super::{Cluster, Event, Own};
-use crate::machine::{Disk, Machine, NOTICE_JUMP, Process};
+use crate::machine::{Disk, Machine, NOTICE_JUMP, Process, WAKING};
 
 impl Cluster {
     /// Adds a machine for a new edge, and returns its index. It does not run yet.
@@ -65,7 +65,13 @@ impl Cluster {
 
     /// Wakes a machine whose boot clock has counted the pause.
     pub fn resume(&mut self, index: usize) {
-        self.machines[index].paused_at = None;
+        let Machine { paused_at, woke_at, .. } = &mut self.machines[index];
+        // One that was frozen again as it woke has had only part of its time to find that out.
+        if let Some((paused, woke)) = paused_at.take().zip(woke_at.as_mut())
+            && (*woke..*woke + WAKING).contains(&paused)
+        {
+            *woke += self.now - paused;
+        }
         for (_, event) in Vec::from_iter(self.backlog.extract_if(.., |(it, _)| *it == index)) {
             self.schedule(index, Duration::ZERO, event);
         }
