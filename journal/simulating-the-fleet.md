@@ -54,7 +54,7 @@ A sweep from 470000000 was stopped after about 25,000 seeds, of which four had f
 
 The last three do show a limit of the product. A backlog goes to the archive in one request, an entry at a time, and none of it is confirmed until all is. A group that is starting waits for that too.
 
-The sweep began again from 471000000. Seed 471037400 was the checker's fault: a machine woke with stopped clocks and was frozen again in the same instant, and its 2 s ran out before it had run at all. Those now count only while it runs.
+The sweep began again from 471000000. Seed 471037400 was the checker's fault: a machine woke with stopped clocks and was frozen again in the same instant, and its 2 s ran out before it had run at all. A freeze within 100 ms of waking now puts them off. Our first fix allowed one at any time in the 2 s, which its second reader found wider than its cause.
 
 ## What the seeds draw
 

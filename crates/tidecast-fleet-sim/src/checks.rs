@@ -9,10 +9,12 @@ use tidecast_wire::time::Time;
 
 use crate::access::{ALL, Access};
 use crate::cluster::Cluster;
-use crate::machine::{Machine, NOTICE_JUMP, WAKING};
+use crate::machine::{Machine, NOTICE_JUMP};
 
 /// No key is used for longer after its epoch was committed. A pause of under 0.5 s may go unnoticed.
 const KEY_LIFE: Duration = Duration::from_millis(25_500);
+/// For how long a machine may go on as before when it wakes with stopped clocks.
+const WAKING: Duration = Duration::from_secs(2);
 
 /// A broken promise. Machines are named by their indexes.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

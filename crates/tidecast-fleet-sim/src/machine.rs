@@ -16,8 +16,6 @@ use crate::store::MemoryStore;
 
 /// A real edge looks at its other clocks this often.
 pub const NOTICE_JUMP: Duration = Duration::from_millis(100);
-/// For how long a machine may go on as before when it wakes with stopped clocks.
-pub const WAKING: Duration = Duration::from_secs(2);
 
 /// A machine that runs one edge. A clone of it is an image of its disk and memory.
 #[derive(Clone)]

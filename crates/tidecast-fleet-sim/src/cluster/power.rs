@@ -8,7 +8,7 @@ use tidecast_fleet::node::{CopyBytes, Input, Node, TICK};
 use tidecast_wire::ids::EdgeId;
 
 use super::{Cluster, Event, Own};
-use crate::machine::{Disk, Machine, NOTICE_JUMP, Process, WAKING};
+use crate::machine::{Disk, Machine, NOTICE_JUMP, Process};
 
 impl Cluster {
     /// Adds a machine for a new edge, and returns its index. It does not run yet.
@@ -66,9 +66,9 @@ impl Cluster {
     /// Wakes a machine whose boot clock has counted the pause.
     pub fn resume(&mut self, index: usize) {
         let Machine { paused_at, woke_at, .. } = &mut self.machines[index];
-        // One that was frozen again as it woke has had only part of its time to find that out.
+        // One that was frozen again as it woke has had no time to find that out.
         if let Some((paused, woke)) = paused_at.take().zip(woke_at.as_mut())
-            && (*woke..*woke + WAKING).contains(&paused)
+            && (*woke..*woke + NOTICE_JUMP).contains(&paused)
         {
             *woke += self.now - paused;
         }
