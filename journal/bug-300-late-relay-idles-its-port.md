@@ -34,7 +34,8 @@ With a relay's port cut to a twelfth of what its six homes take for 3 s, they we
 
 **Cost.** A relay that stays slow gets about three more tries. With that port slow for 49 s, the homes received 447 MB, against 467.
 
-**Still open.** A failure may cost a console 3 s in all. One that has spent those waiting for two dead relays makes no early try, which `a_relay_that_is_slow_for_3_s_beside_two_dead_ones_still_loses_its_console_for_long` asserts.
+**Beside dead relays.** A failure may cost a console 3 s in all. At first, one that had spent those waiting for two dead relays made no early try. Orders now wait only 0.4 s for another relay after a slow one, and not 1.4 s,
+which leaves time for two early tries. The dial goes on while the edge serves. `a_relay_that_is_slow_for_3_s_beside_two_dead_ones_soon_has_its_console_back` shows it.
 
 **Test.** `a_relay_that_is_slow_for_3_s_loses_its_console_for_no_longer_than_a_dead_one`. It fails with the fix taken out.
 

@@ -1,6 +1,6 @@
 # Bug 303: A console on a very slow line keeps changing source
 
-Found by the tester of clients. **The changes of source are fixed, and a silence at the start is still open.**
+Found by the tester of clients.
 
 **How it shows.** The fleet's slowest line was 10 Mbit/s, and homes had 60 to 500 kbit/s. With a relay or a cache, a console moved its orders up to 19 times in a minute. At 150 kbit/s with UDP blocked, it kept 56 to 74 kbit/s,
 against 109 to 126 from an edge alone. The longest silence was 15 s, against 9.5. With UDP open it also loses rate, but was silent for 6.5 s at most.
@@ -37,8 +37,17 @@ At 150 kbit/s, orders moved 4 to 6 times, against 8 to 17, and the longest silen
 
 **Cost.** Such homes take their titles from an edge while it has unicast to spare. At 500 kbit/s they had mostly settled at a relay.
 
-**Still open.** The first try comes before the line is known. At 60 kbit/s with a queue of 1 s and UDP blocked, the console then hears nothing for its first 12.5 s.
-`tests/known-issues/clients/first-relay-silences-slow-home.py` shows it. The relay's first 32 KiB fill the queue, so the edge's first packets are lost, and its refusals then [wait in the tunnel](bug-480-refusals-wait-in-a-tunnel.md).
+**The silence at the start.** The first try comes before the line is known. At 60 kbit/s with a queue of 1 s and UDP blocked, the console then heard nothing for its first 12.5 s.
+The relay's first 32 KiB fill the queue, so the edge's first packets are lost, and its refusals then [wait in the tunnel](bug-480-refusals-wait-in-a-tunnel.md).
 Asking the first relay for only 4 KiB at first was tried. The relay was then left 0.4 s later, as slow and not as dead, and four such homes were silent for 11.7 to 15.4 s. It was not kept.
+
+After [smaller first windows](live-connections.md#the-slow-tunnel), a rare silence was left, and the first try still got the blame. The log of such a home showed a *second* try. The edge's TCP was waiting to repeat its lost packets, so the edge
+seemed no faster than the relay, and the relay was pardoned 2.5 s later. Its bytes then held the edge up again. A console whose first relay brings under 32 KiB before it is left now dials none for 7 s.
+The two builds ran side by side, twelve times each with 40 homes of 64 kbit/s:
+
+| Build | Homes silent for over 10 s | Longest |
+|---|---|---|
+| Before | 10 of 480 | 13.4 s |
+| After | 0 of 480 | 9.3 s |
 
 **Tests.** `a_slow_line_that_pauses_has_its_console_try_the_relay_about_once_a_minute` and `an_edge_that_is_silent_or_has_nothing_to_spare_keeps_no_console_from_its_relay`. Both tests fail with their fixes taken out.

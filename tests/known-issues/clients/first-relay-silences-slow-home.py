@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Homes block UDP, and have 64 kbit/s with a queue of 0.1 s. A new console tries its relay before it knows how slow its
-line is. The relay's bytes hold up the edge's, so it can hear nothing for just over 10 s. That is a matter of chance.
+line is. Its tries used to hold up the edge's answers for over 10 s. That is mended.
 CONTROL=1 has no relay.
 
 Usage, as root: first-relay-silences-slow-home.py TIDECAST"""

@@ -8,16 +8,21 @@ use std::time::Duration;
 const FASTEST_BPS: f64 = 500e3;
 /// The rate is known after the first time, and is an average over about the second.
 const SPAN: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(5));
+/// A source that brings less than this before it is judged may have met such a line.
+const FEW_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(super) struct SlowLine {
     /// Both fade, so their ratio is the recent rate.
     bits: f64,
     seconds: f64,
+    /// What every source has brought.
+    total_bytes: usize,
 }
 
 impl SlowLine {
     pub fn count(&mut self, bytes: usize) {
+        self.total_bytes = self.total_bytes.saturating_add(bytes);
         self.bits += 8.0 * bytes as f64;
     }
 
@@ -27,8 +32,13 @@ impl SlowLine {
         (self.bits, self.seconds) = (self.bits * kept, (self.seconds + span.as_secs_f64()) * kept);
         let is_fast = self.bits > FASTEST_BPS * self.seconds.max(SPAN.0.as_secs_f64());
         if is_fast || allowance_bps < 2.0 * FASTEST_BPS || !(is_edge || self.is_found()) {
-            *self = Self::default();
+            (self.bits, self.seconds) = (0.0, 0.0);
         }
+    }
+
+    /// Whether bytes have come, but so few that nothing speaks against such a line.
+    pub fn is_suspected(&self) -> bool {
+        (1..FEW_BYTES).contains(&self.total_bytes)
     }
 
     /// An edge that sends nothing shows nothing about the line.

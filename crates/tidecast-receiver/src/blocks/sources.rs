@@ -38,6 +38,9 @@ const PROBATION: (Duration, Duration) = (Duration::from_secs(1), Duration::from_
 const REST: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(32));
 /// On a very slow line a try costs seconds and seldom works, so there is only one in about this long.
 const SLOW_LINES_REST: Duration = Duration::from_secs(50);
+/// If its first relay only trickles, a console leaves its line to the edge for this long. Another try
+/// would hold up the edge's answers, before it has been able to measure the line.
+const FIRST_MEASURE: Duration = Duration::from_secs(7);
 /// A change of source loses the block that is arriving, so it can wait once that has taken this long.
 const BLOCK_BEGUN: Duration = Duration::from_millis(250);
 /// How often a console looks whether a relay's time is up.
@@ -93,6 +96,7 @@ pub(crate) struct Sources {
     /// How long orders wait after that failure.
     grace: Duration,
     next_dial: Time,
+    measures_until: Time,
     /// Whether the edge has named a better relay than the present one.
     has_better: bool,
     last_wanted: Time,
@@ -139,6 +143,7 @@ impl Sources {
             failed_at: None,
             grace: GRACE,
             next_dial: Time::default(),
+            measures_until: Time::default(),
             has_better: false,
             last_wanted: Time::default(),
             pace: Pace::new(slowest_line_bps),
@@ -278,7 +283,11 @@ impl Sources {
         self.last_wanted = now;
         let is_edge = self.chosen == Some(Source::Edge);
         self.slow_line.measure(rested.min(SILENCE.0 / 2), is_edge, orders.allowance_bps);
+        let was_accepted = self.is_accepted();
         self.judge(now, orders.allowance_bps);
+        if was_accepted && self.visit.is_none() && self.slow_line.is_suspected() {
+            self.measures_until = now + FIRST_MEASURE;
+        }
         let is_asking = self.ask(now, outbox);
         let is_mid_block = orders.arriving_since.is_some_and(|since| now - since > BLOCK_BEGUN);
         if !is_mid_block && std::mem::take(&mut self.has_better) {
@@ -390,7 +399,8 @@ impl Sources {
             true => rest.since + SLOW_LINES_REST + REST.0.mul_f32(rest.spread),
             false => rest.end(self.chosen == Some(Source::Edge)),
         };
-        now >= self.next_dial && self.rests.get(&key).is_none_or(|rest| now >= end(rest))
+        now >= self.next_dial.max(self.measures_until)
+            && self.rests.get(&key).is_none_or(|rest| now >= end(rest))
     }
 }
 

@@ -315,6 +315,14 @@ fn a_slow_line_that_pauses_has_its_console_try_the_relay_about_once_a_minute() {
 }
 
 #[test]
+fn a_first_relay_that_only_trickles_leaves_the_line_to_the_edge_until_that_must_have_answered() {
+    let mut console = Console::new();
+    let left = (0..50).find(|tenth| console.look(100 * tenth, 800) == Some(Source::Edge)).unwrap();
+    let back = (left..200).find(|tenth| console.look(100 * tenth, 0) != Some(Source::Edge));
+    assert!(back.is_some_and(|tenth| (80..100).contains(&tenth)), "{left}, {back:?}");
+}
+
+#[test]
 fn an_edge_that_is_silent_or_has_nothing_to_spare_keeps_no_console_from_its_relay() {
     for (bytes, spare_unicast) in [(0, true), (16_000, false)] {
         assert!(tries_on_a_line_that_pauses(bytes, spare_unicast)[1] <= 6);
