@@ -34,6 +34,8 @@ const BUSY_FILL: f64 = 0.8;
 /// A console's own relay is named first, except in one of so many renewals. Consoles thus
 /// return to a better relay a few at a time, and stop when it says that it is busy.
 const RETURN: u64 = 8;
+/// The same for a relay that is busy, as when it has taken over the consoles of one that has died.
+const RETURN_FROM_BUSY: u64 = 2;
 
 /// What one edge tells the others of a relay that reports to it.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -238,7 +240,6 @@ impl Relays {
         };
         let seed = xxh3_64(console.as_str().as_bytes());
         let round = (now.0.as_secs() / TICKET_RENEWAL.as_secs()).wrapping_add(seed);
-        let stays = current.filter(|_| !round.is_multiple_of(RETURN));
         let rank = |(distance, relay): (usize, &Relay)| {
             let &Relay { key, link, origin, .. } = relay;
             let address = relay.addresses().find(|it| it.is_ipv6() == address.is_ipv6())?;
@@ -248,14 +249,15 @@ impl Relays {
             let prefers_https = state.is_some_and(|state| state.prefers_https);
             let is_current = current == Some(key);
             // A console is part of its own relay's load, so it stays, unless it was sent there with a crowd.
-            let is_full = (!is_current || is_filling) && state.is_some_and(|it| is_busy(relay, it));
+            let is_busy = state.is_some_and(|it| is_busy(relay, it));
+            let is_full = is_busy && (!is_current || is_filling);
+            let stays = is_current
+                && !round.is_multiple_of(if is_busy { RETURN_FROM_BUSY } else { RETURN });
             // Weighted rendezvous hashing.
             let seed = if is_filling { title.number.into() } else { seed };
             let draw = (xxh3_64_with_seed(&key.0, seed) as f64 + 1.0) / u64::MAX as f64;
-            let order = (
-                (stays != Some(key), is_full, distance, is_filling),
-                -draw.ln() / relay.rate_bps as f64,
-            );
+            let order =
+                ((!stays, is_full, distance, is_filling), -draw.ln() / relay.rate_bps as f64);
             let may_hold = relay.may_hold(name)
                 && origin.is_none_or(|origin| {
                     https && map.relay(origin).is_some_and(|it| it.may_hold(name))

@@ -237,6 +237,29 @@ fn consoles_get_the_nearest_relays_with_room_spread_by_their_ports() {
 }
 
 #[test]
+fn a_titles_consoles_share_one_filling_relay_until_it_is_busy_or_another_is_whole() {
+    let mut shard = edge_with((0..3).map(|index| relay(index, 1, 10)).collect());
+    (0..40).for_each(|console| _ = shard.hello(console, &console.to_string()));
+    let mut first_for_all = |second: u64, busy, whole| {
+        shard.run_until(1000 * second);
+        for index in 0..3 {
+            let sent_bps = if busy == Some(index) { 9 * LINE_BPS } else { 0 };
+            let mut state = RelayState { sent_bps, ..RelayState::default() };
+            if whole == Some(index) { &mut state.titles } else { &mut state.filling }.push(0);
+            let report = RelayRequest::Report { sent: shard.edge.now, state, caches: Vec::new() };
+            ask(&mut shard, RELAY + index, report);
+        }
+        let firsts = Vec::from_iter((0..40).map(|console| named(&mut shard, console)[0].key));
+        (0..3).find(|index| firsts == [key_and_credential(*index).0; 40]).unwrap()
+    };
+    let first = first_for_all(1, None, None);
+    let next = first_for_all(2, Some(first), None);
+    assert_ne!(first, next);
+    let last = 3 - first - next;
+    assert_eq!(first_for_all(3, None, Some(last)), last);
+}
+
+#[test]
 fn consoles_return_to_a_nearer_relay_a_few_at_a_time_while_it_has_room() {
     let mut shard = edge_with(vec![relay(0, 1, 10), relay(1, 0, 10)]);
     (0..400).for_each(|console| _ = shard.hello(console, &console.to_string()));
