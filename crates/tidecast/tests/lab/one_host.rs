@@ -90,17 +90,17 @@ fn an_edge_sends_no_faster_than_its_port() {
 
 #[test]
 fn homes_get_channels_through_their_routers_repeaters_or_the_maps() {
-    let in_map =
-        "multicast = false\n[[repeater]]\nunder = 'backbone'\ncount = 2\nrate = '400Mbit'\n";
-    let in_map = in_map.to_owned() + &events(&["at = '3s'; do = 'kill'; repeater = 0"]);
-    for homes in ["repeater = true\n", &in_map] {
-        let lab = Lab::on_cores(2, &(small_scenario(3, "8MiB", "90s") + homes));
-        lab.play();
-        assert_eq!(lab.rows_with("complete").len(), 12);
-        assert!(lab.figure("edge_unicast_share") < 0.25);
-        let is_repeated = lab.figure("repeaters.served_bytes") > 0.75 * 12.0 * f64::from(8 << 20);
-        assert_eq!(is_repeated, homes == in_map);
-    }
+    let homes = small_scenario(3, "8MiB", "90s").replace("consoles = 12", "consoles = 4");
+    let more_homes = homes[homes.find("[[crowd]]").unwrap()..].replace("homes", "others");
+    let repeaters = "[[repeater]]\nunder = 'backbone'\ncount = 2\nrate = '400Mbit'\n";
+    let fault = events(&["at = '3s'; do = 'kill'; repeater = 0"]);
+    let parts =
+        [&homes, "repeater = true\n", &more_homes, "multicast = false\n", repeaters, &fault];
+    let lab = Lab::on_cores(2, &parts.concat());
+    lab.play();
+    assert_eq!(lab.rows_with("complete").len(), 8);
+    assert!(lab.figure("edge_unicast_share") < 0.25);
+    assert!((3.0..6.0).contains(&(lab.figure("repeaters.served_bytes") / f64::from(8 << 20))));
 }
 
 #[test]
