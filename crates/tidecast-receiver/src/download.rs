@@ -448,6 +448,11 @@ impl DownloadState {
         self.transfer.as_ref().is_some_and(|transfer| transfer.fetches.on_order() > 0)
     }
 
+    /// Whether it is a relay's, and that relay's consoles are waiting for blocks that it has on order.
+    pub(crate) fn is_feeding_consoles(&self) -> bool {
+        self.wanted.is_on_top && self.wanted.lacks_any() && self.is_fetching_blocks()
+    }
+
     /// How many channel packets have arrived, and how many were lost.
     pub(crate) fn channel_packets(&self) -> (u64, u64) {
         self.transfer.as_ref().map_or((0, 0), |t| (t.account.channel_packets, t.account.lost))

@@ -39,6 +39,10 @@ const FLIGHT_PACKETS: u8 = 2;
 const PROMPT_ANSWERS: RangeInclusive<u32> = 4..=64;
 /// A console tries to move no more often than this, so edges that disagree can't pass it around.
 const MOVE_INTERVAL: Duration = Duration::from_secs(60);
+/// A relay whose consoles wait for its edge's blocks pings that edge after the first of these silences,
+/// and looks for another after the second. It must have found one within a second, or they leave it.
+const RELAYS_PATIENCE: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_millis(350));
 
 pub(crate) struct Connections {
     endpoint: Endpoint,
@@ -272,7 +276,17 @@ impl Connections {
         self.line_delay = download.line().map_or(Duration::ZERO, handshake_delay);
         let pressed = download.is_pressed(now);
         self.is_served = download.is_served_by_channels(now);
+        let is_feeding = download.is_feeding_consoles();
+        if is_feeding
+            && self.retries.unanswered_since().is_none()
+            && let Some(current) =
+                self.current.as_mut().filter(|it| now - it.heard >= RELAYS_PATIENCE.0)
+        {
+            current.connection.ping();
+            self.retries.await_answer(now);
+        }
         let patience = match pressed || download.is_key_overdue(now) {
+            _ if is_feeding => RELAYS_PATIENCE.1,
             true => SHORT_PATIENCE,
             // Soon after its edge was congested, a console that channels serve puts silence down to that.
             false if self.is_served && self.retries.was_held_within(now, 2 * DOUBT) => 2 * DOUBT,
