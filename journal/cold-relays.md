@@ -32,12 +32,42 @@ Consoles order blocks in the object's order, so those of one relay share them. N
 ## Measured
 
 One region of the scenario, with its three relays, its 35 homes without multicast, and 20 of the 65 others, on three cores of a busy machine. With fewer homes on channels, the edges' share is 1.8 times what the whole has.
-Each row is one run.
+Relays' keys are drawn afresh for each run, and decide whether the one that dies had the crowd.
 
-| Build | Homes without multicast: median, worst | From edges |
-|---|---|---|
-| Before | 1.338, 1.932 | 19.1% |
-| Titles side by side | 1.304, 1.813 | 10.4% |
-| Also served as they fill | 1.076, 1.227 | 2.1% |
+| Build | Homes without multicast: median | Worst | From edges |
+|---|---|---|---|
+| Before | 1.338 | 1.932 | 19.1% |
+| Titles side by side | 1.304 | 1.813 | 10.4% |
+| Also served as they fill, two runs | 1.076, 1.071 | 1.227, 1.120 | 2.1%, 2.3% |
+| Also moved off a busy relay sooner | 1.077 | 1.121 | 2.7% |
 
-The second row was an accident: the relay forgot to report what it was filling.
+The second row was an accident: the relay forgot to report what it was filling. In the later rows the relays took in 1.07 to 1.08 times their titles, headers included, so a block does cross the link once.
+
+**A crowd that comes at once** is all sent to one relay before that can say that it is busy. A console was ranked afresh in one renewal of eight. For a busy relay that is now one of two. The table shows no gain from it,
+but with 30 homes of 14 to 25 Mbit/s that came within a second, the worst stretch fell from 1.327 to 1.229. The edges' share rose from 2.4 to 3.5%, since a second relay began to take blocks sooner. Each was one run, and stretch decided.
+
+**On the kernel, over HTTPS,** two homes of 380 and 200 Mbit/s began 600 MB one second after their relay did. Edges sent 0.56 copies, against 1.45. The stretches were 1.17 and 1.11, against 1.21 and 1.18. That was one run each.
+
+**With faults during the fill,** two edges died, two partial copies rotted, a relay restarted and three homes were revoked. No promise broke, the worst stretch was 1.24, and edges sent 8.6%.
+
+## When an edge dies
+
+Homes that keep pace with a fill have no slack, and leave a relay after 1.1 s of silence. But a download whose channel still delivers is in no hurry to find another edge, and says nothing until its next report.
+A relay whose consoles are waiting now pings its edge after 0.1 s of silence, and looks for another 0.35 s later. Relays are few, so that is no crowd. There were three runs of each build, with three homes:
+
+| Build | Seconds until the relay had another edge | Homes that left the relay | Copies from edges |
+|---|---|---|---|
+| Before | 8.4, 7.7, 6.2 | 8 of 9 | 1.28, 0.97, 0.72 |
+| After | 1.0, 1.0, 1.0 | 1 of 9 | 0.48, 0.60, 0.48 |
+
+The one that still left showed an older bug. A console excuses its edge's silence while a block is arriving, since on a slow line the answer queues behind that. A relay's blocks counted too, so a console on HTTPS did not miss
+its edge until its ticket ran out. They now excuse 2 s at most. Of four homes whose edge died, all had left their relay within 20 s before. Afterwards all four had another edge within 5.5 s, and none left.
+`tests/known-issues/clients/dead-edge-goes-unnoticed-at-a-relay.py` tests both.
+
+## Not done
+
+- **Edges that are short of unicast.** A relay's fetches get one console's share, though they serve thousands. 2,000 cold relays would ask for 2 Tbit/s. Nothing has been measured there. Giving relays a larger share would change promise 5.
+- **Parts.** A relay that took a large title part by part would have a fifth of it decoded after a fifth of the time. If it told consoles which generations those are, edges would send about a tenth of a copy, and not a half.
+  It could also join several parts at once, as its port has the room.
+- **One rate for all places.** An edge sends a relay no more than the fastest line's rate, so consoles at different places in a title share that.
+- Racing decodes has no measurement of its own, since no title here took long to decode.

@@ -53,9 +53,25 @@ Its first run took 1.9 MB by unicast, against 0.3 MB through the router, so one 
 
 In the first runs, a repeater's death cost 1.2 s with another to turn to, and 0.9 s with none. In the later ones the cost is within the spread: the slowest run with a death was 1.7 s behind the fastest without.
 
+## A crowd in the lab
+
+The lab runs the repeater's own protocol code on the fabric. One in the map is a process. One on a home's router is inside its console's process, and copies each packet at once, where a real one may hold it for 4 ms.
+The fabric's frames had to gain each packet's group, which no console had needed.
+
+`most-without-multicast` was run once with 80 of its 200 homes, on three cores. The median stretch was 1.088, the worst 1.181, and edges sent 0.02%.
+
+| Homes | Median | Worst |
+|---|---|---|
+| Multicast | 1.086 | 1.104 |
+| A repeater on the router | 1.096 | 1.121 |
+| Repeaters at the node, which fail | 1.131 | 1.181 |
+| Relays, which fail | 1.073 | 1.088 |
+
+Each home behind its router's repeater took 3 to 17% of the title from a relay, where native homes took next to none. The cause was not traced.
+
 ## Not done
 
-- The lab and the simulation have no repeaters, so no crowd has used one, and nothing has been measured with a delay on the line or on real Wi-Fi.
+- The simulation has no repeaters, and nothing has been measured on real Wi-Fi.
 - An edge counts a repeater's copies on the links below it, but gives consoles no share of those links to keep within, as it does for relays.
 - A console below a link with `multicast = false` still gives the native route 0.6 s. Its edge could tell it not to.
 - The C library has not been run through a repeater. It has the same driver as `get` and the gateway, which have.

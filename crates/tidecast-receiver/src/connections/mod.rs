@@ -298,7 +298,12 @@ impl Connections {
         let unanswered_since = self.retries.unanswered_since();
         // On a slow line, the acknowledgement queues behind the pieces of a block.
         let last_piece = download.last_piece().unwrap_or_default();
-        let patience_ends = unanswered_since.map(|since| since.max(last_piece) + patience);
+        // A relay's pieces go on without the edge, but only until its ticket ends.
+        let is_relayed = download.sources().is_some_and(|sources| sources.is_accepted());
+        let patience_ends = unanswered_since.map(|since| {
+            let excused = if is_relayed { last_piece.min(since + PATIENCE) } else { last_piece };
+            since.max(excused) + patience
+        });
         let silent = patience_ends.is_some_and(|end| now >= end)
             || self.current.as_ref().is_some_and(|current| current.has_lost_tunnel);
         self.patience_ends = patience_ends.filter(|_| !silent);
