@@ -50,7 +50,8 @@ class Layer(NamedTuple):
         """The generation, row and column that a packet carries, on a channel of these generations."""
         slot, column = divmod(number, COLUMNS)
         turn, generation = divmod(slot, len(generations))
-        return generations[generation], FIRST_CODED_ROW + turn * LANES + self.id[7], column
+        bank, lane = divmod(self.id[7], LANES)
+        return generations[generation], FIRST_CODED_ROW + turn * LANES + (bank << 60) + lane, column
 
     def frame_header(self, number: int) -> bytes:
         stream_id = self.id[6] % 64 << 8 | self.id[7] % 64 << 2 | 3

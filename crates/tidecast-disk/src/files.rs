@@ -1,5 +1,7 @@
 //! The reads, writes and syncs of one download to a file.
 
+mod sweep;
+
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,6 +11,7 @@ use tidecast_wire::code::{Coding, Generation, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_OBJECT_BYTES};
 
+use self::sweep::Swept;
 use crate::read_back::ReadBack;
 use crate::rows::Rows;
 use crate::volume::{Calls, FileId, MEMORY, Volume};
@@ -32,6 +35,7 @@ pub struct Files {
     record: FileId,
     rows: Rows,
     read_back: ReadBack,
+    swept: Swept,
     write_rate: Option<u64>,
     /// The blocks that no checkpoint has claimed, since when, and the bytes of them that the drive has not been given.
     claims: Vec<BlockIndex>,
@@ -75,6 +79,7 @@ impl Files {
             record: volume.create(PREALLOCATION),
             rows: Rows::new(&mut volume, &layout, write_rate),
             write_rate,
+            swept: Swept::default(),
             volume,
             claims: Vec::new(),
             claims_since: Duration::ZERO,
@@ -105,9 +110,7 @@ impl Files {
         bytes: usize,
     ) -> Duration {
         self.read_back.catch_up(&mut self.volume, now);
-        let (scaled_rows, real_rows) = (self.scaled.1.rows(0), self.coding.rows(0));
-        let bytes = (bytes + real::MAX_STORED_ROW - ROW_BYTES) as u64 * u64::from(real_rows)
-            / u64::from(scaled_rows);
+        let bytes = self.stored_len(bytes);
         for generation in self.real_generations(generation) {
             now = self.rows.keep(&mut self.volume, now, generation, bytes);
         }
@@ -126,24 +129,8 @@ impl Files {
 
     /// The steps of decoding a generation, of whose blocks the file has the share `held` already.
     pub fn decode(&self, generation: Generation, held: f64) -> Vec<Step> {
-        let mut steps = Vec::new();
-        for generation in self.real_generations(generation) {
-            steps.push(Work::PrepareToDecode(generation));
-            let blocks = Vec::from_iter(self.coding.blocks(generation));
-            let held = &blocks[..(blocks.len() as f64 * held) as usize];
-            steps.extend(
-                held.iter().map(|block| Work::Read(self.data, self.layout.block_range(*block))),
-            );
-            let pieces = (0..self.rows.len_of(generation)).step_by(real::PIECE);
-            steps.extend(pieces.map(|at| Work::ReadRows(generation, at)));
-            let bytes = f64::from(self.coding.rows(generation)) * ROW_BYTES as f64;
-            steps.push(Work::Compute(Duration::from_nanos((bytes * SOLVE_NANOS) as u64)));
-            steps.push(Work::DropRows(generation));
-            let spans =
-                self.coding.spans_of(generation).skip(held.len() >> self.coding.span_height());
-            steps.extend(spans.map(Work::WriteSpan).chain([Work::Checkpoint]));
-        }
-        steps.into_iter().map(Step).collect()
+        let left = self.real_generations(generation).filter(|it| !self.swept.whole.contains(it));
+        left.flat_map(|generation| self.decode_real(generation, held)).collect()
     }
 
     /// The steps that end a download, once it has every block.
@@ -182,6 +169,29 @@ impl Files {
             Work::Sync(file) => self.volume.sync(now, file),
             Work::ReadBack(run) => self.read_back.read(&mut self.volume, now, run),
         }
+    }
+
+    fn decode_real(&self, generation: Generation, held: f64) -> Vec<Step> {
+        let mut steps = vec![Work::PrepareToDecode(generation)];
+        let blocks = Vec::from_iter(self.coding.blocks(generation));
+        let held = &blocks[..(blocks.len() as f64 * held) as usize];
+        steps.extend(
+            held.iter().map(|block| Work::Read(self.data, self.layout.block_range(*block))),
+        );
+        let pieces = (0..self.rows.len_of(generation)).step_by(real::PIECE);
+        steps.extend(pieces.map(|at| Work::ReadRows(generation, at)));
+        let bytes = f64::from(self.coding.rows(generation)) * ROW_BYTES as f64;
+        steps.push(Work::Compute(Duration::from_nanos((bytes * SOLVE_NANOS) as u64)));
+        steps.push(Work::DropRows(generation));
+        let spans = self.coding.spans_of(generation).skip(held.len() >> self.coding.span_height());
+        steps.extend(spans.map(Work::WriteSpan).chain([Work::Checkpoint]));
+        steps.into_iter().map(Step).collect()
+    }
+
+    fn stored_len(&self, bytes: usize) -> u64 {
+        let (scaled_rows, real_rows) = (self.scaled.1.rows(0), self.coding.rows(0));
+        (bytes + real::MAX_STORED_ROW - ROW_BYTES) as u64 * u64::from(real_rows)
+            / u64::from(scaled_rows)
     }
 
     fn real_generations(&self, generation: Generation) -> Range<Generation> {

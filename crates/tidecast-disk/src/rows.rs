@@ -64,6 +64,10 @@ impl Rows {
         self.regions[generation as usize].len
     }
 
+    pub fn is_buffered(&self, generation: Generation) -> bool {
+        self.regions[generation as usize].since.is_some()
+    }
+
     pub fn keep(
         &mut self,
         volume: &mut Volume,

@@ -22,7 +22,7 @@ use crate::download::{DownloadState, Settings};
 use crate::event::{Event, NoMulticast, Progress, TimeSpent};
 use crate::https::{StreamCommand, StreamId, Streams, Tunnels};
 use crate::outbox::Output;
-use crate::policy::{LineUse, Turn};
+use crate::policy::{DiskSpeed, LineUse, Turn};
 use crate::relay_link::RelayLink;
 use crate::token::{GuessLife, Tokens};
 
@@ -255,6 +255,11 @@ impl Client {
         self.download.resume(holdings);
         self.download.sources().into_iter().for_each(|it| it.has_https = self.streams.are_allowed);
         self.due = Time::default();
+    }
+
+    /// Says how fast the disk is, after [`Self::resume`]. Without this it is taken to be fast.
+    pub fn set_disk_speed(&mut self, speed: DiskSpeed) {
+        self.download.set_disk_speed(speed);
     }
 
     /// Adds blocks that the application has found by itself since then.

@@ -27,13 +27,14 @@ use crate::blocks::Holdings;
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::{Event, Progress, TimeSpent, Wait};
 use crate::outbox::{Command, Failure, Outbox, Output};
-use crate::policy::{LineUse, Turn, Wanted};
+use crate::policy::{DiskSpeed, LineUse, Turn, Wanted};
 use crate::release::ReleaseWait;
 use crate::reporter::Reporter;
 use crate::stall::{HOPELESS, LONGEST_SILENCE, PATIENCE, STALL, StallTimer};
 use crate::token::Token;
 use crate::transfer::{Allowed, Transfer};
 use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::catalogue::MAX_CHANNELS;
 use tidecast_wire::code::{Decoded, Generation, ReceivedRow};
 use tidecast_wire::frame;
 use tidecast_wire::ids::{BlockIndex, Name};
@@ -282,6 +283,10 @@ impl DownloadState {
         }
     }
 
+    pub(crate) fn set_disk_speed(&mut self, speed: DiskSpeed) {
+        self.transfer.iter_mut().for_each(|transfer| transfer.choice.disk = Some(speed));
+    }
+
     pub(crate) fn learn_edges(&mut self, edges: Vec<SocketAddr>) {
         self.outbox.commands.push_back(Command::LearnEdges(edges));
     }
@@ -291,7 +296,8 @@ impl DownloadState {
         self.disconnected();
         self.connection = Some((now, false));
         let (token, name) = (self.token.for_hello(now), self.settings.name.clone());
-        let hello = Request::Hello { token, name, grace: *self.token.tokens.grace() };
+        let (grace, max_channels) = (*self.token.tokens.grace(), Some(MAX_CHANNELS as u8));
+        let hello = Request::Hello { token, name, grace, max_channels };
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 

@@ -38,7 +38,7 @@ pub use edge_fault::EdgeFault;
 pub use event::{Event, NoMulticast, PathEstimate, Progress, Route, TimeSpent, Wait};
 pub use https::{StreamCommand, StreamId};
 pub use outbox::{Command, Failure, Output};
-pub use policy::{LineUse, Turn};
+pub use policy::{DiskSpeed, LineUse, ROWS_IN_MEMORY, Turn};
 #[doc(hidden)]
 pub use relay_link::relay_tls;
 pub use tidecast_quic::Transmit;

@@ -43,6 +43,7 @@ pub(crate) struct Transfer {
     pub routes: Routes,
     /// When the layers of the last route will be off the line.
     route_clear_at: Time,
+    pub choice: choosing::Choice,
     rate: RateController,
     pub breaker: Breaker,
     pub account: Account,
@@ -95,6 +96,7 @@ impl Transfer {
             monitor: Monitor::default(),
             gateway: Gateway::default(),
             routes: Routes::new(seed),
+            choice: Default::default(),
             route_clear_at: now,
             rate: RateController::new(now, slowest, layout.packet_bits() as f64),
             breaker: Breaker::default(),
@@ -154,6 +156,7 @@ impl Transfer {
             if waited > 2 * SILENCE {
                 self.listen(now, outbox, |channel, mut listener| channel.flush(&mut listener));
             }
+            let allowed = self.choose(now, allowed, wanted, outbox);
             self.hand_over(allowed, outbox);
             let blocks = self.find_wanted(now, allowed, wanted);
             self.steer(now, awake_since, allowed, wanted, outbox);
@@ -194,7 +197,7 @@ impl Transfer {
             list.into_iter().for_each(|list| outbox.push(Output::Hashes(list)));
         }
         if self.fetches.has_hashes() {
-            self.ledger.ready.drain(..).for_each(|it| outbox.push(Output::Decode(it)));
+            self.order_decodes(outbox);
         }
         self.ledger.obsolete.drain(..).for_each(|it| outbox.push(Output::Discard(it)));
     }

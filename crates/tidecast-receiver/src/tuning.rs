@@ -112,5 +112,5 @@ pub const CAP_TEST: f64 = 0.3;
 /// Layers leave this share of the application's cap to the hash list, while that is coming.
 pub const HASH_SHARE: f64 = 0.03;
 
-/// The last of a title may go by unicast, up to this share, when few of a channel's packets bring it.
+/// The last of a channel may go by unicast, up to this share, when few of a channel's packets bring it.
 pub const TOP_UP: f64 = 2e-4;

@@ -53,7 +53,11 @@ fn check_a_layer(object: &ObjectBytes) -> Result<(), Box<dyn Error>> {
     let layout = Layout::new(ObjectId(blake3::hash(&bytes).into()), object.size(), 18)?;
     let rows = Arc::new(Precoded::of(&layout, &bytes));
     let channels = std::iter::once(0..Coding::new(&layout).generations()).collect();
-    let title = Title::new(layout, Plan { layers: vec![PACKETS], channels }, Secret::new([1; 32]));
+    let title = Title::new(
+        layout,
+        Plan { layers: vec![PACKETS], channels, dwell_ms: None },
+        Secret::new([1; 32]),
+    );
     let (descriptor, (start, end)) = (Descriptor::new(&title, 0), Default::default());
     let epoch = Epoch { sequence: 1, start, end, secret: Secret::new([2; 32]) };
     let key = descriptor.key(&epoch).for_layer(&title.plan, 0);

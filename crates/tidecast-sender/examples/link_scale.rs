@@ -182,7 +182,12 @@ impl Edge {
         self.consoles.addresses.push(address(console));
         self.sessions.connect(moment.now, session);
         let name = (console % 10).saturating_sub(7).to_string().parse().unwrap();
-        let hello = Request::Hello { token: console.to_string(), name, grace: None };
+        let hello = Request::Hello {
+            token: console.to_string(),
+            name,
+            grace: None,
+            max_channels: Some(u8::MAX),
+        };
         self.say(moment, session, hello);
         self.say(moment, session, Request::Join(0));
         session

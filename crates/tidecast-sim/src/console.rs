@@ -283,6 +283,7 @@ impl Console {
                     .disk
                     .get_or_insert_with(|| ConsoleDisk::new(layout, around.scenario, drive));
                 client.resume(disk.holdings());
+                disk.speed().into_iter().for_each(|speed| client.set_disk_speed(speed));
                 self.awaits_hashes = around.scenario.has_old_versions;
             }
             Output::Hashes(hashes) => {

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_fabric::{DriveCounters, ScaledDrive};
-use tidecast_receiver::Holdings;
+use tidecast_receiver::{DiskSpeed, Holdings};
 use tidecast_wire::block_set::BlockSet;
+use tidecast_wire::catalogue::Plan;
 use tidecast_wire::code::{
     Coding, Decoded, Decoder, Equations, Generation, HashList, ROW_BYTES, ReceivedRow, RowId,
 };
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
+use tidecast_wire::schedule::channel_of;
 use tidecast_wire::time::Time;
 
 use crate::Scenario;
@@ -26,6 +28,7 @@ pub(crate) struct ConsoleDisk {
     pub blocks: BlockSet,
     layout: Layout,
     coding: Coding,
+    plan: Plan,
     /// By generation.
     rows: Vec<Vec<ReceivedRow>>,
     bytes: Option<Bytes>,
@@ -59,6 +62,7 @@ impl ConsoleDisk {
             blocks: BlockSet::empty(layout.blocks()),
             layout,
             coding,
+            plan: crate::object::plan_for(&layout, scenario),
             rows: vec![Vec::new(); generations],
             bytes: scenario.is_checked().then(|| Bytes {
                 blocks: vec![Vec::new(); layout.blocks() as usize],
@@ -73,6 +77,10 @@ impl ConsoleDisk {
 
     pub fn layout(&self) -> &Layout {
         &self.layout
+    }
+
+    pub fn speed(&self) -> Option<DiskSpeed> {
+        self.queue.as_ref()?.speed()
     }
 
     pub fn holdings(&self) -> Holdings {
@@ -125,9 +133,9 @@ impl ConsoleDisk {
     }
 
     pub fn keep_row(&mut self, now: Time, row: &ReceivedRow) {
-        self.queue
-            .iter_mut()
-            .for_each(|it| it.submit(now, Job::Keep(row.generation), row.bytes.len()));
+        let is_swept = self.plan.sweeps().contains(&channel_of(row.id));
+        let keep = if is_swept { Job::KeepSwept } else { Job::Keep };
+        self.queue.iter_mut().for_each(|it| it.submit(now, keep(row.generation), row.bytes.len()));
         let bytes = if self.bytes.is_some() { row.bytes.clone() } else { Vec::new() };
         self.rows[row.generation as usize].push(ReceivedRow { bytes, ..*row });
     }

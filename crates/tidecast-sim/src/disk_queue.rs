@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use tidecast_console::access_pattern::Backlog;
+use tidecast_console::access_pattern::{Backlog, SLOW_DISK};
 use tidecast_disk::{Files, Step};
 use tidecast_fabric::{DriveCounters, ScaledDrive};
+use tidecast_receiver::DiskSpeed;
 use tidecast_wire::code::Generation;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
@@ -25,6 +26,7 @@ pub(crate) struct DiskQueue {
 
 pub(crate) enum Job {
     Keep(Generation),
+    KeepSwept(Generation),
     Write(BlockIndex),
     Decode(Generation),
 }
@@ -41,6 +43,11 @@ impl DiskQueue {
             steps,
             decoder_free,
         }
+    }
+
+    pub fn speed(&self) -> Option<DiskSpeed> {
+        let real = self.files.write_rate()?;
+        Some(DiskSpeed { write_rate: (real as f64 / self.scale) as u64, is_slow: real < SLOW_DISK })
     }
 
     pub fn submit(&mut self, now: Time, job: Job, bytes: usize) {
@@ -60,6 +67,10 @@ impl DiskQueue {
             }
             self.writing = (self.write(job, bytes, came), Some(bytes));
         }
+        if !self.is_decoding(now) {
+            let steps = self.files.decode_fresh();
+            self.add_steps(now, steps);
+        }
         while let Some(step) = self.steps.pop_front_if(|_| self.decoder_free <= now) {
             self.decoder_free = Time(self.files.perform(self.decoder_free.0, step));
         }
@@ -67,7 +78,7 @@ impl DiskQueue {
 
     /// `held` is the share of the generation's blocks that the file has.
     pub fn begin_decode(&mut self, now: Time, generation: Generation, held: f64) {
-        (self.steps, self.decoder_free) = (self.files.decode(generation, held).into(), now);
+        self.add_steps(now, self.files.decode(generation, held));
     }
 
     pub fn is_decoding(&self, now: Time) -> bool {
@@ -87,7 +98,8 @@ impl DiskQueue {
         while let Some((job, bytes, came)) = self.jobs.pop_front() {
             self.writing.0 = self.write(job, bytes, came);
         }
-        let (steps, written) = (self.files.confirm(), now.max(self.writing.0));
+        let (steps, written) =
+            ([self.files.decode_late(), self.files.confirm()].concat(), now.max(self.writing.0));
         let confirmed = steps.into_iter().fold(written.0, |at, step| self.files.perform(at, step));
         (Time(confirmed), self.files.counters())
     }
@@ -96,9 +108,17 @@ impl DiskQueue {
         let begins = self.writing.0.max(came).0;
         Time(match job {
             Job::Keep(generation) => self.files.keep_row(begins, generation, bytes),
+            Job::KeepSwept(generation) => self.files.keep_swept_row(begins, generation, bytes),
             Job::Write(block) => self.files.write_block(begins, block),
             Job::Decode(_) => begins,
         })
+    }
+
+    fn add_steps(&mut self, now: Time, steps: Vec<Step>) {
+        if self.steps.is_empty() && !steps.is_empty() {
+            self.decoder_free = self.decoder_free.max(now);
+        }
+        self.steps.extend(steps);
     }
 
     fn real(&self, bytes: usize) -> usize {

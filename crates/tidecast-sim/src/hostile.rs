@@ -124,7 +124,12 @@ impl Hostile {
             let edge = edge_address(rng.random_range(0..around.scenario.edges));
             let mut connection = self.endpoint.connect(around.now, edge).expect("it is an address");
             let (token, name) = (self.index.to_string(), title_name(0));
-            connection.send(&Message::Own(Request::Hello { token, name, grace: None }));
+            connection.send(&Message::Own(Request::Hello {
+                token,
+                name,
+                grace: None,
+                max_channels: Some(u8::MAX),
+            }));
             self.connection = Some((connection, around.now));
             return;
         };
@@ -280,7 +285,12 @@ impl Session {
                     max_joined_count: varint,
                 }));
             }
-            _ => Request::Hello { token: String::new(), name: title_name(0), grace: None },
+            _ => Request::Hello {
+                token: String::new(),
+                name: title_name(0),
+                grace: None,
+                max_channels: Some(u8::MAX),
+            },
         })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use tidecast_sender::plan;
-use tidecast_wire::catalogue::{Plan, Provider, Title};
+use tidecast_wire::catalogue::{Plan, Provider, SWEEP_BPS, Title};
 use tidecast_wire::code::{
     CodedRow, Coding, Generation, HashList, Precoded, Precoder, ROW_BYTES, Row, RowCheck, RowId,
 };
@@ -145,8 +145,8 @@ impl Object {
     }
 }
 
-/// The scenario's layers, with the parts that the title would have before it was scaled down.
-fn plan_for(layout: &Layout, scenario: &Scenario) -> Plan {
+/// The scenario's layers, with the parts and sweeps that the title would have before it was scaled down.
+pub(crate) fn plan_for(layout: &Layout, scenario: &Scenario) -> Plan {
     let (provider, unscaled) =
         (scenario.planned_for(), |value: u64| (value as f64 * scenario.scale) as u64);
     let real_provider = Provider {
@@ -161,12 +161,12 @@ fn plan_for(layout: &Layout, scenario: &Scenario) -> Plan {
     let real =
         plan::derive(&real.expect("its real length is legal"), &real_provider, scenario.channels);
     let mut plan = plan::derive(layout, &provider, scenario.channels);
-    if let ([whole, ..], [real_whole, real_parts @ ..]) = (&plan.channels[..], &real.channels[..]) {
-        let scaled = |generation: Generation| generation * whole.end / real_whole.end;
-        let parts = real_parts.iter().map(|part| scaled(part.start)..scaled(part.end));
-        let parts: Vec<_> = parts.filter(|part| !part.is_empty() && part != whole).collect();
-        plan.channels.splice(1.., parts);
-    }
+    let Some(whole) = plan.channels.first().cloned() else { return plan };
+    let scaled = |generation: Generation| generation * whole.end / real.channels[0].end;
+    let parts = real.parts().map(|index| &real.channels[usize::from(index)]);
+    let parts = parts.map(|part| scaled(part.start)..scaled(part.end));
+    plan.channels.splice(1.., parts.filter(|part| !part.is_empty() && *part != whole));
+    plan.add_sweeps(layout, real.sweeps().len(), (SWEEP_BPS as f64 / scenario.scale) as u64);
     plan
 }
 

@@ -45,11 +45,14 @@ impl Descriptor {
         ];
         integers.extend(plan.layers.iter().copied().map(u64::from));
         integers.extend(plan.channels.iter().flat_map(|run| [run.start, run.end]).map(u64::from));
+        integers.extend(plan.dwell_ms.map(u64::from));
         let integers: Vec<_> = integers.into_iter().flat_map(u64::to_be_bytes).collect();
         let parts: [&[u8]; _] = [incarnation.expose(), &layout.object().0, reference, &integers];
         let hash = Secret::derive("tidecast 2 descriptor", &parts);
         let [a, b, c, d, e, f, g, ..] =
             *Secret::derive("tidecast 2 channel id", &[hash.expose()]).expose();
+        // A stream ID has only two bits of the channel's index, so this byte gives it the others.
+        let g = if plan.channels.len() > 4 { g & !3 | channel as u8 >> 2 } else { g };
         let channel_id = ChannelId([a, b, c, d, e, f, g, channel as u8 * MAX_LAYERS as u8]);
         Self { layout: *layout, plan: plan.clone(), channel, hash, channel_id }
     }

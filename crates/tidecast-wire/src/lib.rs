@@ -26,6 +26,7 @@ pub mod refusal;
 pub mod relay;
 pub mod schedule;
 pub mod secret;
+pub mod sweep;
 pub mod tagged;
 pub mod tesla;
 pub mod time;

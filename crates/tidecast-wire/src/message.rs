@@ -111,6 +111,9 @@ pub enum Request {
         /// What an edge gave it in [`Notice::Grace`] for this title.
         #[n(3)]
         grace: Option<GraceProof>,
+        /// The most channels that it can follow, or 3 if absent. Of a title with more, it is offered the first.
+        #[n(5)]
+        max_channels: Option<u8>,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
     #[n(1)]

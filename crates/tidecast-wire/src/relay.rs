@@ -168,6 +168,9 @@ pub enum RelayRequest {
         /// Whether it can use HTTPS, and so a cache.
         #[cbor(n(1), default)]
         https: bool,
+        /// Whether it could use channels instead. It then gets only room that others don't need.
+        #[cbor(n(2), default)]
+        by_choice: bool,
     },
     /// A console's first message to a relay, and each renewal.
     #[n(1)]

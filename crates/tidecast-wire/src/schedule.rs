@@ -1,19 +1,23 @@
 //! What each packet of a layer carries, and when it is due. Both follow from its number.
 //!
 //! A layer sends the same number of packets in every epoch, evenly spaced and numbered without
-//! gaps. They carry one row after another, each from the next of the channel's generations.
+//! gaps. They carry one row after another, each from the next of the channel's generations, or
+//! in a [sweep](crate::sweep) from the one whose dwell it is.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use crate::catalogue::{EPOCH_LENGTH, MAX_CHANNELS, MAX_LAYERS, Plan};
+use crate::catalogue::{EPOCH_LENGTH, MAX_LAYERS, Plan};
 use crate::code::{FIRST_CODED_ROW, Generation, RowId};
 use crate::ids::{ChannelIndex, LayerIndex};
 use crate::layout::Layout;
+use crate::sweep::Sweep;
 use crate::tesla::INTERVALS;
 
 /// Row IDs are dealt in turn among this many layers, so that no two of a title share a row.
-const LANES: u64 = (MAX_CHANNELS * MAX_LAYERS).next_power_of_two() as u64;
+const LANES: u64 = 64;
+/// Each further set of so many layers has its IDs this much higher.
+const BANK: u64 = 1 << 60;
 const EPOCH_NANOS: u64 = EPOCH_LENGTH.as_nanos() as u64;
 
 /// The schedule of one layer.
@@ -24,6 +28,7 @@ pub struct Schedule {
     first_generation: Generation,
     generations: u64,
     lane: u64,
+    sweep: Option<Sweep>,
 }
 
 /// The symbol that a packet carries.
@@ -47,16 +52,31 @@ impl Schedule {
             first_generation: generations.start,
             generations: generations.len() as u64,
             lane: u64::from(channel) * MAX_LAYERS as u64 + u64::from(layer),
+            sweep: Sweep::new(plan, channel),
         }
     }
 
     /// What packet `number` carries.
     pub fn place(&self, number: u64) -> Place {
         let slot = number / self.columns;
-        let round = slot / self.generations;
+        let (generation, round) = match self.sweep {
+            Some(sweep) => {
+                let first = u128::from(slot * self.columns);
+                (
+                    sweep
+                        .generation_at(first * EPOCH_LENGTH.as_millis() / u128::from(self.packets)),
+                    slot,
+                )
+            }
+            None => (
+                self.first_generation + (slot % self.generations) as Generation,
+                slot / self.generations,
+            ),
+        };
+        let first_row = FIRST_CODED_ROW + self.lane / LANES * BANK + self.lane % LANES;
         Place {
-            generation: self.first_generation + (slot % self.generations) as Generation,
-            row: round.saturating_mul(LANES).saturating_add(FIRST_CODED_ROW + self.lane),
+            generation,
+            row: round.saturating_mul(LANES).saturating_add(first_row),
             column: (number % self.columns) as u8,
         }
     }
@@ -101,4 +121,9 @@ impl Schedule {
     fn scale(&self, number: u64, units: u64) -> u64 {
         (2 * (number % self.packets) + 1) * units / (2 * self.packets)
     }
+}
+
+/// The channel that carries a coded row.
+pub fn channel_of(row: RowId) -> ChannelIndex {
+    ((row / BANK * LANES + row % LANES) / MAX_LAYERS as u64) as ChannelIndex
 }

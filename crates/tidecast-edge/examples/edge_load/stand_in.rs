@@ -95,7 +95,12 @@ impl StandIn {
         habits: Habits,
         seed: u64,
     ) -> Self {
-        connection.send(&ToEdge::Own(Request::Hello { token, name, grace: None }));
+        connection.send(&ToEdge::Own(Request::Hello {
+            token,
+            name,
+            grace: None,
+            max_channels: Some(u8::MAX),
+        }));
         let mut rng = SmallRng::seed_from_u64(seed);
         // Lines are sold evenly on a logarithmic scale, and a slow one stays longer. So among
         // those present at one moment, it is the time that a bit takes that is spread evenly.

@@ -29,6 +29,19 @@ impl From<BlockSet> for Holdings {
     }
 }
 
+/// What is needed of the generations that a channel covers.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Need {
+    /// The bytes of those rows, and of the blocks that could take their place.
+    pub bytes: u64,
+    pub in_blocks: u64,
+    /// How many generations lack any, and the most rows that one does.
+    pub needy: usize,
+    pub most_rows: u32,
+    /// The bytes that a channel carries until then, if it takes the generations in turn.
+    pub carried: u64,
+}
+
 pub(crate) struct Ledger {
     layout: Layout,
     pub coding: Coding,
@@ -43,11 +56,12 @@ pub(crate) struct Ledger {
     needed_rows: u64,
     received_bytes: u64,
     /// What [`Self::needed_from`] has answered since a count last changed.
-    answers: Vec<(Range<Generation>, (u64, usize))>,
+    answers: Vec<(Range<Generation>, Need)>,
     /// Blocks that differ from the version of some of their generation's symbols.
     changed: BTreeMap<Generation, Vec<BlockIndex>>,
     /// Generations whose rest channels are no longer expected to bring.
     left_to_unicast: BTreeSet<Generation>,
+    ignores_rows: bool,
     #[cfg(feature = "summaries")]
     pub uncounted: Vec<crate::summary::PacketRun>,
 }
@@ -94,6 +108,7 @@ impl Ledger {
             answers: Vec::new(),
             changed: BTreeMap::new(),
             left_to_unicast: BTreeSet::new(),
+            ignores_rows: false,
             #[cfg(feature = "summaries")]
             uncounted: Vec::new(),
         };
@@ -107,7 +122,12 @@ impl Ledger {
 
     /// Whether every block is proven, and no decode is under way.
     pub fn is_complete(&self) -> bool {
-        self.have.is_full() && self.generations.iter().all(|count| !count.is_decoding)
+        self.have.is_full() && self.undecoded() == 0
+    }
+
+    /// How many generations have enough rows, and no outcome of a decode yet.
+    pub fn undecoded(&self) -> usize {
+        self.generations.iter().filter(|count| count.is_decoding).count()
     }
 
     /// Rows still to be received.
@@ -120,17 +140,28 @@ impl Ledger {
         self.generations[generation as usize].needed
     }
 
-    /// The bytes that a channel over these generations is to bring, and how many of them need any.
-    pub fn needed_from(&mut self, generations: &Range<Generation>) -> (u64, usize) {
+    /// What a channel over these generations is to bring.
+    pub fn needed_from(&mut self, generations: &Range<Generation>) -> Need {
         if let Some((_, answer)) = self.answers.iter().find(|(asked, _)| asked == generations) {
             return *answer;
         }
         let by_channel = generations.clone().filter(|it| !self.left_to_unicast.contains(it));
-        let answer = by_channel.map(|it| self.needed(it)).fold((0, 0), |(bytes, count), rows| {
-            (bytes + u64::from(rows) * ROW_BYTES as u64, count + usize::from(rows > 0))
-        });
+        let mut answer = Need::default();
+        for rows in by_channel.map(|it| self.needed(it)).filter(|rows| *rows > 0) {
+            let bytes = rows as usize * ROW_BYTES;
+            answer.bytes += bytes as u64;
+            answer.in_blocks += bytes.next_multiple_of(self.layout.block_size()) as u64;
+            (answer.needy, answer.most_rows) = (answer.needy + 1, answer.most_rows.max(rows));
+        }
+        answer.carried = u64::from(answer.most_rows) * (generations.len() * ROW_BYTES) as u64;
         self.answers.push((generations.clone(), answer));
         answer
+    }
+
+    /// Has every missing block count as needed, so that no generation has to be read and decoded.
+    pub fn ignore_rows(&mut self, ignores: bool) {
+        self.ignores_rows = ignores;
+        (0..self.coding.generations()).for_each(|generation| self.review(generation));
     }
 
     pub fn leave_to_unicast(&mut self, generations: &Range<Generation>) {
@@ -234,7 +265,7 @@ impl Ledger {
         let count = &mut self.generations[generation as usize];
         let symbols = &count.symbols.map(u32::from)[..self.layout.columns()];
         let enough = count.missing + count.surplus;
-        let least = symbols.iter().copied().min().unwrap_or(0);
+        let least = symbols.iter().copied().min().filter(|_| !self.ignores_rows).unwrap_or(0);
         let held: u64 = symbols.iter().map(|symbols| u64::from(enough.min(*symbols))).sum();
         let coded_bytes = held * u64::from(count.missing) * ROW_BYTES as u64
             / (u64::from(enough) * symbols.len() as u64).max(1);
@@ -311,7 +342,7 @@ mod tests {
             fill(&mut ledger, !0);
             ledger.decoded(0, outcome);
             assert!(ledger.needed(0) >= least, "{outcome:?}");
-            assert_eq!(ledger.needed_from(&(0..1)).1 > 0, by_channel, "{outcome:?}");
+            assert_eq!(ledger.needed_from(&(0..1)).needy > 0, by_channel, "{outcome:?}");
         }
     }
 

@@ -10,5 +10,5 @@ mod sources_tests;
 
 pub(crate) use fetches::Fetches;
 pub use ledger::Holdings;
-pub(crate) use ledger::Ledger;
+pub(crate) use ledger::{Ledger, Need};
 pub(crate) use sources::{RelayFault, Source, Sources};

@@ -5,6 +5,8 @@
 //! no proof, since caches that share a slow origin all do that. So the relay after a failed one is on
 //! *probation*, and if it sends too little, the edge takes over for a while.
 
+mod preference;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use tidecast_wire::relay::{
 };
 use tidecast_wire::time::Time;
 
+use self::preference::Preference;
 use super::pace::{Pace, Verdict};
 use super::slow_line::SlowLine;
 use crate::outbox::Outbox;
@@ -102,6 +105,7 @@ pub(crate) struct Sources {
     last_wanted: Time,
     pace: Pace,
     slow_line: SlowLine,
+    preference: Option<Preference>,
 }
 
 struct Rest {
@@ -148,6 +152,7 @@ impl Sources {
             last_wanted: Time::default(),
             pace: Pace::new(slowest_line_bps),
             slow_line: SlowLine::default(),
+            preference: None,
         }
     }
 
@@ -268,9 +273,12 @@ impl Sources {
         }
         // No source is to blame for a time with no orders, or one that the console slept through.
         if !orders.any {
-            self.visit.iter_mut().for_each(|visit| visit.heard = now);
+            let idle =
+                self.visit.iter_mut().filter(|it| it.is_accepted || self.preference.is_none());
+            idle.for_each(|visit| visit.heard = now);
             (self.waiting_since, self.failed_at) = (None, None);
             self.pace.restart(now);
+            self.seek_preferred(now, orders.allowance_bps, outbox);
             return self.chosen;
         }
         // Some of each sleep counts, or a console that is always late would never leave a dead relay.
@@ -299,19 +307,14 @@ impl Sources {
             && let Some(&relay) = self.candidate(now)
             && !(can_wait && self.rests.contains_key(&relay.key))
         {
-            self.has_better = false;
-            let (is_accepted, owed, requests) = Default::default();
-            self.visit
-                .insert(Visit { relay, is_accepted, heard: now, owed, requests })
-                .show(relay, self.layout);
-            self.dials += 1;
+            self.dial(now, relay);
         }
         let wait_ends =
             self.failed_at.map_or(self.waiting_since.unwrap_or(now) + GRACE, |at| at + self.grace);
         let may_wait = !is_edge && (is_asking || self.visit.is_some()) && now < wait_ends;
         let source = match &self.visit {
             Some(visit) if visit.is_accepted => Some(Source::Relay(self.dials)),
-            _ => (!may_wait).then_some(Source::Edge),
+            _ => (!may_wait && !self.bars_edge()).then_some(Source::Edge),
         };
         self.waiting_since = source.is_none().then(|| self.waiting_since.unwrap_or(now));
         self.failed_at.take_if(|_| source == Some(Source::Edge));
@@ -327,13 +330,23 @@ impl Sources {
         source
     }
 
+    fn dial(&mut self, now: Time, relay: NamedRelay) {
+        self.has_better = false;
+        let (is_accepted, owed, requests) = Default::default();
+        self.visit
+            .insert(Visit { relay, is_accepted, heard: now, owed, requests })
+            .show(relay, self.layout);
+        self.dials += 1;
+    }
+
     /// Asks the edge for relays if that is due. Returns whether it has no fresh answer yet.
     fn ask(&mut self, now: Time, outbox: &mut Outbox) -> bool {
         let has_use = self.has_relays || self.visit.is_some();
         if has_use && outbox.connected && now >= self.next_asking {
             self.next_asking = now + TICKET_RENEWAL;
             let current = self.visit.as_ref().map(|visit| visit.relay.key);
-            outbox.send(Request::Relay(RelayRequest::Name { current, https: self.has_https }));
+            let (https, by_choice) = (self.has_https, self.preference.is_some());
+            outbox.send(Request::Relay(RelayRequest::Name { current, https, by_choice }));
         }
         has_use && !self.has_fresh_tickets(now)
     }

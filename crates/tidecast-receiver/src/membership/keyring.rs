@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::packet::Opener;
 use tidecast_wire::time::{FleetTime, Time};
 
@@ -50,6 +51,12 @@ impl Keyring {
         if self.epochs.len() > Opener::MAX_KEYS {
             self.epochs.pop_first();
         }
+    }
+
+    /// The milliseconds of epochs since epoch 0 began, by which sweeps go.
+    pub fn elapsed(&self, now: Time) -> Option<u128> {
+        let (sequence, epoch) = self.epochs.iter().rfind(|(_, epoch)| epoch.starts <= now)?;
+        Some(u128::from(*sequence) * EPOCH_LENGTH.as_millis() + (now - epoch.starts).as_millis())
     }
 
     pub fn epoch(&self, sequence: u64) -> Option<Epoch> {

@@ -1,12 +1,18 @@
 //! What a console decides: which channel, which of its layers, and what by unicast.
 
 mod channel;
+mod decodes;
+mod disk;
 mod layers;
 mod rate;
 mod unicast;
 mod wanted;
 
-pub(crate) use channel::choose_channel;
+pub(crate) use channel::{Outlook, Prospect, SweepProspect};
+pub(crate) use decodes::Decodes;
+pub use decodes::ROWS_IN_MEMORY;
+pub(crate) use disk::Disk;
+pub use disk::DiskSpeed;
 pub(crate) use layers::Menu;
 pub(crate) use rate::{Conditions, RateController};
 pub(crate) use unicast::{is_small, is_top_up};

@@ -1,22 +1,178 @@
-//! Decides which channel is to bring what is needed.
+//! Decides which channel is to bring what is needed, or that a relay is.
 
+use std::time::Duration;
+
+use tidecast_wire::code::ROW_BYTES;
 use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::sweep::Sweep;
+use tidecast_wire::time::Time;
 
-use super::Transfer;
-use crate::policy::{choose_channel, is_top_up};
+use super::{Allowed, Transfer, cap};
+use crate::outbox::{Outbox, Output};
+use crate::policy::{
+    Decodes, Disk, DiskSpeed, Outlook, Prospect, SweepProspect, Wanted, is_top_up,
+};
+use crate::tuning::RETRY;
+
+/// From leaving one channel to the first packet of the next, where leaves are fast.
+const CHANGE: Duration = Duration::from_millis(400);
+/// A relay must promise to be this many times as fast as channels.
+const RELAY_GAIN: f64 = 1.1;
+/// Blocks from a relay replace the rows that a console holds, so those may be at most this share of the title.
+const SPARE_ROWS: f64 = 0.1;
+
+#[derive(Default)]
+pub(crate) struct Choice {
+    pub disk: Option<DiskSpeed>,
+    channel: Option<ChannelIndex>,
+    /// Whether a relay sends every block, to spare the disk.
+    is_relayed: bool,
+    /// The rows that each dwell brings, if that channel is a sweep.
+    brings: Option<u32>,
+    decodes: Decodes,
+}
 
 impl Transfer {
-    /// The channel that brings most of what is needed. It leaves a last trifle to unicast.
-    pub(super) fn best_channel(&mut self) -> Option<ChannelIndex> {
-        let (current, channels) = (self.membership.index(), &self.membership.plan().channels);
-        if let Some(range) = current.map(|index| &channels[usize::from(index)])
-            && self.status.spare_unicast
-            && is_top_up(self.ledger.needed_from(range), range.len(), self.layout.length())
-        {
+    /// Chooses, and returns what that leaves the console allowed to do.
+    pub(super) fn choose(
+        &mut self,
+        now: Time,
+        allowed: Allowed,
+        wanted: &Wanted,
+        outbox: &mut Outbox,
+    ) -> Allowed {
+        self.top_up();
+        let rate_bps = self.rate.available_bps().min(cap(allowed));
+        let mut outlook = self.outlook(now, rate_bps);
+        // Wanted blocks would take the room that a sweep counts on.
+        outlook.sweeps.retain(|it| !wanted.has_pending_hurry() || self.is_on(it.index));
+        // A change of channel would cut a measurement of the line short.
+        let kept =
+            self.choice.channel.filter(|it| self.rate.is_rising() && outlook.can_stay_on(*it));
+        self.choice.channel = kept.or_else(|| outlook.choose(self.choice.channel));
+
+        let has_choice = allowed.multicast
+            && wanted.has_line()
+            && (self.choice.is_relayed || !self.is_by_unicast);
+        let least_bps = self.least_relayed_bps(&outlook, rate_bps).filter(|_| has_choice);
+        let is_relayed = self.fetches.sources.prefer_relay(now, least_bps);
+        if std::mem::replace(&mut self.choice.is_relayed, is_relayed) != is_relayed {
+            self.ledger.ignore_rows(is_relayed);
+            self.fetches.cancel(outbox);
+            self.is_by_unicast = false;
+        }
+        let sweep = self.sweep().filter(|_| !is_relayed && !self.is_by_unicast);
+        let chosen = outlook.sweeps.iter().find(|it| self.is_on(it.index));
+        self.choice.brings = sweep.and(chosen).map(|it| it.brings);
+        let sweep_bps = sweep.map(|it| (it.full_bps(&self.layout) * self.tunnel_overhead()) as u64);
+        Allowed {
+            multicast: allowed.multicast && !is_relayed,
+            cap_bps: allowed.cap_bps.into_iter().chain(sweep_bps).min(),
+            // Its first decode is only a dwell away.
+            hashes: allowed.hashes || sweep.is_some(),
+            ..allowed
+        }
+    }
+
+    pub(super) fn best_channel(&self) -> Option<ChannelIndex> {
+        self.choice.channel
+    }
+
+    /// Tells the application which generations to decode now.
+    pub(super) fn order_decodes(&mut self, outbox: &mut Outbox) {
+        let (Choice { decodes, brings, .. }, ledger) = (&mut self.choice, &mut self.ledger);
+        let (order, needed_rows) = (|it| outbox.push(Output::Decode(it)), ledger.needed_rows());
+        let Some(rows) = *brings else {
+            return decodes.release().chain(ledger.ready.drain(..)).for_each(order);
+        };
+        ledger.ready.drain(..).for_each(|ready| decodes.hold(ready, rows, needed_rows));
+        if decodes.len() > 0 && ledger.undecoded() == decodes.len() {
+            decodes.next(needed_rows).into_iter().for_each(order);
+        }
+    }
+
+    fn is_on(&self, index: ChannelIndex) -> bool {
+        self.choice.channel == Some(index)
+    }
+
+    fn sweep(&self) -> Option<Sweep> {
+        Sweep::new(self.membership.plan(), self.choice.channel?)
+    }
+
+    /// Leaves a last trifle of its channel to unicast. A sweep is about to bring its own.
+    fn top_up(&mut self) {
+        let Some(index) = self.membership.index().filter(|_| self.sweep().is_none()) else {
+            return;
+        };
+        let range = &self.membership.plan().channels[usize::from(index)];
+        let covered = range.len() as f64 * self.generation_bytes();
+        if self.status.spare_unicast && is_top_up(self.ledger.needed_from(range), covered) {
             self.ledger.leave_to_unicast(range);
         }
-        let needed = channels.iter().map(|range| self.ledger.needed_from(range).0);
-        let choices: Vec<_> = self.status.open_layers.iter().copied().zip(needed).collect();
-        choose_channel(&choices, current, self.gateway.leaves_fast != Some(false))
+    }
+
+    fn outlook(&mut self, now: Time, rate_bps: f64) -> Outlook {
+        let (plan, layout) = (self.membership.plan(), &self.layout);
+        let open_bps = |index: ChannelIndex| {
+            let open = self.status.open_layers.get(usize::from(index));
+            open.map_or(0.0, |open| rate_bps.min(plan.prefix_bps(layout, *open) as f64))
+        };
+        let mut prospect = |index: ChannelIndex| {
+            let range = plan.channels.get(usize::from(index));
+            let need = range.map(|range| self.ledger.needed_from(range)).unwrap_or_default();
+            let packets = open_bps(index) / layout.packet_bits() as f64;
+            Prospect { index, need, rate: packets * layout.symbol_size() as f64 }
+        };
+        let whole = prospect(0);
+        let parts = plan.parts().map(prospect).filter(|part| part.need.bytes > 0).collect();
+        let (disk, change) = (Disk::new(self.choice.disk, self.lines.1), self.change_time());
+        let sweep = |index| {
+            let (sweep, clock) = (Sweep::new(plan, index)?, self.membership.keyring.elapsed(now)?);
+            let share = (open_bps(index) / sweep.full_bps(layout)).min(1.0);
+            let rows = self.ledger.coding.rows(0) + self.ledger.coding.surplus(0);
+            let [present, next, on_joining] = [Duration::ZERO, sweep.dwell(), change]
+                .map(|later| self.ledger.needed(sweep.generation_at(clock + later.as_millis())));
+            let (dwell, brings) = (sweep.dwell(), (share * f64::from(rows)) as u32);
+            (brings > 0).then_some(SweepProspect {
+                index,
+                dwell,
+                brings,
+                present,
+                next,
+                on_joining,
+            })
+        };
+        let has_use = disk.is_slow && whole.need.bytes > 0;
+        let sweeps = plan.sweeps().filter(|_| has_use).filter_map(sweep).collect();
+        let (generations, generation_bytes) =
+            (self.ledger.coding.generations() as usize, self.generation_bytes());
+        Outlook { whole, parts, sweeps, disk, generations, generation_bytes, change }
+    }
+
+    /// The rate from which a relay would be sooner than channels, if line and disk could take that.
+    fn least_relayed_bps(&self, outlook: &Outlook, rate_bps: f64) -> Option<f64> {
+        let (length, proven) = (self.layout.length(), self.ledger.proven_bytes());
+        let (lacking, seconds) = ((length - proven) as f64, outlook.seconds() / RELAY_GAIN);
+        let least_bps = 8.0 * lacking / seconds.max(1.0);
+        let would_gain = self.has_link_room()
+            && least_bps < rate_bps
+            && outlook.disk.streaming(lacking) < seconds
+            && (self.ledger.received_bytes() - proven) as f64 <= SPARE_ROWS * length as f64;
+        (outlook.disk.is_slow && (self.choice.is_relayed || would_gain)).then_some(least_bps)
+    }
+
+    /// How long a change of channel takes. A gateway that has few groups drops some of the joins.
+    fn change_time(&self) -> Duration {
+        let retry = if self.gateway.is_small() { RETRY } else { Duration::ZERO };
+        CHANGE + self.known_leave_delay() + retry
+    }
+
+    /// Whether its links have room beyond the first channel, as far as their other channels show.
+    fn has_link_room(&self) -> bool {
+        self.status.open_layers.iter().skip(1).max() != Some(&0)
+    }
+
+    fn generation_bytes(&self) -> f64 {
+        f64::from(self.ledger.coding.rows(0)) * ROW_BYTES as f64
     }
 }

@@ -60,6 +60,6 @@ impl Transfer {
 
     fn needed_from_channel(&mut self) -> Option<u64> {
         let index = usize::from(self.membership.granted()?.index);
-        Some(self.ledger.needed_from(&self.membership.plan().channels[index]).0)
+        Some(self.ledger.needed_from(&self.membership.plan().channels[index]).bytes)
     }
 }

@@ -18,7 +18,7 @@ fn at(millis: u64) -> Time {
 }
 
 fn plan(layers: &[u32]) -> Plan {
-    Plan { layers: layers.to_vec(), channels: std::iter::once(0..1).collect() }
+    Plan { layers: layers.to_vec(), channels: std::iter::once(0..1).collect(), dwell_ms: None }
 }
 
 fn offer() -> Offer {

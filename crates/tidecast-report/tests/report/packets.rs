@@ -47,7 +47,11 @@ impl Channel {
         ObjectBytes::seeded(1, name, 1_000_000).write_to(&mut bytes).unwrap();
         let layout =
             Layout::new(ObjectId(blake3::hash(&bytes).into()), bytes.len() as u64, 14).unwrap();
-        let plan = Plan { layers: LAYERS.into(), channels: std::iter::once(0..1).collect() };
+        let plan = Plan {
+            layers: LAYERS.into(),
+            channels: std::iter::once(0..1).collect(),
+            dwell_ms: None,
+        };
         let title = Title::new(layout, plan, Secret::new([1; 32]));
         Self { descriptor: Descriptor::new(&title, 0), rows: Precoded::of(&layout, &bytes).into() }
     }

@@ -75,6 +75,8 @@ pub(crate) struct Needs {
 pub(crate) struct Relayed {
     pub link: LinkIndex,
     pub rate_bps: u64,
+    /// Whether it could use channels instead. No layer is then closed to make room for it.
+    pub by_choice: bool,
 }
 
 /// How a console has lately got most of its bytes. Only operators go by this.
@@ -237,9 +239,9 @@ impl Attachment {
         (self.has_spare_unicast, self.is_jammed, self.fair_rate_bps) = (true, false, u64::MAX);
         self.is_recovering = false;
         let from_edge = part.link;
-        if needs.relayed.is_some() {
-            let demand_bps = self.relayed_demand_bps();
-            part.link = LinkUsage { fetching: 1, relying: 1, demand_bps, ..from_edge };
+        if let Some(relayed) = needs.relayed {
+            let (demand_bps, relying) = (self.relayed_demand_bps(), (!relayed.by_choice).into());
+            part.link = LinkUsage { fetching: 1, relying, demand_bps, ..from_edge };
         }
         // Below a repeater, the console's layers are a copy of its own, and no multicast.
         let named = needs.repeater.and_then(|it| self.repeaters.get(usize::from(it.named?)));

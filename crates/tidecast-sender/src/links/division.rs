@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Plan};
 use tidecast_wire::layout::Layout;
 
+use super::extras::{Extras, Room};
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, CROWD_WEIGHT, LINK_FILL, MINORITY_SHARE};
 
@@ -24,7 +25,7 @@ pub struct TitleCost {
     first_bps: Vec<f64>,
     /// How many layers there are but for the spare.
     ordinary: LayerIndex,
-    channels: usize,
+    extras: Extras,
 }
 
 /// How a link is divided.
@@ -41,18 +42,18 @@ impl TitleCost {
     /// The cost of the title that has this number.
     pub fn new(number: u32, plan: &Plan, layout: &Layout) -> Self {
         let rates = (0..plan.layers.len() as LayerIndex).map(|layer| plan.rate_bps(layout, layer));
-        Self::of_rates(number, rates, plan.ordinary_layers(), plan.channels.len())
+        Self::of_rates(number, rates, plan.ordinary_layers(), Extras::of(plan))
     }
 
     fn of_rates(
         number: u32,
         rates: impl Iterator<Item = u64>,
         ordinary: LayerIndex,
-        channels: usize,
+        extras: Extras,
     ) -> Self {
         let mut first_bps = vec![0.0];
         rates.for_each(|bps| first_bps.push(first_bps[first_bps.len() - 1] + bps as f64));
-        Self { number, first_bps, ordinary, channels }
+        Self { number, first_bps, ordinary, extras }
     }
 
     /// How many layers a channel has.
@@ -115,7 +116,7 @@ fn open_wanted(titles: &[(Arc<TitleCost>, TitleUsage)], openings: &mut [Opening]
 }
 
 /// Opens what else there is room for: the layers that no console wants yet, then the spare, and
-/// then the parts. Unless parts are in use already, they leave `unmet_bps` for unicast.
+/// then sweeps and parts. Unless those are in use already, they leave `unmet_bps` for unicast.
 fn open_extras(
     titles: &[(Arc<TitleCost>, TitleUsage)],
     openings: &mut [Opening],
@@ -132,13 +133,16 @@ fn open_extras(
         let load = |layers: LayerIndex| cost.bps(layers.min(usage.wanted));
         room -= load(opening[0]) - paid_bps;
 
-        let parts = cost.channels.saturating_sub(1) as f64;
-        let for_parts = room - if uses_parts(usage) { 0.0 } else { unmet_bps };
-        let fits = |layers: &LayerIndex| parts * cost.bps(*layers) <= for_parts;
-        if let Some(layers) = (cost.ordinary..=opening[0]).rev().find(fits) {
-            opening.iter_mut().take(cost.channels).skip(1).for_each(|part| *part = layers);
-            room -= parts * load(layers);
-        }
+        // The next console to come may want all of the first channel, so its layers keep their room.
+        let kept_bps = (cost.bps(opening[0].min(cost.ordinary)) - load(opening[0])).max(0.0);
+        // A few members can't fill the link, whichever channels they take.
+        let most_bps = (usage.lines_bps as f64 - load(opening[0])).max(0.0);
+        let has_room_for_all = most_bps + unmet_bps <= room;
+        let free_bps = if has_room_for_all { f64::INFINITY } else { room - kept_bps };
+        let rates = (|it| cost.bps(it), cost.ordinary);
+        let taken_bps =
+            cost.extras.open(rates, &usage.flowing, opening, Room { free_bps, unmet_bps });
+        room -= taken_bps.min(most_bps);
     }
 }
 
@@ -153,9 +157,18 @@ mod tests {
     const LINE: u64 = 1_023_000_000;
     const RATES: [u64; 12] = [1, 2, 4, 8, 16, 32, 64, 128, 256, 256, 256, 512];
 
+    fn padded(layers: &[LayerIndex]) -> Opening {
+        std::array::from_fn(|channel| layers.get(channel).copied().unwrap_or(0))
+    }
+
     fn title(crowd: u32, wanted: LayerIndex, channels: usize) -> (Arc<TitleCost>, TitleUsage) {
-        let cost = TitleCost::of_rates(0, RATES.iter().map(|rate| rate * 1_000_000), 11, channels);
-        let (flowing, lines_bps) = ([wanted, 0, 0], u64::from(crowd) * 2 * LINE);
+        let cost = TitleCost::of_rates(
+            0,
+            RATES.iter().map(|rate| rate * 1_000_000),
+            11,
+            Extras { parts: (channels - 1).min(2), sweeps: channels.saturating_sub(3) },
+        );
+        let (flowing, lines_bps) = (padded(&[wanted]), u64::from(crowd) * 2 * LINE);
         (cost.into(), TitleUsage { crowd, wanted, flowing, lines_bps })
     }
 
@@ -174,14 +187,15 @@ mod tests {
     #[test]
     fn a_wider_link_opens_the_trunks_and_then_the_spare_and_the_parts() {
         let opening = |lines| on(lines, 0, &[title(500, 12, 3)]).openings[0];
-        let expected = [[9, 0, 0], [11, 0, 0], [12, 0, 0], [12, 11, 11], [12, 12, 12]];
-        assert_eq!([0.6, 1.1, 2.5, 4.0, 5.0].map(opening), expected);
+        let expected =
+            [[9, 0, 0], [11, 0, 0], [12, 0, 0], [12, 10, 10], [12, 12, 12]].map(|it| padded(&it));
+        assert_eq!([0.6, 1.1, 1.7, 2.5, 4.0].map(opening), expected);
     }
 
     #[test]
     fn a_lone_console_beside_a_crowd_gets_a_useful_share_of_a_full_link() {
         let division = on(1.0, 0, &[title(10_000, 11, 1), title(1, 11, 1)]);
-        assert_eq!(division.openings, [[10, 0, 0], [7, 0, 0]]);
+        assert_eq!(division.openings, [padded(&[10]), padded(&[7])]);
     }
 
     #[test]
@@ -202,8 +216,24 @@ mod tests {
     fn parts_give_way_to_unicast_only_until_they_have_members() {
         let mut crowd = [title(5000, 11, 3)];
         assert_eq!(on(5.0, 100, &crowd).openings[0][1], 0);
-        crowd[0].1.flowing = [0, 11, 0];
+        crowd[0].1.flowing = padded(&[0, 11]);
         assert_eq!(on(5.0, 100, &crowd).openings[0][1], 12);
+    }
+
+    #[test]
+    fn a_link_that_is_short_keeps_its_sweep_before_its_parts() {
+        let mut crowd = [title(50, 11, 4)];
+        crowd[0].1.flowing = padded(&[11, 11, 11, 9]);
+        let expected = [[11, 0, 0, 0], [12, 0, 0, 9], [12, 0, 11, 9]].map(|it| padded(&it));
+        assert_eq!([1.1, 1.7, 2.8].map(|lines| on(lines, 0, &crowd).openings[0]), expected);
+    }
+
+    #[test]
+    fn only_a_few_members_may_take_the_room_of_the_first_channel() {
+        let mut slow_lines = [title(50, 9, 3)];
+        assert_eq!(on(1.1, 0, &slow_lines).openings[0], padded(&[11]));
+        slow_lines[0].1.lines_bps = LINE;
+        assert_eq!(on(1.1, 0, &slow_lines).openings[0], padded(&[11, 11, 11]));
     }
 
     proptest! {
@@ -213,11 +243,11 @@ mod tests {
         fn what_may_flow_fits_and_like_titles_are_within_a_layer(
             lines in 0.2..20.0,
             relying in 0..500u32,
-            wishes in prop::collection::vec((1..40u32, 1..=12u8, prop_oneof![Just(1), Just(3)]), 1..30),
+            wishes in prop::collection::vec((1..40u32, 1..=12u8, prop_oneof![Just(1), Just(3), Just(5)]), 1..30),
         ) {
             let titles = Vec::from_iter(wishes.iter().map(|&(crowd, wanted, channels)| {
                 let (cost, usage) = title(crowd, wanted, channels);
-                (cost, TitleUsage { flowing: [wanted; 3], ..usage })
+                (cost, TitleUsage { flowing: [wanted; MAX_CHANNELS], ..usage })
             }));
             let Division { openings, multicast_bps, unicast_bps } = on(lines, relying, &titles);
             prop_assert!((multicast_bps + unicast_bps) as f64 <= LINK_FILL * lines * LINE as f64);

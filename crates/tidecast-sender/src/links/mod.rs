@@ -7,6 +7,7 @@
 
 mod attachment;
 mod division;
+mod extras;
 mod home;
 mod jam;
 mod link_state;

@@ -83,6 +83,8 @@ pub(crate) struct Asking {
     /// The relay that serves it, and whether it can use a cache.
     pub current: Option<RelayKey>,
     pub https: bool,
+    /// Whether it could use channels instead, so that no busy or filling relay is for it.
+    pub by_choice: bool,
 }
 
 /// A relay for a console.
@@ -232,7 +234,7 @@ impl Relays {
         &self,
         (console, address): (&ConsoleId, IpAddr),
         (name, title): (&Name, &Title),
-        Asking { current, https, now }: Asking,
+        Asking { current, https, by_choice, now }: Asking,
     ) -> Vec<Choice> {
         let Table { map, up, .. } = &*lock(&self.table);
         let Some(map) = map.as_ref().filter(|map| !map.relays().is_empty()) else {
@@ -262,7 +264,7 @@ impl Relays {
                 && origin.is_none_or(|origin| {
                     https && map.relay(origin).is_some_and(|it| it.may_hold(name))
                 });
-            ((state.is_some() || is_current) && may_hold)
+            ((state.is_some() || is_current) && may_hold && !(by_choice && (is_full || is_filling)))
                 .then_some((order, Choice { key, address, link, origin, prefers_https }))
         };
         let links = map.path(map.link_of(address)).enumerate();

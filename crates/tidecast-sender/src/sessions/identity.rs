@@ -25,12 +25,16 @@ use crate::base::tuning::RENEWAL_COST;
 
 /// A console is warned this many seconds before its token expires.
 const WARNING_SECONDS: u64 = EXPIRY_WARNING.as_secs();
+/// What a hello means that does not say how many channels it can follow.
+const DEFAULT_MAX_CHANNELS: u8 = 3;
 
 pub(super) struct Identity {
     pub console: ConsoleId,
     pub name: Name,
     /// What it asked for, if that led to `name` through a branch.
     branch: Option<Box<Name>>,
+    /// The most channels that its program can follow.
+    pub max_channels: u8,
     voucher: Voucher,
     expires: u64,
     /// When the grace that follows ends, which is the same second if its key has none.
@@ -91,8 +95,18 @@ impl Identity {
         };
         let (branch, is_warned, renewals) = Default::default();
         let lapses = expires.saturating_add(grace);
-        let mut identity =
-            Self { console, name, branch, voucher, expires, lapses, is_warned, renewals };
+        let max_channels = DEFAULT_MAX_CHANNELS;
+        let mut identity = Self {
+            console,
+            name,
+            branch,
+            max_channels,
+            voucher,
+            expires,
+            lapses,
+            is_warned,
+            renewals,
+        };
         identity.follow_branch(catalogue, time);
         Ok(identity)
     }
@@ -108,7 +122,17 @@ impl Identity {
         let (console, name, lapses) = (terms.console.clone(), terms.name.clone(), terms.lapses);
         let (voucher, (branch, is_warned, renewals)) =
             (Voucher::TokenKey(key, keys), Default::default());
-        Ok(Self { console, name, branch, voucher, expires: lapses, lapses, is_warned, renewals })
+        Ok(Self {
+            console,
+            name,
+            branch,
+            max_channels: DEFAULT_MAX_CHANNELS,
+            voucher,
+            expires: lapses,
+            lapses,
+            is_warned,
+            renewals,
+        })
     }
 
     /// The terms of its key pass. Relays and publishers get none, as they are too few to crowd an edge.
@@ -117,6 +141,11 @@ impl Identity {
         let token_key = (*key, TokenKey::settings(then.as_ref().and_then(|keys| keys.get(key))));
         let (console, name) = (self.console.clone(), self.name.clone());
         Some(Terms { console, name, token_key, lapses: self.lapses, seat, since })
+    }
+
+    /// Notes how many channels its hello says that it can follow.
+    pub fn following(self, max_channels: Option<u8>) -> Self {
+        Self { max_channels: max_channels.unwrap_or(self.max_channels), ..self }
     }
 
     /// Takes the title that its branch names now, if it asked for one. A session keeps its title.

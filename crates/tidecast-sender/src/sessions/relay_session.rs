@@ -136,6 +136,8 @@ pub(super) struct NearRelays {
     in_use: Option<(LinkIndex, Time)>,
     /// The share for which that relay's ticket was made, until the console is asked to renew it.
     share_bps: Option<u64>,
+    /// Whether it has said that it could use channels instead.
+    pub is_by_choice: bool,
 }
 
 impl NearRelays {
@@ -153,8 +155,13 @@ impl NearRelays {
         };
         if !self.checked.is_some_and(is_current) {
             self.checked = Some((relays.version(), who.1, now));
-            self.has_any =
-                !choose(who, title, Asking { current: None, https: true, now }, relays).is_empty();
+            self.has_any = !choose(
+                who,
+                title,
+                Asking { current: None, https: true, by_choice: false, now },
+                relays,
+            )
+            .is_empty();
         }
     }
 
@@ -194,6 +201,7 @@ impl NearRelays {
         chosen.retain(|choice| map.is_some_and(|map| map.relay_or_cache(choice.key).is_some()));
         let current = chosen.iter().find(|choice| Some(choice.key) == asking.current);
         self.in_use = current.or(chosen.first()).map(|choice| (choice.link, moment.now));
+        self.is_by_choice = asking.by_choice;
         self.share_bps = self.link_in_use().map(|link| attachment.relay_share_bps(link));
         let name = |Choice { key, address, link, origin, prefers_https }| {
             let share_bps = attachment.relay_share_bps(link);

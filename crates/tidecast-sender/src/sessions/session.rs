@@ -133,7 +133,7 @@ impl Session {
         let channel_status = session.channel_status(moment);
         tell(ToConsole::Own(Notice::Offer(Box::new(Offer {
             layout: session.grants.title().layout,
-            plan: session.grants.title().plan.clone(),
+            plan: session.grants.title().plan.within(session.identity.max_channels),
             slowest_line_bps: lines.slowest_line_bps,
             fastest_line_bps: lines.fastest_line_bps,
             edges: edges(moment, address),

@@ -205,7 +205,7 @@ impl SessionTable {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
             (
                 Some(Entry::Unadmitted { .. }),
-                Message::Own(Request::Hello { token, name, grace }),
+                Message::Own(Request::Hello { token, name, grace, max_channels }),
             ) => {
                 self.fleet_view = self.shared.fleet_view();
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
@@ -213,6 +213,7 @@ impl SessionTable {
                     .and_then(|()| {
                         Identity::accept((&token, name, grace), moment.catalogue, connections)
                     })
+                    .map(|who| who.following(max_channels))
                     .inspect(|who| who.confirm(&token, session_id, connections))
                     .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
             }

@@ -60,7 +60,11 @@ impl Edge {
     fn numbered(me: u16, edges: u16, titles: usize, limits: Limits) -> Self {
         let object = vec![7; 64 << 14];
         let layout = Layout::new(lone_block_hash(&object), object.len() as u64, 14).unwrap();
-        let plan = Plan { layers: LAYERS.into(), channels: std::iter::once(0..1).collect() };
+        let plan = Plan {
+            layers: LAYERS.into(),
+            channels: std::iter::once(0..1).collect(),
+            dwell_ms: None,
+        };
         let title = Title::new(layout, plan, Secret::new([1; 32]));
         let title = |number: usize| {
             let incarnation = Secret::new([number as u8 + 1; 32]);

@@ -83,7 +83,9 @@ fn report(shard: &mut TestShard, relay: usize, sent_bps: u64) -> Vec<RelayNotice
 }
 
 fn named(shard: &mut TestShard, console: SessionId) -> Vec<NamedRelay> {
-    match ask(shard, console, RelayRequest::Name { current: None, https: true }).pop() {
+    match ask(shard, console, RelayRequest::Name { current: None, https: true, by_choice: false })
+        .pop()
+    {
         Some(RelayNotice::Named(relays)) => relays,
         _ => Vec::new(),
     }
@@ -269,7 +271,7 @@ fn consoles_return_to_a_nearer_relay_a_few_at_a_time_while_it_has_room() {
         report(&mut shard, 0, near_bps);
         report(&mut shard, 1, 0);
         let is_sent_back = |console: &SessionId| {
-            let request = RelayRequest::Name { current: Some(far), https: false };
+            let request = RelayRequest::Name { current: Some(far), https: false, by_choice: false };
             matches!(&ask(&mut shard, *console, request)[..], [RelayNotice::Named(named)] if named[0].key != far)
         };
         (0..400).filter(is_sent_back).count()
@@ -300,7 +302,8 @@ fn a_cache_is_named_with_its_origins_tickets_and_its_own_key_gets_nothing() {
     let statuses = shard.edge.stats.relays.statuses(&shard.edge.catalogue, UNIX_EPOCH);
     let consoles = statuses.iter().map(|it| it.state.as_ref().map(|state| state.consoles));
     assert!(consoles.eq([Some(0), Some(7), None]), "it reports only for its own: {statuses:?}");
-    let without_https = ask(&mut shard, 0, RelayRequest::Name { current: None, https: false });
+    let without_https =
+        ask(&mut shard, 0, RelayRequest::Name { current: None, https: false, by_choice: false });
     assert!(matches!(&without_https[..], [RelayNotice::Named(named)] if named.len() == 1));
     let [cache, origin] = named(&mut shard, 0).try_into().unwrap();
     assert!(cache.is_cache && !origin.is_cache);
@@ -518,7 +521,11 @@ fn a_relay_keeps_its_consoles_to_their_shares_of_the_links_below_it() {
         report(&mut shard, 1, 0);
         for console in 0..40 {
             let current = Some(key_and_credential(0).0);
-            tickets = ask(&mut shard, console, RelayRequest::Name { current, https: false });
+            tickets = ask(
+                &mut shard,
+                console,
+                RelayRequest::Name { current, https: false, by_choice: false },
+            );
         }
     }
     let [RelayNotice::Named(named)] = &tickets[..] else { panic!("{tickets:?}") };

@@ -22,6 +22,25 @@ fn a_complaint_that_overtakes_its_hello_is_answered() {
 }
 
 #[test]
+fn a_console_that_cannot_follow_every_channel_is_offered_the_first() {
+    let mut shard = TestShard::new(room_for(3));
+    let title = shard.title();
+    title.plan.add_sweeps(&title.layout, 3, LINE_BPS);
+    for (console, (most, offered)) in
+        [(None, 1), (Some(3), 1), (Some(4), 4)].into_iter().enumerate()
+    {
+        shard.transcript.max_channels = most;
+        assert_eq!(shard.hello(console, &console.to_string()), Told::Offer);
+        let offer = shard.transcript.offer.take().unwrap();
+        assert_eq!(offer.plan.check(&offer.layout), Ok(()));
+        assert_eq!(
+            [offer.plan.channels.len(), offer.channel_status.open_layers.len()],
+            [offered; 2]
+        );
+    }
+}
+
+#[test]
 fn of_several_reasons_to_refuse_the_weightiest_is_given() {
     let mut shard = TestShard::new(room_for(0));
     assert_eq!(shard.hello(0, "a"), Told::Refused(Refusal::Overloaded));

@@ -12,7 +12,7 @@ use tidecast_wire::grace::GraceProof;
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::key_pass::KeyPass;
 use tidecast_wire::message::{
-    ChannelStatus, Measurements, Message, Notice, Request, ToConsole, ToEdge,
+    ChannelStatus, Measurements, Message, Notice, Offer, Request, ToConsole, ToEdge,
 };
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayNotice;
@@ -54,6 +54,9 @@ pub struct Transcript {
     pub key_pass: Option<KeyPass>,
     /// The lead that each console was last offered for its keys.
     pub key_slots: BTreeMap<SessionId, Option<Duration>>,
+    /// What every hello says, and the last offer.
+    pub max_channels: Option<u8>,
+    pub offer: Option<Box<Offer>>,
     pub wall_clock: u64,
     pub clock_doubt: u64,
     pub is_stale: bool,
@@ -78,7 +81,10 @@ impl Transcript {
 impl Connections for Transcript {
     fn tell(&mut self, session_id: SessionId, message: &ToConsole<'_>) {
         let told = match message {
-            Message::Own(Notice::Offer(_)) => Told::Offer,
+            Message::Own(Notice::Offer(offer)) => {
+                self.offer = Some(offer.clone());
+                Told::Offer
+            }
             Message::Own(Notice::Wait(release)) => Told::Wait(release.map(|it| it.left.as_secs())),
             Message::Own(Notice::Refused { reason, .. }) => Told::Refused(*reason),
             Message::Own(Notice::JoinRefused { .. }) => Told::JoinRefused,
@@ -215,6 +221,7 @@ impl TestShard {
                 token: token.into(),
                 name: title_name(title),
                 grace: self.transcript.grace,
+                max_channels: self.transcript.max_channels,
             },
         )[0]
     }

@@ -1,10 +1,10 @@
-//! The layers and parts that suit a range of lines. The journal's entry on layers has the reasons.
+//! The layers that suit a range of lines. The journal's entry on layers has the reasons.
 
 use std::ops::RangeInclusive;
 
 use super::plan::MAX_PACKETS;
-use super::{EPOCH_LENGTH, MAX_CHANNELS, MAX_LAYERS, Plan};
-use crate::code::{Coding, Generation};
+use super::{EPOCH_LENGTH, MAX_LAYERS, Plan};
+use crate::code::Coding;
 use crate::layout::Layout;
 
 /// The equal layers that make up most of the fastest line. The doubling layers add up to one more.
@@ -15,15 +15,10 @@ const FINEST_SHARE: f64 = 1.0 / 64.0;
 const FEWEST_PACKETS: f64 = 2.0;
 /// The share of a line that layers aim at when they are too few to adjust finely.
 pub(super) const LINE_SHARE: f64 = 0.965;
-/// A smaller title, or one on slower lines, decodes in so small a share of its download that parts
-/// would gain nothing.
-const PARTS_FROM: (u64, u64) = (1_000_000_000, 150_000_000);
-/// The first part's share of the generations. It is decoded while the second arrives.
-const FIRST_PART: f64 = 0.85;
 
 impl Plan {
-    /// The plan for consoles on lines of these rates, with at most `most_groups` layers in all.
-    pub fn for_lines(
+    /// One channel for lines of these rates, with at most `most_groups` layers.
+    pub(super) fn of_one_channel(
         layout: &Layout,
         lines_bps: RangeInclusive<u64>,
         most_groups: Option<u32>,
@@ -45,15 +40,7 @@ impl Plan {
         let layers: Vec<_> = rates.into_iter().take(most_groups).map(whole).collect();
 
         let generations = Coding::new(layout).generations();
-        let mut channels = Vec::from_iter(std::iter::once(0..generations));
-        if layout.length() > PARTS_FROM.0
-            && *lines_bps.end() > PARTS_FROM.1
-            && most_groups >= MAX_CHANNELS * layers.len()
-        {
-            let split = (f64::from(generations) * FIRST_PART) as Generation;
-            channels.extend([0..split, split..generations]);
-        }
-        Self { layers, channels }
+        Self { layers, channels: std::iter::once(0..generations).collect(), dwell_ms: None }
     }
 }
 

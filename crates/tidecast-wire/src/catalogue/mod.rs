@@ -1,6 +1,7 @@
 //! What the fleet agrees on. Every edge holds a copy, fed by the fleet's history.
 
 mod branch;
+mod channels;
 pub mod groups;
 mod layers;
 mod plan;
@@ -15,6 +16,7 @@ use immutable_chunkmap::set::SetS;
 use serde::{Deserialize, Serialize};
 
 pub use self::branch::{Branch, Move};
+pub use self::channels::SWEEP_BPS;
 pub use self::plan::{MAX_CHANNELS, MAX_LAYERS, Plan, PlanError};
 pub use crate::ids::LayerIndex;
 use crate::ids::{ConsoleId, EdgeId, Name};

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use super::EPOCH_LENGTH;
 use super::layers::TRUNKS;
 use crate::code::{Coding, Generation};
-use crate::ids::LayerIndex;
+use crate::ids::{ChannelIndex, LayerIndex};
 use crate::layout::Layout;
 
 /// The most channels that a title can have.
-pub const MAX_CHANNELS: usize = 3;
+pub const MAX_CHANNELS: usize = 10;
 /// The most layers that a channel can have.
 pub const MAX_LAYERS: usize = 16;
 /// The most packets that a layer sends in an epoch, which is about 70 Gbit/s. Keys of one phase
@@ -26,10 +26,14 @@ pub struct Plan {
     /// The packets that each layer sends in an epoch. Every channel has these layers.
     #[n(0)]
     pub layers: Vec<u32>,
-    /// The generations that each channel covers. The first covers them all, and any others are the
-    /// title's parts.
+    /// The generations that each channel covers. The first covers them all, as do any sweeps,
+    /// which come last. The others are the title's parts.
     #[n(1)]
     pub channels: Vec<Range<Generation>>,
+    /// How long its [sweeps](crate::sweep) stay on each generation, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[n(2)]
+    pub dwell_ms: Option<u32>,
 }
 
 /// Why a plan can't be followed.
@@ -47,6 +51,9 @@ pub enum PlanError {
     /// The first channel does not cover the object, or the parts don't cover it exactly once.
     #[error("the channels don't cover the object's generations")]
     Coverage,
+    /// It has a dwell of no length, or one and no sweep.
+    #[error("a dwell needs a sweep, and lasts a millisecond at least")]
+    Dwell,
 }
 
 impl Plan {
@@ -71,12 +78,40 @@ impl Plan {
             };
             ranges.iter().try_fold(0, follow) == Some(generations)
         };
-        let (whole, parts) = self.channels.split_at(1);
+        if self.dwell_ms.is_some_and(|dwell_ms| dwell_ms == 0 || self.sweeps().is_empty()) {
+            return Err(PlanError::Dwell);
+        }
+        let (whole, parts) = self.channels[..self.parts().end.into()].split_at(1);
         if covers(whole) && (parts.is_empty() || covers(parts)) {
             Ok(())
         } else {
             Err(PlanError::Coverage)
         }
+    }
+
+    /// How many of its channels are for a console that can follow at most so many. Parts are no
+    /// use unless it has them all.
+    pub fn channels_within(&self, most: u8) -> usize {
+        if self.channels.len() > usize::from(most) { 1 } else { self.channels.len() }
+    }
+
+    /// The plan as such a console is told it.
+    pub fn within(&self, most: u8) -> Self {
+        let channels = self.channels[..self.channels_within(most)].to_vec();
+        let dwell_ms = self.dwell_ms.filter(|_| channels.len() > 1);
+        Self { layers: self.layers.clone(), channels, dwell_ms }
+    }
+
+    /// The channels that are parts.
+    pub fn parts(&self) -> Range<ChannelIndex> {
+        1..self.sweeps().start
+    }
+
+    /// The channels that are sweeps.
+    pub fn sweeps(&self) -> Range<ChannelIndex> {
+        let is_sweep = |range: &&Range<_>| self.dwell_ms.is_some() && **range == self.channels[0];
+        let count = self.channels.iter().skip(1).rev().take_while(is_sweep).count();
+        (self.channels.len() - count) as ChannelIndex..self.channels.len() as ChannelIndex
     }
 
     /// How many multicast groups it takes: one for each layer of each channel.

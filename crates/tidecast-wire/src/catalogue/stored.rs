@@ -79,6 +79,11 @@ impl Plan {
         let total = rates_bps.iter().copied().fold(0, u64::saturating_add);
         let line = |bps: u64| (bps as f64 / LINE_SHARE) as u64;
         let lines_bps = line(slowest)..=line(total.min(fastest.saturating_mul(LINE_OVER_STRIPE)));
-        Self::for_lines(layout, lines_bps, Some(rates_bps.len() as u32))
+        let is_large = layout.length() > 1_000_000_000 && *lines_bps.end() > 150_000_000;
+        let mut plan = Self::of_one_channel(layout, lines_bps, Some(rates_bps.len() as u32));
+        if is_large && rates_bps.len() >= 3 * plan.layers.len() {
+            plan.add_parts(&[85, 100]);
+        }
+        plan
     }
 }

@@ -14,6 +14,8 @@ const LARGE_SPAN_LOG2: u8 = 20;
 const EXTRA_GENERATIONS: u32 = 8;
 /// The surplus at which about one column in 200 fails to decode.
 const SURPLUS: u32 = 8;
+/// A generation has one more for each so many rows, since a failure costs a block by unicast and a second decode.
+const ROWS_PER_SURPLUS: u32 = 600;
 /// The rows that the choice of a count charges for each generation, besides its source rows.
 const GENERATION_COST: u32 = 8;
 
@@ -65,7 +67,8 @@ impl Coding {
     /// How many symbols past [`Self::rows`] a column needs for a decode to work nearly always.
     pub fn surplus(&self, generation: Generation) -> u32 {
         // Each symbol halves the chance of failure. A generation of one row needs none.
-        SURPLUS.min(4 * self.rows(generation).saturating_sub(1))
+        let rows = self.rows(generation);
+        SURPLUS.min(4 * rows.saturating_sub(1)) + rows / ROWS_PER_SURPLUS
     }
 
     /// The generation that a block is in.

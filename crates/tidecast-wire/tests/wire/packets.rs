@@ -80,14 +80,18 @@ fn whatever_decides_a_packets_bytes_changes_every_key() {
         |title| title.plan.layers[1] += 1,
         |title| title.plan.layers.push(800),
         |title| title.plan.channels = vec![0..6, 0..4, 4..6],
+        |title| title.plan.add_sweeps(&title.layout, 7, 100_000_000),
+        |title| title.plan.add_sweeps(&title.layout, 7, 200_000_000),
     ];
     let mut seen = BTreeSet::new();
     for change in changes {
-        let plan = Plan { layers: vec![800, 800], channels: vec![0..6, 0..5, 5..6] };
+        let plan =
+            Plan { layers: vec![800, 800], channels: vec![0..6, 0..5, 5..6], dwell_ms: None };
         let mut title = Title { plan, ..Title::new(layout, Plan::default(), Secret::new([1; 32])) };
         change(&mut title);
         let mut streams = BTreeSet::new();
-        for descriptor in [0, 1, 2].map(|channel| Descriptor::new(&title, channel)) {
+        for channel in 0..title.plan.channels.len() as u16 {
+            let descriptor = Descriptor::new(&title, channel);
             assert!((1..3).all(|sequence| seen.insert(descriptor.anchor(sequence).to_vec())));
             let other_secret = Epoch { secret: Secret::new([9; 32]), ..epoch(1) };
             for layer in descriptor.layers() {

@@ -20,7 +20,7 @@ fn filled(layout: &Layout, plan: &Plan, line_bps: u64) -> f64 {
 }
 
 #[test]
-fn a_large_title_on_fast_lines_has_trunks_a_spare_and_two_parts() {
+fn a_large_title_on_fast_lines_has_trunks_a_spare_parts_and_sweeps() {
     let layout = layout(48_000_000_000);
     let plan = Plan::for_lines(&layout, 25 * MBIT..=1000 * MBIT, None);
     let trunk = plan.layers[9];
@@ -29,10 +29,14 @@ fn a_large_title_on_fast_lines_has_trunks_a_spare_and_two_parts() {
         (&plan.layers[9..], plan.ordinary_layers()),
         (&[trunk, trunk, trunk, 2 * trunk][..], 12)
     );
-    let generations = Coding::new(&layout).generations();
-    let split = generations * 85 / 100;
-    assert_eq!(plan.channels, [0..generations, 0..split, split..generations]);
-    assert_eq!(Plan::for_lines(&layout, 25 * MBIT..=100 * MBIT, None).channels.len(), 1);
+    assert_eq!(
+        plan.channels[..7],
+        [0..954, 0..190, 190..457, 457..686, 686..858, 858..954, 0..954]
+    );
+    assert_eq!((plan.parts(), plan.sweeps()), (1..6, 6..10));
+    let within = |groups| Plan::for_lines(&layout, 25 * MBIT..=1000 * MBIT, Some(groups));
+    assert_eq!([38, 39, 78, 91].map(|groups| within(groups).sweeps()), [1..1, 3..3, 6..6, 6..7]);
+    assert_eq!(Plan::for_lines(&layout, 5 * MBIT..=20 * MBIT, None).channels.len(), 1);
 }
 
 #[test]
@@ -58,11 +62,18 @@ fn absurd_lines_still_give_a_plan() {
 fn a_plan_that_cannot_be_followed_is_refused() {
     let layout = layout(1 << 28);
     let all = Coding::new(&layout).generations();
-    let with = |channels: &[_]| Plan { layers: vec![9], channels: channels.into() }.check(&layout);
+    let with = |channels: &[_]| {
+        Plan { layers: vec![9], channels: channels.into(), dwell_ms: None }.check(&layout)
+    };
     assert_eq!(with(&[0..all, 0..2, 2..all]), Ok(()));
     assert_eq!(with(&[0..all, 0..2, 3..all]), Err(PlanError::Coverage));
     assert_eq!(with(&[0..all, 0..all, all..all]), Err(PlanError::Coverage));
-    assert_eq!(with(&[0..all, 0..1, 1..2, 2..all]), Err(PlanError::Channels(4)));
+    assert_eq!(with(&vec![0..all; 11]), Err(PlanError::Channels(11)));
+    let dwelling = |dwell_ms, count| {
+        Plan { layers: vec![9], channels: vec![0..all; count], dwell_ms }.check(&layout)
+    };
+    assert_eq!((dwelling(Some(1), 3), dwelling(None, 3)), (Ok(()), Err(PlanError::Coverage)));
+    assert_eq!([dwelling(Some(0), 3), dwelling(Some(1), 1)], [Err(PlanError::Dwell); 2]);
     assert_eq!(with(&[]), Err(PlanError::Channels(0)));
     assert_eq!(plan(&[9], all + 1).check(&layout), Err(PlanError::Coverage));
     assert_eq!(plan(&[9; 17], all).check(&layout), Err(PlanError::Layers(17)));
@@ -78,7 +89,7 @@ fn titles_that_had_stripes_keep_the_plans_that_they_were_given() {
     assert_eq!(given(1 << 20, &[579_000]), plan(&[542], 1));
     assert_eq!(given(1 << 20, &[2 * MBIT, 10 * MBIT]), plan(&[1875, 5005], 1));
     let rates_bps: Vec<_> = (1..=200).map(|step| 2 * MBIT * step).collect();
-    let Plan { layers, channels } = given(48_000_000_000, &rates_bps);
+    let Plan { layers, channels, .. } = given(48_000_000_000, &rates_bps);
     let doubling = (1..=12).rev().map(|halvings| 388_721 >> halvings);
     assert!(layers.into_iter().eq(doubling.chain([388_721, 388_721, 388_721, 777_442])));
     assert_eq!(channels, [0..954, 0..810, 810..954]);
@@ -93,16 +104,16 @@ proptest! {
         slowest_log10 in 5.7..9.0_f64,
         spread in 1.0..100.0_f64,
         place in 0.0..=1.0_f64,
-        limit in proptest::option::of(1..50_u32),
+        limit in proptest::option::of(1..170_u32),
     ) {
         let (layout, slowest) = (layout(length_log2.exp2() as u64), 10_f64.powf(slowest_log10));
         let [slowest, line, fastest] = [0.0, place, 1.0].map(|power| (slowest * spread.powf(power)) as u64);
         let plan = Plan::for_lines(&layout, slowest..=fastest, limit);
         prop_assert_eq!(plan.check(&layout), Ok(()));
-        prop_assert!(plan.layers.is_sorted() && plan.groups() <= limit.unwrap_or(48) as usize);
+        prop_assert!(plan.layers.is_sorted() && plan.groups() <= limit.unwrap_or(160) as usize);
         prop_assert!(filled(&layout, &plan, slowest) > 0.95, "{plan:?}");
         let total = (0..plan.layers.len() as u8).map(|layer| plan.rate_bps(&layout, layer)).sum::<u64>();
-        prop_assert!(total <= 2 * fastest && total * plan.channels.len() as u64 <= 5 * fastest);
+        prop_assert!(total <= 2 * fastest && (plan.channels.len() == 1 || 3 * total <= 5 * fastest));
         if limit.is_none() {
             prop_assert!(filled(&layout, &plan, line) > 0.97, "{plan:?}");
             prop_assert!(plan.prefix_bps(&layout, plan.ordinary_layers()) <= fastest);

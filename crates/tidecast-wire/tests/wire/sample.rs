@@ -13,7 +13,11 @@ use crate::{noise, object};
 
 /// A plan with one channel, which covers `generations`.
 pub fn plan(layers: &[u32], generations: u32) -> Plan {
-    Plan { layers: layers.into(), channels: std::iter::once(0..generations).collect() }
+    Plan {
+        layers: layers.into(),
+        channels: std::iter::once(0..generations).collect(),
+        dwell_ms: None,
+    }
 }
 
 pub fn epoch(sequence: u64) -> Epoch {

@@ -7,7 +7,7 @@ use tidecast_wire::code::{FIRST_CODED_ROW, MAX_COLUMNS, ROW_BYTES};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::mtu::Mtu;
-use tidecast_wire::schedule::{Place, Schedule};
+use tidecast_wire::schedule::{Place, Schedule, channel_of};
 use tidecast_wire::tesla::{INTERVAL, INTERVALS};
 
 use crate::sample::plan;
@@ -30,7 +30,8 @@ fn a_row_and_its_key_fill_the_fewest_packets_that_fit_any_mtu() {
 
 #[test]
 fn a_layer_takes_its_channels_generations_in_turn_and_shares_no_symbol_with_another() {
-    let plan = Plan { layers: vec![100; MAX_LAYERS], channels: vec![0..6, 0..5, 5..6] };
+    let plan =
+        Plan { layers: vec![100; MAX_LAYERS], channels: vec![0..6, 0..5, 5..6], dwell_ms: None };
     let mut seen = BTreeSet::new();
     for (channel, generations) in (0..).zip(&plan.channels) {
         for layer in 0..MAX_LAYERS as u8 {
@@ -45,6 +46,22 @@ fn a_layer_takes_its_channels_generations_in_turn_and_shares_no_symbol_with_anot
     }
     let documented = Place { generation: 1, row: 65_536 + 15 * 64 + 16 + 2, column: 12 };
     assert_eq!(Schedule::new(&layout(), &plan, 1, 2).place(1000), documented);
+}
+
+#[test]
+fn all_layers_of_a_sweep_stay_on_one_generation_and_share_no_row_with_another_channel() {
+    let plan = Plan { layers: vec![130, 1300], channels: vec![0..6; 7], dwell_ms: Some(2000) };
+    let mut seen = BTreeSet::new();
+    for (channel, layer) in (0..7).flat_map(|channel| [(channel, 0), (channel, 1)]) {
+        let schedule = Schedule::new(&layout(), &plan, channel, layer);
+        for number in (0..schedule.numbers(3).start).step_by(13) {
+            let Place { generation, row, .. } = schedule.place(number);
+            assert!(seen.insert((generation, row)) && channel_of(row) == channel);
+            let dwells = 5 * schedule.sequence(number) + schedule.due(number).as_secs() / 2;
+            assert!(channel == 0 || u64::from(generation) == (dwells + u64::from(channel) - 1) % 6);
+        }
+    }
+    assert!(Schedule::new(&layout(), &plan, 6, 0).place(u64::MAX).generation < 6);
 }
 
 proptest! {

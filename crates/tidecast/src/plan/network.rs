@@ -93,7 +93,8 @@ impl Network {
             let (children, end) =
                 (std::mem::take(&mut children[usize::from(index)]), network.flows.len());
             let has_multicast = map.gets_multicast(index);
-            let opening = [if has_multicast { network.cost.layers() } else { 0 }, 0, 0];
+            let mut opening = Opening::default();
+            opening[0] = if has_multicast { network.cost.layers() } else { 0 };
             let ports_bps: f64 = map.relays_at(index).map(|relay| relay.rate_bps as f64).sum();
             // A repeater may be listed once for each address family.
             let listed = map.repeaters_at(index);
@@ -237,9 +238,9 @@ impl Network {
         }
         let is_short = |layers: &LayerIndex| self.cost.bps(*layers) < fastest_bps;
         let wanted = (0..self.ordinary_layers).take_while(is_short).count() as LayerIndex;
-        let uses_parts = link.open_above[1] > 0;
+        // A crowd spreads over every channel that is open.
         let flowing: [_; MAX_CHANNELS] = std::array::from_fn(|channel| {
-            if uses_parts == (channel > 0) { wanted.min(link.open_above[channel]) } else { 0 }
+            if (channel as f64) < crowd { wanted.min(link.open_above[channel]) } else { 0 }
         });
         TitleUsage { crowd: crowd.ceil() as u32, wanted, flowing, lines_bps: lines_bps as u64 }
     }

@@ -51,12 +51,12 @@ impl Session {
             Message::Own(Request::Hashes { from }) => self.fetches.push_hashes(from),
             Message::Own(Request::CapHashes(bps)) => self.fetches.cap_hashes(now, bps),
             Message::Own(Request::Fetch(blocks)) => self.fetches.push_all(blocks, tell)?,
-            Message::Own(Request::Relay(RelayRequest::Name { current, https })) => {
+            Message::Own(Request::Relay(RelayRequest::Name { current, https, by_choice })) => {
                 let (who, title) =
                     ((&self.identity, self.address, &self.attachment), self.grants.title());
                 tell(ToConsole::Own(self.relays.name(
                     who,
-                    (title, Asking { current, https, now }),
+                    (title, Asking { current, https, by_choice, now }),
                     moment,
                     &shared.stats.relays,
                 )));

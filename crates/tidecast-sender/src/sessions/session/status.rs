@@ -53,7 +53,11 @@ impl Session {
             is_deaf: self.contact.shows_jam(now),
             home: self.home,
             relies_on_unicast: is_fetching && self.fetches.class() == Class::Bulk && is_unreached,
-            relayed: relay.map(|link| Relayed { link, rate_bps: self.progress.unicast_bps }),
+            relayed: relay.map(|link| Relayed {
+                link,
+                rate_bps: self.progress.unicast_bps,
+                by_choice: self.relays.is_by_choice,
+            }),
             reception: self.progress.reception,
             repeater: self.progress.latest().0.repeater.filter(|_| self.grants.is_member()),
             obstacle: self.progress.latest().0.obstacle,
@@ -117,7 +121,8 @@ impl Session {
         let (opening, (spare_unicast, has_relays)) = (self.attachment.opening(), self.unicast());
         self.told = (opening, (spare_unicast, has_relays), moment.now);
         self.was_told_of_jam = self.attachment.is_jammed();
-        let open_layers = opening[..self.grants.title().plan.channels.len()].to_vec();
+        let channels = self.grants.title().plan.channels_within(self.identity.max_channels);
+        let open_layers = opening[..channels].to_vec();
         ChannelStatus {
             at: moment.fleet_now.unwrap_or_default(),
             open_layers,

@@ -1,0 +1,77 @@
+//! A console whose disk is too slow for two writes, with every byte and nonce checked.
+
+use std::time::Duration;
+
+use tidecast_fabric::{Change, DriveKind, ScaledDrive};
+use tidecast_sim::{Fault, Outcome, Scenario, Trouble, run};
+use tidecast_wire::catalogue::Provider;
+
+const SCALE: u64 = 10;
+const LENGTH: u64 = 150_000_000;
+
+/// A hard disk on 300 Mbit/s, and a title of 1.5 GB, at a tenth of their size.
+fn hard_disk(faults: &[(u64, u64, Trouble)]) -> Scenario {
+    let bps = |mbit: u64| mbit * 1_000_000 / SCALE;
+    let provider = Provider {
+        slowest_line_bps: bps(25),
+        fastest_line_bps: bps(1000),
+        backbone_bps: bps(10_000),
+        narrowest_link_bps: bps(10_000),
+    };
+    let fault = |(at, lasts, trouble)| Fault {
+        at: Duration::from_secs(at),
+        lasts: Duration::from_secs(lasts),
+        trouble,
+    };
+    let (faults, scale) = (faults.iter().cloned().map(fault).collect(), SCALE as f64);
+    let mut scenario =
+        Scenario { provider, length: LENGTH, scale, faults, ..Scenario::steady(3, 1) };
+    let customer = &mut scenario.customers[0];
+    (customer.arrives, customer.rate_bps) = (Duration::from_secs(5), bps(300));
+    customer.drive = Some(ScaledDrive { spec: DriveKind::HardDisk.typical(), scale });
+    scenario
+}
+
+fn with_relay(scenario: Scenario) -> Scenario {
+    Scenario { relay_bps: Some(scenario.provider.backbone_bps), ..scenario }
+}
+
+/// Returns how many titles the disk wrote, too. Edges may send next to none of it.
+fn play(scenario: &Scenario) -> (Outcome, f64) {
+    let outcome = run(scenario, false).unwrap();
+    assert!(outcome.blocks_sent[0] < LENGTH / 500, "{:?}", outcome.blocks_sent);
+    let written = outcome.drives[0].written as f64 / (SCALE * LENGTH) as f64;
+    (outcome, written)
+}
+
+#[test]
+fn a_sweep_is_written_about_once_through_a_failover() {
+    let (_, written) = play(&hard_disk(&[(25, 10, Trouble::KillSender)]));
+    assert!(written < 1.3, "{written}");
+}
+
+#[test]
+fn what_a_sweep_brought_during_a_cut_or_a_restart_comes_by_channel_later() {
+    play(&hard_disk(&[(20, 1, Trouble::Line(0, Change::Cut)), (35, 8, Trouble::KillConsole(0))]));
+}
+
+#[test]
+fn a_relay_sends_it_everything_and_nothing_is_decoded() {
+    let (outcome, written) = play(&with_relay(hard_disk(&[])));
+    assert!(written < 1.15 && outcome.lines[0].unicast_bytes > LENGTH, "{written}");
+    assert!(outcome.drives[0].read < SCALE * LENGTH * 11 / 10, "{:?}", outcome.drives);
+}
+
+#[test]
+fn it_goes_back_to_channels_and_not_to_an_edge_when_its_relay_dies() {
+    let (outcome, _) = play(&with_relay(hard_disk(&[(25, 100, Trouble::KillRelay)])));
+    let relayed = outcome.lines[0].unicast_bytes;
+    assert!((LENGTH / 5..LENGTH * 3 / 5).contains(&relayed), "{relayed}");
+}
+
+#[test]
+fn a_fast_disk_leaves_the_relay_alone() {
+    let mut scenario = with_relay(hard_disk(&[]));
+    scenario.customers[0].drive.iter_mut().for_each(|it| it.spec = DriveKind::Sata.typical());
+    assert!(play(&scenario).0.lines[0].unicast_bytes < LENGTH / 100);
+}
