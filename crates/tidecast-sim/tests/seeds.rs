@@ -115,10 +115,12 @@ fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
     assert_eq!(failures.concat(), [""; 0]);
 }
 
-/// Every probe to the one live edge is lost, on a line that loses too much to be live. The checker
+/// Bursts can take every packet to the one live edge, on a line that loses too much to be live. The checker
 /// would name an application that was told nothing first.
 #[test]
 fn heavy_loss_just_as_edges_die_silences_the_edges_but_not_the_library() {
-    let breach = Trial::Recovery.run(2126, false).unwrap_err();
-    assert!(matches!(breach, Breach::Silence { .. }), "{breach}");
+    assert_eq!(Trial::Recovery.run(2126, false).err(), None);
+    let runs = [20, 72, 84, 93, 96].map(|seed| Trial::Deaths.run(seed, false).err());
+    assert!(runs.iter().any(Option::is_some));
+    assert!(runs.iter().flatten().all(|it| matches!(it, Breach::Silence { .. })), "{runs:?}");
 }

@@ -230,7 +230,12 @@ impl Dialer {
         search.is_pressed = pace == Pace::Pressed;
         search.began_pressed |= search.probes == 0 && search.is_pressed;
         let is_late = search.began_pressed && (search.probes as usize) < count;
-        let longest = if self.persists { 2 * HURRIED_GAP } else { ROUND };
+        // A small fleet's round has so few probes that loss can take them all.
+        let is_last_chance = until_hurry.is_zero()
+            && self.silence < LONGEST_SILENCE
+            && !search.any_answered
+            && !self.is_path_full;
+        let longest = if self.persists || is_last_chance { 2 * HURRIED_GAP } else { ROUND };
         let gap = match pace {
             _ if self.is_queueing && self.silence >= LONGEST_SILENCE => ROUND / count.max(3) as u32,
             _ if self.is_queueing => until_hurry.mul_f32(0.6).clamp(HURRIED_GAP, QUEUE_GAP),
