@@ -50,6 +50,8 @@ pub(crate) struct Breaker {
     rest: Duration,
     /// Since when the edge has owed an acknowledgement.
     pub unanswered_since: Option<Time>,
+    /// The share of the line that layers which the console has left are still taking.
+    pub crowded_out: f64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -202,7 +204,7 @@ impl Breaker {
                     || self.blames_link() =>
             {
                 let limit = match (is_overloaded, has_queue || is_unheard) {
-                    (true, _) => limit.min(cut),
+                    (true, _) => limit.min(cut / (1.0 - self.crowded_out).max(TRICKLE)),
                     (false, true) => limit,
                     // Twice the rate is a little short of the next layer.
                     (false, false) => limit.max((2.0 + HEAVY_LOSS) * came / length.as_secs_f64()),

@@ -130,7 +130,8 @@ impl Transfer {
         let least = menu.least_bps.max(lowest_bps as f64);
         let heard_until = self.membership.read_delay.heard_until(now);
         // What its own slow leaves crowd out is no sign of a collapse, and a trip would not hasten them.
-        let due_bps = joined_bps * self.rate.room_beside_leaves(now);
+        self.breaker.crowded_out = 1.0 - self.rate.room_beside_leaves(now);
+        let due_bps = joined_bps * (1.0 - self.breaker.crowded_out);
         if self.breaker.review(heard_until, due_bps / packet_bits, least / packet_bits) {
             outbox.commands.push_back(Command::Ping);
         }
