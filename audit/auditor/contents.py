@@ -9,12 +9,17 @@ from blake3 import blake3
 
 from .coding import ROW_BYTES, Generation, generations_of
 from .findings import Findings
-from .frames import SYMBOL_BYTES, Layer, parse
+from .frames import COLUMNS, SYMBOL_BYTES, SYMBOL_OVERHEAD, Layer, Sweep, parse
 from .keys import Opened
 from .tesla import Chains
 
 # The packets that decide which object a channel carries.
 SAMPLE = 60
+# The percentages of the generations at which five parts meet, and two.
+PART_BOUNDS = [(0, 20, 48, 72, 90, 100), (0, 85, 100)]
+FIRST_SWEEP, MOST_SWEEPS, SWEEP_BPS = 6, 4, 225_000_000
+# Rates count an IPv4 header.
+IPV6_EXTRA = 20
 CRC_BITS, CRC_MASK = 32, 0xFFFF_FFFF
 
 
@@ -40,11 +45,18 @@ class Published:
             self._coded[generation] = Generation([row_crcs(source) for source in self._rows[generation]])
         return self._coded[generation].row(row) >> column * CRC_BITS & CRC_MASK
 
-    def ranges(self, channel_index: int) -> list[range]:
-        """The generations that a channel could cover. The capture does not show where the parts meet."""
+    def covers(self, channel_index: int) -> list[range | Sweep]:
+        """What a channel could cover. The capture does not show how many channels its title has."""
+        count = len(self.generations)
         if channel_index == 0:
             return [self.generations]
-        return [self.generations[:at] if channel_index == 1 else self.generations[at:] for at in self.generations[1:]]
+        if (nth := channel_index - FIRST_SWEEP) >= 0:
+            rows = len(self._rows[0])
+            bits = (rows + 8 + rows // 600) * COLUMNS * (SYMBOL_BYTES + SYMBOL_OVERHEAD - IPV6_EXTRA) * 8
+            dwell_ms = -(-1000 * bits // SWEEP_BPS)
+            return [Sweep(count, count * nth // sweeps, dwell_ms) for sweeps in range(nth + 1, MOST_SWEEPS + 1)]
+        ends = [bounds[channel_index - 1 : channel_index + 1] for bounds in PART_BOUNDS if channel_index < len(bounds)]
+        return [part for start, end in ends if (part := range(count * start // 100, count * end // 100))]
 
 
 def row_crcs(row: memoryview) -> int:
@@ -91,7 +103,7 @@ class Contents:
         published = list(map(Published, objects))
         for channel, packets in self._channels.items():
             sample = list(islice(packets, 0, None, len(packets) // SAMPLE + 1))
-            choices = [(it, span) for it in published for span in it.ranges(packets[0][0].channel_index)]
+            choices = [(it, span) for it in published for span in it.covers(packets[0][0].channel_index)]
             misfits = [sum(1 for _ in wrong(sample, *choice)) for choice in choices]
             if not misfits or min(misfits) > len(sample) / 2:
                 self._findings.breach("unknown-stream", f"channel {channel.hex()} carries no published object")
@@ -101,5 +113,5 @@ class Contents:
         self._findings.note(f"recomputed {sum(map(len, self._channels.values()))} coded symbols")
 
 
-def wrong(packets: list[Sent], published: Published, generations: range) -> Iterator[Sent]:
-    return (sent for sent in packets if sent[2] != published.crc(*sent[0].place(sent[1], generations)))
+def wrong(packets: list[Sent], published: Published, cover: range | Sweep) -> Iterator[Sent]:
+    return (sent for sent in packets if sent[2] != published.crc(*sent[0].place(sent[1], cover)))

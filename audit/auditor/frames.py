@@ -16,6 +16,14 @@ EPOCH_S, INTERVALS = 10.0, 200
 LANES = 64
 
 
+class Sweep(NamedTuple):
+    """A channel that stays on each generation in turn, from `first` on."""
+
+    generations: int
+    first: int
+    dwell_ms: int
+
+
 class Layer(NamedTuple):
     """A layer's ID, and how many packets it sends in an epoch."""
 
@@ -46,12 +54,16 @@ class Layer(NamedTuple):
         sequence, index = divmod(number, self.packets)
         return sequence * INTERVALS + (2 * index + 1) * INTERVALS // (2 * self.packets)
 
-    def place(self, number: int, generations: range) -> tuple[int, int, int]:
-        """The generation, row and column that a packet carries, on a channel of these generations."""
+    def place(self, number: int, cover: range | Sweep) -> tuple[int, int, int]:
+        """The generation, row and column that a packet carries, on a sweep or a channel of these generations."""
         slot, column = divmod(number, COLUMNS)
-        turn, generation = divmod(slot, len(generations))
+        if isinstance(cover, Sweep):
+            dwells = slot * COLUMNS * int(1000 * EPOCH_S) // self.packets // cover.dwell_ms
+            turn, generation = slot, (cover.first + dwells) % cover.generations
+        else:
+            turn, generation = slot // len(cover), cover[slot % len(cover)]
         bank, lane = divmod(self.id[7], LANES)
-        return generations[generation], FIRST_CODED_ROW + turn * LANES + (bank << 60) + lane, column
+        return generation, FIRST_CODED_ROW + turn * LANES + (bank << 60) + lane, column
 
     def frame_header(self, number: int) -> bytes:
         stream_id = self.id[6] % 64 << 8 | self.id[7] % 64 << 2 | 3

@@ -112,7 +112,7 @@ pub enum Request {
         #[n(3)]
         grace: Option<GraceProof>,
         /// The most channels that it can follow, or 3 if absent. Of a title with more, it is offered the first.
-        #[n(5)]
+        #[n(4)]
         max_channels: Option<u8>,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
