@@ -137,7 +137,7 @@ impl Transfer {
         }
         if self.breaker.is_open() || self.breaker.is_resting() {
             if self.breaker.blames_link() {
-                self.rate = RateController::new(now, self.lines.0, packet_bits);
+                self.rate.forget(now);
             }
             self.monitor.forget();
             self.membership.granted_mut()?.hold(now, |_| false, (&self.gateway, false), outbox);

@@ -51,6 +51,8 @@ pub(crate) struct RateController {
     clear_at: Time,
     beliefs: Beliefs,
     probing: Probing,
+    /// What its line carried before a link jammed, until it has measured that again.
+    former_line_bps: f64,
     /// What it was told at this turn.
     now: Time,
     menu: Menu,
@@ -75,12 +77,19 @@ impl RateController {
                 ..Beliefs::default()
             },
             probing: Probing::default(),
+            former_line_bps: 0.0,
             now,
             menu: Menu::default(),
             unicast_bytes: 0,
             slowest_line_bps,
             packet_bits,
         }
+    }
+
+    /// Forgets what it has come to believe on a jammed link.
+    pub fn forget(&mut self, now: Time) {
+        let former_line_bps = self.former_line_bps.max(self.beliefs.line_bps);
+        *self = Self { former_line_bps, ..Self::new(now, self.slowest_line_bps, self.packet_bits) };
     }
 
     /// Skips the first climb, as another title has just measured the line.
@@ -275,6 +284,10 @@ impl RateController {
         let layers = self.menu.fit(rate_bps, layers, CHANGE_COST.1);
         self.enter(State::Steady, layers);
         self.probing.pause(self.now, &self.menu, &self.beliefs, layers);
+        // Its neighbours climb at the same time after a jam, and may have filled the link for a moment.
+        if self.line_bps().is_some_and(|it| it < FULL * std::mem::take(&mut self.former_line_bps)) {
+            self.probing.next = self.probing.next.min(self.now + ROUND);
+        }
         // No line on sale is this slow, so it was measured in trouble, and this is not its best.
         if self.beliefs.line_bps < FULL * self.slowest_line_bps {
             self.probing.next = self.probing.next.min(self.now + PROBE_PAUSE.0);
