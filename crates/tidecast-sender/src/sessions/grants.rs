@@ -255,6 +255,10 @@ impl Grants {
     pub fn abandon(&mut self, shared: &SharedState) {
         let held = self.held().map(|grant| grant.channel);
         shared.demand().title(self.title()).abandoned.extend(held);
+        self.release_all(shared);
+    }
+
+    pub fn release_all(&mut self, shared: &SharedState) {
         (0..self.channels.len()).for_each(|place| self.release(place, shared));
     }
 

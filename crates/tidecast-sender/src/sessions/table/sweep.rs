@@ -222,6 +222,8 @@ impl SessionTable {
             }
             Verdict::Tell(notice) => connections.tell(session_id, &ToConsole::Own(notice)),
             Verdict::Close => {
+                // Its channels have been kept through its silence, which was time enough to find another edge.
+                session.grants.release_all(&self.shared);
                 self.disconnect(session_id);
                 connections.close(session_id);
             }
