@@ -7,7 +7,7 @@ use tidecast_wire::time::Time;
 use super::{Allowed, Transfer, cap};
 use crate::membership::Channel;
 use crate::outbox::{Command, Outbox};
-use crate::policy::{Conditions, Menu, RateController, Turn, Wanted, is_small};
+use crate::policy::{Conditions, Menu, Turn, Wanted, is_small};
 use crate::tuning::{FEWEST_PACKETS, HASH_SHARE, MARGIN, SILENCE};
 
 impl Transfer {

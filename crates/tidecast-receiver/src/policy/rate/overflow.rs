@@ -70,7 +70,10 @@ impl Overflow {
             () if window.last(STEADY_SPAN)?.growth() < -MARGIN => 2 * ROUND,
             () => ROUND + STEADY_SPAN,
         };
-        (view.age >= wait).then_some(Outcome::Rival)
+        // A console that gets all of its line has no rival, and the queue is what it has left there itself.
+        let is_alone = gauge.read(&latest).carried_bps > (1.0 - LOSS) * view.beliefs.line_bps
+            && view.beliefs.alone_bps == 0.0;
+        (view.age >= wait).then_some(if is_alone { Outcome::Ended } else { Outcome::Rival })
     }
 }
 
