@@ -220,6 +220,22 @@ fn a_fleet_serves_8_s_after_a_power_cut_with_its_archive_1_s_away() {
     }
 }
 
+/// A known issue: each entry that the archive lacks takes a round trip, and the new group waits for them all.
+#[test]
+#[should_panic(expected = "the start took")]
+fn a_fleet_serves_10_s_after_a_power_cut_however_many_bans_its_archive_has_missed() {
+    let mut fleet = fleet(3);
+    fleet.set_archive_up(false);
+    (0..200).for_each(|number| _ = fleet.edit(0, revoke(&format!("thief-{number}"))).unwrap());
+    fleet.stop_all();
+    fleet.archive_latency = s(0.06);
+    fleet.set_archive_up(true);
+    let began = fleet.now;
+    fleet.start_all();
+    assert!(fleet.run_until(s(60.0), Cluster::is_settled) && fleet.is_revoked(0, "thief-199"));
+    assert!(fleet.now - began <= s(10.0), "the start took {:?}", fleet.now - began);
+}
+
 #[test]
 fn an_empty_disk_that_is_filled_from_a_stale_copy_does_not_count_toward_seeding() {
     let mut fleet = fleet(3);
