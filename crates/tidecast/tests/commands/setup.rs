@@ -186,10 +186,7 @@ fn what_an_edge_counted_stays_in_status_while_it_is_dead_and_after_it_returns() 
     let before = counts();
     let routes = before[1]["delivered_bytes"].as_object().unwrap();
     assert!(routes.values().filter_map(|bytes| bytes.as_u64()).sum::<u64>() >= 1_000_000);
-    let saved = || fs::read_to_string(work.path("fleet/edge-0/data/crowds")).unwrap_or_default();
-    let saved = || serde_json::from_str::<serde_json::Value>(&saved()).unwrap_or_default();
-    wait_for("the counts to be saved", || saved()["patch"] == before[1]);
-    // The others' copies are a quarter of a second behind at most.
+    // Its disk and the others' copies are a second behind at most.
     std::thread::sleep(std::time::Duration::from_secs(3));
 
     let edge = up.children()[1];

@@ -38,6 +38,11 @@ fn downloads_and_their_bytes_are_counted_though_their_edge_dies() {
 }
 
 #[test]
+fn downloads_are_counted_though_their_edge_dies_just_before_they_finish() {
+    totals_match_through("at = '11s'; do = 'kill'; edge = 1");
+}
+
+#[test]
 fn downloads_and_their_bytes_are_counted_once_though_a_paused_edge_reads_its_reports_late() {
     totals_match_through("at = '4500ms'; do = 'pause'; edge = 1; for = '11s'");
 }
