@@ -97,7 +97,7 @@ impl Locks {
             let mut asked: FuturesUnordered<_> =
                 fleet.edges().iter().map(|peer| lock(fleet, peer.id)).collect();
             let mut locks = Self { held: Vec::new(), asked: tidecast_net::now(), edge, step };
-            let (mut given, mut rival) = (Vec::new(), None);
+            let (mut given, mut rival, mut refusal) = (Vec::new(), None, None);
             while let Some(outcome) = asked.next().await {
                 match outcome {
                     Ok((giver, Locked { voters }, lock)) => {
@@ -109,10 +109,14 @@ impl Locks {
                         }
                     }
                     Err(Failure::NotNow(cause)) => rival = Some(cause),
+                    Err(Failure::Refused(cause)) => refusal = Some(cause),
                     Err(_) => {}
                 }
             }
             locks.release().await;
+            if let Some(cause) = refusal.filter(|_| given.is_empty() && rival.is_none()) {
+                return Err(Error::Refused(cause));
+            }
             if rival.is_none() || Instant::now() >= deadline {
                 let cause = rival.unwrap_or("fewer than a majority of the edges answer".into());
                 return Err(Error::EdgeNeeded { edge, cause });

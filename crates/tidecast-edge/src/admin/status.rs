@@ -191,7 +191,7 @@ impl Status {
     }
 
     /// What must mend before another edge can stop, if those that serve are a bare majority or fewer.
-    fn lack_of_spare(&self) -> Option<String> {
+    pub fn lack_of_spare(&self) -> Option<String> {
         let absent = self.voters.iter().filter(|&&id| !self.is_dependable(id));
         let absent: Vec<_> = absent.map(|&id| self.describe(id)).collect();
         (!absent.is_empty() && self.voters.len() - absent.len() <= majority(self.voters.len()))

@@ -67,7 +67,10 @@ fn of_fleet(status: &Status) -> Vec<Concern> {
     name_links(Level::Bad, "Multicast does not reach", action, LinkStatus::without_multicast);
     let action = "Look for a fault or other traffic there, or lower the rate in the map.";
     name_links(Level::Warning, "Consoles are slowed below", action, |link| link.slowed.into());
-    let waits = status.waiting_for.iter().map(|what| format!("Waiting for {what}"));
+    // The advice about an edge that does not answer says this already.
+    let said = status.lack_of_spare().filter(|_| status.edges.iter().any(|it| it.report.is_none()));
+    let waits = status.waiting_for.iter().filter(|what| said.as_ref() != Some(what));
+    let waits = waits.map(|what| format!("Waiting for {what}"));
     all.extend(status.warnings.iter().cloned().chain(waits).map(|it| (Level::Warning, it, "")));
     all
 }

@@ -65,7 +65,7 @@ fn it_can_neither_see_nor_change_anything_else() {
     ] {
         work.refuse(&format!("{command} --fleet ci"), "only for names that start with \"game-\"");
     }
-    for command in ["revoke den", "revocations", "network show", "token-key list"] {
+    for command in ["revoke den", "revocations", "network show", "token-key list", "drain 0"] {
         work.refuse(&format!("{command} --fleet ci"), "does not allow that");
     }
     work.refuse("publish --fleet ci rival-file --name game-stolen", "only the operator");

@@ -73,6 +73,8 @@ fn the_page_follows_a_release_through_the_death_of_an_edge_and_then_of_all() {
     kill_process(up.children()[1 + edge], Signal::KILL).unwrap();
     let news = format!("Edge {edge} does not answer");
     wait_for(&news, || figures(&work, &page)["concerns"][0][1] == news);
+    let concerns = figures(&work, &page)["concerns"].to_string();
+    assert_eq!(concerns.matches("stop no other").count(), 1, "{concerns}");
     let html = in_browser(&work, &page);
     for part in
         [&news, "<dt>Finished</dt><dd>4</dd>", ">&lt;i&gt;patch&amp;amp;\"</option>", "<canvas"]
