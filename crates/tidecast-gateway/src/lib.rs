@@ -17,6 +17,7 @@ mod names;
 mod object;
 mod pace;
 mod problem;
+mod read_ahead;
 mod response;
 mod selection;
 mod server;

@@ -205,6 +205,7 @@ impl Object {
         let mut has_waited = false;
         while !self.is_stopped.load(Ordering::Relaxed) {
             let opened = FileSink::new(&path)
+                .map(FileSink::checking_only_when_read)
                 .map_err(SinkError::from)
                 .and_then(|mut sink| sink.open(&self.layout).map(|_| sink));
             match opened {

@@ -1,14 +1,19 @@
 //! Reading an object while it downloads.
 
+use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_wire::ids::BlockIndex;
 
 use super::data_file::DataFile;
-use crate::{BlockReader, BlockSet, Layout, ObjectId};
+use crate::{BlockReader, BlockSet, Layout, ObjectId, page_cache};
+
+/// A read of this many bytes gains by passing the page cache, if its file is too large for that.
+const LARGE_READ: usize = 4 << 20;
 
 /// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
 /// against accidents, at a fraction of the cost of proving them again.
@@ -59,23 +64,26 @@ impl Stored {
         (self.range.end - self.range.start) as usize
     }
 
-    fn read(&self, buffer: &mut Vec<u8>) -> io::Result<()> {
-        buffer.resize(self.len(), 0);
-        self.read_into(buffer)
-    }
-
-    fn read_into(&self, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_and_check(buffer).inspect_err(|_| self.has_failed.store(true, Ordering::Relaxed))
-    }
-
-    fn read_and_check(&self, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, self.range.start)?;
-        if checksum(buffer) == self.checksum {
+    fn check(&self, bytes: &[u8]) -> io::Result<()> {
+        if checksum(bytes) == self.checksum {
             return Ok(());
         }
         let why = format!("bytes {:?} have changed on disk since they were proven", self.range);
         Err(io::Error::new(ErrorKind::InvalidData, why))
     }
+}
+
+/// Reads one block, or several that adjoin, and checks each.
+fn read_run(run: &[Stored], bytes: &mut [u8]) -> io::Result<()> {
+    let Stored { file, range, has_failed, .. } = &run[0];
+    let is_direct = bytes.len() >= LARGE_READ
+        && bytes.as_ptr().addr().is_multiple_of(page_cache::PAGE)
+        && file.file().metadata().is_ok_and(|found| page_cache::is_too_large(found.len()));
+    let read = |file: &File| file.read_exact_at(bytes, range.start);
+    let read = if is_direct { file.direct(read) } else { file.cached(read) };
+    let mut blocks = run.iter().zip(bytes.chunks(run[0].len()));
+    read.and_then(|()| blocks.try_for_each(|(stored, bytes)| stored.check(bytes)))
+        .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
 }
 
 impl Held {
@@ -152,10 +160,11 @@ impl ProvenReader {
         let mut filled = 0;
         while filled < buffer.len() {
             let (at, rest) = (offset + filled as u64, &mut buffer[filled..]);
-            filled += if let Some(stored) = self.whole_block_at(at, rest.len()) {
-                let bytes = &mut rest[..stored.len()];
-                stored.read_into(bytes).inspect_err(|_| bytes.fill(0))?;
-                stored.len()
+            let run = self.whole_blocks_at(at, rest.len());
+            filled += if let Some(last) = run.last() {
+                let bytes = &mut rest[..(last.range.end - at) as usize];
+                read_run(&run, bytes).inspect_err(|_| bytes.fill(0))?;
+                bytes.len()
             } else if let Some((block, skip)) = self.block_at(at)? {
                 let length = (block.len() - skip).min(rest.len());
                 rest[..length].copy_from_slice(&block[skip..][..length]);
@@ -167,12 +176,16 @@ impl ProvenReader {
         Ok(filled)
     }
 
-    /// The proven block that starts at `offset`, if it fits in `room`, as it then needs no copy.
-    fn whole_block_at(&self, offset: u64, room: usize) -> Option<Stored> {
+    /// The proven blocks that start at `offset` and fit in `room`, as they need no copy.
+    fn whole_blocks_at(&self, offset: u64, room: usize) -> Vec<Stored> {
+        let is_at_block = |held: &&Held| {
+            held.is_readable_at(offset) && offset.is_multiple_of(held.layout.block_size() as u64)
+        };
         let held = self.lock();
-        let held = held.as_ref().filter(|held| held.is_readable_at(offset))?;
-        let stored = held.stored((offset >> held.layout.block_log2()) as BlockIndex)?;
-        (stored.range.start == offset && stored.len() <= room).then_some(stored)
+        let Some(held) = held.as_ref().filter(is_at_block) else { return Vec::new() };
+        let blocks = (offset >> held.layout.block_log2()) as BlockIndex..held.layout.blocks();
+        let fits = |stored: &Stored| stored.range.end - offset <= room as u64;
+        blocks.map_while(|block| held.stored(block).filter(fits)).collect()
     }
 
     /// The proven block that has `offset`, and how far into it that is.
@@ -190,8 +203,8 @@ impl ProvenReader {
         let layout = held.layout;
         // Outside the lock, so that a slow read never holds the download up.
         drop(guard);
-        let mut bytes = Vec::new();
-        stored.read(&mut bytes)?;
+        let mut bytes = vec![0; stored.len()];
+        read_run(&[stored], &mut bytes)?;
         let bytes = Arc::new(bytes);
         if let Some(held) = self.lock().as_mut().filter(|held| held.layout == layout) {
             held.last_read = Some((block, bytes.clone()));
