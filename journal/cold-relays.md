@@ -40,6 +40,7 @@ Relays' keys are drawn afresh for each run, and decide whether the one that dies
 | Titles side by side | 1.304 | 1.813 | 10.4% |
 | Also served as they fill, two runs | 1.076, 1.071 | 1.227, 1.120 | 2.1%, 2.3% |
 | Also moved off a busy relay sooner | 1.077 | 1.121 | 2.7% |
+| The same, on a seed that was not tuned to | 1.092 | 1.189 | 2.7% |
 
 The second row was an accident: the relay forgot to report what it was filling. In the later rows the relays took in 1.07 to 1.08 times their titles, headers included, so a block does cross the link once.
 
@@ -63,6 +64,17 @@ A relay whose consoles are waiting now pings its edge after 0.1 s of silence, an
 The one that still left showed an older bug. A console excuses its edge's silence while a block is arriving, since on a slow line the answer queues behind that. A relay's blocks counted too, so a console on HTTPS did not miss
 its edge until its ticket ran out. They now excuse 2 s at most. Of four homes whose edge died, all had left their relay within 20 s before. Afterwards all four had another edge within 5.5 s, and none left.
 `tests/known-issues/clients/dead-edge-goes-unnoticed-at-a-relay.py` tests both.
+
+## Which titles
+
+A relay kept the newest titles that fit, so an old hit could be left to the edges beside a new title that nobody wanted. These options were settled by argument.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who counts demand? | The edges, which already add up each title's consoles on each link. Each lease has the counts | The relay's own requests say nothing of titles that it lacks |
+| Which consoles count? | Those that take a title by unicast | With all of them, relays' own fills would count, and titles that multicast serves well |
+| What about idle titles? | The one needed least recently goes first. Publication and a coming release count as need | Fading counts need a half-life, a guess for each new title, and a file to outlive a restart |
+| What stops two titles from displacing each other? | One that is held counts double, and one console displaces nothing | |
 
 ## Not done
 

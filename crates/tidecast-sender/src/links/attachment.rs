@@ -306,6 +306,7 @@ impl Attachment {
             branch: needs.home,
             title: TitleUsage {
                 crowd: (layers > 0).into(),
+                by_unicast: (needs.relies_on_unicast || needs.relayed.is_some()).into(),
                 // One layer stays open even to a console that wants none, so that it can try again.
                 wanted: layers.max(1),
                 flowing: std::array::from_fn(flowing),

@@ -169,7 +169,7 @@ mod tests {
             Extras { parts: (channels - 1).min(2), sweeps: channels.saturating_sub(3) },
         );
         let (flowing, lines_bps) = (padded(&[wanted]), u64::from(crowd) * 2 * LINE);
-        (cost.into(), TitleUsage { crowd, wanted, flowing, lines_bps })
+        (cost.into(), TitleUsage { crowd, wanted, flowing, lines_bps, by_unicast: 0 })
     }
 
     /// Divides a link of so many lines. `relying` more consoles would each take a line by unicast.

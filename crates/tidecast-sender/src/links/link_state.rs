@@ -58,6 +58,7 @@ struct LinkTitle {
     wanted: Tally,
     flowing: [Tally; MAX_CHANNELS],
     crowd: u32,
+    by_unicast: u32,
     lines_bps: u64,
     /// Whether other edges were last told of any.
     is_told: bool,
@@ -99,6 +100,7 @@ impl LinkState {
         let title = self.title(cost);
         title.retally(part, Tally::add);
         title.crowd += part.crowd;
+        title.by_unicast += part.by_unicast;
         title.lines_bps += part.lines_bps;
     }
 
@@ -108,6 +110,7 @@ impl LinkState {
         let title = self.title(cost);
         title.retally(part, Tally::remove);
         title.crowd -= part.crowd;
+        title.by_unicast -= part.by_unicast;
         title.lines_bps -= part.lines_bps;
     }
 
@@ -178,6 +181,11 @@ impl LinkState {
 
     pub fn take_news(&mut self) -> bool {
         mem::take(&mut self.has_news)
+    }
+
+    /// By title number, how many of all the edges' consoles take that title by unicast.
+    pub fn titles_by_unicast(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.titles.iter().map(|(number, title)| (*number, title.total().by_unicast))
     }
 
     /// Whether another edge has consoles below it too.
@@ -314,6 +322,7 @@ impl LinkState {
             wanted: Tally::default(),
             flowing: Default::default(),
             crowd: 0,
+            by_unicast: 0,
             lines_bps: 0,
             is_told: false,
             others: BTreeMap::new(),
@@ -341,6 +350,7 @@ impl LinkTitle {
     fn own(&self) -> TitleUsage {
         TitleUsage {
             crowd: self.crowd,
+            by_unicast: self.by_unicast,
             wanted: self.wanted.most(),
             flowing: self.flowing.each_ref().map(Tally::most),
             lines_bps: self.lines_bps,

@@ -105,7 +105,11 @@ impl LinkReview {
             let Some((usage, titles)) = word else { continue };
             tracing::debug!(?now, edge = me.0, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
             let edges = catalogue.edges.keys().copied();
-            if state.is_shared() || table.homes.first(link, edges) != Some(*me) {
+            // A relay may report to any edge, and is told by that which titles are in demand.
+            let has_demand =
+                catalogue.network.iter().any(|map| map.relays_at(link).next().is_some())
+                    && titles.iter().any(|(_, title)| title.by_unicast > 0);
+            if has_demand || state.is_shared() || table.homes.first(link, edges) != Some(*me) {
                 told += 1;
                 items.push(LinkItem { map, link, usage: Some(usage), title: None });
                 let item = |title| LinkItem { map, link, usage: None, title: Some(title) };

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use tidecast_wire::catalogue::{Stack, Title};
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
+use tidecast_wire::relay::MAX_RELAY_TITLES;
 use tidecast_wire::time::Time;
 
 use super::division::TitleCost;
@@ -76,6 +77,18 @@ impl LinkTable {
         }));
         LinkStatus::sort_worst_first(&mut statuses);
         statuses
+    }
+
+    /// The titles that consoles below a link of `map` take by unicast, each with how many do.
+    pub fn demand_for_relays(&self, map: &NetworkMap, link: LinkIndex) -> Vec<(u32, u32)> {
+        if map.digest() != self.map.digest() {
+            return Vec::new();
+        }
+        let mut demand = BTreeMap::<u32, u32>::new();
+        for (number, consoles) in self.state(link).titles_by_unicast().filter(|it| it.1 > 0) {
+            *demand.entry(number & !ADDED_IPV6).or_default() += consoles;
+        }
+        demand.into_iter().rev().take(MAX_RELAY_TITLES).collect()
     }
 
     /// Whether the links to an address have room for a handshake.

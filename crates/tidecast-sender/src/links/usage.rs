@@ -69,6 +69,9 @@ pub struct TitleUsage {
     /// The sum of the members' lines, which is the most that they can make the link carry.
     #[n(3)]
     pub lines_bps: u64,
+    /// How many get most of their bytes from an edge or a relay.
+    #[cbor(n(4), default, skip_if = "is_default")]
+    pub by_unicast: u32,
 }
 
 impl LinkUsage {
@@ -103,6 +106,7 @@ impl TitleUsage {
     /// Adds other consoles' usage.
     pub fn add(&mut self, other: &Self) {
         self.crowd = self.crowd.saturating_add(other.crowd);
+        self.by_unicast = self.by_unicast.saturating_add(other.by_unicast);
         self.wanted = self.wanted.max(other.wanted);
         self.flowing = std::array::from_fn(|at| self.flowing[at].max(other.flowing[at]));
         self.lines_bps = self.lines_bps.saturating_add(other.lines_bps);

@@ -24,7 +24,7 @@ use crate::base::moment::Moment;
 use crate::base::places::Place;
 use crate::base::tuning::{HELLO_PATIENCE, LINK_FILL};
 use crate::channels::shared::SharedState;
-use crate::links::{Asking, Attachment, Choice, Relays};
+use crate::links::{Asking, Attachment, Choice, LinkTable, Relays};
 
 /// A relay may report at twice the usual pace, and this far ahead of that.
 const REPORT_BURST: Duration = Duration::from_secs(10);
@@ -70,7 +70,7 @@ impl RelaySession {
         &mut self,
         (message, address): (ToEdge<'_>, IpAddr),
         (moment, wall_clock): (Moment<'_>, u64),
-        relays: &Relays,
+        (relays, links): (&Relays, &LinkTable),
         tell: Tell<'_>,
     ) -> Result<(), Refusal> {
         let Message::Own(Request::Relay(RelayRequest::Report { sent, state, caches })) = message
@@ -120,7 +120,7 @@ impl RelaySession {
             fastest_line_bps: map.description().fastest_line_bps,
             edges: edges(moment, address),
             caches: map.relays().iter().filter(is_its_own).map(|it| (it.key, it.address)).collect(),
-            demand: Default::default(),
+            demand: links.demand_for_relays(map, relay.link),
         })));
         Ok(())
     }

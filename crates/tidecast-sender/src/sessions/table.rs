@@ -228,7 +228,12 @@ impl SessionTable {
                     let heard = (message, address_of(session_id, connections));
                     let times = (moment, connections.time_of_day().earliest);
                     let tell: Tell<'_> = &mut |reply| connections.tell(session_id, &reply);
-                    relay.hear(heard, times, &self.shared.stats.relays, tell)
+                    relay.hear(
+                        heard,
+                        times,
+                        (&self.shared.stats.relays, &self.fleet_view.links),
+                        tell,
+                    )
                 })
             }
             // A complaint overtakes a hello that was lost.

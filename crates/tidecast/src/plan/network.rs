@@ -242,7 +242,13 @@ impl Network {
         let flowing: [_; MAX_CHANNELS] = std::array::from_fn(|channel| {
             if (channel as f64) < crowd { wanted.min(link.open_above[channel]) } else { 0 }
         });
-        TitleUsage { crowd: crowd.ceil() as u32, wanted, flowing, lines_bps: lines_bps as u64 }
+        TitleUsage {
+            crowd: crowd.ceil() as u32,
+            wanted,
+            flowing,
+            lines_bps: lines_bps as u64,
+            by_unicast: 0,
+        }
     }
 
     fn pass_openings_down(&mut self) {

@@ -83,6 +83,23 @@ fn a_relay_serves_as_it_fills_and_takes_each_block_once() {
 }
 
 #[test]
+fn a_full_relay_trades_an_idle_title_for_an_older_one_in_demand() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let (work, _edge) = start_fleet(bridge, "12MB");
+        work.publish("old", 4 << 20);
+        work.publish("new", (4 << 20) + 1);
+        let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
+        wait_to_hold(&work, 0, &["new"]);
+        let get = "get --fleet fleet old --unicast-only --max-rate 1Mbit";
+        let _consoles = [11, 12].map(|host| {
+            bridge.on_new_host(host, || work.start(&format!("{get} --console {host} -o {host}")))
+        });
+        wait_to_hold(&work, 0, &["old"]);
+        wait_for("both to come to the relay", || state(&work, 0)["state"]["consoles"] == 2);
+    });
+}
+
+#[test]
 fn a_relay_holds_all_of_a_preload_but_its_keys() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let (work, _edge) = start_fleet(bridge, "1GB");
