@@ -11,8 +11,9 @@ use tidecast_wire::ids::ChannelIndex;
 use super::disk::Disk;
 use crate::blocks::Need;
 
-/// Parts begin once the rest would arrive in this many times what decoding takes.
-const OVERLAP: f64 = 1.5;
+/// Parts begin once the rest would arrive in this many times what decoding takes, on a fast disk and
+/// on a slow one. A slow one spends half of its time on the rows that arrive meanwhile.
+const OVERLAP: (f64, f64) = (1.5, 3.0);
 /// A sweep is of use while its generation lacks this share of what a dwell brings.
 const USEFUL_SHARE: f64 = 0.4;
 /// A sweep must promise to be this many times as fast, since a break in it costs more.
@@ -89,8 +90,9 @@ impl Outlook {
         let changes = self.change.as_secs_f64() * self.parts.len() as f64;
         let wastes_less = self.whole.need.needy < self.generations
             && self.whole.seconds() > carried / self.whole.rate.max(1.0) + changes;
+        let overlap = if self.disk.is_slow { OVERLAP.1 } else { OVERLAP.0 };
         let overlaps = self.decoding() > 2.0 * changes
-            && self.receiving_parts() <= OVERLAP * self.decoding()
+            && self.receiving_parts() <= overlap * self.decoding()
             && !self.sweeps.iter().any(|sweep| self.pays(sweep));
         usable.next().filter(|_| wastes_less || overlaps).map(|part| part.index)
     }
