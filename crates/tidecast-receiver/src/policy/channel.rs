@@ -61,7 +61,7 @@ impl Outlook {
     /// Leaves only the whole title's channel, unless most of that would be waste.
     pub fn fall_back(&mut self) {
         if self.whole.is_of_use() && 2 * self.whole.need.needy >= self.generations {
-            (self.parts, self.sweeps) = Default::default();
+            self.parts.clear();
         }
     }
 
