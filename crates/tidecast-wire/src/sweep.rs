@@ -10,7 +10,7 @@ use crate::ids::ChannelIndex;
 use crate::layout::Layout;
 
 /// A member takes enough to miss this much of a dwell, as in a failover, and this share of the other packets.
-const SLACK: (Duration, f64) = (Duration::ZERO, 0.01);
+const SLACK: (Duration, f64) = (Duration::from_millis(400), 0.03);
 
 /// Where one sweep is at each time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -75,7 +75,7 @@ impl Transfer {
         let sweep = self.sweep().filter(|_| !is_relayed && !self.is_by_unicast);
         let chosen = outlook.sweeps.iter().find(|it| self.is_on(it.index));
         self.choice.brings = sweep.and(chosen).map(|it| it.brings);
-        let sweep_bps = sweep.map(|it| (1.01 * it.full_bps(&self.layout) * self.tunnel_overhead()) as u64);
+        let sweep_bps = sweep.map(|it| (it.full_bps(&self.layout) * self.tunnel_overhead()) as u64);
         Allowed {
             multicast: allowed.multicast && !is_relayed,
             cap_bps: allowed.cap_bps.into_iter().chain(sweep_bps).min(),

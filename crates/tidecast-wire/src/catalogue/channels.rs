@@ -17,7 +17,7 @@ const FEW_PART_ENDS: [Generation; 2] = [85, 100];
 /// A generation that a console has missed comes again after a lap divided by this.
 const SWEEPS: usize = 4;
 /// Layers of this rate bring a whole generation in a sweep's dwell. Slow eMMC can just write that much.
-pub const SWEEP_BPS: u64 = 245_000_000;
+pub const SWEEP_BPS: u64 = 225_000_000;
 
 impl Plan {
     /// The plan for consoles on lines of these rates, with at most `most_groups` layers in all.
