@@ -58,13 +58,6 @@ impl Outlook {
         self.sweep(current).or_else(|| self.part(current)).or(whole)
     }
 
-    /// Leaves only the whole title's channel, unless most of that would be waste.
-    pub fn fall_back(&mut self) {
-        if self.whole.is_of_use() && 2 * self.whole.need.needy >= self.generations {
-            self.parts.clear();
-        }
-    }
-
     /// Whether a channel that is no sweep is open, and has anything to bring.
     pub fn can_stay_on(&self, index: ChannelIndex) -> bool {
         self.parts.iter().chain([&self.whole]).any(|it| it.index == index && it.is_of_use())

@@ -21,9 +21,6 @@ const RELAY_GAIN: f64 = 1.1;
 /// Blocks from a relay replace the rows that a console holds, so those may be at most this share of the title.
 const SPARE_ROWS: f64 = 0.1;
 
-/// After a link has overflowed, its consoles share the first channel for this long.
-const FALLBACK: Duration = Duration::from_secs(120);
-
 #[derive(Default)]
 pub(crate) struct Choice {
     pub disk: Option<DiskSpeed>,
@@ -33,7 +30,6 @@ pub(crate) struct Choice {
     /// The rows that each dwell brings, if that channel is a sweep.
     brings: Option<u32>,
     decodes: Decodes,
-    link_short_until: Time,
 }
 
 impl Transfer {
@@ -48,13 +44,6 @@ impl Transfer {
         self.top_up();
         let rate_bps = self.rate.available_bps().min(cap(allowed));
         let mut outlook = self.outlook(now, rate_bps);
-        if self.rate.is_held_by_link() || self.breaker.blames_link() {
-            self.choice.link_short_until = now + FALLBACK;
-        }
-        let is_link_short = now < self.choice.link_short_until;
-        if is_link_short {
-            outlook.fall_back();
-        }
         // Wanted blocks would take the room that a sweep counts on.
         outlook.sweeps.retain(|it| !wanted.has_pending_hurry() || self.is_on(it.index));
         // A change of channel would cut a measurement of the line short.
@@ -64,7 +53,7 @@ impl Transfer {
 
         let has_choice = allowed.multicast
             && wanted.has_line()
-            && (self.choice.is_relayed || !self.is_by_unicast && !is_link_short);
+            && (self.choice.is_relayed || !self.is_by_unicast);
         let least_bps = self.least_relayed_bps(&outlook, rate_bps).filter(|_| has_choice);
         let is_relayed = self.fetches.sources.prefer_relay(now, least_bps);
         if std::mem::replace(&mut self.choice.is_relayed, is_relayed) != is_relayed {

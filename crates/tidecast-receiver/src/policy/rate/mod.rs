@@ -131,11 +131,6 @@ impl RateController {
         self.state.is_rising()
     }
 
-    /// Whether it is giving up layers for a shared link that overflows.
-    pub fn is_held_by_link(&self) -> bool {
-        matches!(self.state, State::Overflow(_))
-    }
-
     pub fn is_silent(&self) -> bool {
         self.state == State::Silent
     }
