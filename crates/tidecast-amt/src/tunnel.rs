@@ -20,7 +20,7 @@ pub struct Tunnel {
     pub relay: IpAddr,
 }
 
-/// What a [`Relay`] tells the [`Replicator`] of a tunnel.
+/// What a [`Relay`](crate::Relay) tells the [`Replicator`](crate::Replicator) of a tunnel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
     /// The tunnel is to get this flow.

@@ -677,5 +677,6 @@ int main(void) {
         tidecast_client_free(client);
         fprintf(stderr, "test %s ... ok\n", cases[at].name);
     }
+    tidecast_flush_reports();
     free(token);
 }
