@@ -13,8 +13,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use crate::bind::MAX_DATAGRAM;
 use crate::reader::{Envelope, Reader, Run, control_space, receive};
-use crate::{MAX_DATAGRAM, Waker};
+use crate::wait::Waker;
 
 /// The most reads in one call, so that other sockets get their turns.
 const READS: usize = 64;
