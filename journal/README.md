@@ -25,6 +25,8 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Parity](parity.md), [Channel repair](channel-repair.md) | How much of a channel may go to mending its members' losses? |
 | [Companion channels](companion-channels.md) | How do lossy lines get more parity without slowing clean ones? |
 | [Layers](layers.md) | Which rates do a title's layers have, and how are they sent? |
+| [Parts](parts.md) | How does decoding overlap receiving, without slowing neighbours? |
+| [Sweeps](sweeps.md) | How does a slow disk write each byte once? |
 | [Senders of a title](senders-of-a-title.md) | Which edge sends a channel, and how do members find it? |
 | [Sender fitness](sender-fitness.md) | When should a live edge give up its channels? |
 

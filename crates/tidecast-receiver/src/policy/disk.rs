@@ -1,7 +1,7 @@
 //! How long a console's disk takes over each way of getting a title.
 //!
-//! Each cost is a multiple of the time to write the same bytes in order. They lie between those of a
-//! hard disk, eMMC and a SATA drive, which the journal's entry on sweeps has.
+//! Each cost is a multiple of the time to write the same bytes in order. They are rough, and lie
+//! between those of a hard disk, eMMC and a SATA drive.
 
 /// Keeping rows, which land in many places.
 const KEEPING: f64 = 1.5;

@@ -262,6 +262,24 @@ fn a_titles_consoles_share_one_filling_relay_until_it_is_busy_or_another_is_whol
 }
 
 #[test]
+fn a_console_that_could_use_channels_is_named_no_busy_or_filling_relay() {
+    let mut shard = edge_with(vec![relay(0, 1, 10)]);
+    shard.hello(0, "0");
+    let whole = || RelayState { titles: vec![0], ..RelayState::default() };
+    let filling = RelayState { filling: vec![0], ..RelayState::default() };
+    let busy = RelayState { sent_bps: 9 * LINE_BPS, ..whole() };
+    for (second, state, by_choice) in [(1, filling, 0), (2, busy, 0), (3, whole(), 1)] {
+        shard.run_until(1000 * second);
+        let report = RelayRequest::Report { sent: shard.edge.now, state, caches: Vec::new() };
+        ask(&mut shard, RELAY, report);
+        assert_eq!(named(&mut shard, 0).len(), 1);
+        let request = RelayRequest::Name { current: None, https: true, by_choice: true };
+        let answer = ask(&mut shard, 0, request);
+        assert!(matches!(&answer[..], [RelayNotice::Named(it)] if it.len() == by_choice));
+    }
+}
+
+#[test]
 fn consoles_return_to_a_nearer_relay_a_few_at_a_time_while_it_has_room() {
     let mut shard = edge_with(vec![relay(0, 1, 10), relay(1, 0, 10)]);
     (0..400).for_each(|console| _ = shard.hello(console, &console.to_string()));
