@@ -57,6 +57,6 @@ Light parity gains up to a fifth on a clean line, and loses half or more on Wi-F
 - **One pace suits only lines near 300 Mbit/s.** A hard disk at 940 gets 4.5, where its drive allows 1.9 to 2.7. A real one needs 1.45 to 1.6 s for a generation, and a dwell is 1.9 s. Sweeps of two or three paces would close much of that, but each takes room on a link.
 - **On a link of 1 Gbit/s with 40 consoles, sweeps stay closed,** so slow disks keep a p99 of 14 to 16. One sweep there would take a third of the link from the fastest consoles. That trade would probably lower the crowd's p99 a lot.
 - The disk's costs in `policy/disk.rs` are fixed multiples of one timed write. They should be measured during the download.
-- A title of 1 GB or less has neither parts nor sweeps.
+- A title of 1 GB or less has neither parts nor sweeps. Nor has a provider whose fastest line is 150 Mbit/s or less. A limit of 20 was tried, and made a crowd of 100 Mbit/s lines cost a link ten times as much, though only its slow disks gain.
 - The lab's consoles tell the client no disk speed, so they take neither sweeps nor a relay by choice. A summary console's count of whole rounds would be wrong on a sweep.
 - In rows with a relay, `control_packets` seems to count acknowledgements to the relay.

@@ -7,8 +7,8 @@ use crate::code::{Coding, Generation};
 use crate::layout::Layout;
 use crate::sweep::generation_bits;
 
-/// A smaller title, or one on slower lines, is decoded in so little time that it has one channel.
-const SEVERAL_FROM: (u64, u64) = (1_000_000_000, 20_000_000);
+/// A smaller title, or one whose fastest line is slower, has one channel. Most disks decode it in a small share of its download.
+const SEVERAL_FROM: (u64, u64) = (1_000_000_000, 150_000_000);
 /// The percentage of the generations at which each part ends. A disk has nothing to decode during
 /// the first part, and the line is idle while the last is decoded, so those are small.
 const PART_ENDS: [Generation; 5] = [20, 48, 72, 90, 100];

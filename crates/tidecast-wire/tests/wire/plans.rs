@@ -36,7 +36,7 @@ fn a_large_title_on_fast_lines_has_trunks_a_spare_parts_and_sweeps() {
     assert_eq!((plan.parts(), plan.sweeps()), (1..6, 6..10));
     let within = |groups| Plan::for_lines(&layout, 25 * MBIT..=1000 * MBIT, Some(groups));
     assert_eq!([38, 39, 78, 91].map(|groups| within(groups).sweeps()), [1..1, 3..3, 6..6, 6..7]);
-    assert_eq!(Plan::for_lines(&layout, 5 * MBIT..=20 * MBIT, None).channels.len(), 1);
+    assert_eq!(Plan::for_lines(&layout, 25 * MBIT..=100 * MBIT, None).channels.len(), 1);
 }
 
 #[test]
