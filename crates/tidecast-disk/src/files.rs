@@ -2,6 +2,7 @@
 
 mod sweep;
 
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -11,7 +12,6 @@ use tidecast_wire::code::{Coding, Generation, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_OBJECT_BYTES};
 
-use self::sweep::Swept;
 use crate::read_back::ReadBack;
 use crate::rows::Rows;
 use crate::volume::{Calls, FileId, MEMORY, Volume};
@@ -58,6 +58,15 @@ enum Work {
     Checkpoint,
     Sync(FileId),
     ReadBack(u32),
+}
+
+#[derive(Default)]
+struct Swept {
+    /// Real generations that have enough rows, ahead of the scaled one that stands for them.
+    whole: BTreeSet<Generation>,
+    /// Those of them that are not decoded, and have rows in memory or don't.
+    fresh: VecDeque<Generation>,
+    late: Vec<Generation>,
 }
 
 impl Files {

@@ -1,22 +1,12 @@
 //! A sweep of a title that is scaled down. One of its dwells stands for many real ones, so this does
 //! for the real generations what the client does for its own: it decodes each at once, or at the end.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidecast_console::access_pattern::MAX_STORED_ROW;
 use tidecast_wire::code::Generation;
 
-use super::{Files, Step};
-
-#[derive(Default)]
-pub(super) struct Swept {
-    /// Real generations that have enough rows, ahead of the scaled one that stands for them.
-    pub whole: BTreeSet<Generation>,
-    /// Those of them that are not decoded, and have rows in memory or don't.
-    fresh: VecDeque<Generation>,
-    late: Vec<Generation>,
-}
+use super::{Files, Step, Swept};
 
 impl Files {
     /// Keeps a row of a sweep, which fills the real generations one after another.
