@@ -28,6 +28,16 @@ Figures are from [the simulated table](../docs/internals/table.md) with seeds fr
 The read-back's column also has the two mends of the planner below. One of them probably made the hard disk start on parts later, and 927 s of decoding were left at its end. A slow disk now starts at 3 times its decoding.
 Drives are drawn from the seed, and the slower of each pair at 100 Mbit/s still misses. Its disk has about as much work as its line.
 
+On fresh seeds, from 73101, the five rows gave 1.22, 1.37; 1.21, 1.35; 1.11, 1.11; 1.21, 1.29; and 1.10, 1.10. These are the worst on those seeds at 300 Mbit/s:
+
+| Line | Hard disk | eMMC | SATA | NVMe |
+|---|---|---|---|---|
+| Wi-Fi | 1.54 | 1.84 | 1.17 | 1.12 |
+| Wi-Fi and steps | 1.37 | 1.48 | 1.16 | 1.15 |
+| The same, with a relay | 1.09 | 1.12 | 1.15 | 1.13 |
+
+With 40 consoles on 1 Gbit/s and seed 73101, every class of disk was 2 to 4% faster than before at the median.
+
 ## When a link opens them
 
 | Rule | 40 on 1 Gbit/s: NVMe | SATA | Hard disk | `links/deep-swing` | `links/cubic-neighbours` |

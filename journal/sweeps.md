@@ -50,7 +50,14 @@ Light parity gains up to a fifth on a clean line, and loses half or more on Wi-F
 
 ## Real processes
 
-@REAL@
+These are single runs of `get` in `tidecast-bench`, with 2.4 GB, one core and a busy machine.
+
+| Mbit/s, disk | Stretch | Written | Memory, MiB |
+|---|---|---|---|
+| 300, hard disk | 1.48 | 1.07 | **139** |
+| 300, eMMC | **1.91** | 1.21 | **151** |
+| 940, SATA | **1.39** | 2.02 | 119 |
+| 940, NVMe | 1.18 | 2.02 | 116 |
 
 ## What is left
 
