@@ -42,12 +42,14 @@ The relay's first 32 KiB fill the queue, so the edge's first packets are lost, a
 Asking the first relay for only 4 KiB at first was tried. The relay was then left 0.4 s later, as slow and not as dead, and four such homes were silent for 11.7 to 15.4 s. It was not kept.
 
 After [smaller first windows](live-connections.md#the-slow-tunnel), a rare silence was left, and the first try still got the blame. The log of such a home showed a *second* try. The edge's TCP was waiting to repeat its lost packets, so the edge
-seemed no faster than the relay, and the relay was pardoned 2.5 s later. Its bytes then held the edge up again. A console whose first relay brings under 32 KiB before it is left now dials none for 7 s.
-The two builds ran side by side, twelve times each with 40 homes of 64 kbit/s:
+seemed no faster than the relay, and the relay was pardoned 2.5 s later. Its bytes then held the edge up again. A console whose first relay takes over half a second to bring under 32 KiB now dials none for 7 s.
+The first two builds ran side by side, twelve times each with 40 homes of 64 kbit/s:
 
 | Build | Homes silent for over 10 s | Longest |
 |---|---|---|
 | Before | 10 of 480 | 13.4 s |
-| After | 0 of 480 | 9.3 s |
+| After, without the half second | 0 of 480 | 9.3 s |
+| Only after a relay that is judged slow, and not dead, in later runs | 1 of 480 | 10.2 s |
+| **As described,** in later runs | 0 of 480 | 9.5 s |
 
 **Tests.** `a_slow_line_that_pauses_has_its_console_try_the_relay_about_once_a_minute` and `an_edge_that_is_silent_or_has_nothing_to_spare_keeps_no_console_from_its_relay`. Both tests fail with their fixes taken out.

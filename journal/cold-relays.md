@@ -65,6 +65,20 @@ The one that still left showed an older bug. A console excuses its edge's silenc
 its edge until its ticket ran out. They now excuse 2 s at most. Of four homes whose edge died, all had left their relay within 20 s before. Afterwards all four had another edge within 5.5 s, and none left.
 `tests/known-issues/clients/dead-edge-goes-unnoticed-at-a-relay.py` tests both.
 
+## A relay that comes back empty
+
+`relays_serve_homes_without_multicast_through_their_faults` began to fail on a busy machine, with up to 23% of bytes from edges. The first guess was the new rule for very slow lines, and narrowing that changed nothing.
+The consoles' logs showed the cause. Homes whose relay paused went to the next on a list that was seconds old. That relay had since lost its disk. It used to refuse them, and now took them and was too slow, probably because they
+were at different places in the title. After two failures in a row, a console goes to its edge for 5 s, though a third relay had the whole title.
+
+| Change | From edges, four runs at a time on three cores |
+|---|---|
+| None | 0.1 to 9.6%, in 4 runs |
+| An edge moves a console off a filling relay as soon as an equal has the title and room | 1.8 to 23%, in 12 |
+| **Also, a console that leaves a relay asks its edge for a fresh list** | 0.09%, in each of 12 |
+
+The console dials from the old list meanwhile, so the question costs it no time.
+
 ## Which titles
 
 A relay kept the newest titles that fit, so an old hit could be left to the edges beside a new title that nobody wanted. These options were settled by argument.

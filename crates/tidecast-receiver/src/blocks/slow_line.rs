@@ -36,9 +36,10 @@ impl SlowLine {
         }
     }
 
-    /// Whether bytes have come, but so few that nothing speaks against such a line.
-    pub fn is_suspected(&self) -> bool {
+    /// Whether the download's first bytes, which `took` so long, came as slowly as on such a line.
+    pub fn is_suspected(&self, took: Duration) -> bool {
         (1..FEW_BYTES).contains(&self.total_bytes)
+            && took.as_secs_f64() * FASTEST_BPS > 8.0 * FEW_BYTES as f64
     }
 
     /// An edge that sends nothing shows nothing about the line.

@@ -120,6 +120,7 @@ struct Rest {
 struct Visit {
     relay: NamedRelay,
     is_accepted: bool,
+    dialled: Time,
     /// When it was dialled, last sent a piece, or last owed nothing.
     heard: Time,
     /// The bytes that have been ordered from it and have not come. It may send no others.
@@ -208,10 +209,19 @@ impl Sources {
 
     /// Leaves the relay, and rests it.
     pub fn fail(&mut self, now: Time, fault: RelayFault) {
-        let Some(Visit { relay, is_accepted, .. }) = self.visit.take() else { return };
+        let Some(Visit { relay, is_accepted, dialled, heard, .. }) = self.visit.take() else {
+            return;
+        };
         // One that was left for this one may only have had a bad moment, and comes before the edge.
         if is_accepted && fault != RelayFault::Slow {
             self.pardon_slow();
+        }
+        // What it was told of the others may be seconds old, and one may have lost its copy since.
+        if is_accepted {
+            self.ask_again();
+        }
+        if self.slow_line.is_suspected(heard - dialled) {
+            self.measures_until = now + FIRST_MEASURE;
         }
         tracing::debug!(relay = %relay.address, ?fault, "leaving a relay");
         let failures = self.rests.get(&relay.key).map_or(0, |rest| rest.failures);
@@ -291,11 +301,7 @@ impl Sources {
         self.last_wanted = now;
         let is_edge = self.chosen == Some(Source::Edge);
         self.slow_line.measure(rested.min(SILENCE.0 / 2), is_edge, orders.allowance_bps);
-        let was_accepted = self.is_accepted();
         self.judge(now, orders.allowance_bps);
-        if was_accepted && self.visit.is_none() && self.slow_line.is_suspected() {
-            self.measures_until = now + FIRST_MEASURE;
-        }
         let is_asking = self.ask(now, outbox);
         let is_mid_block = orders.arriving_since.is_some_and(|since| now - since > BLOCK_BEGUN);
         if !is_mid_block && std::mem::take(&mut self.has_better) {
@@ -334,7 +340,7 @@ impl Sources {
         self.has_better = false;
         let (is_accepted, owed, requests) = Default::default();
         self.visit
-            .insert(Visit { relay, is_accepted, heard: now, owed, requests })
+            .insert(Visit { relay, is_accepted, dialled: now, heard: now, owed, requests })
             .show(relay, self.layout);
         self.dials += 1;
     }

@@ -323,6 +323,14 @@ fn a_first_relay_that_only_trickles_leaves_the_line_to_the_edge_until_that_must_
 }
 
 #[test]
+fn a_first_relay_that_dies_after_a_few_bytes_is_no_sign_of_a_slow_line() {
+    let mut console = Console::new();
+    console.look(0, 8000);
+    let left = (1..50).find(|tenth| console.look(100 * tenth, 0) == Some(Source::Edge)).unwrap();
+    assert!((left..60).any(|tenth| console.look(100 * tenth, 0) != Some(Source::Edge)));
+}
+
+#[test]
 fn an_edge_that_is_silent_or_has_nothing_to_spare_keeps_no_console_from_its_relay() {
     for (bytes, spare_unicast) in [(0, true), (16_000, false)] {
         assert!(tries_on_a_line_that_pauses(bytes, spare_unicast)[1] <= 6);

@@ -253,8 +253,15 @@ impl Relays {
             // A console is part of its own relay's load, so it stays, unless it was sent there with a crowd.
             let is_busy = state.is_some_and(|it| is_busy(relay, it));
             let is_full = is_busy && (!is_current || is_filling);
+            let is_ready = |other: &Relay| {
+                let state = up.get(&other.key).map(|known| &known.state);
+                state.is_some_and(|it| {
+                    it.titles.contains(&title.number) && !self::is_busy(other, it)
+                })
+            };
             let stays = is_current
-                && !round.is_multiple_of(if is_busy { RETURN_FROM_BUSY } else { RETURN });
+                && !round.is_multiple_of(if is_busy { RETURN_FROM_BUSY } else { RETURN })
+                && !(is_filling && map.relays_at(link).any(is_ready));
             // Weighted rendezvous hashing.
             let seed = if is_filling { title.number.into() } else { seed };
             let draw = (xxh3_64_with_seed(&key.0, seed) as f64 + 1.0) / u64::MAX as f64;
