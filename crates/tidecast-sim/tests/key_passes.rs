@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidecast_sim::{Breach, Disk, Fault, Outcome, Sabotage, Scenario, Trouble, run};
+use tidecast_sim::{Breach, Disk, Fault, Mode, Outcome, Sabotage, Scenario, Trouble, run};
 
 const CONSOLES: usize = 12;
 
@@ -60,4 +60,25 @@ fn they_are_locked_out_when_they_are_revoked_or_their_tokens_expire() {
             "{breach}"
         );
     }
+}
+
+/// A known issue: a pass is for one channel, and it takes a connection to join the next.
+#[test]
+#[should_panic(expected = "with parts")]
+fn they_go_on_from_one_part_to_the_next() {
+    let speed = |scale| {
+        let [usual, by_pass] = [calm(), takeover(10)].map(|scenario| {
+            // Consoles take parts only if decoding would cost them time.
+            let (mode, decode_rate) = (Mode::Measured { until: Duration::from_secs(91) }, 4e6);
+            let mut it = Scenario { length: 240_000_000, scale, decode_rate, mode, ..scenario };
+            (it.provider.slowest_line_bps, it.provider.fastest_line_bps) = (10_000_000, 20_000_000);
+            it.customers.truncate(4);
+            it.customers.iter_mut().for_each(|customer| customer.rate_bps = 20_000_000);
+            run(&it, false).unwrap().traffic[10..90].iter().map(|it| it.delivered).sum::<u64>()
+        });
+        by_pass as f64 / usual as f64
+    };
+    assert!(speed(1.0) > 0.98);
+    let speed = speed(20.0);
+    assert!(speed > 0.98, "with parts, they kept {speed} of their speed");
 }
