@@ -38,6 +38,11 @@ pub const STEADY_SPAN: Duration = millis(1000);
 /// little more than all those below it, and up to twice as much as those that a climb holds.
 pub const LEAST_STEP: f64 = 0.02;
 pub const DOUBLING: f64 = 2.1;
+/// Past what a line is known to carry, a step adds no more than this, so that it is undone before its
+/// queue reaches 100 ms. It allows two layers in a row, such as 31 and 16 Mbit/s after 31.
+pub const GENTLE_STEP: f64 = 0.52;
+/// Each step of a first climb may last this share of that time, to wait out a token bucket.
+pub const STEP_SHARE: f64 = 0.001;
 /// A line is full once it carries less than this share.
 pub const FULL: f64 = 0.9;
 /// The share of a measured capacity that is left free, so that a queue drains by itself.
@@ -47,6 +52,8 @@ pub const DRAIN_SHARE: (f64, f64) = (0.03, 0.3);
 /// The first step of a probe, on a line that is at its best, and on one that has slowed. A line has
 /// slowed if it is more than the smaller step below its best.
 pub const PROBE_STEP: (f64, f64) = (0.05, 0.15);
+/// The first step on a line that has slowed by a fifth or more.
+pub const PROBE_LEAP: f64 = 0.5;
 /// Each step that is carried makes the next this many times as large.
 pub const STEP_GAIN: f64 = 4.0;
 /// The best that a line has carried, and the worst that a relay has done, are forgotten after this long.
@@ -58,6 +65,17 @@ pub const DEEPEST_BUCKET: f64 = 0.4;
 pub const PROBE_PAUSE: (Duration, Duration) = (millis(8000), millis(180_000));
 /// Probes keep joins and leaves this far apart on average.
 pub const CHANGE_GAP: Duration = millis(1150);
+/// The most time that a console can save up for those, and that it can owe.
+pub const CHANGE_CREDIT: (Duration, Duration) = (millis(45_000), millis(30_000));
+
+// Following a line that has slowed.
+
+/// It is followed for this long after it last moved.
+pub const FOLLOWED: Duration = millis(30_000);
+/// As multiples of the least delay that is a queue: the queue has gone, is low, and is high.
+pub const FOLLOW_MARKS: [f64; 3] = [0.4, 1.3, 4.5];
+/// The least and most by which the console takes more or less than the line meanwhile.
+pub const FOLLOW_OFFSET: [f64; 2] = [0.003, 0.08];
 
 // Sharing.
 
@@ -74,6 +92,10 @@ pub const ROUND: Duration = millis(2800);
 pub const HEAVY_LOSS: f64 = 0.3;
 /// What a console has found out by one test, it doubts after this long, and later each time.
 pub const DOUBT: Duration = millis(15_000);
+/// Another download seems to have paused after this long with no queue, and has if it stays away this long.
+pub const LULL: (Duration, Duration) = (millis(120), millis(350));
+/// Each join or leave must gain this share as such a pause begins, and as it ends.
+pub const LULL_CHANGE_COST: (f64, f64) = (0.025, 0.2);
 
 // Layers and gateways.
 
@@ -81,6 +103,8 @@ pub const DOUBT: Duration = millis(15_000);
 pub const FEWEST_PACKETS: f64 = 8.0;
 /// Each join or leave must gain this share, on a line that is at its best and on one that has slowed.
 pub const CHANGE_COST: (f64, f64) = (0.002, 0.008);
+/// While a line that has slowed keeps moving, each must gain this many seconds of it before it next does.
+pub const CHANGE_PRICE: f64 = 0.12;
 /// Groups to use until a join fails, and the fewest that a single failure is taken to show.
 pub const GROUPS: (usize, usize) = (8, 4);
 /// Plain IGMP forwards a group for 2 s after a leave (RFC 3376, section 8.8).

@@ -53,10 +53,31 @@ fn a_console_keeps_the_packets_that_a_fair_queue_delays() {
 }
 
 #[test]
-#[should_panic(expected = "the game lagged")]
 fn probes_give_a_game_no_lag() {
     let game = figures("game+queue=500").downloads[0].game.unwrap();
     assert!(game.late_share == 0.0, "the game lagged: {game:?}");
+}
+
+#[test]
+#[should_panic(expected = "the game lagged")]
+fn a_start_with_slow_leaves_gives_a_game_no_lag() {
+    let game = figures("game+slow-leave+queue=500").downloads[0].game.unwrap();
+    assert!(game.late_share == 0.0, "the game lagged: {game:?}");
+}
+
+#[test]
+#[should_panic(expected = "the video suffered")]
+fn a_console_takes_only_what_a_video_leaves() {
+    let download = &figures("video+gb=0.2+scale=2").downloads[0];
+    let video = download.video.unwrap();
+    assert!(download.line_stretch < 1.1 * download.best_stretch, "{download:?}");
+    assert!(video.quality > 0.95 && video.stalled.is_zero(), "the video suffered: {video:?}");
+}
+
+#[test]
+fn a_console_follows_a_line_that_changes_every_few_seconds() {
+    let download = &figures("quick-steps+gb=0.2+scale=2").downloads[0];
+    assert!(download.stretch < 1.2, "{download:?}");
 }
 
 #[test]

@@ -51,9 +51,10 @@ fn a_line_can_still_stay_slow_after_trouble() {
 }
 
 #[test]
-fn hostile_members_can_still_slow_a_short_download_by_a_third() {
-    let seeds = [9000200, 9000222];
-    assert_still_fails(Trial::Hostile, &seeds, |it| matches!(it, Breach::HostileCost { .. }));
+fn hostile_members_cost_little_where_they_once_cost_a_third() {
+    for seed in [9000200, 9000222] {
+        assert_eq!(Trial::Hostile.run(seed, false).err(), None, "{seed}");
+    }
 }
 
 #[test]
