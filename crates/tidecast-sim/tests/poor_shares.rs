@@ -84,9 +84,9 @@ fn a_shared_link_that_slows_still_costs_some_consoles_more_than_it_must() {
     assert!(stretches.iter().any(|stretch| *stretch > 1.5), "{stretches:?}");
 }
 
-/// A known issue: the cap looks like a collapse, so one lost ping trips the breaker.
+/// The cap looks like a collapse, but one lost ping must not trip the breaker.
 #[test]
-fn a_home_that_caps_multicast_under_one_layer_can_still_lose_its_unicast_for_a_while() {
+fn a_home_that_caps_multicast_under_one_layer_keeps_its_unicast() {
     let mut scenario = Scenario { length: 4 << 20, channels: Some(1), ..Scenario::steady(1, 100) };
     let provider = &mut scenario.provider;
     (provider.slowest_line_bps, provider.fastest_line_bps) = (2_000_000, 2_000_000);
@@ -98,5 +98,5 @@ fn a_home_that_caps_multicast_under_one_layer_can_still_lose_its_unicast_for_a_w
     }
     let mut took = Vec::from_iter(run(&scenario, false).unwrap().took.into_iter().flatten());
     took.sort_unstable();
-    assert!(took[50] < ms(27_000) && (ms(32_000)..ms(80_000)).contains(&took[99]), "{took:?}");
+    assert!(took[50] < ms(27_000) && took[99] < ms(32_000), "{took:?}");
 }

@@ -24,6 +24,8 @@ pub(crate) struct Reception {
     /// Whether rate control has turned to unicast for that, or is still looking for more.
     pub is_given_up: bool,
     pub is_rising: bool,
+    /// Whether it has come to rest.
+    pub is_steady: bool,
     /// The rate of the layers that have begun to come, and the queue that they meet.
     pub flowing_bps: f64,
     pub queue: Duration,

@@ -88,6 +88,7 @@ impl Home {
             silence: now - self.heard,
             is_given_up: now - self.heard > Duration::from_millis(1600),
             is_rising: false,
+            is_steady: false,
             flowing_bps: 1e6,
             queue: Duration::ZERO,
             lines_bps: (25e6, 1e9),

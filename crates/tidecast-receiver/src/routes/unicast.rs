@@ -67,7 +67,11 @@ impl Routes {
     /// On layers: says if they are to be left, for a trial of unicast or after one of their own.
     pub(super) fn leave_layers(&mut self, reception: &Reception) -> Option<Switch> {
         let (now, best_bps) = (reception.now, self.best.0);
-        let spans = if reception.is_rising { 3 * SPANS } else { SPANS - 1 };
+        let spans = match () {
+            () if reception.is_rising => 3 * SPANS,
+            () if reception.is_steady => 1,
+            () => SPANS - 1,
+        };
         if !self.is_choked(reception) && now - self.meter.first_bits? < STEADY_SPAN * spans as u32 {
             return None;
         }

@@ -12,13 +12,18 @@ use super::Transfer;
 use crate::outbox::Outbox;
 use crate::policy::{Menu, RateController};
 use crate::routes::{Reception, Switch};
-use crate::tuning::{CAP_TEST, SLOW_LEAVE};
+use crate::tuning::{CAP_TEST, SILENCE, SLOW_LEAVE};
 
 impl Transfer {
     pub(super) fn review_routes(&mut self, now: Time, menu: Menu, outbox: &mut Outbox) {
         let Some(reception) = self.reception(now, menu) else {
             return self.routes.rest(now, outbox);
         };
+        // An edge that does not answer may be beyond a collapsed link, which any layer would keep full.
+        let is_unanswered = self.breaker.unanswered_since.is_some_and(|at| now - at > SILENCE);
+        if is_unanswered && !self.routes.takes_layers() {
+            return;
+        }
         let Some(switch) = self.routes.review(&reception, outbox) else { return };
         tracing::debug!(at = ?now.0, ?switch, "changing routes");
         if let Some(channel) = self.membership.granted_mut() {
@@ -92,6 +97,7 @@ impl Transfer {
             is_given_up: self.rate.is_silent()
                 && channel.silence(heard_until) > self.gateway.patience() + usual_gap,
             is_rising: self.rate.is_rising(),
+            is_steady: self.rate.is_steady(),
             flowing_bps: channel.flowing_bps(),
             queue: self
                 .queue()
