@@ -40,6 +40,8 @@ pub(crate) struct Breaker {
     heat: f64,
     /// Whether the edge says that a link is jammed.
     is_link_jammed: bool,
+    /// Whether its last word was to hold off, which may come with no status.
+    is_held_off: bool,
     /// How much longer the trip is put down to a link, as the edge has confirmed it.
     blame: Duration,
     /// Seconds of queue that the latest packet met, and that the last before this interval did.
@@ -91,7 +93,7 @@ impl Breaker {
 
     /// Takes in whether the edge says that one of the console's links is jammed.
     pub fn hear_edge(&mut self, is_link_jammed: bool) {
-        self.is_link_jammed = is_link_jammed;
+        (self.is_link_jammed, self.is_held_off) = (is_link_jammed, is_link_jammed);
         match self.state {
             _ if is_link_jammed => self.blame_link(),
             State::Open { limit } => self.state = State::Limiting { limit, age: Duration::ZERO },
@@ -102,9 +104,15 @@ impl Breaker {
     /// Notes that the edge has told the console to hold off. That overrides an earlier word that it
     /// may start again, which can have been long on its way.
     pub fn blame_link(&mut self) {
+        self.is_held_off = true;
         if let State::Open { limit } | State::Limiting { limit, .. } = self.state {
             (self.state, self.blame, self.rest) = (State::Open { limit }, DOUBT, Duration::ZERO);
         }
+    }
+
+    /// Whether a link may have collapsed, as far as a console that holds no layer can tell.
+    pub fn suspects_link(&self, now: Time) -> bool {
+        self.is_held_off || self.unanswered_since.is_some_and(|at| now - at > INTERVAL)
     }
 
     pub fn is_open(&self) -> bool {

@@ -36,18 +36,11 @@ fn a_queued_console_on_a_lossy_line_finds_its_lone_edge_again_in_time() {
     assert_eq!(Trial::Faults.run(169850906, false).err(), None);
 }
 
-/// Fails once all the seeds of a known issue pass, or if any has another kind of breach.
-fn assert_still_fails(trial: Trial, seeds: &[u64], is_known: fn(&Breach) -> bool) {
-    let breaches = Vec::from_iter(seeds.iter().filter_map(|seed| trial.run(*seed, false).err()));
-    assert!(!breaches.is_empty(), "every seed passed");
-    assert!(breaches.iter().all(is_known), "{breaches:?}");
-}
-
 #[test]
-fn a_line_can_still_stay_slow_after_trouble() {
-    assert_still_fails(Trial::Recovery, &[2024, 21163], |it| {
-        matches!(it, Breach::NoRecovery { .. })
-    });
+fn a_line_is_soon_full_after_trouble_where_it_once_stayed_slow() {
+    for seed in [2024, 21163] {
+        assert_eq!(Trial::Recovery.run(seed, false).err(), None, "{seed}");
+    }
 }
 
 #[test]

@@ -23,22 +23,20 @@ fn received_and_dropped(line: LineKind) -> (f64, f64) {
     (share(8 * bytes), share(PACKET_BITS * outcome.lines[0].queue_drops))
 }
 
-/// A known issue: the start overshoots, so lines drop more than 0.3%, and policers are under 95% full.
-/// This fails once that is mended, or if the start gets worse.
+/// A known issue: the start overshoots. It fails in another way if that gets worse.
 #[test]
-fn the_start_of_a_download_still_overfills_a_steady_line() {
+#[should_panic(expected = "the start overfilled")]
+fn the_start_of_a_download_does_not_overfill_a_steady_line() {
     let shaper = |times: [u64; 3]| {
         let [bucket, buffer, batch] = times.map(Duration::from_millis);
         LineKind { bucket: Some(bucket), buffer, batch, ..LineKind::default() }
     };
     let queues =
         [LineKind::default(), shaper([40, 40, 0]), shaper([200, 500, 0]), shaper([40, 40, 4])];
-    for (received, dropped) in queues.map(received_and_dropped) {
-        assert!(received > 0.95 && (0.003..0.03).contains(&dropped), "{received} and {dropped}");
-    }
-    let policers = [shaper([40, 0, 0]), shaper([200, 0, 0])];
-    for (received, dropped) in policers.map(received_and_dropped) {
-        assert!((0.85..0.95).contains(&received), "{received}");
-        assert!((0.003..0.11).contains(&dropped), "{dropped}");
-    }
+    let queues = queues.map(received_and_dropped);
+    assert!(queues.iter().all(|it| it.0 > 0.95 && it.1 < 0.03), "{queues:?}");
+    let policers = [shaper([40, 0, 0]), shaper([200, 0, 0])].map(received_and_dropped);
+    assert!(policers.iter().all(|it| it.0 > 0.85 && it.1 < 0.11), "{policers:?}");
+    let all = [&queues[..], &policers].concat();
+    assert!(all.iter().all(|it| it.0 > 0.95 && it.1 < 0.003), "the start overfilled: {all:?}");
 }

@@ -12,16 +12,15 @@ use super::Transfer;
 use crate::outbox::Outbox;
 use crate::policy::{Menu, RateController};
 use crate::routes::{Reception, Switch};
-use crate::tuning::{CAP_TEST, SILENCE, SLOW_LEAVE};
+use crate::tuning::{CAP_TEST, SLOW_LEAVE};
 
 impl Transfer {
     pub(super) fn review_routes(&mut self, now: Time, menu: Menu, outbox: &mut Outbox) {
         let Some(reception) = self.reception(now, menu) else {
             return self.routes.rest(now, outbox);
         };
-        // An edge that does not answer may be beyond a collapsed link, which any layer would keep full.
-        let is_unanswered = self.breaker.unanswered_since.is_some_and(|at| now - at > SILENCE);
-        if is_unanswered && !self.routes.takes_layers() {
+        // Any layer would keep a collapsed link full.
+        if self.breaker.suspects_link(now) && !self.routes.takes_layers() {
             return;
         }
         let Some(switch) = self.routes.review(&reception, outbox) else { return };

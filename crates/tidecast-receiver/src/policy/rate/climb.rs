@@ -90,7 +90,10 @@ impl RateController {
             view.samples.before(self.changed_before.max(self.rising_since)).whole_loss()
                 > LOSS / 4.0
         };
-        let is_clear = |it: &Congestion| !(LOSS..HEAVY_LOSS).contains(&it.loss) || !has_spells();
+        // A moment's loss may also be a neighbour's doing, if it leaves less than the last step brought.
+        let is_clear = |it: &Congestion| {
+            it.loss < LOSS || it.carried_bps > view.menu.rate(climb.previous) && !has_spells()
+        };
         if let Some(congestion) = view.overfill().filter(is_clear) {
             return self.end_climb(climb, congestion, view, gateway);
         }
@@ -185,7 +188,6 @@ impl RateController {
         if has_swapped
             && congestion.carried_bps
                 < FULL
-                    * FULL
                     * self
                         .menu
                         .rate(climb.previous)

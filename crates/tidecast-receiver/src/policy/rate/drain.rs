@@ -111,6 +111,8 @@ impl Drain {
         let (View { gauge, window, age, .. }, Congestion { queue, loss, .. }) =
             (view, self.congestion);
         let span = if queue > 0.0 { SAMPLE.0 * 3 } else { gauge.time_to_lose(loss) };
+        // A monitor that has started afresh takes a full queue for none.
+        self.times_leaves &= view.samples.len() > window.len();
         let latest = window.last(span)?;
         if queue > 0.0 && !self.has_retreated {
             self.fastest_bps = self.fastest_bps.max(latest.throughput() * gauge.packet_bits);
