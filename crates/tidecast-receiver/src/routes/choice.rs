@@ -26,6 +26,8 @@ pub(crate) struct Reception {
     pub is_rising: bool,
     /// Whether it has come to rest.
     pub is_steady: bool,
+    /// What it has measured that layers can bring, which is more than they do while it drains a queue.
+    pub measured_bps: f64,
     /// The rate of the layers that have begun to come, and the queue that they meet.
     pub flowing_bps: f64,
     pub queue: Duration,

@@ -89,6 +89,7 @@ impl Home {
             is_given_up: now - self.heard > Duration::from_millis(1600),
             is_rising: false,
             is_steady: false,
+            measured_bps: 0.0,
             flowing_bps: 1e6,
             queue: Duration::ZERO,
             lines_bps: (25e6, 1e9),

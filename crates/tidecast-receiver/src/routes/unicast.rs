@@ -52,6 +52,7 @@ impl Routes {
     pub(super) fn note_best(&mut self, reception: &Reception) {
         let now = reception.now;
         let Some(bps) = self.meter.glance_bps.filter(|_| self.takes_layers()) else { return };
+        let bps = bps.max(reception.measured_bps);
         if bps >= self.best.0 || now - self.best.1 > MEMORY {
             self.best = (bps.max(self.meter.rate_bps().unwrap_or(0.0)), now);
         } else if bps >= FULL * self.best.0 {

@@ -97,6 +97,7 @@ impl Transfer {
                 && channel.silence(heard_until) > self.gateway.patience() + usual_gap,
             is_rising: self.rate.is_rising(),
             is_steady: self.rate.is_steady(),
+            measured_bps: self.rate.measured_bps(),
             flowing_bps: channel.flowing_bps(),
             queue: self
                 .queue()

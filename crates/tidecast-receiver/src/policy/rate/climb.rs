@@ -134,10 +134,10 @@ impl RateController {
         );
         // Near the top of its layers a large step may add little, and is not worth waiting on.
         let hold = hold.min(if climb.step < DOUBLING / 4.0 { RETRY } else { STEADY_SPAN });
-        if self.line_bps().is_some() {
+        if self.line_bps().is_some() && self.menu.leave_delay == 0.0 {
             return hold;
         }
-        // The bucket is unknown, and only a long download can afford to wait out a deep one.
+        // A step too many costs most then, but only a long download can afford to wait out a deep bucket.
         let seconds_left = 8.0 * self.missing_bytes as f64 / self.menu.most_bps().max(1.0);
         hold.max(Duration::from_secs_f64((STEP_SHARE * seconds_left).min(DEEPEST_BUCKET / 2.0)))
     }

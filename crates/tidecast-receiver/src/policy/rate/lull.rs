@@ -43,7 +43,7 @@ impl RateController {
     pub(super) fn review_lull(&mut self, view: &View<'_>) {
         let View { gauge, window, age, .. } = view;
         let is_queued = view.monitor.backlog().is_some_and(|it| it.length >= 2 * SAMPLE.0);
-        let is_lossy = window.last(LULL.0).is_some_and(|it| gauge.is_lossy(&it, LOSS));
+        let is_lossy = gauge.congestion(window, 2 * LULL.0, 2.0 * LOSS).is_some();
         if is_queued || is_lossy {
             // A token bucket hides the other download's return for a while.
             let was_true = *age > LULL.1 + Duration::from_secs_f64(view.beliefs.bucket);
@@ -59,8 +59,7 @@ impl RateController {
             }
             let most_bps = MOSTLY * beliefs.alone_bps;
             self.enter(State::Share, self.menu.fit(most_bps, self.layers, LULL_CHANGE_COST.1));
-        } else if *age
-            > if self.rate() < FULL * view.beliefs.line_bps { ROUND } else { BASE_MEMORY }
+        } else if *age > if self.rate() < FULL * view.beliefs.line_bps { ROUND } else { DOUBT / 2 }
         {
             self.beliefs.cuts.0 = 0;
             self.probing.next = self.now;

@@ -131,6 +131,16 @@ impl RateController {
         }
     }
 
+    /// What a rise has just found that the line carries, or 0.
+    pub fn measured_bps(&self) -> f64 {
+        match self.state {
+            State::Retreat(_) | State::Drain(Drain { cause: Cause::Rise, .. }) => {
+                self.beliefs.available_bps.min(self.beliefs.line_bps)
+            }
+            _ => 0.0,
+        }
+    }
+
     pub fn is_steady(&self) -> bool {
         self.state == State::Steady
     }
