@@ -28,6 +28,8 @@ const DOUBTFUL_LOSS: f32 = 0.01;
 /// The packets over which the share lost rises, and over which it falls: a line that loses packets
 /// in long bursts looks clean between them.
 const LOSS_MEMORY: (f32, f32) = (256.0, 4096.0);
+/// The share starts here, so a line is not known to be clean until it has carried 13,000 packets.
+const UNTRIED_LOSS: f32 = 0.25;
 
 #[doc(hidden)]
 pub struct Retries {
@@ -69,7 +71,7 @@ impl Retries {
             held_until: Time::default(),
             paced_until: now,
             held_turn: (now, false),
-            loss: Default::default(),
+            loss: ((0.0, UNTRIED_LOSS), (0, 0)),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -220,7 +222,8 @@ mod tests {
     /// Packets sent in each ten seconds of a minute's silence, by a connection that always has one.
     fn sent(lost_of_1000: u64, mut each_step: impl FnMut(&mut Retries, Time)) -> [u32; 6] {
         let (mut retries, mut sent) = (Retries::new(Time::default(), 1), [0; 6]);
-        retries.note_channels((1000 - lost_of_1000, lost_of_1000));
+        retries.note_channels((20_000, 0));
+        retries.note_channels((21_000 - lost_of_1000, lost_of_1000));
         retries.await_answer(Time::default());
         for step in 0..6000 {
             let now = Time(Duration::from_millis(10 * step));
@@ -248,7 +251,8 @@ mod tests {
         let late = Time(Duration::from_millis(300));
         let repeats = |(lost, is_served)| {
             let mut retries = Retries::new(Time::default(), 1);
-            retries.note_channels((1000, lost));
+            retries.note_channels((20_000, 0));
+            retries.note_channels((21_000, lost));
             retries.await_answer(Time::default());
             retries.sent(Time::default(), is_served);
             retries.blocked_until(late).is_none()
