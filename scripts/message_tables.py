@@ -13,12 +13,15 @@ PAGE = ROOT / "docs/internals/messages.md"
 HEADING = "## Tables\n"
 FIRST = ["Request", "Notice", "Item"]
 DEFINITION = re.compile(
-    r"((?:^///.*\n)*)#\[derive\([^)]*Encode[^)]*\)\]\n((?:#\[.*\n)*)(?:pub )?(\w+) (\w+) \{\n((?:.*\n)*?)\}", re.M
+    r"((?:^///.*\n)*)#\[derive\([^)]*Encode[^)]*\)\]\n((?:#\[.*\n)*)(?:pub\S* )?(\w+) (\w+) \{\n((?:.*\n)*?)\}",
+    re.M,
 )
-MEMBER = re.compile(r"((?:^ +///.*\n)*)(?:^ +#\[\w+.*\n)*?^( +)#\[(?:cbor\()?n\((\d+)\)(.*)\n +(?:pub )?(.*)", re.M)
+MEMBER = re.compile(r"((?:^ +///.*\n)*)(?:^ +#\[\w+.*\n)*?^( +)#\[(?:cbor\()?n\((\d+)\)(.*)\n +(?:pub\S* )?(.*)", re.M)
 NAMES = {
     r"u\d+|usize|BlockIndex|ChannelIndex|LayerIndex|LinkIndex|EdgeId|Generation": "integer",
     r"bool": "boolean",
+    r"LayerSet": "layers",
+    r"Histogram": "map of integers",
     r"String|Name": "text",
     r"ObjectId|ChannelId|RelayKey|Secret|GraceProof": "bytes",
     r"Duration|FleetTime|Time": "time",
@@ -41,6 +44,7 @@ def prose(comment: str) -> str:
 def type_name(rust: str) -> str:
     rust = re.sub(r"Box<(.*)>", r"\1", rust.rstrip(","))
     rust = re.sub(r"\[(.*);.*\]", r"Vec<\1>", rust)
+    rust = re.sub(r"BTreeMap<u\d+, u\d+>", "map of integers", rust)
     rust = re.sub(r"Range<\w+>", "range", rust)
     rust = re.sub(r"Option<(.*)>", r"\1, optional", rust)
     rust = re.sub(r"Vec<(.*)>", r"array of \1", rust).replace("(", "[").replace(")", "]")

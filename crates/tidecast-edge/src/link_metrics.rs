@@ -7,7 +7,7 @@ use crate::admin::WORST_LINKS;
 
 type Figure<T> = (&'static str, &'static str, fn(&LinkStatus) -> T);
 
-const GAUGES: [Figure<f64>; 12] = [
+const GAUGES: [Figure<f64>; 13] = [
     ("consoles", "Consoles below the link, on any edge.", |link| link.consoles.into()),
     ("consoles_receiving_multicast", "Those that get most bytes from channels.", |link| {
         link.receiving_multicast.into()
@@ -22,6 +22,9 @@ const GAUGES: [Figure<f64>; 12] = [
         link.slowed.into()
     }),
     ("rate_bps", "The link's rate in the map.", |link| link.rate_bps as f64),
+    ("room_bps", "What the edges find that it can carry now.", |link| {
+        link.room_bps.unwrap_or(link.rate_bps) as f64
+    }),
     ("multicast_bps", "The channels with members below it.", |link| link.multicast_bps as f64),
     ("unicast_bps", "Unicast sent down it, by any edge.", |link| link.unicast_bps as f64),
     ("relay_bps", "What relays and repeaters send down it.", |link| link.relay_bps as f64),

@@ -50,6 +50,8 @@ pub(crate) struct Breaker {
     has_collapsed: bool,
     /// How much longer it rests, once it is no longer open.
     rest: Duration,
+    /// Whether a link has a lower-effort class, where neighbours may starve channels and delay the edge too.
+    pub is_lower_effort: bool,
     /// Since when the edge has owed an acknowledgement.
     pub unanswered_since: Option<Time>,
     /// The share of the line that layers which the console has left are still taking.
@@ -99,6 +101,11 @@ impl Breaker {
             State::Open { limit } => self.state = State::Limiting { limit, age: Duration::ZERO },
             _ => {}
         }
+    }
+
+    /// Notes that the edge is heard through a link that it knows to be full, and is relieving that.
+    pub fn hear_of_relief(&mut self) {
+        self.heat = 0.0;
     }
 
     /// Notes that the edge has told the console to hold off. That overrides an earlier word that it
@@ -183,16 +190,19 @@ impl Breaker {
         }
         self.heat += match is_overloaded {
             true if has_queue && came + 2.0 < TRICKLE * due => 1.0 / 1.7,
-            true if came < HEAVY_LOSS * due => 1.0 / 2.9,
+            // Behind a queue, the edges get time to close layers unless hardly any word can get through.
+            true if came < if has_queue { 1.2 * TRICKLE } else { HEAVY_LOSS } * due => 1.0 / 2.9,
             true => warmth,
             false if came == 0.0 && due > 0.0 => 0.0,
             false => -warmth.min(self.heat),
         };
         let cut = (1.0 - HEAVY_LOSS) * came / length.as_secs_f64();
         self.heat = self.heat.min(1.0);
-        let is_unheard = self.unanswered_since.is_some_and(|at| interval.until - at > INTERVAL / 2);
+        let grace = if self.is_lower_effort { STALL / 2 } else { Duration::ZERO };
+        let unanswered =
+            self.unanswered_since.map_or(Duration::ZERO, |at| interval.until - (at + grace));
         // A home that only caps multicast loses a ping now and then, but seldom its repeat too.
-        let is_mute = self.unanswered_since.is_some_and(|at| interval.until - at > SHORT_PATIENCE);
+        let (is_unheard, is_mute) = (unanswered > INTERVAL / 2, unanswered > SHORT_PATIENCE);
         let trips = (self.heat == 1.0 && (is_mute || is_unheard && self.has_collapsed))
             || (self.is_link_jammed && self.heat > 0.0)
             || (is_overloaded && self.blames_link() && cut < least)

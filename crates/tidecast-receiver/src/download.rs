@@ -569,7 +569,10 @@ impl DownloadState {
         match reason {
             Refusal::Congested => {
                 (self.congested_at, self.stall.untold_hold) = (now, Some(now + retry_after));
-                self.transfer.iter_mut().for_each(|it| it.breaker.blame_link());
+                if let Some(transfer) = &mut self.transfer {
+                    transfer.breaker.blame_link();
+                    transfer.links.held_until = now + retry_after;
+                }
                 self.outbox.commands.push_back(Command::HoldOff(retry_after));
             }
             Refusal::Unheard => self.outbox.commands.push_back(Command::Answer),

@@ -13,6 +13,7 @@ mod download;
 mod edge_fault;
 mod event;
 mod https;
+mod link_news;
 mod membership;
 mod outbox;
 mod path;
@@ -21,6 +22,7 @@ mod relay_link;
 mod release;
 mod reporter;
 mod routes;
+mod shared_links;
 mod stall;
 #[cfg(feature = "summaries")]
 pub mod summary;

@@ -12,6 +12,7 @@ use tidecast_wire::catalogue::{EPOCH_LENGTH, KEY_LEAD};
 use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reported, Request};
 use tidecast_wire::time::Time;
 
+use crate::link_news::LinkNews;
 use crate::outbox::Outbox;
 use crate::transfer::Transfer;
 
@@ -38,6 +39,7 @@ pub(crate) struct Reporter {
     next_report: Time,
     /// The end of the keys about which the edge was last checked on.
     nudged_for: Time,
+    link_news: LinkNews,
     pub rng: SmallRng,
 }
 
@@ -53,6 +55,7 @@ impl Reporter {
             has_moved: false,
             next_report: now,
             nudged_for: now,
+            link_news: LinkNews::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -118,7 +121,11 @@ impl Reporter {
         // A layer is sent only once some member has said that it may join it.
         let needs_more = self.told.is_some_and(|told| transfer.layers_in_reach > told.layers);
         let was_jammed = self.told.is_some_and(|told| told.jammed);
-        if now >= self.next_report || needs_more || was_jammed != transfer.breaker.is_open() {
+        if now >= self.next_report
+            || needs_more
+            || was_jammed != transfer.breaker.is_open()
+            || self.link_news.is_due(now, transfer, self.told.unwrap_or_default())
+        {
             self.report(now, transfer, outbox);
         }
     }
@@ -146,7 +153,9 @@ impl Reporter {
         if std::mem::replace(&mut self.declared, interval) != interval {
             outbox.send(Request::ReportInterval(interval));
         }
-        outbox.send(Request::Report(*self.told.insert(transfer.measurements(now))));
+        let mut measurements = transfer.measurements(now);
+        measurements.path.trial = self.link_news.note_report(now, transfer);
+        outbox.send(Request::Report(*self.told.insert(measurements)));
         self.next_report = now + interval.mul_f32(self.rng.random_range(spread));
     }
 }

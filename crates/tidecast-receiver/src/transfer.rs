@@ -28,6 +28,7 @@ use crate::outbox::{Outbox, Output};
 use crate::path::{Gateway, Monitor};
 use crate::policy::{RateController, Wanted};
 use crate::routes::Routes;
+use crate::shared_links::SharedLinks;
 use crate::tuning::{SAMPLE, SILENCE};
 
 pub(crate) struct Transfer {
@@ -46,6 +47,7 @@ pub(crate) struct Transfer {
     pub choice: choosing::Choice,
     rate: RateController,
     pub breaker: Breaker,
+    pub links: SharedLinks,
     pub account: Account,
     spare_rows: Vec<Vec<u8>>,
     /// What was decided at the last turn, and when the next is.
@@ -100,6 +102,7 @@ impl Transfer {
             route_clear_at: now,
             rate: RateController::new(now, slowest, layout.packet_bits() as f64),
             breaker: Breaker::default(),
+            links: SharedLinks::new(seed),
             account,
             spare_rows: Vec::new(),
             is_by_unicast: false,
@@ -131,6 +134,11 @@ impl Transfer {
         self.fetches.sources.has_relays = status.has_relays;
         self.fetches.sources.spare_unicast = status.spare_unicast;
         self.breaker.hear_edge(status.jammed);
+        self.breaker.is_lower_effort = status.advice.lower_effort;
+        if status.advice.full_ms > 0 && !status.jammed {
+            self.breaker.hear_of_relief();
+        }
+        self.links.note_advice();
         self.status = status;
         self.hurry();
     }

@@ -8,8 +8,10 @@ use rand::rngs::SmallRng;
 use tidecast_fabric::edge_address;
 use tidecast_quic::{self as quic, Connection, ConnectionEvent, Endpoint};
 use tidecast_trust::FLEET_SERVER_NAME;
+use tidecast_wire::crowding::{PathReport, Testimony, Trial};
 use tidecast_wire::frame::{self, ChannelState, Frame, Reason};
 use tidecast_wire::ids::{ChannelId, ChannelIndex};
+use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::message::{MAX_FETCHES, Measurements, Message, Notice, Offer, Request, ToEdge};
 use tidecast_wire::reception::RepeaterInUse;
 use tidecast_wire::time::Time;
@@ -201,6 +203,7 @@ impl Session {
             channel_bps: rate,
             layers: u8::MAX,
             silent: true,
+            path: false_path(rate as u16),
             ..Measurements::default()
         };
         let ack = frame::Ack { channel: id, delay: Duration::ZERO, ranges: vec![0..=MAX_VARINT] };
@@ -257,6 +260,7 @@ impl Session {
                 jammed: number.is_multiple_of(3),
                 repeater: Some(RepeaterInUse { named: Some(number as u8) }),
                 obstacle: None,
+                path: false_path(number as u16),
             }),
             12 => Request::Hashes { from: number as u32 },
             13 | 14 => Request::Fetch(vec![last_block; 40]),
@@ -292,5 +296,16 @@ impl Session {
                 max_channels: Some(u8::MAX),
             },
         })
+    }
+}
+
+/// A report that only so many thousandths of every layer get through its links.
+fn false_path(carried: u16) -> PathReport {
+    let layers = LayerSet::first(u8::MAX);
+    PathReport {
+        held: layers,
+        testimony: Some(Testimony::Trouble { carried, queue_ms: 50 }),
+        trial: Some(Trial::Gained { layers, carried, met_link: true }),
+        ..PathReport::default()
     }
 }

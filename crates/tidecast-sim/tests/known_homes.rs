@@ -126,7 +126,6 @@ fn neighbours_keep_what_they_would_beside_tcp() {
 }
 
 #[test]
-#[should_panic(expected = "the neighbours kept")]
 fn a_lower_effort_class_costs_neighbours_nothing() {
     assert_neighbours_keep_their_share("links/lower-effort");
 }

@@ -4,6 +4,7 @@
 pub mod block_set;
 pub mod catalogue;
 pub mod code;
+pub mod crowding;
 pub mod descriptor;
 pub mod frame;
 pub mod grace;
@@ -11,6 +12,7 @@ pub mod https;
 pub mod ids;
 pub mod key_pass;
 pub mod keys;
+pub mod layer_set;
 pub mod layout;
 pub mod message;
 pub mod mtu;

@@ -9,10 +9,12 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 
 use crate::catalogue::{MAX_CHANNELS, Plan};
+use crate::crowding::{LinkAdvice, PathReport, is_default};
 use crate::frame::Frame;
 use crate::grace::GraceProof;
 use crate::ids::{BlockIndex, ChannelId, ChannelIndex, Name};
 use crate::key_pass::KeyPass;
+use crate::layer_set::LayerSet;
 use crate::layout::Layout;
 use crate::reception::{Obstacle, RepeaterInUse};
 use crate::refusal::Refusal;
@@ -197,6 +199,9 @@ pub struct Measurements {
     /// Why multicast last failed to reach it, if it has found that out.
     #[n(10)]
     pub obstacle: Option<Obstacle>,
+    /// What it has seen that bears on its links.
+    #[cbor(n(11), default, skip_if = "is_default")]
+    pub path: PathReport,
 }
 
 /// What a download's earlier edges have been told, so that the next counts the rest.
@@ -421,6 +426,17 @@ pub struct ChannelStatus {
     /// Up to [`NAMED_REPEATERS`] repeaters that the console may use, the nearest first.
     #[cbor(n(5), default, skip_if = "Vec::is_empty")]
     pub repeaters: Vec<SocketAddr>,
+    /// What it is to do about its links.
+    #[cbor(n(6), default, skip_if = "is_default")]
+    pub advice: LinkAdvice,
+}
+
+impl ChannelStatus {
+    /// The layers of a channel that may be joined.
+    pub fn open(&self, channel: ChannelIndex) -> LayerSet {
+        let first = LayerSet::first(self.open_layers[usize::from(channel)]);
+        if channel == 0 { first.without(self.advice.gaps) } else { first }
+    }
 }
 
 /// Tidecast's additions in one direction.

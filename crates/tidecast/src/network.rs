@@ -101,6 +101,7 @@ pub fn print_links(links: &[LinkStatus]) -> Result<()> {
             mbit(link.rate_bps),
             link.completed.to_string(),
             link.failed.to_string(),
+            mbit(link.room_bps.unwrap_or(link.rate_bps)),
         ]
     });
     let headings = [
@@ -115,6 +116,7 @@ pub fn print_links(links: &[LinkStatus]) -> Result<()> {
         "RATE",
         "COMPLETED",
         "FAILED",
+        "ROOM",
     ];
     print_table(headings, rows)?;
     for link in links {

@@ -1,61 +1,17 @@
 //! Picks the layers of a channel that add up to a rate.
 
 use tidecast_wire::catalogue::{LayerIndex, MAX_LAYERS};
+pub(crate) use tidecast_wire::layer_set::LayerSet;
 
 use crate::tuning::{CHANGE_COST, DOUBT};
-
-/// Some of a channel's layers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct LayerSet(u16);
-
-impl LayerSet {
-    pub const NONE: Self = Self(0);
-
-    /// How many of the first layers it takes to have all of these.
-    pub fn height(self) -> u8 {
-        (u16::BITS - self.0.leading_zeros()) as u8
-    }
-
-    pub fn contains(self, layer: LayerIndex) -> bool {
-        self.0 >> layer & 1 == 1
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    /// Lowest first.
-    pub fn iter(self) -> impl DoubleEndedIterator<Item = LayerIndex> {
-        (0..MAX_LAYERS as LayerIndex).filter(move |layer| self.contains(*layer))
-    }
-
-    /// The joins and leaves that it takes to hold `other` instead.
-    pub fn changes_to(self, other: Self) -> u32 {
-        (self.0 ^ other.0).count_ones()
-    }
-
-    fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    fn with(self, layer: LayerIndex) -> Self {
-        Self(self.0 | 1 << layer)
-    }
-
-    pub fn union(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    pub fn without(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
-    }
-}
 
 /// The layers that a console may choose from, and what limits the choice.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct Menu {
     rates: [f64; MAX_LAYERS],
     layers: usize,
+    /// Those of them that are closed all the same.
+    gaps: LayerSet,
     /// How many of all the layers are not the spare.
     ordinary: usize,
     max_groups: usize,
@@ -86,6 +42,15 @@ impl Menu {
         Self { layers: self.layers.min(layers.into()), ..self }
     }
 
+    /// The same with only the `open` layers to choose from.
+    pub fn only(self, open: LayerSet) -> Self {
+        Self { gaps: LayerSet::first(open.height()).without(open), ..self.first(open.height()) }
+    }
+
+    pub fn open(&self) -> LayerSet {
+        LayerSet::first(self.layers as LayerIndex).without(self.gaps)
+    }
+
     /// How many of the first layers add up to no more than this share of the ordinary ones. It is
     /// fewer than all of those, but brings at least half of the least rate.
     pub fn layers_in_share(&self, share: f64) -> u8 {
@@ -97,14 +62,14 @@ impl Menu {
 
     /// Whether these layers are open, and within the limits on groups and rate.
     pub fn allows(&self, set: LayerSet) -> bool {
-        usize::from(set.height()) <= self.layers
+        set.without(self.open()).is_empty()
             && set.len() <= self.max_groups
             && self.rate(set) <= self.limit_bps
     }
 
     /// The most that it could take with no limit on groups.
     pub fn most_bps(&self) -> f64 {
-        self.rates[..self.layers].iter().sum::<f64>().min(self.limit_bps)
+        self.rate(self.open()).min(self.limit_bps)
     }
 
     /// The seconds of the line that slow leaves waste in going from one set to another.
@@ -172,7 +137,7 @@ impl Menu {
     fn may_add(&self, set: LayerSet, layer: LayerIndex) -> bool {
         let rate = |layer: LayerIndex| self.rates[usize::from(layer)];
         let below = layer.checked_sub(1).filter(|below| rate(*below) == rate(layer));
-        !set.contains(layer) && below.is_none_or(|below| set.contains(below))
+        !(set | self.gaps).contains(layer) && below.is_none_or(|below| set.contains(below))
     }
 
     /// Most of `set`, with about `less_bps` off its rate, such that one join restores it.
@@ -263,7 +228,8 @@ mod tests {
 
     #[test]
     fn a_small_gateway_takes_the_spare_if_it_is_open() {
-        let settle = |open| rates(Menu::new(&RATES, 11, 4).first(open).settle(970.0, LayerSet(0)));
+        let settle =
+            |open| rates(Menu::new(&RATES, 11, 4).first(open).settle(970.0, LayerSet::NONE));
         assert_eq!(settle(12), [64., 128., 256., 512.]);
         assert_eq!(settle(11), [128., 256., 256., 256.]);
     }

@@ -14,7 +14,7 @@ pub use decodes::ROWS_IN_MEMORY;
 pub(crate) use disk::Disk;
 pub use disk::DiskSpeed;
 pub(crate) use layers::Menu;
-pub(crate) use rate::{Conditions, RateController};
+pub(crate) use rate::{Conditions, LinkWord, RateController, Tried};
 pub(crate) use unicast::{is_small, is_top_up};
 pub(crate) use wanted::Wanted;
 pub use wanted::{LineUse, Turn};

@@ -41,6 +41,10 @@ impl Transfer {
                 (free_bps.max(called_bps) - self.lent_bps).max(MARGIN * total_bps)
             }
         };
+        // Unicast is not in a lower-effort class, and would take the link from neighbours and channels alike.
+        let is_starved = self.links.are_channels_starved(now) && self.account.channel_packets > 0;
+        let allowance_bps =
+            if is_starved { allowance_bps.min(self.lines.0 / 4.0) } else { allowance_bps };
         let least_bps = self.unicast_cap(allowed).min(TRICKLE_BPS as f64);
         let allowance_bps = allowance_bps.clamp(least_bps, cap(allowed));
         let goal =

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use tidecast_wire::code::ROW_BYTES;
+use tidecast_wire::crowding::PathReport;
+use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::message::Measurements;
 use tidecast_wire::time::Time;
 
@@ -10,7 +12,7 @@ use super::Transfer;
 use crate::event::{Event, PathEstimate, Progress, TimeSpent};
 use crate::membership::Channel;
 use crate::outbox::Outbox;
-use crate::policy::{LineUse, Wanted};
+use crate::policy::{LineUse, Tried, Wanted};
 use crate::tuning::SILENCE;
 
 impl Transfer {
@@ -41,8 +43,29 @@ impl Transfer {
             jammed: self.breaker.is_open(),
             repeater: self.repeater_in_use(),
             obstacle: self.obstacle,
+            // A jammed link has no room for more than is needed.
+            path: if self.breaker.is_open() { PathReport::default() } else { self.path_report() },
             silent: channel.is_some_and(|channel| channel.silence(heard_until) > 2 * SILENCE),
         }
+    }
+
+    pub fn path_report(&self) -> PathReport {
+        let is_on = self.membership.granted().is_some_and(|it| it.joined_bps() > 0.0);
+        PathReport {
+            held: if is_on { self.rate.layers_on_links() } else { LayerSet::NONE },
+            has_found_line: self.rate.has_found_line(),
+            leaves_slowly: self.rate.may_clear_slowly(),
+            testimony: self.rate.testimony().filter(|_| is_on && self.status.advice.is_witness),
+            trial: None,
+        }
+    }
+
+    pub fn joined_bps(&self) -> f64 {
+        self.membership.granted().map_or(0.0, Channel::joined_bps)
+    }
+
+    pub fn last_trial(&self) -> Option<Tried> {
+        self.rate.last_trial()
     }
 
     pub fn line_use(&self, wanted: &Wanted) -> LineUse {

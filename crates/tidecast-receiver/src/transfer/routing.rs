@@ -20,7 +20,9 @@ impl Transfer {
             return self.routes.rest(now, outbox);
         };
         // Any layer would keep a collapsed link full.
-        if self.breaker.suspects_link(now) && !self.routes.takes_layers() {
+        if (self.breaker.suspects_link(now) || now < self.links.held_until)
+            && !self.routes.takes_layers()
+        {
             return;
         }
         let Some(switch) = self.routes.review(&reception, outbox) else { return };
@@ -84,7 +86,7 @@ impl Transfer {
             false => self.account.unicast_bytes / self.layout.symbol_size() as u64,
         };
         let clears_in = self.gateway.leave_delay() + self.queue().min(SLOW_LEAVE);
-        let most_bps = menu.first(self.status.open_layers[usize::from(channel.index)]).most_bps();
+        let most_bps = menu.only(self.status.open(channel.index)).most_bps();
         // Where unicast has shown that the line has more room, any rate is poor.
         let has_room = self.rate.leaves_line_to_unicast() && !self.rate.is_silent();
         let line_bps = if has_room { most_bps } else { self.lines.0.min(most_bps) };
@@ -108,7 +110,9 @@ impl Transfer {
             most_bps,
             lines_bps: self.lines,
             clears_in: if takes_layers { clears_in } else { Duration::ZERO },
-            spare_unicast: self.status.spare_unicast && !self.breaker.blames_link(),
+            spare_unicast: self.status.spare_unicast
+                && !self.breaker.blames_link()
+                && !self.links.is_full(),
         })
     }
 }

@@ -157,7 +157,8 @@ impl Transfer {
         let held = self.rate.layers();
         let layers = self.rate.decide(Conditions {
             now,
-            menu: menu.first(self.status.open_layers[usize::from(channel.index)]),
+            menu: menu.only(self.status.open(channel.index)),
+            link: self.links.word(now, menu, &self.status, channel.index),
             monitor: &mut self.monitor,
             gateway: &mut self.gateway,
             settled: channel.settled(|layer| held.contains(layer)),

@@ -4,12 +4,16 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Stack, Title};
+use tidecast_wire::crowding::{LinkAdvice, PathReport, Testimony, Trial};
 use tidecast_wire::ids::{EdgeId, Name};
+use tidecast_wire::layer_set::LayerSet;
+use tidecast_wire::message::CALM_REPORTS;
 use tidecast_wire::network_map::{LinkIndex, Repeater};
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::reception::{Obstacle, RepeaterInUse};
 use tidecast_wire::time::Time;
 
+use super::claims::{Claim, Member};
 use super::division::{Opening, TitleCost};
 use super::home::EdgeLoads;
 use super::jam::Branch;
@@ -19,6 +23,10 @@ use super::queue::{Class, Ticket};
 use super::repeaters;
 use super::table::LinkTable;
 use super::usage::{LinkUsage, TitleUsage};
+use super::witnesses::is_witness;
+
+/// A trial may go this many layers past the open ones.
+const TRIAL_LAYERS: LayerIndex = 4;
 
 /// Counts a console on each of its links for as long as it lives.
 pub(crate) struct Attachment {
@@ -30,6 +38,9 @@ pub(crate) struct Attachment {
     /// What it is counted as, and the sum of its links' versions when it was.
     counted: (Needs, u32),
     opening: Opening,
+    /// Its `full_ms` is worked out from `full_until` when it is told.
+    advice: LinkAdvice,
+    full_until: Time,
     has_spare_unicast: bool,
     is_jammed: bool,
     /// Whether it is deaf, or has been during the present jam.
@@ -68,6 +79,15 @@ pub(crate) struct Needs {
     pub relayed: Option<Relayed>,
     pub repeater: Option<RepeaterInUse>,
     pub obstacle: Option<Obstacle>,
+    /// What it last reported, less what no longer holds.
+    pub path: PathReport,
+    /// When it reported trouble on that path, if it has.
+    pub testified: Option<Time>,
+    pub claim: Claim,
+    /// Whether it is too old to know of gaps in the open layers.
+    pub ignores_gaps: bool,
+    /// A hash of its identity, by which witnesses are drawn.
+    pub lot: u32,
 }
 
 /// A console's use of a relay, which loads only the links below the relay's own.
@@ -107,6 +127,8 @@ impl Attachment {
             table,
             counted: Default::default(),
             opening: Opening::default(),
+            advice: LinkAdvice::default(),
+            full_until: Time::default(),
             has_spare_unicast: false,
             is_jammed: false,
             was_deaf: false,
@@ -158,7 +180,43 @@ impl Attachment {
 
     /// The rate of the layers that are open to it.
     pub fn open_bps(&self) -> u64 {
-        self.title.bps(self.opening[0]) as u64
+        self.title.rate(self.open()) as u64
+    }
+
+    /// The layers of the first channel that are open to it.
+    pub fn open(&self) -> LayerSet {
+        LayerSet::first(self.opening[0]).without(self.advice.gaps)
+    }
+
+    pub fn advice(&self, now: Time) -> LinkAdvice {
+        LinkAdvice { full_ms: (self.full_until - now).as_millis() as u16, ..self.advice }
+    }
+
+    /// Whether a console with this claim would take more than is open to it.
+    pub fn holds_back(&self, claim: Claim) -> bool {
+        claim.line_bps() > 1.15 * self.open_bps() as f64
+    }
+
+    /// What a console with this claim is likely to hold of these layers.
+    pub fn likely_held(&self, layers: LayerSet, claim: Claim) -> LayerSet {
+        self.title.taken(layers, claim.line_bps())
+    }
+
+    /// Until when one of its links is full.
+    pub fn full_until(&self) -> Time {
+        self.full_until
+    }
+
+    /// Tells its links of a trial, if it was asked for any.
+    pub fn note_trial(&self, now: Time, mut trial: Trial) {
+        if !self.advice.on_trial.is_empty() {
+            if let Trial::Gained { layers, .. } = &mut trial {
+                *layers = *layers & (self.open() | self.advice.on_trial);
+            }
+            self.hops
+                .iter()
+                .for_each(|hop| self.table.state(hop.link).note_trial(now, &self.title, trial));
+        }
     }
 
     pub fn has_spare_unicast(&self) -> bool {
@@ -226,8 +284,8 @@ impl Attachment {
     fn recount(&mut self, now: Time, needs: Needs) {
         self.counted = (needs, self.version());
         // What it may be on depends on the opening, which is known only at the root.
-        let opening = self.count_on_hops(now, needs);
-        if std::mem::replace(&mut self.opening, opening) != opening {
+        let (gaps, opening) = (self.advice.gaps, self.count_on_hops(now, needs));
+        if std::mem::replace(&mut self.opening, opening) != opening || gaps != self.advice.gaps {
             self.count_on_hops(now, needs);
         }
     }
@@ -238,7 +296,8 @@ impl Attachment {
         self.was_deaf = needs.is_deaf || self.was_deaf && self.is_jammed;
         (self.has_spare_unicast, self.is_jammed, self.fair_rate_bps) = (true, false, u64::MAX);
         self.is_recovering = false;
-        let from_edge = part.link;
+        let (mut advice, mut within_reach) = (LinkAdvice::default(), LayerSet::first(needs.layers));
+        let (from_edge, held) = (part.link, part.member.held);
         if let Some(relayed) = needs.relayed {
             let (demand_bps, relying) = (self.relayed_demand_bps(), (!relayed.by_choice).into());
             part.link = LinkUsage { fetching: 1, relying, demand_bps, ..from_edge };
@@ -248,22 +307,55 @@ impl Attachment {
         let repeaters_link = named.filter(|_| needs.relayed.is_none()).map(|(link, _)| *link);
         let lines_bps = part.title.lines_bps;
         if repeaters_link.is_some() {
-            (part.link.fetching, part.title.lines_bps) = (1, 0);
+            (part.link.fetching, part.title.lines_bps, part.member.held) = (1, 0, LayerSet::NONE);
             part.link.demand_bps += lines_bps;
             part.link.relay_bps = lines_bps;
         }
         let copied_at = needs.relayed.map(|relayed| relayed.link).or(repeaters_link);
-        for hop in &mut self.hops {
+        for (depth, hop) in self.hops.iter_mut().enumerate() {
             if copied_at == Some(hop.link) {
-                (part.link, part.title.lines_bps) = (from_edge, lines_bps);
+                (part.link, part.title.lines_bps, part.member.held) = (from_edge, lines_bps, held);
             }
             let mut state = self.table.state(hop.link);
+            advice.is_witness |= depth == 0 && is_witness(needs.lot, state.outlook.members);
+            let is_news = needs
+                .testified
+                .zip(needs.path.trouble())
+                .is_none_or(|(at, share)| state.outlook.judged.is_outdated_by(at, share));
+            let testimony = if is_news { needs.path.testimony } else { Some(Testimony::Calm) };
+            let held_bps = needs.testified.map_or(0, |_| self.title.rate(held) as u64);
+            part.witness = part.witness.and(advice.is_witness.then_some((testimony, held_bps)));
             let before = hop.part.replace(part);
             if before != Some(part) {
                 before.inspect(|before| state.uncount(&self.title, before));
                 state.count(&self.title, &part);
             }
-            let here = state.opening(now, &self.title);
+            let ((here, gaps), outlook) = (state.opening(now, &self.title), state.outlook);
+            let open = LayerSet::first(here[0]).without(gaps);
+            within_reach = within_reach
+                & if outlook.trial_gaps.is_some() {
+                    LayerSet::first(here[0] + TRIAL_LAYERS)
+                } else {
+                    open
+                };
+            (advice.gaps, advice.is_short) =
+                (advice.gaps | gaps, advice.is_short || outlook.is_short);
+            if let Some(gaps) = outlook.trial_gaps {
+                let gap = gaps[usize::from(needs.path.leaves_slowly)].as_millis();
+                advice.trial_gap_ms = advice.trial_gap_ms.max(gap.try_into().unwrap_or(u32::MAX));
+            }
+            advice.is_crowded |= outlook.is_crowded;
+            advice.lower_effort |= outlook.lower_effort;
+            // A console that knows its line waits out a crowded link's lesser spells untold.
+            let full_until = if needs.path.has_found_line && !outlook.lower_effort {
+                outlook.cut_until
+            } else {
+                outlook.full_until
+            };
+            self.full_until = self.full_until.max(full_until);
+            if now < outlook.judged.until + CALM_REPORTS {
+                advice.lost = advice.lost.max((1e3 * (1.0 - outlook.judged.share)) as u16);
+            }
             opening = std::array::from_fn(|channel| opening[channel].min(here[channel]));
             self.has_spare_unicast &= state.has_spare_unicast();
             self.is_jammed |= state.jam.holds_for(self.was_deaf);
@@ -271,13 +363,19 @@ impl Attachment {
             self.fair_rate_bps = self.fair_rate_bps.min(state.fair_rate_bps());
             // Links above see only what this one lets through, and are not to blame for its jam.
             part.link.deaf &= u32::from(!state.jam.holds_for(true));
-            if needs.is_deaf {
+            if needs.is_deaf || part.witness.is_some() {
                 part.branch = Branch::named(self.table.map.link(hop.link).name.as_str());
             }
             part.title.wanted = part.title.wanted.min(opening[0]);
+            part.member.claim = part.member.claim.within(self.title.rate(open));
             part.title.crowd &= u32::from(opening[0] > 0);
             part.link.demand_bps = (part.link.demand_bps as f64 * state.met()).ceil() as u64;
         }
+        let open = LayerSet::first(opening[0]).without(advice.gaps);
+        self.advice = LinkAdvice {
+            on_trial: (within_reach & LayerSet::first(self.title.layers())).without(open),
+            ..advice
+        };
         opening
     }
 
@@ -285,7 +383,22 @@ impl Attachment {
         let Needs { channels, line_bps, demand_bps, reception, .. } = needs;
         let layers = needs.layers.min(self.title.layers());
         let flowing = |at: usize| if channels[at] { layers.min(self.opening[at]) } else { 0 };
+        let channel = channels.iter().position(|holds| *holds);
+        let is_held_back = channels[0] && self.holds_back(needs.claim);
+        let wanted_bps = self.title.bps(layers.max(1)) as u64;
         Part {
+            witness: channel.map(|_| (None, 0)),
+            member: Member {
+                claim: if layers > 0 { needs.claim } else { Claim::default() },
+                most_bps: if needs.path.has_found_line {
+                    line_bps.min(wanted_bps)
+                } else {
+                    wanted_bps
+                },
+                ignores_gaps: needs.ignores_gaps,
+                channel: channel.unwrap_or(0) as u8,
+                held: channel.map_or(LayerSet::NONE, |_| needs.path.held),
+            },
             link: LinkUsage {
                 consoles: 1,
                 receiving: matches!(reception, Reception::Channels | Reception::Slowed).into(),
@@ -298,6 +411,8 @@ impl Attachment {
                 deaf: needs.is_deaf.into(),
                 relay_bps: needs.relayed.map_or(0, |relayed| relayed.rate_bps),
                 deaf_branches: 0,
+                held_back: is_held_back.into(),
+                held_back_quick: (is_held_back && !needs.path.leaves_slowly).into(),
                 repeated: needs.repeater.is_some().into(),
                 obstacles: Obstacle::ALL.map(|it| {
                     (reception == Reception::Unreached && needs.obstacle == Some(it)).into()

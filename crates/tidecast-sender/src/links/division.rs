@@ -6,14 +6,18 @@
 //! with its cause.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Plan};
+use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::layout::Layout;
 
+use super::claims::Claims;
 use super::extras::{Extras, Room};
+use super::ladder::{Rung, ladder};
+use super::shortage::open_wanted;
 use super::usage::{LinkUsage, TitleUsage};
-use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, CROWD_WEIGHT, LINK_FILL, MINORITY_SHARE};
+use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, LINK_FILL, MINORITY_SHARE};
 
 /// For each of a title's channels, how many of its first layers are open.
 pub type Opening = [LayerIndex; MAX_CHANNELS];
@@ -25,17 +29,68 @@ pub struct TitleCost {
     first_bps: Vec<f64>,
     /// How many layers there are but for the spare.
     ordinary: LayerIndex,
+    ladder: OnceLock<Vec<Rung>>,
     extras: Extras,
+}
+
+/// What a link has to give.
+#[derive(Clone, Copy, Default)]
+pub struct Supply {
+    /// What it can carry.
+    pub rate_bps: u64,
+    /// Whether channels reach the consoles below it.
+    pub has_multicast: bool,
+    /// Whether it has no link below it. Only such a link closes layers below the highest that is
+    /// open, since the gaps of two links on one path would add up.
+    pub is_access: bool,
+}
+
+/// What all the edges' consoles of one title ask of a link.
+pub struct Demand {
+    /// What its layers cost.
+    pub cost: Arc<TitleCost>,
+    /// Which layers they want.
+    pub usage: TitleUsage,
+    /// How much they need them. With no claims, titles weigh by their crowds alone.
+    pub claims: Claims,
+}
+
+impl Demand {
+    /// The ordinary layers that some console would use.
+    pub(super) fn wanted(&self) -> LayerSet {
+        LayerSet::first(self.usage.wanted.min(self.cost.ordinary))
+    }
+
+    /// The rate of the layers that have members.
+    pub(super) fn held_bps(&self) -> f64 {
+        self.claims.held.iter().map(|layers| self.cost.rate(*layers)).sum()
+    }
+
+    /// What these layers can cost the link. A few consoles can't make it carry more than their lines do.
+    pub(super) fn charge(&self, layers: LayerSet) -> f64 {
+        self.cost.rate(layers).min(self.claims.most_bps())
+    }
 }
 
 /// How a link is divided.
 pub struct Division {
     /// One for each title.
     pub openings: Vec<Opening>,
+    /// For each title, the layers of its first channel that are closed although higher ones are open.
+    pub gaps: Vec<LayerSet>,
+    /// Whether the wanted layers are more than it can carry.
+    pub is_short: bool,
     /// What the layers that may have members take.
     pub multicast_bps: u64,
     /// What they leave for unicast.
     pub unicast_bps: u64,
+}
+
+impl Division {
+    /// The open layers of a title's first channel.
+    pub(super) fn open(&self, title: usize) -> LayerSet {
+        LayerSet::first(self.openings[title][0]).without(self.gaps[title])
+    }
 }
 
 impl TitleCost {
@@ -53,7 +108,7 @@ impl TitleCost {
     ) -> Self {
         let mut first_bps = vec![0.0];
         rates.for_each(|bps| first_bps.push(first_bps[first_bps.len() - 1] + bps as f64));
-        Self { number, first_bps, ordinary, extras }
+        Self { number, first_bps, ordinary, ladder: OnceLock::new(), extras }
     }
 
     /// How many layers a channel has.
@@ -65,68 +120,83 @@ impl TitleCost {
     pub fn bps(&self, layers: LayerIndex) -> f64 {
         self.first_bps[usize::from(layers.min(self.layers()))]
     }
+
+    pub(super) fn ladder(&self) -> &[Rung] {
+        self.ladder.get_or_init(|| ladder(self, self.ordinary))
+    }
+
+    pub(super) fn layer_bps(&self, layer: LayerIndex) -> f64 {
+        self.bps(layer + 1) - self.bps(layer)
+    }
+
+    /// What a console on this line takes of the ordinary ones among these layers.
+    pub(super) fn taken(&self, layers: LayerSet, line_bps: f64) -> LayerSet {
+        let take = |(set, left_bps): (LayerSet, f64), layer| match left_bps - self.layer_bps(layer)
+        {
+            rest_bps @ 0.0.. => (set.with(layer), rest_bps),
+            _ => (set, left_bps),
+        };
+        (layers & LayerSet::first(self.ordinary))
+            .iter()
+            .rev()
+            .fold((LayerSet::NONE, line_bps), take)
+            .0
+    }
+
+    pub(super) fn rate(&self, layers: LayerSet) -> f64 {
+        layers.iter().map(|layer| self.layer_bps(layer)).sum()
+    }
 }
 
 /// Divides a link, given what all the edges' consoles ask of it.
-pub fn divide(
-    (rate_bps, has_multicast): (u64, bool),
-    usage: &LinkUsage,
-    titles: &[(Arc<TitleCost>, TitleUsage)],
-) -> Division {
-    let (rate, consoles) = (rate_bps as f64, f64::from(usage.consoles.max(1)));
+pub fn divide(supply: Supply, usage: &LinkUsage, titles: &[Demand]) -> Division {
+    let (rate, consoles) = (supply.rate_bps as f64, f64::from(usage.consoles.max(1)));
     let control = (consoles * CONTROL_BPS).min(rate / 2.0);
     let relying = f64::from(usage.relying);
     let relying_demand = usage.demand_bps as f64 * relying / f64::from(usage.fetching.max(1));
     let kept = relying_demand.min(rate * (relying / consoles).min(MINORITY_SHARE));
 
     let mut openings = vec![Opening::default(); titles.len()];
-    if has_multicast {
-        let mut room = rate * CHANNEL_FILL - control - kept;
-        open_wanted(titles, &mut openings, &mut room);
-        open_extras(titles, &mut openings, room, relying_demand - kept);
-    }
-    let load = |((cost, usage), opening): (&(Arc<TitleCost>, TitleUsage), &Opening)| {
-        let channels = usage.flowing.iter().zip(opening);
-        let layers: f64 = channels.map(|(flowing, open)| cost.bps(*flowing.min(open))).sum();
-        layers.min(usage.lines_bps as f64)
-    };
-    let multicast: f64 = titles.iter().zip(&openings).map(load).sum();
-    let unicast = (rate * LINK_FILL - control - multicast).max(rate * (LINK_FILL - CHANNEL_FILL));
-    Division { openings, multicast_bps: multicast as u64, unicast_bps: unicast as u64 }
-}
-
-/// Opens the ordinary layers that consoles want, one at a time, always for the title that would
-/// then have least for its crowd.
-fn open_wanted(titles: &[(Arc<TitleCost>, TitleUsage)], openings: &mut [Opening], room: &mut f64) {
-    let mut steps = Vec::new();
-    for (place, (cost, usage)) in titles.iter().enumerate() {
-        // Crowds are rounded, or two like ones would pass a layer back and forth.
-        let weight = f64::from(usage.crowd.max(1).ilog2()).exp2().powf(CROWD_WEIGHT);
-        let layers = 1..=usage.wanted.min(cost.ordinary);
-        steps.extend(layers.map(|layers| (cost.bps(layers) / weight, place, layers)));
-    }
-    steps.sort_by(|a, b| a.0.total_cmp(&b.0));
-    for (_, place, layers) in steps {
-        let (cost, open) = (&titles[place].0, &mut openings[place][0]);
-        let step_bps = cost.bps(layers) - cost.bps(*open);
-        if *open + 1 == layers && step_bps <= *room {
-            (*open, *room) = (layers, *room - step_bps);
+    let mut gaps = vec![LayerSet::NONE; titles.len()];
+    let mut room = rate * CHANNEL_FILL - control - kept;
+    let is_short = titles.iter().map(|it| it.cost.rate(it.wanted())).sum::<f64>() > room;
+    if supply.has_multicast {
+        for (place, open) in
+            open_wanted(titles, supply.is_access, &mut room).into_iter().enumerate()
+        {
+            (openings[place][0], gaps[place]) =
+                (open.height(), LayerSet::first(open.height()).without(open));
         }
+        if !is_short {
+            open_extras(titles, &mut openings, room, relying_demand - kept);
+        }
+    }
+    let load = |(place, Demand { cost, usage, .. }): (usize, &Demand)| {
+        let channels = usage.flowing.iter().zip(&openings[place]);
+        let layers: f64 = channels.map(|(flowing, open)| cost.bps(*flowing.min(open))).sum();
+        (layers - cost.rate(gaps[place] & LayerSet::first(usage.flowing[0])))
+            .min(usage.lines_bps as f64)
+    };
+    let multicast: f64 = titles.iter().enumerate().map(load).sum();
+    let unicast = (rate * LINK_FILL - control - multicast).max(rate * (LINK_FILL - CHANNEL_FILL));
+    Division {
+        openings,
+        gaps,
+        is_short,
+        multicast_bps: multicast as u64,
+        unicast_bps: unicast as u64,
     }
 }
 
 /// Opens what else there is room for: the layers that no console wants yet, then the spare, and
 /// then sweeps and parts. Unless those are in use already, they leave `unmet_bps` for unicast.
-fn open_extras(
-    titles: &[(Arc<TitleCost>, TitleUsage)],
-    openings: &mut [Opening],
-    mut room: f64,
-    unmet_bps: f64,
-) {
+fn open_extras(titles: &[Demand], openings: &mut [Opening], mut room: f64, unmet_bps: f64) {
     let uses_parts = |usage: &TitleUsage| usage.flowing[1..].iter().any(|layers| *layers > 0);
     let mut order: Vec<_> = titles.iter().zip(openings).collect();
-    order.sort_by_key(|((_, usage), _)| Reverse((uses_parts(usage), usage.crowd.max(1).ilog2())));
-    for ((cost, usage), opening) in order {
+    order.sort_by_key(|(Demand { usage, .. }, _)| {
+        Reverse((uses_parts(usage), usage.crowd.max(1).ilog2()))
+    });
+    for (Demand { cost, usage, .. }, opening) in order {
         let paid_bps = cost.bps(opening[0]);
         let fits = |layers: &LayerIndex| cost.bps(*layers) - paid_bps <= room;
         opening[0] = (opening[0]..=cost.layers()).take_while(fits).last().unwrap_or(opening[0]);
@@ -181,7 +251,17 @@ mod tests {
             demand_bps: u64::from(relying) * LINE,
             ..LinkUsage::default()
         };
-        divide(((lines * LINE as f64) as u64, true), &usage, titles)
+        let demand = |(cost, usage): &(Arc<TitleCost>, _)| Demand {
+            cost: cost.clone(),
+            usage: *usage,
+            claims: Claims::default(),
+        };
+        let supply = Supply {
+            rate_bps: (lines * LINE as f64) as u64,
+            has_multicast: true,
+            is_access: false,
+        };
+        divide(supply, &usage, &Vec::from_iter(titles.iter().map(demand)))
     }
 
     #[test]
@@ -249,7 +329,7 @@ mod tests {
                 let (cost, usage) = title(crowd, wanted, channels);
                 (cost, TitleUsage { flowing: [wanted; MAX_CHANNELS], ..usage })
             }));
-            let Division { openings, multicast_bps, unicast_bps } = on(lines, relying, &titles);
+            let Division { openings, multicast_bps, unicast_bps, .. } = on(lines, relying, &titles);
             prop_assert!((multicast_bps + unicast_bps) as f64 <= LINK_FILL * lines * LINE as f64);
             for (one, open) in wishes.iter().zip(&openings) {
                 for (other, other_open) in wishes.iter().zip(&openings) {

@@ -18,7 +18,7 @@ const MANY_BRANCHES: u32 = 6;
 
 /// A branch, as one bit of 64, so that edges can count branches together without listing them.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Branch(u8);
+pub(crate) struct Branch(pub(super) u8);
 
 impl Branch {
     /// The branch that has this identity or link's name.

@@ -1,24 +1,30 @@
 //! One link as one edge sees it: its own consoles, the other edges', and what they may all have.
 
+mod crowding;
+
 use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS};
 use tidecast_wire::ids::{EdgeId, Name};
+use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::pacer::{Pacer, time_to_send};
 use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
-use super::division::{Opening, TitleCost, divide};
+pub(super) use self::crowding::{Crowding, Outlook};
+use super::claims::{Claims, Member};
+use super::division::{Opening, Supply, TitleCost, divide};
 use super::jam::{Branch, Jam};
+use super::link_title::LinkTitle;
 use super::outcomes::Outcomes;
 use super::queue::{Class, UnicastQueue};
+use super::room::Room;
 use super::slow_start::SlowStart;
 use super::status::LinkStatus;
 use super::usage::{LinkUsage, TitleUsage};
-use crate::base::tally::Tally;
+use super::witnesses::{Evidence, Witness, Witnesses};
 use crate::base::tuning::{BURST, BUSY_REVIEW, EVEN_SHARE, HOLD, IDLE_REVIEW, MINORITY_SHARE};
 use crate::census::Crowd;
 
@@ -27,8 +33,7 @@ const HANDSHAKE_BITS: u64 = 8 * 4000;
 
 #[derive(Default)]
 pub(super) struct LinkState {
-    rate_bps: u64,
-    has_multicast: bool,
+    supply: Supply,
     slowest_line_bps: u64,
     /// This edge's consoles, the other edges', and their sum as of the last division.
     own: LinkUsage,
@@ -44,6 +49,12 @@ pub(super) struct LinkState {
     told_bps: [u64; 2],
     handshakes: Pacer,
     pub jam: Jam,
+    room: Room,
+    /// What that was at the last division, if it was cut.
+    room_bps: Option<u64>,
+    witnesses: Witnesses,
+    others_evidence: BTreeMap<EdgeId, Evidence>,
+    pub outlook: Outlook,
     /// Set from a jam until the link carries this edge's unicast again.
     slow_start: Option<SlowStart>,
     /// When it was last reviewed, and how many consoles this edge had then.
@@ -52,36 +63,33 @@ pub(super) struct LinkState {
     has_news: bool,
 }
 
-struct LinkTitle {
-    cost: Arc<TitleCost>,
-    /// This edge's consoles, by the layers that they want and by those that they may be on.
-    wanted: Tally,
-    flowing: [Tally; MAX_CHANNELS],
-    crowd: u32,
-    by_unicast: u32,
-    lines_bps: u64,
-    /// Whether other edges were last told of any.
-    is_told: bool,
-    others: BTreeMap<EdgeId, (Time, TitleUsage)>,
-    /// It is set while this edge has consoles of the title.
-    opening: Option<Opening>,
-}
-
 /// What one console adds to a link.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Part {
     pub link: LinkUsage,
     pub title: TitleUsage,
+    pub member: Member,
+    pub witness: Option<Witness>,
     pub branch: Branch,
 }
 
+/// What an edge tells the others of a link: its usage and crowding, and each title's consoles by its number.
+pub(super) type Word = (LinkUsage, Crowding, Vec<(u32, (TitleUsage, Claims))>);
+
 impl LinkState {
-    pub fn new(rate_bps: u64, has_multicast: bool, slowest_line_bps: u64) -> Self {
-        Self { rate_bps, has_multicast, slowest_line_bps, ..Self::default() }
+    pub fn new(supply: Supply, lower_effort: bool, slowest_line_bps: u64) -> Self {
+        Self {
+            supply,
+            slowest_line_bps,
+            room: Room::new(supply.rate_bps, lower_effort),
+            ..Self::default()
+        }
     }
 
-    pub fn hear_link(&mut self, now: Time, from: EdgeId, usage: LinkUsage) {
+    pub fn hear_link(&mut self, now: Time, from: EdgeId, usage: LinkUsage, crowding: Crowding) {
         self.others.insert(from, (now, usage));
+        self.others_evidence.insert(from, crowding.0);
+        crowding.1.into_iter().for_each(|estimate| self.room.hear(now, estimate));
     }
 
     pub fn hear_title(
@@ -89,33 +97,27 @@ impl LinkState {
         now: Time,
         from: EdgeId,
         cost: &Arc<TitleCost>,
-        usage: TitleUsage,
+        word: (TitleUsage, Claims),
     ) {
-        self.title(cost).others.insert(from, (now, usage));
+        self.title(cost).others.insert(from, (now, word));
     }
 
-    pub fn count(&mut self, cost: &Arc<TitleCost>, Part { link, title: part, branch }: &Part) {
-        self.own.add(link);
-        (0..link.deaf).for_each(|_| self.jam.count(*branch));
-        let title = self.title(cost);
-        title.retally(part, Tally::add);
-        title.crowd += part.crowd;
-        title.by_unicast += part.by_unicast;
-        title.lines_bps += part.lines_bps;
+    pub fn count(&mut self, cost: &Arc<TitleCost>, part: &Part) {
+        self.own.add(&part.link);
+        (0..part.link.deaf).for_each(|_| self.jam.count(part.branch));
+        part.witness.into_iter().for_each(|it| self.witnesses.change(it, part.branch, 1));
+        self.title(cost).change(&part.title, &part.member, 1);
     }
 
-    pub fn uncount(&mut self, cost: &Arc<TitleCost>, Part { link, title: part, branch }: &Part) {
-        self.own.remove(link);
-        (0..link.deaf).for_each(|_| self.jam.uncount(*branch));
-        let title = self.title(cost);
-        title.retally(part, Tally::remove);
-        title.crowd -= part.crowd;
-        title.by_unicast -= part.by_unicast;
-        title.lines_bps -= part.lines_bps;
+    pub fn uncount(&mut self, cost: &Arc<TitleCost>, part: &Part) {
+        self.own.remove(&part.link);
+        (0..part.link.deaf).for_each(|_| self.jam.uncount(part.branch));
+        part.witness.into_iter().for_each(|it| self.witnesses.change(it, part.branch, -1));
+        self.title(cost).change(&part.title, &part.member, -1);
     }
 
-    /// What is open of a title that has a console counted here.
-    pub fn opening(&mut self, now: Time, cost: &Arc<TitleCost>) -> Opening {
+    /// What is open of a title that has a console counted here, and the gaps in that.
+    pub fn opening(&mut self, now: Time, cost: &Arc<TitleCost>) -> (Opening, LayerSet) {
         if self.title(cost).opening.is_none() {
             self.divide(now);
         }
@@ -168,7 +170,7 @@ impl LinkState {
     /// Charges for a handshake, which does not wait, to the unicast that does. A jammed link takes
     /// few, since its consoles would all try other edges, and find them no better.
     pub fn charge_handshake(&mut self, now: Time) {
-        let rate_bps = self.rate_bps as f64 * MINORITY_SHARE / self.edges();
+        let rate_bps = self.supply.rate_bps as f64 * MINORITY_SHARE / self.edges();
         let cost = time_to_send(HANDSHAKE_BITS, rate_bps as u64);
         match self.is_jammed() {
             true => self.handshakes.spend(now, HOLD.mul_f64(self.edges()), Duration::ZERO),
@@ -185,7 +187,7 @@ impl LinkState {
 
     /// By title number, how many of all the edges' consoles take that title by unicast.
     pub fn titles_by_unicast(&self) -> impl Iterator<Item = (u32, u32)> {
-        self.titles.iter().map(|(number, title)| (*number, title.total().by_unicast))
+        self.titles.iter().map(|(number, title)| (*number, title.demand().usage.by_unicast))
     }
 
     /// Whether another edge has consoles below it too.
@@ -194,18 +196,16 @@ impl LinkState {
     }
 
     /// Divides the link afresh if that is due. Returns what to tell the other edges, if this one has
-    /// or had consoles here: its usage, and each title's by number.
-    pub fn review(
-        &mut self,
-        now: Time,
-        may_forget: bool,
-    ) -> Option<(LinkUsage, Vec<(u32, TitleUsage)>)> {
+    /// or had consoles here.
+    pub fn review(&mut self, now: Time, may_forget: bool) -> Option<Word> {
         let (then, consoles_then) = self.reviewed;
         let is_busy = self.own.consoles > consoles_then + consoles_then / 4
             || self.own.deaf > 0
             || self.is_recovering()
+            || self.room.is_crowded(now)
+            || self.sees_trouble()
             || self.own.demand_bps > self.queue.rate_bps()
-            || self.multicast_bps.saturating_add(self.total.demand_bps) > self.rate_bps / 2;
+            || self.multicast_bps.saturating_add(self.total.demand_bps) > self.supply.rate_bps / 2;
         if now - then < if is_busy { BUSY_REVIEW } else { IDLE_REVIEW } {
             return None;
         }
@@ -221,10 +221,11 @@ impl LinkState {
         self.follow_jam(now - then);
         self.divide(now);
         let titles = self.titles.iter_mut().filter_map(|(number, title)| {
-            let was_told = mem::replace(&mut title.is_told, title.wanted.consoles() > 0);
+            let has_consoles = title.has_consoles();
+            let was_told = mem::replace(&mut title.is_told, has_consoles);
             (was_told || title.is_told).then(|| (*number, title.own()))
         });
-        Some((self.own, titles.collect()))
+        Some((self.own, (self.witnesses.evidence(), self.room.told(now)), titles.collect()))
     }
 
     /// How the link fares, unless this edge has never had a console below it.
@@ -234,7 +235,7 @@ impl LinkState {
         outcomes: &Outcomes,
         crowd: Option<Crowd>,
     ) -> Option<LinkStatus> {
-        let Self { rate_bps, total, .. } = *self;
+        let Self { supply: Supply { rate_bps, .. }, total, .. } = *self;
         let [completed, failed] = [&outcomes.completed, &outcomes.failed]
             .map(|counts| counts.get(name).copied().unwrap_or(0));
         let idle = LinkStatus::idle(name.clone(), rate_bps, completed, failed);
@@ -244,6 +245,7 @@ impl LinkState {
             return has_had_any.then_some(idle);
         }
         Some(LinkStatus {
+            room_bps: self.room_bps,
             consoles: total.consoles,
             receiving_multicast: total.receiving,
             missing_multicast: total.unreached,
@@ -287,12 +289,18 @@ impl LinkState {
         self.total = self.own;
         self.others.values().for_each(|(_, usage)| self.total.add(usage));
         self.look_for_jam(now);
-        let titles = Vec::from_iter(self.titles.values().map(|t| (t.cost.clone(), t.total())));
-        let division = divide((self.rate_bps, self.has_multicast), &self.total, &titles);
+        let titles = self.demands();
+        self.hear_witnesses(now, &titles);
+        let rate_bps = self.room.bps(now);
+        self.room_bps = self.room.is_cut(now).then_some(rate_bps);
+        let division = divide(Supply { rate_bps, ..self.supply }, &self.total, &titles);
         (self.multicast_bps, self.unicast_bps) = (division.multicast_bps, division.unicast_bps);
+        self.follow_division(now, &titles, &division);
         self.has_news |= signs != self.signs();
-        for (title, opening) in self.titles.values_mut().zip(division.openings) {
-            let opening = (title.wanted.consoles() > 0).then_some(opening);
+        for (title, opening) in
+            self.titles.values_mut().zip(division.openings.into_iter().zip(division.gaps))
+        {
+            let opening = title.has_consoles().then_some(opening);
             self.has_news |= mem::replace(&mut title.opening, opening) != opening;
         }
 
@@ -317,49 +325,17 @@ impl LinkState {
     }
 
     fn title(&mut self, cost: &Arc<TitleCost>) -> &mut LinkTitle {
-        self.titles.entry(cost.number).or_insert_with(|| LinkTitle {
-            cost: cost.clone(),
-            wanted: Tally::default(),
-            flowing: Default::default(),
-            crowd: 0,
-            by_unicast: 0,
-            lines_bps: 0,
-            is_told: false,
-            others: BTreeMap::new(),
-            opening: None,
-        })
+        self.titles.entry(cost.number).or_insert_with(|| LinkTitle::new(cost.clone()))
     }
 
     fn forget(&mut self, now: Time) {
         // What another edge said outlasts two lost reviews.
         let is_fresh = |heard: &Time| now - *heard < IDLE_REVIEW * 7 / 2;
         self.others.retain(|_, (heard, _)| is_fresh(heard));
+        self.others_evidence.retain(|edge, _| self.others.contains_key(edge));
         self.titles.retain(|_, title| {
             title.others.retain(|_, (heard, _)| is_fresh(heard));
-            title.wanted.consoles() > 0 || title.is_told || !title.others.is_empty()
+            title.has_consoles() || title.is_told || !title.others.is_empty()
         });
-    }
-}
-
-impl LinkTitle {
-    fn retally(&mut self, part: &TitleUsage, change: fn(&mut Tally, LayerIndex)) {
-        change(&mut self.wanted, part.wanted);
-        self.flowing.iter_mut().zip(part.flowing).for_each(|(tally, layers)| change(tally, layers));
-    }
-
-    fn own(&self) -> TitleUsage {
-        TitleUsage {
-            crowd: self.crowd,
-            by_unicast: self.by_unicast,
-            wanted: self.wanted.most(),
-            flowing: self.flowing.each_ref().map(Tally::most),
-            lines_bps: self.lines_bps,
-        }
-    }
-
-    fn total(&self) -> TitleUsage {
-        let mut total = self.own();
-        self.others.values().for_each(|(_, usage)| total.add(usage));
-        total
     }
 }

@@ -3,27 +3,37 @@
 //! A console's `attachment` counts it on every link between it and the edges. Edges tell each other
 //! those counts, and each works out the same `division` of a link from their sum: how many layers
 //! of each title are open, and what is left for unicast. Unicast then waits in a `queue` on each
-//! link, and at the edge's own `port`. Only the map says what a link carries.
+//! link, and at the edge's own `port`. The map says what a link carries, unless its `witnesses`
+//! show that it has less `room`.
 
 mod attachment;
+mod claims;
 mod division;
 mod extras;
+mod histogram;
 mod home;
 mod jam;
+mod ladder;
 mod link_state;
+mod link_title;
 mod outcomes;
 mod port;
 mod queue;
 mod relays;
 mod repeaters;
 mod review;
+mod room;
+mod shortage;
 mod slow_start;
 mod status;
 mod table;
 mod usage;
+mod witnesses;
 
 pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
-pub use division::{Division, Opening, TitleCost, divide};
+pub(crate) use claims::Claim;
+pub use claims::Claims;
+pub use division::{Demand, Division, Opening, Supply, TitleCost, divide};
 pub(crate) use home::EdgeLoads;
 pub(crate) use jam::Branch;
 pub(crate) use outcomes::OutcomeCounter;

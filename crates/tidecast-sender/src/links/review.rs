@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use tidecast_wire::catalogue::{Catalogue, Stack, Title};
@@ -12,8 +13,11 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::network_map::LinkIndex;
 use tidecast_wire::time::Time;
 
+use super::claims::Claims;
+use super::room::Estimate;
 use super::table::{ADDED_IPV6, LinkTable};
 use super::usage::{LinkUsage, TitleUsage};
+use super::witnesses::Evidence;
 use crate::base::moment::Moment;
 
 /// The most links that an edge speaks of in one round of heartbeats, so that they can't crowd out
@@ -21,7 +25,7 @@ use crate::base::moment::Moment;
 const LINKS_AT_ONCE: usize = 500;
 
 /// What an edge tells the others of its consoles below a link.
-#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Encode, Decode)]
 #[cbor(map)]
 pub struct LinkItem {
     /// The digest of the map that the link is in.
@@ -35,6 +39,14 @@ pub struct LinkItem {
     /// What those of one title ask. Bit 31 of its number is set for the added IPv6 stack.
     #[n(3)]
     title: Option<(u32, TitleUsage)>,
+    /// With `usage`, what its witnesses say, and the estimate that it goes by, with its age.
+    #[n(4)]
+    evidence: Option<Evidence>,
+    #[n(5)]
+    room: Option<(Estimate, Duration)>,
+    /// With `title`, how much those consoles need more.
+    #[n(6)]
+    claims: Option<Claims>,
 }
 
 impl LinkItem {
@@ -70,14 +82,16 @@ impl LinkReview {
             return;
         }
         if let Some(usage) = item.usage {
-            self.table.state(item.link).hear_link(now, from, usage);
+            let crowding = (item.evidence.clone().unwrap_or_default(), item.room);
+            self.table.state(item.link).hear_link(now, from, usage, crowding);
         }
         if let Some((number, usage)) = item.title
             && let Some(title) = self.titles.get(&(number & !ADDED_IPV6))
         {
             let stack = if number & ADDED_IPV6 == 0 { Stack::Main } else { Stack::AddedIpv6 };
             let cost = self.table.cost_of(title, stack);
-            self.table.state(item.link).hear_title(now, from, &cost, usage);
+            let claims = item.claims.clone().unwrap_or_default();
+            self.table.state(item.link).hear_title(now, from, &cost, (usage, claims));
         }
     }
 
@@ -102,17 +116,27 @@ impl LinkReview {
             if state.take_news() {
                 table.note_news(link);
             }
-            let Some((usage, titles)) = word else { continue };
+            let Some((usage, (evidence, room), titles)) = word else { continue };
             tracing::debug!(?now, edge = me.0, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
             let edges = catalogue.edges.keys().copied();
             // A relay may report to any edge, and is told by that which titles are in demand.
             let has_demand =
                 catalogue.network.iter().any(|map| map.relays_at(link).next().is_some())
-                    && titles.iter().any(|(_, title)| title.by_unicast > 0);
+                    && titles.iter().any(|(_, (title, _))| title.by_unicast > 0);
             if has_demand || state.is_shared() || table.homes.first(link, edges) != Some(*me) {
                 told += 1;
-                items.push(LinkItem { map, link, usage: Some(usage), title: None });
-                let item = |title| LinkItem { map, link, usage: None, title: Some(title) };
+                let about = || LinkItem { map, link, ..LinkItem::default() };
+                items.push(LinkItem {
+                    usage: Some(usage),
+                    evidence: Some(evidence),
+                    room,
+                    ..about()
+                });
+                let item = |(number, (usage, claims))| LinkItem {
+                    title: Some((number, usage)),
+                    claims: Some(claims),
+                    ..about()
+                };
                 items.extend(titles.into_iter().map(item));
             }
         }

@@ -18,6 +18,9 @@ pub struct LinkStatus {
     pub name: Name,
     /// Its rate in the map.
     pub rate_bps: u64,
+    /// What it can carry now, if the edges have found that to be less.
+    #[serde(default)]
+    pub room_bps: Option<u64>,
     /// Consoles below it.
     pub consoles: u32,
     /// Those that have lately got most of their bytes from channels.
@@ -67,9 +70,10 @@ impl LinkStatus {
         all
     }
 
-    /// The share of its rate that is in use.
+    /// The share of its room that is in use.
     pub fn fill(&self) -> f64 {
-        (self.multicast_bps as f64 + self.unicast_bps as f64) / self.rate_bps.max(1) as f64
+        (self.multicast_bps as f64 + self.unicast_bps as f64)
+            / self.room_bps.unwrap_or(self.rate_bps).max(1) as f64
     }
 
     /// The consoles that miss multicast, or those that have just ceased to hear it, if they are more.
@@ -82,6 +86,7 @@ impl LinkStatus {
         Self {
             name,
             rate_bps,
+            room_bps: None,
             consoles: 0,
             receiving_multicast: 0,
             missing_multicast: 0,

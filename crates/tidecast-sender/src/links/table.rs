@@ -1,6 +1,6 @@
 //! An edge's state for every link of one map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -10,7 +10,7 @@ use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 use tidecast_wire::relay::MAX_RELAY_TITLES;
 use tidecast_wire::time::Time;
 
-use super::division::TitleCost;
+use super::division::{Supply, TitleCost};
 use super::home::Homes;
 use super::link_state::LinkState;
 use super::outcomes::Outcomes;
@@ -52,10 +52,16 @@ impl LiveLinks {
 
 impl LinkTable {
     pub fn new(map: Arc<NetworkMap>) -> Self {
+        let parents = BTreeSet::from_iter(map.indices().filter_map(|index| map.link(index).parent));
         let states = map.indices().map(|index| {
+            let supply = Supply {
+                rate_bps: map.link(index).rate_bps,
+                has_multicast: map.gets_channels(index),
+                is_access: !parents.contains(&index),
+            };
             Mutex::new(LinkState::new(
-                map.link(index).rate_bps,
-                map.gets_channels(index),
+                supply,
+                map.link(index).lower_effort,
                 map.description().slowest_line_bps,
             ))
         });

@@ -2,6 +2,7 @@
 
 use minicbor::{Decode, Encode};
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS};
+use tidecast_wire::crowding::is_default;
 use tidecast_wire::reception::Obstacle;
 
 /// One edge's consoles below one link.
@@ -47,10 +48,12 @@ pub struct LinkUsage {
     /// How many of the unreached blame each kind of obstacle.
     #[cbor(n(12), default, skip_if = "is_default")]
     pub obstacles: [u32; Obstacle::ALL.len()],
-}
-
-fn is_default<T: Default + PartialEq>(value: &T) -> bool {
-    *value == T::default()
+    /// How many would take more than is open to them,
+    #[cbor(n(13), default, skip_if = "is_default")]
+    pub held_back: u32,
+    /// and how many of those are not known to leave slowly.
+    #[cbor(n(14), default, skip_if = "is_default")]
+    pub held_back_quick: u32,
 }
 
 /// One edge's consoles of one title below one link.
@@ -97,6 +100,8 @@ impl LinkUsage {
             relay_bps: rates(self.relay_bps, other.relay_bps),
             deaf_branches: self.deaf_branches | other.deaf_branches,
             repeated: counts(self.repeated, other.repeated),
+            held_back: counts(self.held_back, other.held_back),
+            held_back_quick: counts(self.held_back_quick, other.held_back_quick),
             obstacles: std::array::from_fn(|at| counts(self.obstacles[at], other.obstacles[at])),
         };
     }

@@ -26,7 +26,7 @@ use crate::base::tuning::RENEWAL_COST;
 /// A console is warned this many seconds before its token expires.
 const WARNING_SECONDS: u64 = EXPIRY_WARNING.as_secs();
 /// What a hello means that does not say how many channels it can follow.
-const DEFAULT_MAX_CHANNELS: u8 = 3;
+pub(super) const DEFAULT_MAX_CHANNELS: u8 = 3;
 
 pub(super) struct Identity {
     pub console: ConsoleId,

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use tidecast_wire::catalogue::LayerIndex;
+use tidecast_wire::crowding::PathReport;
+use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reported};
 use tidecast_wire::time::Time;
 
-use crate::base::tuning::SMALL_FETCH_BLOCKS;
-use crate::links::Reception;
+use crate::base::tuning::{SMALL_FETCH_BLOCKS, SWEEP};
+use crate::links::{Claim, Reception};
 
 /// A console that gets little multicast tries it again now and then, and is judged over this long.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -32,6 +34,9 @@ pub(super) struct Progress {
     /// The part of that which came by unicast.
     pub unicast_bps: u64,
     pub reception: Reception,
+    /// The open layers that it last reported, or those that it is likely to hold since it was told of a change.
+    pub held: LayerSet,
+    has_ever_found_line: bool,
 }
 
 impl Progress {
@@ -45,6 +50,8 @@ impl Progress {
             rate_bps: 0,
             unicast_bps: 0,
             reception: Reception::Unknown,
+            held: LayerSet::NONE,
+            has_ever_found_line: false,
         }
     }
 
@@ -62,6 +69,8 @@ impl Progress {
         let patience = if new.missing_blocks == 0 { CALM_REPORTS } else { PROMPT_REPORTS };
         let is_late = self.lateness(now, new.elapsed_ms) > patience;
         let (by_channels, by_unicast) = self.measure(now, new, layout, open_bps);
+
+        self.has_ever_found_line |= new.path.has_found_line;
         // A false report can only flatter this figure.
         let add = |sum: u64, bytes| sum.saturating_add(bytes).min(MOST_COPIES * layout.length());
         self.withheld = (add(self.withheld.0, by_channels), add(self.withheld.1, by_unicast));
@@ -135,6 +144,30 @@ impl Progress {
         self.latest
             .map(|latest| latest.line_bps.max(latest.channel_bps).max(self.rate_bps))
             .filter(|bps| *bps > 0)
+    }
+
+    /// What still holds of its last report on its path, when these closed layers are on trial.
+    pub fn path(&self, now: Time, on_trial: LayerSet) -> PathReport {
+        let (path, age) = (self.latest().0.path, now - self.at);
+        PathReport {
+            // Closed layers are a trial's, and count just long enough for every edge to hear of them.
+            held: if age < SWEEP { self.held | (path.held & on_trial) } else { self.held },
+            testimony: path
+                .testimony
+                .filter(|_| path.trouble().is_none() || age < 2 * CALM_REPORTS),
+            trial: None,
+            ..path
+        }
+    }
+
+    /// Its claim on a full link, where these are the slowest and the fastest line on sale.
+    pub fn claim(&self, layout: &Layout, lines_bps: (u64, u64)) -> Claim {
+        Claim::new(
+            self.latest.as_ref(),
+            layout,
+            (self.line_bps().unwrap_or(0), self.has_ever_found_line),
+            lines_bps,
+        )
     }
 
     pub fn is_silent(&self) -> bool {

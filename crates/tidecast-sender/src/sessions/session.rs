@@ -10,11 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_wire::catalogue::{KEY_LEAD, Stack};
+use tidecast_wire::crowding::LinkAdvice;
 use tidecast_wire::message::{Notice, Offer, PROMPT_REPORTS, TOO_LONG, ToConsole};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::{Time, TimeOfDay};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::admission::{edges, released, standing};
 use super::connections::Tell;
@@ -33,7 +35,7 @@ use crate::base::tuning::{HOLD, KEY_SPREAD, LEAST_KEY_LEAD, LULL, SWEEP, UNASKED
 use crate::census::Counted;
 use crate::channels::Urgency;
 use crate::channels::shared::{FleetView, SharedState};
-use crate::links::{Attachment, Branch, DownloadId, Needs, Opening};
+use crate::links::{Attachment, Branch, Claim, DownloadId, Needs, Opening};
 
 pub(super) struct Session {
     pub identity: Identity,
@@ -43,6 +45,8 @@ pub(super) struct Session {
     place: Arc<Place>,
     address: IpAddr,
     home: Branch,
+    lot: u32,
+    claim: Claim,
     /// The addresses and groups by which it is served.
     stack: Stack,
     pub grants: Grants,
@@ -59,6 +63,7 @@ pub(super) struct Session {
     /// What its last channel status said, and when.
     told: (Opening, (bool, bool), Time),
     was_told_of_jam: bool,
+    told_advice: LinkAdvice,
     is_edge_stuttering: bool,
     /// When it was invited to another edge.
     invited: Option<Time>,
@@ -99,8 +104,10 @@ impl Session {
             shared.stats.outcome_counter().begin(now, id);
         }
         let (stack, progress) = (moment.catalogue.stack_of(address), Progress::new(now));
-        let needs = Needs { layers: progress.layers(), ..Needs::default() };
         let lines = fleet_view.links.map.description();
+        let claim = progress.claim(&title.layout, (lines.slowest_line_bps, lines.fastest_line_bps));
+        let lot = (xxh3_64(identity.console.as_str().as_bytes()) >> 32) as u32;
+        let needs = Needs { layers: progress.layers(), claim, lot, ..Needs::default() };
         let attachment = Attachment::new(now, links, (address, stack), title, needs);
         let counted = (!identity.is_relay()).then(|| {
             Counted::downloading(&shared.stats.census, &identity.name, attachment.link_name())
@@ -108,6 +115,8 @@ impl Session {
         });
         let mut session = Self {
             home: Branch::named(identity.console.as_str()),
+            lot,
+            claim,
             identity,
             began: now,
             release_at: None,
@@ -126,6 +135,7 @@ impl Session {
             told: Default::default(),
             is_edge_stuttering: fleet_view.is_stuttering,
             was_told_of_jam: false,
+            told_advice: LinkAdvice::default(),
             invited: None,
             joins: Pacer::default(),
         };
@@ -209,6 +219,7 @@ impl Session {
     pub fn calm_until(&self, now: Time) -> Option<Time> {
         let is_idle = self.key_slot().is_some()
             && self.fetches.is_empty()
+            && !self.told_advice.is_crowded
             && self.relays.link_in_use().is_none();
         self.contact.calm_until(now).filter(|_| is_idle)
     }
@@ -227,7 +238,10 @@ impl Session {
             tell(ToConsole::Own(Notice::KeySlot(has_crowd.then_some(self.slot.0))));
         }
         let member = (&self.identity, self.stack, self.attachment.opening());
-        self.grants.give_passes(member, moment, tell);
+        // A pass nearly doubles the message, and a jammed link needs its room for refusals.
+        if !self.attachment.is_jammed() {
+            self.grants.give_passes(member, moment, tell);
+        }
     }
 
     /// Sends the keys of the epochs that start within `lead`, with what can share their packet.

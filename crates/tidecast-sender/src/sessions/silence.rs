@@ -19,6 +19,9 @@ use crate::base::tuning::{
     CALL_INTERVAL, FEW, HOLD, OUTAGE_ONE_IN, OVERDUE, PATIENCE, PATIENCE_IN_OUTAGE, REMINDER, SWEEP,
 };
 
+/// An edge that is awake looks at each console more often than this.
+const SLEEP: Duration = Duration::from_millis(3500);
+
 /// One console's part of it.
 pub(super) struct Contact {
     pub heard: Time,
@@ -34,6 +37,9 @@ pub(super) struct Contact {
     pub jammed_until: Time,
     /// Until when its circuit breaker's last trip is a sign of a jam.
     tripped_until: Time,
+    /// When the sweep last looked at it, and when that was the first look after the edge had slept.
+    looked: Time,
+    woke: Time,
     /// Whether it has sent something since the last look, at a time when the edge was swamped.
     pub sent_in_flood: bool,
     /// The interval between reports that it says it keeps.
@@ -56,6 +62,8 @@ impl Contact {
             owed_until: Time::default(),
             jammed_until,
             tripped_until: Time::default(),
+            looked: now,
+            woke: Time::default(),
             sent_in_flood,
             expected: CALM_REPORTS,
             told,
@@ -77,6 +85,10 @@ impl Contact {
     /// Notes that it is deaf, with much data unacknowledged.
     pub fn note_flood_of_data(&mut self, now: Time) {
         self.flooded_until = now + PROMPT_REPORTS;
+    }
+
+    pub fn has_edge_just_slept(&self, now: Time) -> bool {
+        now - self.looked > SLEEP || now - self.woke < CALM_REPORTS
     }
 
     pub fn note_trip(&mut self, now: Time) {
@@ -109,6 +121,10 @@ impl Contact {
 
     pub fn is_held(&self, now: Time) -> bool {
         now < self.held_until
+    }
+
+    pub fn is_held_for_outage(&self, now: Time) -> bool {
+        self.is_held(now) && self.held_until > self.jammed_until
     }
 
     /// Whether it is being told to hold off just now.
@@ -169,6 +185,9 @@ impl Silence {
 
     /// Looks at one console, in a sweep of all.
     pub fn review(&mut self, now: Time, session_id: SessionId, contact: &mut Contact) -> Verdict {
+        if now - std::mem::replace(&mut contact.looked, now) > SLEEP {
+            contact.woke = now;
+        }
         let silent = contact.is_silent(now);
         let held = now < contact.held_until;
         let is_jammed =

@@ -6,6 +6,7 @@ use tidecast_report::population::{self, Console};
 use tidecast_report::scenario::{self as file, Action, EdgeChoice, Event, LinkCopy, Target};
 use tidecast_report::{Population, Scenario as LabScenario};
 use tidecast_sender::Limits;
+use tidecast_wire::catalogue::Provider;
 
 use crate::{Customer, Disk, Fault, Mode, Scenario, Trouble};
 
@@ -102,6 +103,7 @@ pub(super) fn scenario(lab: &LabScenario, sample: usize, seed: u64) -> Result<Sc
             connections: limit(lab.fleet.max_connections_per_edge),
         },
         provider: lab.provider(),
+        planned_for: Some(Provider { narrowest_link_bps: widest_path_bps(lab), ..lab.provider() }),
         links: lab.copies().map(|copy| lab.fabric_link(copy)).collect(),
         length: lab.objects[0].size,
         other_lengths: lab.objects[1..].iter().map(|object| object.size).collect(),
@@ -112,6 +114,15 @@ pub(super) fn scenario(lab: &LabScenario, sample: usize, seed: u64) -> Result<Sc
         mode: Mode::Measured { until: READY + lab.time_limit },
         ..Scenario::steady(lab.fleet.edges.into(), 0)
     })
+}
+
+/// A fleet that has the map plans its layers for this.
+fn widest_path_bps(lab: &LabScenario) -> u64 {
+    let path = |from: usize| {
+        std::iter::successors(Some(from), |link| lab.links[*link].parent.as_ref().map(|it| it.link))
+    };
+    let rate = |from: usize| path(from).map(|link| lab.links[link].rate_bps).min();
+    lab.crowds.iter().filter_map(|crowd| rate(crowd.under.link)).max().unwrap_or(0)
 }
 
 fn troubles(

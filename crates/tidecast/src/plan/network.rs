@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidecast_sender::links::{LinkUsage, Opening, TitleCost, TitleUsage, divide};
+use tidecast_sender::links::{
+    Claims, Demand, LinkUsage, Opening, Supply, TitleCost, TitleUsage, divide,
+};
 use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Plan};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::{LinkIndex, NetworkMap};
@@ -212,11 +214,13 @@ impl Network {
             demand_bps: total_wanted(flows, claims) as u64,
             ..LinkUsage::default()
         };
-        let titles = [(self.cost.clone(), title)];
+        let titles = [Demand { cost: self.cost.clone(), usage: title, claims: Claims::default() }];
+        let supply =
+            Supply { rate_bps: link.rate_bps, has_multicast: link.has_multicast, is_access: false };
         let ports_bps = if is_root { release.ports_bps } else { f64::INFINITY };
-        let mut division = divide((link.rate_bps, link.has_multicast), &usage, &titles);
+        let mut division = divide(supply, &usage, &titles);
         if division.multicast_bps as f64 >= PORT_FILL * ports_bps {
-            division = divide((ports_bps as u64, link.has_multicast), &usage, &titles);
+            division = divide(Supply { rate_bps: ports_bps as u64, ..supply }, &usage, &titles);
         }
         link.opening = division.openings[0];
         link.title = TitleUsage { wanted: title.wanted.min(link.opening[0]), ..title };

@@ -133,6 +133,9 @@ impl Drain {
             queue > 0.0 && (falls(latest) || window.last(2 * STEADY_SPAN).is_some_and(falls));
         if is_draining {
             self.relief.get_or_insert(age.saturating_sub(latest.length()?));
+        } else if gauge.is_overflowing(&latest) {
+            // What seemed relief was chance.
+            self.relief = None;
         }
         // Once it has undone its own rise it allows for slow leaves, unless most of the overload has gone.
         let (still, overload) = (gauge.read(&latest), 1.0 - self.congestion.carried);

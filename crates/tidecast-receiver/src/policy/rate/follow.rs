@@ -22,6 +22,9 @@ pub(super) struct Follow {
 
 impl RateController {
     pub(super) fn may_follow(&self) -> bool {
+        if self.link.is_crowded {
+            return false;
+        }
         let beliefs = &self.beliefs;
         beliefs.available_bps < FULL * beliefs.line_bps
             && self.menu.leave_delay == 0.0

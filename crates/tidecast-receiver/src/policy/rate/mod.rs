@@ -15,6 +15,8 @@ mod climb;
 mod drain;
 mod follow;
 mod gauge;
+mod hidden_line;
+mod link;
 mod lull;
 mod overflow;
 mod pause;
@@ -24,6 +26,8 @@ mod search;
 mod share;
 mod state;
 mod steady;
+mod testimony;
+mod trial;
 mod view;
 
 use tidecast_wire::time::Time;
@@ -31,11 +35,15 @@ use tidecast_wire::time::Time;
 use self::beliefs::Beliefs;
 use self::capped::{Capped, Stage};
 use self::climb::Climb;
-use self::drain::{Cause, Drain};
+use self::drain::{Cause, Drain, Outcome};
 use self::gauge::Gauge;
+use self::hidden_line::Line;
+use self::link::LinkMemory;
+pub(crate) use self::link::LinkWord;
 use self::probing::Probing;
 use self::search::Search;
 use self::state::State;
+pub(crate) use self::trial::Tried;
 pub(crate) use self::view::Conditions;
 use self::view::View;
 use super::layers::{LayerSet, Menu};
@@ -58,6 +66,7 @@ pub(crate) struct RateController {
     probing: Probing,
     /// What its line carried before a link jammed, until it has measured that again.
     former_line_bps: f64,
+    link: LinkMemory,
     /// What it was told at this turn.
     now: Time,
     menu: Menu,
@@ -85,6 +94,7 @@ impl RateController {
             },
             probing: Probing::default(),
             former_line_bps: 0.0,
+            link: LinkMemory::default(),
             now,
             menu: Menu::default(),
             unicast_bytes: 0,
@@ -94,10 +104,15 @@ impl RateController {
         }
     }
 
-    /// Forgets what it has come to believe on a jammed link.
+    /// Forgets what it has come to believe on a jammed link. It need not search again for a line that it knew before.
     pub fn forget(&mut self, now: Time) {
         let former_line_bps = self.former_line_bps.max(self.beliefs.line_bps);
+        let known_bps = self.link.line.found_bps;
         *self = Self { former_line_bps, ..Self::new(now, self.slowest_line_bps, self.packet_bits) };
+        if known_bps >= FULL * self.slowest_line_bps {
+            (self.link.line.found_bps, self.link.line.known) = (known_bps, Line::Found);
+            self.start_from(now, known_bps);
+        }
     }
 
     /// Skips the first climb, as another title has just measured the line.
@@ -155,7 +170,7 @@ impl RateController {
 
     /// Whether the line is to be over full anyway, so that a join need not wait for a slow leave.
     pub fn may_overfill(&self) -> bool {
-        !self.state.is_at_rest()
+        !self.state.is_at_rest() || self.has_line_to_spare()
     }
 
     /// Whether unicast is to come beside the layers.
@@ -178,6 +193,7 @@ impl RateController {
         match self.state {
             State::Climb(Climb { step: DOUBLING.., .. }) | State::Search(_) => f64::MAX,
             State::Silent => self.slowest_line_bps,
+            _ if self.has_line_to_spare() && !self.has_found_line() => f64::MAX,
             _ => (1.0 + 2.0 * PROBE_STEP.1) * self.beliefs.line_bps.max(self.rate()),
         }
     }
@@ -192,6 +208,8 @@ impl RateController {
         }
         // Unicast takes over once a silence has outlasted a failover, and sooner if no packet has ever come.
         let outage = (SILENCE + STEADY_SPAN) / if self.line_bps().is_some() { 1 } else { 2 };
+        // A full link is a reason for a silence, and unicast would only fill it further.
+        let outage = if conditions.link.is_full { RETRY } else { outage };
         let is_silent = silence > outage + self.gauge().packet_time() * 8;
         if is_silent
             && !matches!(
@@ -201,7 +219,9 @@ impl RateController {
         {
             self.enter(State::Silent, self.least_layers());
         }
-        self.review(&mut conditions);
+        if !self.follow_link(&mut conditions) {
+            self.review(&mut conditions);
+        }
         self.layers
     }
 
@@ -243,9 +263,11 @@ impl RateController {
             State::Pause(pause) => self.review_pause(pause, &view, conditions.gateway),
             State::Steady => self.review_steady(&view, conditions.spare_unicast),
             State::Drain(mut drain) => match drain.review(&view) {
-                Some(outcome) => self.drained(drain, outcome, conditions),
+                Some(outcome) if matches!(outcome, Outcome::Cured) || !self.link.is_suspected => {
+                    self.drained(drain, outcome, conditions)
+                }
                 None if drain.works_promptly() && self.may_follow() => self.follow(),
-                None => self.state = State::Drain(drain),
+                _ => self.state = State::Drain(drain),
             },
             State::Retreat(retreat) => self.review_retreat(retreat, &view, conditions.gateway),
             State::Follow(follow) => self.review_follow(follow, &view),
@@ -407,7 +429,7 @@ impl RateController {
 
     /// The layers that load the line: those that it holds, and those whose leaves are under way.
     fn on_line(&self, now: Time) -> LayerSet {
-        if now < self.clear_at { self.layers.union(self.leaving) } else { self.layers }
+        if now < self.clear_at { self.layers | self.leaving } else { self.layers }
     }
 
     fn rate(&self) -> f64 {

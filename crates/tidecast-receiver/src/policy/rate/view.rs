@@ -6,6 +6,7 @@ use tidecast_wire::time::Time;
 
 use super::beliefs::Beliefs;
 use super::gauge::{Congestion, Gauge};
+use super::link::LinkWord;
 use crate::path::{Gateway, Monitor, Window};
 use crate::policy::layers::Menu;
 use crate::tuning::*;
@@ -14,6 +15,7 @@ use crate::tuning::*;
 pub(crate) struct Conditions<'a> {
     pub now: Time,
     pub menu: Menu,
+    pub link: LinkWord,
     pub monitor: &'a mut Monitor,
     pub gateway: &'a mut Gateway,
     /// Since when the layers that it last chose have been on the line, if they are.

@@ -128,6 +128,7 @@ impl Session {
         let was_relayed = self.progress.was_relayed();
         let (by_channels, by_unicast) =
             self.progress.report(moment.now, measured, &layout, open_bps);
+        self.follow_report(moment.now, measured.path);
         // The edge has already counted its own unicast.
         let is_relayed = was_relayed || self.needs(moment.now).relayed.is_some();
         let by_relay = if is_relayed { by_unicast } else { 0 };
@@ -160,12 +161,17 @@ impl Session {
     fn answer_jam(&mut self, elapsed_ms: u64, moment: Moment<'_>, tell: Tell<'_>) {
         let is_new = !self.progress.latest().0.jammed;
         // An edge that has been paused reads of trips that its own silence caused, long ago.
-        if is_new && self.progress.lateness(moment.now, elapsed_ms) < CALM_REPORTS {
+        // One that has not was kept from hearing of them by the jam itself.
+        let is_late = self.progress.lateness(moment.now, elapsed_ms) >= CALM_REPORTS;
+        if is_new && !(is_late && self.contact.has_edge_just_slept(moment.now)) {
             self.contact.note_trip(moment.now);
         }
         if self.attachment.is_jammed() {
             tell(ToConsole::Own(self.contact.hold_for_jam(moment.now)));
-        } else if !is_new {
+        } else if !is_new
+            && moment.now > self.progress.latest().1
+            && !self.contact.is_held_for_outage(moment.now)
+        {
             self.send_channel_status(moment, tell);
         }
     }

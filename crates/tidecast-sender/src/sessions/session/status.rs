@@ -2,8 +2,11 @@
 
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidecast_wire::catalogue::EPOCH_LENGTH;
+use tidecast_wire::crowding::{LinkAdvice, PathReport};
+use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::message::{ChannelStatus, Notice, ToConsole};
 use tidecast_wire::time::Time;
 
@@ -13,6 +16,7 @@ use crate::base::tuning::SWEEP;
 use crate::channels::shared::SharedState;
 use crate::links::{Attachment, Class, Needs, Opening, Reception, Relayed};
 use crate::sessions::connections::Tell;
+use crate::sessions::identity::DEFAULT_MAX_CHANNELS;
 
 impl Session {
     /// Follows changes in its address, the map, and what its links allow.
@@ -61,6 +65,24 @@ impl Session {
             reception: self.progress.reception,
             repeater: self.progress.latest().0.repeater.filter(|_| self.grants.is_member()),
             obstacle: self.progress.latest().0.obstacle,
+            path: self.progress.path(now, self.told_advice.on_trial),
+            testified: self.progress.latest().0.path.trouble().map(|_| self.progress.latest().1),
+            claim: self.claim,
+            ignores_gaps: self.identity.max_channels == DEFAULT_MAX_CHANNELS,
+            lot: self.lot,
+        }
+    }
+
+    /// Takes in what a new report means for its links.
+    pub(super) fn follow_report(&mut self, now: Time, path: PathReport) {
+        self.progress.held = path.held & self.told_open();
+        let lines = self.attachment.table().map.description();
+        self.claim = self
+            .progress
+            .claim(&self.grants.title().layout, (lines.slowest_line_bps, lines.fastest_line_bps));
+        if let Some(trial) = path.trial {
+            self.attachment.update(now, self.needs(now));
+            self.attachment.note_trial(now, trial);
         }
     }
 
@@ -78,16 +100,27 @@ impl Session {
         self.attachment.update(moment.now, self.needs(moment.now));
         self.contact.is_link_jammed = self.attachment.is_jammed();
         let (layers, opening) = (self.progress.layers(), self.attachment.opening());
-        self.grants.allow(layers, opening, shared);
+        let (advice, mut reach) = (self.attachment.advice(moment.now), opening);
+        // Unless another link has them open, closed layers stop at the sender, and so need no leave.
+        if advice.full_ms == 0 || advice.lower_effort {
+            reach[0] = reach[0].max(advice.on_trial.height());
+        }
+        self.grants.allow(layers, reach, shared);
         self.follow_relays(moment.now, shared);
         self.relays.follow_share(moment.now, &self.attachment, tell);
         let (told, told_spare, then) = self.told;
         let usable = |opening: Opening| opening.map(|open| open.min(layers.max(1)));
+        let acts_on = |it: LinkAdvice| (it.gaps & LayerSet::first(layers), it.on_trial.is_empty());
+        let told_full_until = then + Duration::from_millis(self.told_advice.full_ms.into());
         let wait = match (opening, self.unicast()) {
             // Its reports are answered, and on a jammed link there is no room for more.
             _ if self.progress.latest().0.jammed => return,
             _ if self.was_told_of_jam != self.attachment.is_jammed() => SWEEP,
+            _ if self.attachment.full_until() > told_full_until.max(moment.now) + SWEEP => {
+                Duration::ZERO
+            }
             _ if usable(opening) != usable(told) => SWEEP,
+            _ if acts_on(advice) != acts_on(self.told_advice) => SWEEP,
             // Its first relay takes these fetches off the edge.
             (_, (_, true)) if !told_spare.1 && !self.fetches.is_empty() => SWEEP,
             news if news != (told, told_spare) => EPOCH_LENGTH,
@@ -107,6 +140,10 @@ impl Session {
         );
     }
 
+    fn told_open(&self) -> LayerSet {
+        LayerSet::first(self.told.0[0]).without(self.told_advice.gaps)
+    }
+
     /// Whether it may take bulk unicast, and whether a relay would send that.
     fn unicast(&self) -> (bool, bool) {
         let has_spare = self.attachment.has_spare_unicast() && !self.is_edge_stuttering;
@@ -119,8 +156,17 @@ impl Session {
 
     pub(super) fn channel_status(&mut self, moment: Moment<'_>) -> ChannelStatus {
         let (opening, (spare_unicast, has_relays)) = (self.attachment.opening(), self.unicast());
+        let open = self.attachment.open();
+        let gained = self.attachment.likely_held(open, self.claim).without(self.told_open());
+        if !self.progress.held.is_empty() {
+            self.progress.held = self.progress.held & open | gained;
+        }
         self.told = (opening, (spare_unicast, has_relays), moment.now);
         self.was_told_of_jam = self.attachment.is_jammed();
+        self.told_advice = self.attachment.advice(moment.now);
+        // Most of a jammed link's trips may be unheard, so none starts again while it is held off.
+        let is_waiting =
+            self.progress.latest().0.jammed && self.contact.is_held_for_outage(moment.now);
         let channels = self.grants.title().plan.channels_within(self.identity.max_channels);
         let open_layers = opening[..channels].to_vec();
         ChannelStatus {
@@ -128,7 +174,8 @@ impl Session {
             open_layers,
             spare_unicast,
             has_relays,
-            jammed: self.was_told_of_jam,
+            advice: self.told_advice,
+            jammed: self.was_told_of_jam || is_waiting,
             repeaters: self.attachment.repeaters().iter().map(|(_, address)| *address).collect(),
         }
     }

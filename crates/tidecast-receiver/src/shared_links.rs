@@ -1,0 +1,96 @@
+//! Turns the edge's advice on the console's links into what rate control acts on.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::message::ChannelStatus;
+use tidecast_wire::time::Time;
+
+use crate::policy::{LinkWord, Menu};
+use crate::tuning::{DOUBT, HEAVY_LOSS};
+
+pub(crate) struct SharedLinks {
+    /// Whether advice has come since the last turn.
+    has_news: bool,
+    full_until: Time,
+    /// Until when the edge has told the console to hold off.
+    pub held_until: Time,
+    /// Until when a lower-effort class counts as starved.
+    starved_until: Time,
+    /// Trials come at random, so that a link's consoles spread theirs with no more word from the edges.
+    /// This is how many of their mean gaps are left until the next.
+    gaps_left: f64,
+    last_turn: Time,
+    rng: SmallRng,
+}
+
+impl SharedLinks {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(!seed);
+        let (full_until, held_until, starved_until, last_turn) = Default::default();
+        Self {
+            has_news: true,
+            full_until,
+            held_until,
+            starved_until,
+            gaps_left: rng.random(),
+            last_turn,
+            rng,
+        }
+    }
+
+    pub fn note_advice(&mut self) {
+        self.has_news = true;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.last_turn < self.full_until
+    }
+
+    /// Whether neighbours have lately left a lower-effort class far less than its channels.
+    pub fn are_channels_starved(&self, now: Time) -> bool {
+        now < self.starved_until
+    }
+
+    /// The word for this turn, where `menu` has every layer.
+    pub fn word(
+        &mut self,
+        now: Time,
+        menu: Menu,
+        status: &ChannelStatus,
+        channel: ChannelIndex,
+    ) -> LinkWord {
+        let (advice, open) = (status.advice, status.open(channel));
+        let (elapsed, loss) =
+            (now - std::mem::replace(&mut self.last_turn, now), f64::from(advice.lost) / 1e3);
+        if std::mem::take(&mut self.has_news) {
+            self.full_until = now + Duration::from_millis(advice.full_ms.into());
+        }
+        if advice.lower_effort && self.is_full() && loss > HEAVY_LOSS {
+            self.starved_until = now + DOUBT;
+        }
+        let may_try =
+            channel == 0 && !advice.on_trial.is_empty() && (advice.lower_effort || !self.is_full());
+        if may_try {
+            self.gaps_left -=
+                1e3 * elapsed.as_secs_f64().min(1.0) / f64::from(advice.trial_gap_ms.max(1000));
+        }
+        let is_trial_due = self.gaps_left < 0.0;
+        if is_trial_due {
+            self.gaps_left = self.rng.random_range(0.5..1.5);
+        }
+        LinkWord {
+            open_bps: menu.rate(open & menu.open()),
+            is_short: !menu.open().without(open).is_empty(),
+            is_full: self.is_full(),
+            loss,
+            is_crowded: advice.is_crowded,
+            is_witness: advice.is_witness,
+            lower_effort: advice.lower_effort,
+            on_trial: may_try.then(|| menu.only(open | advice.on_trial)),
+            is_trial_due,
+        }
+    }
+}

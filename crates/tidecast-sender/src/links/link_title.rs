@@ -1,0 +1,129 @@
+//! One title's consoles below one link: this edge's, and the other edges'.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidecast_wire::catalogue::{MAX_CHANNELS, MAX_LAYERS};
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::layer_set::LayerSet;
+use tidecast_wire::time::Time;
+
+use super::claims::{Claims, Member};
+use super::division::{Demand, Opening, TitleCost};
+use super::histogram::Histogram;
+use super::usage::TitleUsage;
+use crate::base::tally::Tally;
+
+/// A layer that consoles have left may still show in what witnesses say for this long.
+const LINGERING: Duration = Duration::from_millis(2600);
+
+pub(super) struct LinkTitle {
+    cost: Arc<TitleCost>,
+    /// This edge's consoles, by the layers that they want and by those that they may be on.
+    wanted: Tally,
+    flowing: [Tally; MAX_CHANNELS],
+    crowd: u32,
+    by_unicast: u32,
+    lines_bps: u64,
+    claims: Claims,
+    /// How many hold each layer of each channel.
+    holders: Histogram,
+    /// What all the edges' consoles have lately held, and when they last did.
+    recent: Vec<(Vec<LayerSet>, Time)>,
+    /// Whether other edges were last told of any.
+    pub is_told: bool,
+    pub others: BTreeMap<EdgeId, (Time, (TitleUsage, Claims))>,
+    /// What is open, and the gaps in that. It is set while this edge has consoles of the title.
+    pub opening: Option<(Opening, LayerSet)>,
+}
+
+impl LinkTitle {
+    pub fn new(cost: Arc<TitleCost>) -> Self {
+        let (wanted, flowing, crowd, lines_bps, claims, is_told, others, opening) =
+            Default::default();
+        let (holders, recent, by_unicast) = Default::default();
+        Self {
+            cost,
+            by_unicast,
+            holders,
+            recent,
+            wanted,
+            flowing,
+            crowd,
+            lines_bps,
+            claims,
+            is_told,
+            others,
+            opening,
+        }
+    }
+
+    pub fn has_consoles(&self) -> bool {
+        self.wanted.consoles() > 0
+    }
+
+    /// Counts a console if `by` is 1, and takes it back if it is -1.
+    pub fn change(&mut self, part: &TitleUsage, member: &Member, by: i64) {
+        let change = if by > 0 { Tally::add } else { Tally::remove };
+        change(&mut self.wanted, part.wanted);
+        self.flowing.iter_mut().zip(part.flowing).for_each(|(tally, layers)| change(tally, layers));
+        self.crowd = self.crowd.saturating_add_signed(by as i32 * part.crowd as i32);
+        self.by_unicast = self.by_unicast.saturating_add_signed(by as i32 * part.by_unicast as i32);
+        self.lines_bps = self.lines_bps.saturating_add_signed(by * part.lines_bps as i64);
+        self.claims.change(member, by);
+        for layer in member.held.iter() {
+            self.holders.change(member.channel * MAX_LAYERS as u8 + layer, by);
+        }
+    }
+
+    pub fn note_held(&mut self, now: Time, all: &Claims) {
+        self.recent.retain(|(_, at)| now - *at < LINGERING * 3 / 2);
+        match self.recent.last_mut() {
+            Some((held, at)) if *held == all.held => *at = now,
+            _ => self.recent.push((all.held.clone(), now)),
+        }
+    }
+
+    /// The rate of the layers that may be on the link, as leaves can be slow.
+    pub fn recent_bps(&self, since: Time, all: &Claims) -> f64 {
+        let layers = |channel: usize| {
+            let sets = self
+                .recent
+                .iter()
+                .filter(|(_, at)| since - *at < LINGERING)
+                .filter_map(|(held, _)| held.get(channel));
+            let lately = sets.fold(LayerSet::NONE, |union, set| union | *set);
+            // Consoles in trouble come and go on the open layers, and too much of that would be counted.
+            if channel == 0 { lately.without(all.open) | all.held(0) } else { lately }
+        };
+        (0..MAX_CHANNELS).map(|channel| self.cost.rate(layers(channel))).sum()
+    }
+
+    pub fn own(&self) -> (TitleUsage, Claims) {
+        let usage = TitleUsage {
+            crowd: self.crowd,
+            by_unicast: self.by_unicast,
+            wanted: self.wanted.most(),
+            flowing: self.flowing.each_ref().map(Tally::most),
+            lines_bps: self.lines_bps,
+        };
+        let (mut claims, (opening, gaps)) = (self.claims.clone(), self.opening.unwrap_or_default());
+        claims.open = LayerSet::first(opening[0].min(usage.wanted)).without(gaps);
+        for (place, _) in self.holders.iter() {
+            let channel = usize::from(place) / MAX_LAYERS;
+            claims.held.resize(channel + 1, LayerSet::NONE);
+            claims.held[channel] = claims.held[channel].with(place % MAX_LAYERS as u8);
+        }
+        (usage, claims)
+    }
+
+    pub fn demand(&self) -> Demand {
+        let (mut usage, mut claims) = self.own();
+        for (_, other) in self.others.values() {
+            usage.add(&other.0);
+            claims.add(&other.1);
+        }
+        Demand { cost: self.cost.clone(), usage, claims }
+    }
+}

@@ -1,0 +1,97 @@
+//! Shares a link that can't carry all the layers that its consoles want.
+//!
+//! It raises the sum, over consoles, of a claim times the logarithm of a rate. With infinitely fine
+//! layers, each title's rate would then go with its claims. `journal/crowded-links.md` has the numbers' reasons.
+
+use tidecast_wire::layer_set::LayerSet;
+
+use super::division::Demand;
+use super::ladder::Rung;
+use crate::base::tuning::CROWD_WEIGHT;
+
+/// However urgent the others claim to be, a title weighs this share of what its crowd alone would.
+const LEAST_WEIGHT: f64 = 0.5;
+/// A change costs messages, and overfills the link while leaves take effect. So it must gain this much
+/// for the share of a title's layers that it closes, and this much more for the share of its rate.
+const CHANGE_COST: (f64, f64) = (0.15, 0.5);
+
+/// Some layers that a title could have.
+#[derive(Clone, Copy)]
+struct Choice {
+    layers: LayerSet,
+    cost_bps: f64,
+    worth: f64,
+}
+
+/// The ordinary layers to open of each title's first channel. It takes their cost from `room`.
+pub(super) fn open_wanted(
+    titles: &[Demand],
+    may_leave_gaps: bool,
+    room: &mut f64,
+) -> Vec<LayerSet> {
+    let wanted_bps: f64 = titles.iter().map(|it| it.charge(it.wanted())).sum();
+    if wanted_bps <= *room {
+        *room -= wanted_bps;
+        return titles.iter().map(Demand::wanted).collect();
+    }
+    let weighted = titles.iter().zip(weights(titles));
+    let all =
+        Vec::from_iter(weighted.map(|(it, weight)| choices(it, weight, may_leave_gaps, *room)));
+    let mut chosen =
+        vec![Choice { layers: LayerSet::NONE, cost_bps: 0.0, worth: f64::MIN }; titles.len()];
+    let mut steps =
+        Vec::from_iter(all.iter().zip(&chosen).map(|(all, it)| best_step(all, it, *room)));
+    let gain = |step: &Option<(f64, Choice)>| step.map_or(0.0, |it| it.0);
+    while let Some(title) =
+        (0..steps.len()).rev().max_by(|a, b| gain(&steps[*a]).total_cmp(&gain(&steps[*b])))
+        && let Some((_, next)) = steps[title]
+    {
+        let step_bps = next.cost_bps - chosen[title].cost_bps;
+        if step_bps <= *room {
+            (chosen[title], *room) = (next, *room - step_bps);
+        }
+        steps[title] = best_step(&all[title], &chosen[title], *room);
+    }
+    chosen.iter().map(|choice| choice.layers).collect()
+}
+
+/// The choice within `room` that gains most over `held` for each bit, and that gain.
+fn best_step(choices: &[Choice], held: &Choice, room: f64) -> Option<(f64, Choice)> {
+    let better =
+        choices.iter().filter(|it| it.worth > held.worth && it.cost_bps - held.cost_bps <= room);
+    let gain =
+        |it: &Choice| ((it.worth - held.worth) / (it.cost_bps - held.cost_bps).max(1.0), *it);
+    better.map(gain).max_by(|a, b| a.0.total_cmp(&b.0))
+}
+
+fn weights(titles: &[Demand]) -> impl Iterator<Item = f64> {
+    let crowd = |title: &Demand| f64::from(title.usage.crowd.max(1));
+    let by_crowd = move |title: &Demand| crowd(title).powf(CROWD_WEIGHT);
+    let by_claims = move |title: &Demand| title.claims.weight() / crowd(title).sqrt();
+    let crowds: f64 = titles.iter().map(by_crowd).sum();
+    let claims = titles.iter().map(by_claims).sum::<f64>().max(1.0);
+    titles.iter().map(move |it| (by_claims(it) / claims).max(LEAST_WEIGHT * by_crowd(it) / crowds))
+}
+
+fn choices(title: &Demand, weight: f64, may_leave_gaps: bool, room: f64) -> Vec<Choice> {
+    let (Demand { cost, claims, .. }, wanted) = (title, title.wanted());
+    let (total, may_leave_gaps) = (claims.weight(), may_leave_gaps && claims.ignoring_gaps == 0);
+    let lines = Vec::from_iter(claims.lines().map(|(line, weight)| (line, weight / total)));
+    let (open_bps, paid_bps) =
+        (cost.rate(claims.open).max(1.0), title.charge(claims.open).max(1.0));
+    let choice = |rung: &Rung| {
+        let cost_bps = rung.rate_bps.min(claims.most_bps());
+        let used: f64 = lines.iter().map(|(line, share)| share * rung.log_rate_on(*line)).sum();
+        // Layers that are wanted only for probes are worth a little too.
+        let spare = rung.log_rate_on(u8::MAX) * if lines.is_empty() { 1.0 } else { 1e-3 };
+        let change = CHANGE_COST.0 * cost.rate(claims.open.without(rung.layers)) / open_bps
+            + CHANGE_COST.1 * (1.0 - cost_bps / paid_bps).max(0.0);
+        Choice { layers: rung.layers, cost_bps, worth: weight * (used + spare - change) }
+    };
+    let is_possible = |rung: &&Rung| {
+        rung.layers.without(wanted).is_empty()
+            && rung.rate_bps.min(claims.most_bps()) <= room
+            && (may_leave_gaps || rung.layers == LayerSet::first(rung.layers.height()))
+    };
+    cost.ladder().iter().filter(is_possible).map(choice).collect()
+}
