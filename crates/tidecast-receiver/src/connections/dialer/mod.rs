@@ -114,7 +114,7 @@ struct Search {
     invited: Option<Time>,
     /// The last edge to say so.
     last_open: Option<SocketAddr>,
-    any_answered: bool,
+    last_answer: Option<Time>,
     began_pressed: bool,
     is_pressed: bool,
 }
@@ -190,7 +190,7 @@ impl Dialer {
             asks_from: start,
             invited: None,
             last_open: None,
-            any_answered: false,
+            last_answer: None,
             began_pressed: false,
             is_pressed: false,
         });
@@ -233,7 +233,7 @@ impl Dialer {
         // A small fleet's round has so few probes that loss can take them all.
         let is_last_chance = until_hurry.is_zero()
             && self.silence < LONGEST_SILENCE
-            && !search.any_answered
+            && search.last_answer.is_none_or(|at| !self.is_queueing && now - at > QUEUE_REST)
             && !self.is_path_full;
         let longest = if self.persists || is_last_chance { 2 * HURRIED_GAP } else { ROUND };
         let gap = match pace {
@@ -268,7 +268,7 @@ impl Dialer {
         let index = self.edge(address)?;
         self.probes_pass = true;
         let search = self.search.as_mut()?;
-        search.any_answered = true;
+        search.last_answer = Some(now);
         if let Availability::Full(named) = availability {
             // Other edges are asked at once the first time, as one full edge says little of them.
             (self.is_queueing, search.asks_from, search.invited) = (true, now, None);
@@ -413,7 +413,7 @@ impl Dialer {
             self.edges.iter().filter(|it| it.rejected.is_some() || it.has_bad_tunnel).count();
         Some(if self.edges.is_empty() {
             Wait::NoAddress
-        } else if search.any_answered && search.handshakes > 1 && !self.is_queueing {
+        } else if search.last_answer.is_some() && search.handshakes > 1 && !self.is_queueing {
             Wait::NoHandshake
         } else {
             Wait::NoAnswer { foreign }
