@@ -1,6 +1,8 @@
 //! Coded rows, as an edge makes them and as a console receives them.
 
+use std::cell::RefCell;
 use std::fmt;
+use std::ops::{Deref, DerefMut};
 
 use crc_fast::CrcAlgorithm;
 
@@ -58,7 +60,7 @@ pub struct CodedRow {
     object: ObjectId,
     generation: Generation,
     id: RowId,
-    bytes: Box<Aligned>,
+    bytes: RowBuffer,
 }
 
 impl CodedRow {
@@ -79,7 +81,7 @@ impl CodedRow {
 
     /// Its bytes.
     pub fn bytes(&self) -> &Row {
-        &self.bytes.0
+        &self.bytes
     }
 
     /// What a console holds if it gets the symbols in the mask `columns`.
@@ -148,10 +150,11 @@ impl RowSum {
         &self,
         mut precoded: impl FnMut(u16) -> (&'a Row, RowCheck),
     ) -> Result<CodedRow, Rotten> {
-        let (mut sum, mut checks) = (Box::new(Aligned::ZERO), 0);
+        let (mut sum, mut checks) = (RowBuffer::dirty(), 0);
+        sum.fill(0);
         for &place in &self.terms {
             let (row, check) = precoded(place);
-            add(&mut sum.0, row);
+            add(&mut sum, row);
             checks ^= check.0;
         }
         self.check(sum, checks)
@@ -162,20 +165,20 @@ impl RowSum {
         &self,
         mut read: impl FnMut(u16, &mut Row) -> Result<RowCheck, E>,
     ) -> Result<Result<CodedRow, Rotten>, E> {
-        let (mut sum, mut term) = (Box::new(Aligned::ZERO), Aligned::ZERO);
-        let mut checks = read(self.terms[0], &mut sum.0)?.0;
+        let (mut sum, mut term) = (RowBuffer::dirty(), RowBuffer::dirty());
+        let mut checks = read(self.terms[0], &mut sum)?.0;
         for &place in &self.terms[1..] {
-            checks ^= read(place, &mut term.0)?.0;
-            add(&mut sum.0, &term.0);
+            checks ^= read(place, &mut term)?.0;
+            add(&mut sum, &term);
         }
         Ok(self.check(sum, checks))
     }
 
     /// The sum is checked, not its terms, so bytes that change while they are read are caught too.
-    fn check(&self, bytes: Box<Aligned>, checks: u64) -> Result<CodedRow, Rotten> {
+    fn check(&self, bytes: RowBuffer, checks: u64) -> Result<CodedRow, Rotten> {
         let Self { object, generation, id, .. } = *self;
         let places = self.terms.iter().map(|&place| place_hash(object, generation, place));
-        if crc(&bytes.0) != places.fold(checks, |sum, place| sum ^ place) {
+        if crc(&bytes) != places.fold(checks, |sum, place| sum ^ place) {
             return Err(Rotten);
         }
         Ok(CodedRow { object, generation, id, bytes })
@@ -196,8 +199,53 @@ pub fn push_rows(rows: &mut Vec<Row>, bytes: &[u8]) {
 #[repr(align(64))]
 struct Aligned(Row);
 
-impl Aligned {
-    const ZERO: Self = Self([0; ROW_BYTES]);
+/// Room for a row, which its thread uses again. To allocate and clear each took an eighth of a sender's time.
+#[derive(Clone, PartialEq, Eq)]
+struct RowBuffer(Vec<Aligned>);
+
+/// The most buffers that a thread keeps.
+const SPARE_BUFFERS: usize = 4;
+
+thread_local! {
+    static SPARE: RefCell<Vec<Vec<Aligned>>> = const { RefCell::new(Vec::new()) };
+}
+
+impl RowBuffer {
+    /// It may hold an earlier row.
+    fn dirty() -> Self {
+        SPARE.with_borrow_mut(Vec::pop).map_or_else(Self::new, Self)
+    }
+
+    #[cold]
+    fn new() -> Self {
+        Self(vec![Aligned([0; ROW_BYTES])])
+    }
+}
+
+impl Deref for RowBuffer {
+    type Target = Row;
+
+    fn deref(&self) -> &Row {
+        &self.0[0].0
+    }
+}
+
+impl DerefMut for RowBuffer {
+    fn deref_mut(&mut self) -> &mut Row {
+        &mut self.0[0].0
+    }
+}
+
+impl Drop for RowBuffer {
+    fn drop(&mut self) {
+        // A thread that is ending keeps none.
+        let _ = SPARE.try_with(|spare| {
+            let mut spare = spare.borrow_mut();
+            if spare.len() < SPARE_BUFFERS {
+                spare.push(std::mem::take(&mut self.0));
+            }
+        });
+    }
 }
 
 fn add(sum: &mut Row, row: &Row) {
