@@ -51,9 +51,6 @@ pub struct Verifier {
     tagger: Tagger,
     /// Newest first.
     epochs: Vec<KnownKeys>,
-    /// For the latest interval, key and length of symbol.
-    #[cfg(target_arch = "x86_64")]
-    wide: Option<((u64, ChainKey, usize), Option<wide_gmac::WideGmac>)>,
 }
 
 /// The start of an epoch's chain, as far as it has been disclosed.
@@ -66,12 +63,7 @@ struct KnownKeys {
 impl Verifier {
     /// Starts with no anchors.
     pub fn new(channel: ChannelId) -> Self {
-        Self {
-            tagger: Tagger::new(channel),
-            epochs: Vec::new(),
-            #[cfg(target_arch = "x86_64")]
-            wide: None,
-        }
+        Self { tagger: Tagger::new(channel), epochs: Vec::new() }
     }
 
     /// Takes an epoch's anchor. It keeps as many as an [`Opener`] keeps keys.
@@ -122,16 +114,6 @@ impl Verifier {
     ) -> Option<bool> {
         let (sequence, index) = split(interval);
         let key = *self.epochs.iter().find(|held| held.sequence == sequence)?.keys.get(index)?;
-        #[cfg(target_arch = "x86_64")]
-        {
-            let wanted = (interval, key, symbol.len());
-            self.wide.take_if(|(made_for, _)| *made_for != wanted);
-            let bytes = || hash(Purpose::Tag, self.tagger.channel, interval, key);
-            let make = || (wanted, wide_gmac::WideGmac::new(&bytes(), symbol.len()));
-            if let (_, Some(wide)) = self.wide.get_or_insert_with(make) {
-                return Some(wide.tag(nonce(layer, number), symbol) == tag);
-            }
-        }
         Some(self.tagger.tag(interval, key, layer, number, symbol) == tag)
     }
 }
@@ -180,12 +162,20 @@ impl Chain {
 pub struct Tagger {
     channel: ChannelId,
     latest: Option<((u64, ChainKey), LessSafeKey)>,
+    /// For the latest interval, key and length of symbol.
+    #[cfg(target_arch = "x86_64")]
+    wide: Option<((u64, ChainKey, usize), Option<wide_gmac::WideGmac>)>,
 }
 
 impl Tagger {
     /// A tagger for all of a channel's layers.
     pub fn new(channel: ChannelId) -> Self {
-        Self { channel, latest: None }
+        Self {
+            channel,
+            latest: None,
+            #[cfg(target_arch = "x86_64")]
+            wide: None,
+        }
     }
 
     /// The start of the symbol's AES-GMAC.
@@ -197,13 +187,32 @@ impl Tagger {
         number: u64,
         symbol: &[u8],
     ) -> Tag {
+        #[cfg(target_arch = "x86_64")]
+        {
+            let wanted = (interval, key, symbol.len());
+            self.wide.take_if(|(made_for, _)| *made_for != wanted);
+            let bytes = || hash(Purpose::Tag, self.channel, interval, key);
+            let make = || (wanted, wide_gmac::WideGmac::new(&bytes(), symbol.len()));
+            if let (_, Some(wide)) = self.wide.get_or_insert_with(make) {
+                return wide.tag(nonce(layer, number), symbol);
+            }
+        }
+        self.tag_by_library((interval, key), nonce(layer, number), symbol)
+    }
+
+    fn tag_by_library(
+        &mut self,
+        (interval, key): (u64, ChainKey),
+        nonce: [u8; NONCE_LEN],
+        symbol: &[u8],
+    ) -> Tag {
         self.latest.take_if(|(made_for, _)| *made_for != (interval, key));
         let (_, cipher) = self.latest.get_or_insert_with(|| {
             let bytes: [u8; 16] = hash(Purpose::Tag, self.channel, interval, key);
             let cipher = UnboundKey::new(&AES_128_GCM, &bytes).expect("it has the right length");
             ((interval, key), LessSafeKey::new(cipher))
         });
-        let nonce = Nonce::assume_unique_for_key(nonce(layer, number));
+        let nonce = Nonce::assume_unique_for_key(nonce);
         let tag = cipher.seal_in_place_separate_tag(nonce, Aad::from(symbol), &mut []);
         prefix(tag.expect("a symbol is far below the cipher's limit").as_ref())
     }

@@ -1,7 +1,7 @@
 //! The start of a symbol's AES-GMAC, on 512-bit vectors.
 //!
 //! The library works out the powers of its hash key anew for each message, which is most of its time
-//! for a symbol. This keeps them. Only consoles use it, and only with keys that are already public.
+//! for a symbol. This keeps them. Edges use it with secret keys, so it neither branches nor indexes on one.
 
 use std::arch::x86_64::*;
 
@@ -54,7 +54,8 @@ impl WideGmac {
             .encrypt(&mut zeros)
             .ok()?;
         let reversed = u128::from_be_bytes(zeros);
-        let hash_key = (reversed << 1) ^ ((reversed >> 127) * POLYNOMIAL);
+        let hash_key =
+            (reversed << 1) ^ (std::hint::black_box((reversed >> 127).wrapping_neg()) & POLYNOMIAL);
         let (mut powers, mut power) = (vec![[0; LANES]; len.div_ceil(LANES * BLOCK)], hash_key);
         for place in powers.as_flattened_mut()[..len.div_ceil(BLOCK)].iter_mut().rev() {
             power = multiply(power, hash_key);
@@ -134,7 +135,7 @@ fn number(vector: __m128i) -> u128 {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{KnownKeys, Tagger, Verifier};
+    use super::super::{KnownKeys, Tagger, Verifier, nonce};
     use crate::ids::ChannelId;
 
     #[test]
@@ -146,7 +147,11 @@ mod tests {
         verifier.epochs.push(KnownKeys { sequence: 0, anchor: [0; 16], keys: keys.clone() });
         for len in 1..bytes.len() {
             let (interval, layer, number) = (len as u64 / 3 % 200, len as u8, (len as u64) << 29);
-            let tag = tagger.tag(interval, keys[interval as usize], layer, number, &bytes[..len]);
+            let tag = tagger.tag_by_library(
+                (interval, keys[interval as usize]),
+                nonce(layer, number),
+                &bytes[..len],
+            );
             let mut verify = |symbol: &[u8]| verifier.verify(interval, layer, number, symbol, tag);
             assert_eq!(verify(&bytes[..len]), Some(true), "{len}");
             bytes[len * 7 / 8] ^= 1 << (len % 8);
