@@ -16,6 +16,7 @@ use tidecast_wire::code::{
 };
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::processor::prefetch;
 use tidecast_wire::proof::ProvenBlock;
 
 use crate::files::{Wait, reserve, uncache};
@@ -95,6 +96,7 @@ impl PrecodedFile {
             Wait::Never => self.precoder.get().ok_or(io::ErrorKind::WouldBlock)?,
         };
         let (sum, checks) = (precoder.sum(generation, id), self.kept_checks(generation, wait)?);
+        sum.terms().iter().for_each(|place| prefetch(&checks[usize::from(*place)]));
         let start = precoded_offset(&self.layout, generation);
         let offset = |place: u16| start + u64::from(place) * ROW;
         if matches!(wait, Wait::ForDisk) {

@@ -93,6 +93,9 @@ impl Emitter {
         let (packet_time, packet_len) =
             (self.packet_time(), self.descriptor().layout().packet_len());
         let Some((epoch, sealer)) = &mut self.keyed else { return 0 };
+        let is_next =
+            |it: &&Layer| it.index == index + 1 && it.due(epoch).is_some_and(|at| at <= turn.now);
+        self.layers.iter().find(is_next).inspect(|it| it.read_ahead.prefetch(it.next));
         let Some(layer) = self.layers.iter_mut().find(|layer| layer.index == index) else {
             return 0;
         };
@@ -110,6 +113,9 @@ impl Emitter {
             else {
                 break;
             };
+            if layer.next + 1 < end {
+                layer.read_ahead.prefetch(layer.next + 1);
+            }
             match layer.read_ahead.row(layer.next, turn.blocks) {
                 Poll::Ready(Some(row)) => {
                     sealer.seal(index, layer.next, row, packet);

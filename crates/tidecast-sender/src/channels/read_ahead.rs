@@ -11,6 +11,7 @@ use crate::base::blocks::{Blocks, Read};
 use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::code::CodedRow;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::processor::prefetch;
 use tidecast_wire::schedule::Schedule;
 
 /// A read from the disk may take this long without holding the layer up.
@@ -41,6 +42,18 @@ impl ReadAhead {
             self.read_next(blocks);
         }
         self.rows[0].poll()
+    }
+
+    /// Starts to load the symbol of packet `number`. A row that was read ahead has left the cache.
+    pub fn prefetch(&self, number: u64) {
+        let (at, columns) = (number.wrapping_sub(self.first) as usize, self.layout.columns());
+        if let Some(Poll::Ready(Some(row))) = self.rows.get(at / columns).map(Read::poll) {
+            row.bytes()
+                .chunks(self.layout.symbol_size())
+                .nth(at % columns)
+                .into_iter()
+                .for_each(prefetch);
+        }
     }
 
     /// Starts reads for the rows from packet `number` on, but no more than the layer sends in `most`.

@@ -199,12 +199,12 @@ pub fn push_rows(rows: &mut Vec<Row>, bytes: &[u8]) {
 #[repr(align(64))]
 struct Aligned(Row);
 
-/// Room for a row, which its thread uses again. To allocate and clear each took an eighth of a sender's time.
+/// Room for a row, which its thread uses again. To allocate and clear each took a twelfth of a sender's time.
 #[derive(Clone, PartialEq, Eq)]
 struct RowBuffer(Vec<Aligned>);
 
-/// The most buffers that a thread keeps.
-const SPARE_BUFFERS: usize = 4;
+/// The most buffers that a thread keeps, which is what a fast one sends between two wakes.
+const SPARE_BUFFERS: usize = 32;
 
 thread_local! {
     static SPARE: RefCell<Vec<Vec<Aligned>>> = const { RefCell::new(Vec::new()) };
