@@ -28,17 +28,31 @@ fn download(seed: u64, rate_bps: u64, line: LineKind) -> (f64, LineCounters) {
     (bits / 8.0 / scenario.length as f64, outcome.lines[0])
 }
 
+/// Cubic's share of a line with a queue of 20 ms.
+fn share_on_a_short_queue(seed: u64, rate_bps: u64) -> f64 {
+    let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
+    let [buffer, batch, delay, leave_delay] = [20, 1, 1, 2000].map(ms);
+    let line = LineKind { bucket, buffer, batch, delay, leave_delay, rival, ..LineKind::default() };
+    download(seed, rate_bps, line).1.rival_share
+}
+
+/// That would spoil most seeds. The next test has every seed meet the bound.
 #[test]
 fn another_download_whose_queue_is_partly_hidden_is_not_taken_to_have_ended() {
     for rate_bps in [17_654_321, 13_271_605] {
-        let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
-        let [buffer, batch, delay, leave_delay] = [20, 1, 1, 2000].map(ms);
-        let line =
-            LineKind { bucket, buffer, batch, delay, leave_delay, rival, ..LineKind::default() };
-        // About one download in ten misses the other at its start, and any changed byte picks which.
-        let shares =
-            [1, 2, 3, 4, 5].map(|seed| download(seed, rate_bps, line.clone()).1.rival_share);
+        let shares = [1, 2, 3, 4, 5].map(|seed| share_on_a_short_queue(seed, rate_bps));
         assert!(shares.iter().filter(|share| **share > 0.35).count() >= 4, "{shares:?}");
+    }
+}
+
+/// A known issue, which about one seed in ten shows.
+#[test]
+#[should_panic(expected = "too small a share")]
+fn another_download_on_a_short_queue_always_keeps_its_share() {
+    let others = (6..40).map(|seed| (seed, 13_271_605));
+    for (seed, rate_bps) in [(1, 17_654_321), (5, 13_271_605)].into_iter().chain(others) {
+        let share = share_on_a_short_queue(seed, rate_bps);
+        assert!(share > 0.35, "{share} is too small a share, in seed {seed}");
     }
 }
 
