@@ -40,6 +40,19 @@ fn they_keep_their_channels_and_their_speed() {
     }
 }
 
+#[test]
+fn members_of_an_edge_that_runs_for_a_twentieth_of_the_time_get_their_keys_from_the_others() {
+    let pause = |second| Fault {
+        lasts: Duration::from_secs(19),
+        ..from(second, Trouble::FreezeEdges(vec![0]))
+    };
+    let strain = (0..5).map(|edge| from(10, Trouble::StrainEdge(edge)));
+    let faults = strain.chain([10, 30, 50].map(pause)).collect();
+    let outcome = run(&Scenario { faults, is_crowd: true, ..calm() }, false).unwrap();
+    assert_eq!(outcome.missed_a_key, [0; 0]);
+    assert!(keys_by_pass(&outcome) > 0);
+}
+
 /// Each runs under the lockout checks, which count the keys that passes get.
 #[test]
 fn they_are_locked_out_when_they_are_revoked_or_their_tokens_expire() {
