@@ -53,6 +53,14 @@ fn members_of_an_edge_that_runs_for_a_twentieth_of_the_time_get_their_keys_from_
     assert!(keys_by_pass(&outcome) > 0);
 }
 
+#[test]
+fn members_with_slots_for_their_keys_keep_every_promise_through_random_faults() {
+    for seed in 0..8 {
+        let scenario = Scenario { is_crowd: true, ..Scenario::calm(seed).with_faults() };
+        assert_eq!(run(&scenario, false).err(), None, "{seed}");
+    }
+}
+
 /// Each runs under the lockout checks, which count the keys that passes get.
 #[test]
 fn they_are_locked_out_when_they_are_revoked_or_their_tokens_expire() {
