@@ -17,6 +17,7 @@ mod key_slots;
 mod keyring;
 mod lateness;
 mod lull;
+mod pass_holders;
 mod progress;
 mod relay_session;
 mod service;

@@ -19,13 +19,13 @@ use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
 use tidecast_wire::time::Time;
 
-use self::passes::Passes;
 use super::admission::{edges, in_service, may_be_stale, released, standing};
 use super::connections::{Connections, SessionId, Tell};
 use super::identity::Identity;
 use super::key_slots::{KeySlots, lead_of};
 use super::keyring::Keyring;
 use super::lull::Lull;
+use super::pass_holders::PassHolders;
 use super::relay_session::RelaySession;
 use super::session::{Context, Session, answer_complaint};
 use super::silence::Silence;
@@ -52,7 +52,7 @@ pub struct SessionTable {
     /// By title number.
     keyrings: BTreeMap<u32, Arc<Keyring>>,
     key_slots: KeySlots,
-    passes: Passes,
+    passes: PassHolders,
     turns: Turns,
     sweep_from: SessionId,
     last_sweep: Time,
@@ -94,7 +94,7 @@ impl SessionTable {
             lulls: Vec::new(),
             keyrings: BTreeMap::new(),
             key_slots: KeySlots::default(),
-            passes: Passes::new(seed),
+            passes: PassHolders::new(seed),
             turns: Turns::default(),
             sweep_from: 0,
             last_sweep: Time::default(),
