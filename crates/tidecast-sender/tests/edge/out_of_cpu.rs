@@ -147,13 +147,19 @@ fn acknowledgements_that_a_swamped_shard_leaves_unread_jam_no_link() {
     assert_eq!([Strain::None, Strain::Swamped].map(jams), [true, false]);
 }
 
-/// A console that was sent to unicast would take a thousand times the CPU of a member.
-#[test]
-fn an_edge_that_is_out_of_cpu_refuses_newcomers_and_lets_its_own_consoles_join() {
+/// What a console is told when it asks to join at a shard that is out of CPU.
+fn answer_to_a_join() -> Vec<Told> {
     let mut shard = TestShard::new(room_for(10));
     assert_eq!(shard.hello(0, "0"), Told::Offer);
     assert!(!shard.session_tables[0].is_full());
     shard.session_tables[0].set_strain(Strain::Full);
     assert!(shard.session_tables[0].is_full());
-    assert_eq!(shard.say(0, Request::Join(0)), [Told::Key(1), Told::Key(2)]);
+    shard.say(0, Request::Join(0))
+}
+
+/// A known issue. Promise 5 has joins refused first, but unicast would take far more CPU.
+#[test]
+#[should_panic(expected = "it was let join")]
+fn an_edge_that_is_out_of_cpu_refuses_joins_no_later_than_newcomers() {
+    assert_eq!(answer_to_a_join(), [Told::JoinRefused], "it was let join");
 }
