@@ -99,6 +99,9 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Answers on a bad line](answers-on-a-bad-line.md) | How does a console get an answer within 10 s under heavy loss? |
 | [Fault seeds](fault-seeds.md) | What breaks promise 3 once in thousands of runs? |
 | [Reports](reports.md) | How seldom can a console speak? |
+| [Key passes](key-passes.md) | How does a member get keys while no edge can take it? |
+| [Key slots](key-slots.md) | How does a crowd's cost become even, and small? |
+| [Admission](admission.md) | How fast can an edge take newcomers? |
 | [Out of CPU](out-of-cpu.md) | How does an edge find its own limit? |
 | [Hostile members](hostile-members.md) | What can one member cost the others? |
 | [Edge CPU](edge-cpu.md) | Where does an edge's CPU time go? |
