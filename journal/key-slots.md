@@ -46,8 +46,8 @@ and was not tried with unicast, publishing or a limit on memory, so it is not se
 |---|---|---|---|
 | One title | 5.5 to 5.9, then 4.4 to 4.7 | 5.3 to 5.6, then 4.7 to 5.0 | |
 | 50 titles | 3.0 to 3.5, then 2.7 to 3.0 | 2.6 to 2.9, then 3.1 to 4.1 | |
-| One title, later | SEND1OLD | | SEND1NEW |
-| 50 titles, later | SEND50OLD | | SEND50NEW |
+| One title, three later pairs | 4.4 to 5.0 | | 4.9 to 5.8 |
+| 50 titles, three later pairs | 2.9 to 3.3 | | 3.5 to 4.1 |
 
 Clearing buffers had been 3% of the profile, and hashing for tags fell from 4.2 to 2.6%. The goals of 7 and 4.5 are missed. A third of what is left is the kernel's reading of rows.
 Mapping them might halve that, but a truncated file or a bad sector would then kill the edge, and a page that is not in memory would stall its channels.
