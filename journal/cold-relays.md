@@ -41,6 +41,7 @@ Relays' keys are drawn afresh for each run, and decide whether the one that dies
 | Also served as they fill, two runs | 1.076, 1.071 | 1.227, 1.120 | 2.1%, 2.3% |
 | Also moved off a busy relay sooner | 1.077 | 1.121 | 2.7% |
 | The same, on a seed that was not tuned to | 1.092 | 1.189 | 2.7% |
+| With all the later changes below, on the first seed | 1.098 | 1.275 | 2.6% |
 
 The second row was an accident: the relay forgot to report what it was filling. In the later rows the relays took in 1.07 to 1.08 times their titles, headers included, so a block does cross the link once.
 
