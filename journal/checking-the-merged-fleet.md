@@ -20,7 +20,8 @@ The probe and the other 88 cases ran unchanged.
 
 ## The fleet
 
-All 93 cases passed at 6e8cdd62. So did 55 of the rig's scenarios, some there and the rest at d94855bf. The rig's upgrades and its `homes_*` measurements were not run.
+All 93 cases passed at 6e8cdd62. So did 56 of the rig's scenarios, some there and the rest at d94855bf. Of those, `leaving` and `tokens` tripped the two checks above before they were ported, and were judged from their records.
+After leases, passes and parts had landed, `record_relay`, three scenarios of power cuts and 33 cases on consoles and their disks passed at b10ad205.
 
 | Fault | Result |
 |---|---|
@@ -33,7 +34,7 @@ All 93 cases passed at 6e8cdd62. So did 55 of the rig's scenarios, some there an
 | 104 random faults of disks, folder and archive, under four loops of `revoke` | None of 69 confirmed bans was lost |
 | Bans and grants with the archive down, and then a power cut | The bans held, and the grants waited |
 
-Three alarms were the test's own:
+Three other alarms were the test's own:
 
 - Cutting a site off seemed to cost every console 2 to 4.6 s. The bridge had forgotten that site's addresses, and flooded about 1 Mbit/s meant for it down each home's line of 8. With flooding off for five homes of six, only the sixth lost time.
 - A console seemed to get no refusal, but its home had been barred from the edge that it asked.
@@ -67,6 +68,36 @@ On real processes, members' edge was killed and their handshakes were dropped, s
 
 A banned console that can't shake hands hears no refusal, and tells its application every 4 s that it is waiting. Key slots need 2,000 members, so these runs had none.
 
+**Passes and parts don't work together.** A member that had only its pass stopped at 53% of a title of 1 GB, and in the simulation four consoles, of which only some lost their edge, kept 90% of their speed.
+A pass names one channel, and joining the next takes a connection. That is a known issue. The likely fix is to let a request name any channel that was open to the member.
+
+## Leases and large writes
+
+`get` wrote to ext4 on a loop device, whose image was copied without a sync to play a power cut. Each finished file was hashed after one more cut. All 123 were right.
+
+| Downloads | Faults | Most received, over the title's size |
+|---|---|---|
+| 50 of 150 MB | 33 power cuts, 26 kills or interrupts, 19 full disks, 13 other writers, and 17 runs by 0.4 | 1.95, with two power cuts and rows in extra memory. Files that were cut short are left out |
+| 66 of 100 MB, by unicast | 41 late changes by another program: writes, mapped writes, holes, cuts, and writes whose time was put back | 1.5 at most, likewise |
+| 7 of 1 GB, with parts | 2 power cuts, 5 kills or interrupts, 3 full disks, 3 other writers, and 2 runs by 0.4 | 1.36 |
+
+No reader waited over a second to open the partial file, and a second `get` was told that the path was in use. The disk was fast, so sweeps were not tried.
+
+## A relay that is filling
+
+Bans, a power cut, rot in the partial copy and a cut from its edges gave no wrong byte, and no silence over 3.3 s. When an edge died, all its homes left it for the edges, since homes that keep pace with a fill have no slack.
+That led to d6e1511b.
+
+## Consoles that lie about a link
+
+This was only read, before it landed. One witness that claimed to hold every layer could outweigh the rest, and so deepen a true cut. Its author reports that as mended, and that a liar can still weaken a cut by claiming open layers that it does not hold.
+
+## Not checked
+
+- Nothing ran on the links' estimates and the new rate controller, from 1d7b5bd5 on. Liars on real processes should come first.
+- The rig's upgrades, `homes_*`, two seeds of `chaos`, and seven of the `record_*` scenarios were not run. Its `wire.py` needs to learn parts and sweeps before it can check a title over 1 GB.
+- No fix was taken out to see its test fail.
+
 ## Replaced tests
 
 | Change | Verdict |
@@ -81,3 +112,5 @@ A banned console that can't shake hands hears no refusal, and tells its applicat
 | b5ccfbc7, a machine that is frozen again as it wakes | It excused more than its cause. b8a2e631 narrowed it |
 | 1593759f, 2f491199, e82fa836 and f780bf3c, tests of known issues | The same bounds or stricter ones. The simulation's `stopped` now assumes the watchdog, so only the test on real processes shows that |
 | bd153c82, two figures judged over several seeds | **Looser.** A mean, or four seeds of five, lets one seed miss its bound. I guessed that bug 385 would now pass, and its author measured that it does not |
+| 75eebe1b and 5cdb99c8, with parts | Seed 2126 must now pass. The bound on a plan's total rate now holds for each channel, as there are ten where there were three |
+| A proposal to let seed 2126 fail again | Refused, as the test was right: silences had gone from 0 to 7 in 30 seeds. The product was mended instead |
