@@ -53,6 +53,9 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Scratch space](scratch-space.md) | Where do coded rows wait, and what does their decode cost? |
 | [Slow sinks](slow-sinks.md) | How long should a slow disk hold a download back? |
 | [Decode speed](decode-speed.md) | How short can the wait after the last packet be, and is the file read back? |
+| [Read-back](read-back.md) | When are rows written, and how can the read-back overlap the download safely? |
+| [Receive buffer](receive-buffer.md) | How does an ordinary user get full speed from a small socket buffer? |
+| [The gateway's copy](gateway-copy.md) | What does its extra write cost, and why can't it go? |
 | [Hotfixes](hotfixes.md) | How do an old version's blocks and rows count towards a new one? |
 | [Ranges and pace](gateway-ranges.md) | When does the gateway use channels, and how does it see a client's pause or limit? |
 | [Several titles](several-titles.md) | How do a console's own downloads share its line? |

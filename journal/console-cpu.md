@@ -119,3 +119,31 @@ The fabric already hands multicast over in batches, so in the lab a pause would 
 With 400 consoles at 2 to 4 Mbit/s, the profile is flat: the scheduler has 10% and nothing else has 5%. Not polling a
 QUIC link that nothing has stirred, with the changes above, took 20.4 s of CPU to 19.2 and 19.6. The rest is the cold
 start of each wake, so only fewer wakes would cut it much. The system calls of a wake are unchanged.
+
+## Coded rows: passes over cold memory
+
+The target is 1.8 s a GB at 940 Mbit/s, from 3.7. These are single runs of the Rust library, with 2.4 GB to the modelled NVMe, under `perf`, while other work kept the machine's other 28 cores busy.
+BLAKE3's samples varied by 9% between them, so smaller differences mean nothing.
+
+| Change, each on top of those kept | s a GB | Kept |
+|---|---|---|
+| Rows from one pool, past the page cache, and one decoder for all generations | 3.04 | Yes |
+| Our own GMAC for tags, which keeps the powers of its key (dab94893), and symbols end to end | 3.08 | Yes |
+| The network's thread puts each row in the pool itself (576c17ff) | 2.82 | Yes |
+| Prefetch 6 kB ahead of the queue's writes and 3 kB ahead of its reads, and gather 32 rows at a time (50e8b003) | 2.67 | No |
+| Instead, streaming stores into the queue, prefetch 6 kB ahead of its reads, and gather 8 rows at a time (50e8b003) | 2.51 | Only the streaming stores |
+| Those a segment at a time, which needs no new unsafe code (398d840c). This is `get`, with five parts and no `perf` | 2.26 | Yes |
+
+**The wrong guess was that tags cost arithmetic.** The library's GMAC had 12% of the samples, and ours has 5%, but the total did not move. The time reappeared in `aes_hw_encrypt` and in the loop that reads the socket.
+Both were only the first instructions to wait for the store queue, which was full of a symbol's copy to memory that had left the cache. A copy of 1.4 kB to cold memory ran at about 5 GB/s, and one of 16 kB over three times as fast.
+So the gains came from removing the two short cold copies. Our GMAC stays because, with those gone, tags take about 1,300 samples where they took 3,100. It is used only with keys that are already public.
+
+Prefetching ahead of reads gained nothing, and nor did gathering in tiles. On the busy machine each pass over cold memory costs about 0.1 s a GB however it is made. Seven are left: the queue's write and its read, the pool,
+the read of rows, sorting them, solving and gathering, and the read-back is half of another.
+
+What is left, in s a GB: solving 0.30, opening packets 0.27, the socket 0.25, switching threads and starting I/O 0.2, sorting and gathering 0.18, BLAKE3 0.14, tags 0.13, checksums 0.12, and many small parts.
+
+Slices of 64 bytes in the solver, so that its work fits the second-level cache, took 2.41 where 128 bytes took 2.22. They were not kept.
+
+**The target is missed.** In turn, on a busy machine, 0.4's `get` took 3.50, 2.92 and 3.34, and the new one 2.89, 2.52 and 2.67. The Rust library took 2.22 and the C library 2.18. An idle machine was not tried.
+Next to try: one progress event for each batch and not for each row, and finding why `get` costs more than the libraries.

@@ -28,6 +28,8 @@ On four cores that is under 2 s for the last part, so the disk is the limit.
 
 ## Reading back
 
+[A later entry](read-back.md) has the present design.
+
 | Option | Fault |
 |---|---|
 | No read-back | A disk that loses a write gives a wrong file that is called verified |

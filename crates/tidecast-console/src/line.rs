@@ -153,7 +153,8 @@ impl Line {
     }
 
     /// Lets each download that starts from now on keep so many more bytes of rows in memory, which spares
-    /// its disk writing and reading them. A crash loses those rows. A download that waits for its turn holds none.
+    /// its disk writing and reading them. A crash loses those rows, so the default is 0. Offer some where the
+    /// disk is the limit (`journal/read-back.md`). A download that waits for its turn holds none.
     pub fn offer_memory(&self, bytes: u64) {
         self.shared().extra_memory = bytes.try_into().unwrap_or(usize::MAX);
     }

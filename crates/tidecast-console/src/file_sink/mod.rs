@@ -149,7 +149,8 @@ impl FileSink {
     }
 
     /// Spares the disk the read-back, for a file that is only ever read through [`Self::reader`], which
-    /// checks every block. A write that the disk loses is then found only by that, or by a later download.
+    /// checks every block. A write that the disk loses is then found only by that, or by a later download
+    /// (`journal/gateway-copy.md`).
     pub fn checking_only_when_read(mut self) -> Self {
         self.trusts_disk = true;
         self
