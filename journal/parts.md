@@ -63,10 +63,10 @@ In `disks/12-on-a-deep-swing`, a link of 2.4 Gbit/s falls to as little as a fift
 | None | 1.35, 2.47 | 1.48, 2.56 | 2.05, 6.0 | **4.2%** |
 | A console leaves parts and sweeps for 120 s after an overflow, unless it has half (09a94d87) | 1.22, 1.96 | 1.55, 2.19 | 3.14, 8.7 | **2.2%** |
 | It leaves only parts (b20c0cf7) | 1.31, 2.08 | 1.52, 2.67 | 1.88, 5.2 | **2.0%** |
-| **Edges estimate the link's room, and close what doesn't fit** | 1.13, 1.69 | 1.34, 1.85 | 2.69, 8.6 | 0.16% |
+| **Edges estimate the link's room, and close what doesn't fit** | 1.13, 1.66 | 1.34, 1.72 | 3.00, 8.8 | 0.17% |
 
 Consoles on different channels lower their ceilings separately. In a log, those on the first channel fell below the slowest line on sale, took that for a cap on multicast, and turned to unicast.
-Only edges see every channel on a link, so consoles have no fallback of their own. The last row is of a build in which that estimate was still being worked on.
+Only edges see every channel on a link, so consoles have no fallback of their own. The last row is of 7238fc29, which also has a new rate controller. There, each lone disk's row is within 0.03 of its figure here.
 
 ## What went wrong on the way
 

@@ -59,8 +59,21 @@ These are single runs of `get` in `tidecast-bench`, with 2.4 GB, one core and a 
 | 940, SATA | **1.39** | 2.02 | 119 |
 | 940, NVMe | 1.18 | 2.02 | 116 |
 
+These have 1.2 GB, and took turns with 0.4 on a machine with more work than cores. At 100 Mbit/s, the edge and the disk's model shared the console's core.
+
+| Mbit/s, disk | 0.4 | Now |
+|---|---|---|
+| 100, hard disk | 1.88 | **1.22** |
+| 100, eMMC | 1.70 | **1.49** |
+| 300, hard disk, 1% loss | 3.35, 3.28, 3.20 | 1.21, 1.62, 1.65 |
+| 300, hard disk, a line that steps | 2.94 | 2.22 |
+
+**The run of 1.21 is no gain.** It took 38 MiB and received 1.05 titles, so it must have come by unicast from the edge. It kept no log. No rule for slow disks does that, so I suspect
+the choice of a route after a lossy first climb. That choice has changed since, and the row was not run again.
+
 ## What is left
 
+- **A member that has only a key pass stops at the end of its part,** which is a known issue. Its request should be able to name another channel, and it should not leave the first channel while no edge answers.
 - **One pace suits only lines near 300 Mbit/s.** A hard disk at 940 gets 4.5, where its drive allows 1.9 to 2.7. A real one needs 1.45 to 1.6 s for a generation, and a dwell is 1.9 s. Sweeps of two or three paces would close much of that, but each takes room on a link.
 - **On a link of 1 Gbit/s with 40 consoles, sweeps stay closed,** so slow disks keep a p99 of 14 to 16. One sweep there would take a third of the link from the fastest consoles. That trade would probably lower the crowd's p99 a lot.
 - The disk's costs in `policy/disk.rs` are fixed multiples of one timed write. They should be measured during the download.
