@@ -55,7 +55,7 @@ Mapping them might halve that, but a truncated file or a bad sector would then k
 ## Edges in the lab
 
 In `rotation`, the fleet's log takes 29% of the edges' CPU and the mesh's QUIC 23%, against 29% for shards and 16% for channels. So a small morning's cost is mostly the edges' talk with each other, in
-which waking threads is the largest part. Nothing was done about it, and it was not compared with 0.3.
+which waking threads is the largest part. Nothing was done about it. In one pair of runs of its first 45 s, 0.4 took 13.7 s and this build 14.8, so the goal of less than 0.3's is missed.
 
 ## The runs at full size
 
