@@ -50,10 +50,20 @@ pub enum Obstacle {
     #[error("the console can't join groups, or joins on the wrong interface")]
     #[n(4)]
     Console,
+    /// Multicast arrives, but unicast brings far more.
+    #[error("multicast is far slower than unicast, as on much Wi-Fi")]
+    #[n(5)]
+    SlowMulticast,
 }
 
 impl Obstacle {
     /// Every one, in order.
-    pub const ALL: [Self; 5] =
-        [Self::NotDelivered, Self::OldQuerier, Self::PacketSize, Self::Firewall, Self::Console];
+    pub const ALL: [Self; 6] = [
+        Self::NotDelivered,
+        Self::OldQuerier,
+        Self::PacketSize,
+        Self::Firewall,
+        Self::Console,
+        Self::SlowMulticast,
+    ];
 }

@@ -93,6 +93,8 @@ impl Routes {
         match (self.current.route, self.current.heard, other.route) {
             // The native join went to the same router first, and asking it costs the provider nothing.
             (Route::Native, None, Route::HomeRouter(_)) => (Duration::ZERO, SILENCE / 6),
+            // A probe that passes shows that the layers are being sent, and that the join has had its time.
+            (Route::Native, None, _) => (SILENCE / 3, 2 * SILENCE / 3),
             // Most likely the sender has failed, and a whole crowd would probe at once.
             (Route::Native, Some(_), _) => (2 * SILENCE, 2 * SILENCE),
             _ => (SILENCE / 2, SILENCE),

@@ -9,6 +9,7 @@
 use std::time::Duration;
 
 use rand::Rng;
+use tidecast_wire::time::Time;
 
 use super::candidate::Candidate;
 use super::choice::put_off;
@@ -41,9 +42,10 @@ const RETRIAL: (Duration, Duration) = (Duration::from_secs(5), Duration::from_se
 impl Routes {
     /// The most to join for now, in place of a start at `start_bps`. Each second of 16 Mbit/s would leave an access point that sends at
     /// 1 Mbit/s with 15 s of queue, so native multicast first shows that it can keep up with less.
-    pub fn first_step_bps(&self, start_bps: f64) -> Option<f64> {
+    pub fn first_step_bps(&self, now: Time, start_bps: f64) -> Option<f64> {
         let Self { meter, best, .. } = self;
-        let is_over = meter.has_kept_up || meter.spans > 0 || best.0 > FIRST_STEP_BPS;
+        let has_lasted = meter.first_bits.is_some_and(|at| now - at > STEADY_SPAN);
+        let is_over = meter.has_kept_up || has_lasted || best.0 > FIRST_STEP_BPS;
         let is_needed = self.current.route == Route::Native && start_bps > 2.0 * FIRST_STEP_BPS;
         (is_needed && !is_over).then_some(FIRST_STEP_BPS)
     }

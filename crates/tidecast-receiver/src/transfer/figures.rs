@@ -6,6 +6,7 @@ use tidecast_wire::code::ROW_BYTES;
 use tidecast_wire::crowding::PathReport;
 use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::message::Measurements;
+use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
 use super::Transfer;
@@ -42,7 +43,10 @@ impl Transfer {
             layers: self.layers_in_reach,
             jammed: self.breaker.is_open(),
             repeater: self.repeater_in_use(),
-            obstacle: self.obstacle,
+            obstacle: match self.routes.takes_layers() {
+                true => self.obstacle,
+                false => Some(Obstacle::SlowMulticast),
+            },
             // A jammed link has no room for more than is needed.
             path: if self.breaker.is_open() { PathReport::default() } else { self.path_report() },
             silent: channel.is_some_and(|channel| channel.silence(heard_until) > 2 * SILENCE),

@@ -12,7 +12,7 @@ use super::Transfer;
 use crate::outbox::Outbox;
 use crate::policy::{Menu, RateController};
 use crate::routes::{Reception, Switch};
-use crate::tuning::{CAP_TEST, SLOW_LEAVE};
+use crate::tuning::{CAP_TEST, SAMPLE, SLOW_LEAVE};
 
 impl Transfer {
     pub(super) fn review_routes(&mut self, now: Time, menu: Menu, outbox: &mut Outbox) {
@@ -48,11 +48,11 @@ impl Transfer {
     }
 
     /// The one layer to hold in place of rate control's, until the route has shown that it carries that.
-    pub(super) fn first_step(&self) -> Option<LayerIndex> {
+    pub(super) fn first_step(&self, now: Time) -> Option<LayerIndex> {
         let plan = self.membership.plan();
         let rate = |layer: &LayerIndex| plan.rate_bps(&self.layout, *layer) as f64;
-        let highest = self.rate.layers().iter().last().filter(|_| !self.rate.is_silent())?;
-        let most_bps = self.routes.first_step_bps(rate(&highest))?;
+        let highest = self.rate.layers().iter().last()?;
+        let most_bps = self.routes.first_step_bps(now, rate(&highest))?;
         (0..highest).rfind(|layer| rate(layer) <= most_bps)
     }
 
@@ -77,7 +77,11 @@ impl Transfer {
         let takes_layers = self.routes.takes_layers();
         let channel =
             self.membership.granted().filter(|it| it.joined_bps() > 0.0 || !takes_layers)?;
-        let heard_until = self.membership.read_delay.heard_until(now);
+        let heard_until = match self.account.channel_packets {
+            // No packet can be waiting behind others yet, and a needless probe costs little.
+            0 => now - SAMPLE.0,
+            _ => self.membership.read_delay.heard_until(now),
+        };
         let (packet_bits, joined_bps) = (self.layout.packet_bits(), channel.joined_bps());
         let usual_gap = Duration::from_secs_f64(3.0 * packet_bits as f64 / joined_bps.max(1.0));
         // Blocks count as the channel packets that would have brought as much.

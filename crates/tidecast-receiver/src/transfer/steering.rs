@@ -168,7 +168,7 @@ impl Transfer {
             spare_unicast: self.status.spare_unicast,
         });
         let limits = (&self.gateway, self.rate.may_overfill());
-        let first_step = self.first_step();
+        let first_step = self.first_step(now);
         let wanted = |layer| first_step.map_or(layers.contains(layer), |first| layer == first);
         self.membership
             .granted_mut()

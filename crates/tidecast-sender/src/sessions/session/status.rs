@@ -8,6 +8,7 @@ use tidecast_wire::catalogue::EPOCH_LENGTH;
 use tidecast_wire::crowding::{LinkAdvice, PathReport};
 use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::message::{ChannelStatus, Notice, ToConsole};
+use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
 use super::{Context, Session};
@@ -44,7 +45,10 @@ impl Session {
         let line_bps = self.progress.line_bps().unwrap_or(lines.fastest_line_bps);
         let line_bps = line_bps.clamp(lines.slowest_line_bps, lines.fastest_line_bps);
         let is_fetching = !self.fetches.is_empty();
-        let is_unreached = !self.grants.is_member() || self.progress.is_silent();
+        let obstacle = self.progress.latest().0.obstacle;
+        let is_unreached = !self.grants.is_member()
+            || self.progress.is_silent()
+            || obstacle == Some(Obstacle::SlowMulticast);
         let relay = self.relays.link_in_use().filter(|_| {
             !is_fetching && (is_unreached || self.progress.reception == Reception::Unreached)
         });
@@ -64,7 +68,7 @@ impl Session {
             }),
             reception: self.progress.reception,
             repeater: self.progress.latest().0.repeater.filter(|_| self.grants.is_member()),
-            obstacle: self.progress.latest().0.obstacle,
+            obstacle,
             path: self.progress.path(now, self.told_advice.on_trial),
             testified: self.progress.latest().0.path.trouble().map(|_| self.progress.latest().1),
             claim: self.claim,
