@@ -21,6 +21,7 @@ use tidecast_wire::tesla::{self, Anchor};
 use tidecast_wire::time::Time;
 
 use super::authenticator::Authenticator;
+use super::flow_queues::FlowQueues;
 use super::keyring::Epoch;
 use super::layer::Layer;
 use super::packet::{Packet, Verdict};
@@ -57,6 +58,7 @@ pub(crate) struct Channel {
     /// In the order in which they came.
     keys: Vec<(ChannelKey, Epoch)>,
     authenticator: Authenticator,
+    queues: FlowQueues,
     layers: Vec<Option<Box<Layer>>>,
     /// Since when it has been on some layer with no packet, and when it last joined afresh for that.
     silent_since: Time,
@@ -87,6 +89,7 @@ impl Channel {
             keys: Vec::new(),
             authenticator: Authenticator::new(announce.channel, plan.layers.len()),
             layers: plan.layers.iter().map(|_| None).collect(),
+            queues: FlowQueues::default(),
             silent_since: Time::default(),
             renewed: Time::default(),
             wary_until: Time::default(),
@@ -111,7 +114,9 @@ impl Channel {
         }
         self.silent_since = self.silent_since.max(arrived);
         if let Some(advance) = layer.opened.note(number).filter(|_| arrived >= self.wary_until) {
-            listener(Heard::Arrival(arrival(&self.keys, layer, arrived, number, advance)?));
+            let own = arrival(&self.keys, layer, arrived, number, advance)?;
+            let is_held = layer.left.is_none();
+            listener(Heard::Arrival(if is_held { self.queues.note(index, own) } else { own }));
         }
         let (interval, place) = (layer.schedule.interval(number), layer.schedule.place(number));
         let epochs = u32::try_from(layer.schedule.sequence(number)).ok()?;
@@ -398,6 +403,7 @@ impl Channel {
         let layer = self.layers[usize::from(index)].as_mut();
         if let Some(layer) = layer.filter(|layer| layer.left.is_none()) {
             layer.left = Some(now);
+            self.queues.leave(index);
             outbox.leave(layer.group);
             outbox.event(Event::Left { channel: layer.id, for_want_of_key });
         }

@@ -2,6 +2,7 @@
 
 mod authenticator;
 mod channel;
+mod flow_queues;
 mod keyring;
 mod layer;
 mod numbers;
