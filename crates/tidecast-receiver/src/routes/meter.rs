@@ -14,7 +14,8 @@ const GLANCE: Duration = Duration::from_millis(330);
 /// It ends early once so many turns in a row have each brought some packets, but too few. A pause does not look so.
 const SHORT_TURNS: u32 = 4;
 /// Layers are choked if a queue lets under this share of them through. Wi-Fi's own loss leaves more.
-const CHOKED: f64 = 0.85;
+/// With no queue it takes the second, which is a trickle that would trip the circuit breaker.
+const CHOKED: (f64, f64) = (0.85, 0.15);
 /// More delay than this is a queue, or a wait for a beacon.
 const QUEUE: Duration = Duration::from_millis(20);
 
@@ -30,7 +31,7 @@ pub(super) struct Meter {
     glance: Option<Glance>,
     /// What came in the last glance.
     pub glance_bps: Option<f64>,
-    /// The share of the layers that this was, if a queue held the rest back, and in how many glances in a row one has.
+    /// The share of the layers that this was, if they were choked, and in how many glances in a row they have been.
     pub choked_to: Option<(f64, u32)>,
     /// When packets last met a queue.
     pub met_queue: Option<Time>,
@@ -82,7 +83,8 @@ impl Meter {
         let whole = Some(*glance).filter(|it| heard_until - it.began >= GLANCE);
         if let Some(ended) = early.map(|(first, _)| first).or(whole) {
             let bps = ended.bps_until(next);
-            let is_choked = bps < CHOKED * ended.flowing_bps && self.met_queue > Some(ended.began);
+            let least = if self.met_queue > Some(ended.began) { CHOKED.0 } else { CHOKED.1 };
+            let is_choked = bps > 0.0 && bps < least * ended.flowing_bps;
             self.glance_bps = Some(bps);
             let glances = self.choked_to.map_or(1, |(_, glances)| glances + 1);
             self.choked_to = is_choked.then(|| (bps / ended.flowing_bps, glances));
