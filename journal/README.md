@@ -10,6 +10,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 |---|---|
 | [Pure-function packets](pure-function-packets.md) | How can any edge send a channel without reusing a nonce? |
 | [Authenticating packets](authenticating-packets.md) | How does a console tell an edge's packets from a forger's? |
+| [Late packets](late-packets.md) | How does it tell a fair queue from a forger? |
 | [Block size](block-size.md) | How large should the unit of proof and parity be? |
 | [Packet size](packet-size.md) | Which MTU and which groups does a title get? |
 | [Two families](two-families.md) | How does one fleet serve IPv4 and IPv6? |
@@ -87,6 +88,8 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Cold relays](cold-relays.md) | How does a relay serve a title that it is still fetching, and which titles does it keep? |
 | [The repeater](repeater.md) | How can one small program copy multicast for a home, and for 10,000? |
 | [Routes](repeater-routes.md) | How does a console choose between multicast and repeaters? |
+| [Leaving multicast](leaving-multicast.md) | How does a console tell Wi-Fi that is bad at multicast from a busy line? |
+| [Stopped consoles](stopped-consoles.md) | Who leaves the groups of a console that can't? |
 | [HTTPS](https.md) | How does a home without UDP download, and which transport should a relay use? |
 
 ## Overload and scale

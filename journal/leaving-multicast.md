@@ -1,0 +1,60 @@
+# Keeping multicast only while it pays
+
+## The problem
+
+An access point sends multicast at a fixed *basic rate*, from 1 to 24 Mbit/s, in the air time that unicast also needs. At 6 Mbit/s on air that carries 50, each byte of multicast displaces eight.
+A console kept the layers that passed, and filled the rest by unicast, as if the two had separate limits. It took over 90% of the air, and had half of a title after 3.5 times the time that it needed.
+The target is within 10% of `--unicast-only`.
+
+Such Wi-Fi looks like a slow line, a line that another download has just filled, or a crowded link. To mistake any of those for it costs the edges a whole title.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Ask the system whether the interface is Wi-Fi | Not built. It misses a wired console behind a wireless bridge, and says nothing of access points that convert multicast. It would be a good hint for trying sooner |
+| Read the basic rate from the spacing of packets | Not built. At 12 Mbit/s they are 0.9 ms apart, and Wi-Fi's jitter and batches are longer |
+| Compare unicast with and without a layer beside it | Not built. It alone would tell air time from a separate cap, but fading changes unicast by up to half within seconds |
+| Make unicast the last [route](repeater-routes.md), with a trial like any other | Chosen. The trial's bytes are useful, so only the time on layers is lost |
+
+## What each rule gains
+
+The Wi-Fi is the simulation's, with 24 seeds of 150 MB on lines of 40 to 120 Mbit/s. That takes about 15 s, so 10% is 1.5 s. A cell has the median and the worst time over that of `--unicast-only`.
+
+| Version | One queue | Fair air time | Any, with leaves of 2 s |
+|---|---|---|---|
+| The first | 1.03, 1.34 | 1.09, 1.33 | 1.24, 10.7 |
+| With [unicast that fills uneven Wi-Fi](unicast-congestion-control.md) | 1.04, 1.14 | 1.05, 1.14 | 1.24, 3.12 |
+| Layers count only once they have begun to come, and a shortfall of 15% is enough | 1.04, 1.14 | 1.05, 1.32 | 1.21, 1.57 |
+FINALAIR
+
+Most of the work went into lines that are not Wi-Fi.
+
+| What went wrong | Cause | Change | Share by unicast |
+|---|---|---|---|
+| Beside Cubic, on a long queue | A layer that had only just been joined counted as missing | Layers count once they flow | From 68% to 2.4%, of 100 MB |
+| `shared-homes` | A rival's slow start lets only two thirds of the layers through for a moment | One glance decides only if under 53% comes, which a slow start can't cause | From 8.6% to 0.29% |
+| A basic rate of 24 then took 2 s to find, and missed the target | 64% of the layers came | It is also enough that layers above the slowest line's rate are choked | 0.96% after one glance, and 0.45% after three, which was kept |
+| A gateway that takes 1.4 s to join | The measurement began at the join | It begins at the first packet | |
+| Three seeds of `recovery` | Their lines are scaled, so all were under 54 Mbit/s, and got a trial while a link held them back | A trial with no sign of Wi-Fi is only for the low end of the lines on sale, and after 15 s | |
+
+**The first step.** A start at 16 Mbit/s leaves an access point that sends at 1 with 15 s of queue for each second. So a console first holds one layer of about 2 Mbit/s.
+That costs every home about 0.1 s: the rows `100MB` and `100MB-at-1Gbit` are 3% and 7% slower. We accept that, since the other price was a broken promise of no silence.
+At first the step ended after a second of silence. That change of layers began the silence again, and a home with no multicast reached its provider's repeater after 2.0 s. The step now waits for a packet.
+
+**Crowds.** No console starts a trial unless its edge has unicast to spare or names a relay, or while a link is known to hold it back. Once unicast is scarce, it must bring twice as much as layers did.
+A console that has left its layers tells its edge, which then keeps room for it on its links, and `status --links` gives the reason.
+
+## On the kernel
+
+These are stretches of 100 MiB, through a model of an access point between two TAP devices that carries 50 Mbit/s. No real Wi-Fi was used.
+
+REALAIR
+
+## What is left
+
+- **With leaves of 2 s,** the layers keep the air for that long after the verdict, and their queue for longer. The cost is about 3 s, whatever the title's length. A console could remember the verdict for its network.
+- **`shared-homes` takes 0.45% by unicast,** where it took 0.03%. A trial is a few seconds of one line, so that share falls with the title's length.
+- **A home with a separate cap on multicast** also leaves its layers if they are below the slowest line. It is no slower, but 89% came by unicast, against 67%.
+- **A basic rate above the slowest line on sale** is tried only in a download that would last over 1,000 s.
+- **With no unicast to spare and no relay,** a console on such Wi-Fi keeps its layers, and so the air.
