@@ -1,6 +1,6 @@
 # Bug 481: a home that caps multicast can lose its unicast for a while
 
-Seed 9500127 of the simulation's `hostile` found it. It is **open**, and breaks none of the five promises.
+Seed 9500127 of the simulation's `hostile` found it. It broke none of the five promises.
 
 **How it shows.** A download took 40 s and not 23. The hostile members had forged nothing, and only changed the console's luck. With none of them, 1 of 180 such homes took over 30 s. So did 4 of 90 that lose 1% of their packets, and 12 of 90 that lose 3%.
 
@@ -9,6 +9,6 @@ So one ping that is lost or late trips it, and unicast stops. Rate control then 
 
 In seed 9600186 the title has several layers, and the breaker trips while the console holds more than the cap passes. Its two runs with a trip took 9 s longer than the one without.
 
-**Why it is not fixed.** The breaker must trip that fast on a link that really has collapsed, as [bug 382](bug-382-collapsed-links.md) shows. Rate control could leave the time of a trip out of its judgement, but that was not tried.
+**Fix.** The breaker must trip that fast on a link that really has collapsed, as [bug 382](bug-382-collapsed-links.md) shows. So a console that gets under 15% of its layers now [leaves them all](leaving-multicast.md) for unicast, and the breaker has nothing to judge.
 
-**Test.** `a_home_that_caps_multicast_under_one_layer_can_still_lose_its_unicast_for_a_while` shows it.
+**Test.** `a_home_that_caps_multicast_under_one_layer_keeps_its_unicast`: none of 100 such homes takes over 32 s.
