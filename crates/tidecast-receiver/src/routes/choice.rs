@@ -43,6 +43,8 @@ pub(crate) struct Reception {
     pub clears_in: Duration,
     /// Whether the console's links have room for a copy of its own.
     pub spare_unicast: bool,
+    /// Whether blocks that the application wants first are taking a part of the line.
+    pub has_wanted_blocks: bool,
 }
 
 /// A decision to change routes.

@@ -33,6 +33,7 @@ pub(super) struct Meter {
     pub glance_bps: Option<f64>,
     /// The share of the layers that this was, if they were choked, and in how many glances in a row they have been.
     pub choked_to: Option<(f64, u32)>,
+    short_glances: u32,
     /// When packets last met a queue.
     pub met_queue: Option<Time>,
     /// The last turn that brought any, and the start and number of those in a row that brought too few.
@@ -86,8 +87,10 @@ impl Meter {
             let least = if self.met_queue > Some(ended.began) { CHOKED.0 } else { CHOKED.1 };
             let is_choked = bps > 0.0 && bps < least * ended.flowing_bps;
             self.glance_bps = Some(bps);
-            let glances = self.choked_to.map_or(1, |(_, glances)| glances + 1);
-            self.choked_to = is_choked.then(|| (bps / ended.flowing_bps, glances));
+            self.short_glances = if is_choked { self.short_glances + 1 } else { 0 };
+            // A pause of the sender's, or of the console's own, also leaves one whole glance short.
+            let is_sure = is_choked && (early.is_some() || self.short_glances > 1);
+            self.choked_to = is_sure.then(|| (bps / ended.flowing_bps, self.short_glances));
             *glance = next;
         }
     }

@@ -99,6 +99,7 @@ impl Home {
             most_bps: 1e9,
             clears_in: Duration::ZERO,
             spare_unicast: true,
+            has_wanted_blocks: false,
         };
         self.routes.offer(Some(REPEATERS[0]), &REPEATERS[1..]);
         let (Switch::Failover(route) | Switch::Trial(route) | Switch::Back(route, _)) =

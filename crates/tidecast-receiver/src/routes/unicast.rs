@@ -61,7 +61,10 @@ impl Routes {
             self.best.1 = now;
         }
         // What a link or the application holds back says nothing of the home.
-        if !reception.spare_unicast || bps >= FULL * reception.most_bps {
+        if !reception.spare_unicast
+            || reception.has_wanted_blocks
+            || bps >= FULL * reception.most_bps
+        {
             let unicast = self.other(Route::Unicast);
             unicast.next_trial = unicast.next_trial.max(now + RETRY);
         }
@@ -164,7 +167,7 @@ impl Routes {
     /// Whether native multicast, which has lost to unicast, is to show if it still brings so little.
     pub(super) fn deserves_retrial(&self, reception: &Reception, unicast_bps: f64) -> bool {
         let cost = (STEADY_SPAN + SLOW_LEAVE / 2).as_secs_f64();
-        TRIAL_SHARE * reception.needed_bits > cost * (unicast_bps - self.best.0)
+        2.0 * TRIAL_SHARE * reception.needed_bits > cost * (unicast_bps - self.best.0)
     }
 
     pub(super) fn is_retrial(&self) -> bool {
