@@ -36,6 +36,8 @@ const FIRST_STEP_BPS: f64 = 3.2e6;
 const TRIAL: Duration = Duration::from_millis(1000);
 /// Where nothing points to Wi-Fi, a trial may take this share of the rest of the title by unicast.
 const BLIND_SHARE: f64 = 0.001;
+/// With more than this to come, 500 MB, a first verdict is checked however fast unicast is.
+const UNCONFIRMED_BITS: f64 = 4e9;
 /// Layers get their first new trial after this long, and each next after four times as long, up to the second.
 const RETRIAL: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(600));
 
@@ -167,7 +169,10 @@ impl Routes {
     /// Whether native multicast, which has lost to unicast, is to show if it still brings so little.
     pub(super) fn deserves_retrial(&self, reception: &Reception, unicast_bps: f64) -> bool {
         let cost = (STEADY_SPAN + SLOW_LEAVE / 2).as_secs_f64();
-        2.0 * TRIAL_SHARE * reception.needed_bits > cost * (unicast_bps - self.best.0)
+        let is_unconfirmed =
+            self.others.iter().any(|it| it.route == Route::Native && it.defeats < 2);
+        is_unconfirmed && reception.needed_bits > UNCONFIRMED_BITS
+            || 2.0 * TRIAL_SHARE * reception.needed_bits > cost * (unicast_bps - self.best.0)
     }
 
     pub(super) fn is_retrial(&self) -> bool {
