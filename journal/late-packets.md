@@ -41,7 +41,14 @@ These are rows of [the table](../docs/internals/table.md), with four seeds each.
 | `fq-codel-cubic`, where half of the line gives 2.12 | 2.23, 2.87; 14% | 1.72, 2.01; 10% | 1.78, 2.12; 0.06% |
 | `uneven-paths` | 1.63, 2.56 | 1.25, 1.48 | 1.25, 1.48 |
 
-REALFQ
+On the kernel, a model of fq_codel between two TAP devices carried 150 MiB at 50 Mbit/s. These are the titles that the line carried, in three runs each.
+
+| Line | Before | With order | And the largest layer's queue |
+|---|---|---|---|
+| Fast leaves | 1.57 to 1.60 | 1.14 to 1.15 | 1.11 to 1.12 |
+| Leaves of 2 s | Not run | 1.21 | 1.13 to 1.16 |
+
+With fast leaves the stretch fell from 1.60 to 1.65, to 1.16 to 1.17. The second change also cut what the line dropped from 0.21 to 0.37 titles, to 0.01.
 
 ## What is left
 

@@ -26,7 +26,6 @@ The Wi-Fi is the simulation's, with 24 seeds of 150 MB on lines of 40 to 120 Mbi
 | The first | 1.03, 1.34 | 1.09, 1.33 | 1.24, 10.7 |
 | With [unicast that fills uneven Wi-Fi](unicast-congestion-control.md) | 1.04, 1.14 | 1.05, 1.14 | 1.24, 3.12 |
 | Layers count only once they have begun to come, and a shortfall of 15% is enough | 1.04, 1.14 | 1.05, 1.32 | 1.21, 1.57 |
-FINALAIR
 
 Most of the work went into lines that are not Wi-Fi.
 
@@ -49,7 +48,19 @@ A console that has left its layers tells its edge, which then keeps room for it 
 
 These are stretches of 100 MiB, through a model of an access point between two TAP devices that carries 50 Mbit/s. No real Wi-Fi was used.
 
-REALAIR
+| Access point | Three runs |
+|---|---|
+| One queue, 6 Mbit/s, before | 48 to 52% done at 3.5. A game waited about 580 ms |
+| One queue, 6 Mbit/s | 1.10, 1.11, 1.11. The game waited 18 ms |
+| Fair air time, 6 Mbit/s | 1.10, 1.10, 1.10 |
+| One queue, 1 Mbit/s | 1.12, 1.14, 1.18 |
+| One queue, 12 Mbit/s | 1.12, 1.21, 1.22 |
+| Fair air time, 24 Mbit/s | 1.12, 1.17, 1.17 |
+
+`--unicast-only` took 1.08 under 0.4, so two runs at 12 Mbit/s miss the target.
+
+**A busy machine then showed wrong verdicts** that the simulation had not: two tests and one run at 940 Mbit/s took whole titles by unicast. No log was kept. The likeliest cause is a pause of the sender's in the first glance.
+So a whole glance now counts only as the second in a row, no trial starts beside wanted blocks, and a first verdict is always checked if 500 MB are left. The tables above are from before those three changes.
 
 ## What is left
 

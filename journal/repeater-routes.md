@@ -69,10 +69,27 @@ The fabric's frames had to gain each packet's group, which no console had needed
 
 Each home behind its router's repeater took 3 to 17% of the title from a relay, where native homes took next to none. The cause was not traced.
 
+### A second look
+
+The provider's repeater was late for two reasons. A console assumed that packets might be waiting unread for 250 ms, even before its first, and it gave a native join 0.6 s. It now assumes 40 ms, and gives the join 0.4 s.
+These runs had a release build, and shared three cores with a compiler and up to three other downloads. No run took over 0.3% by unicast.
+
+| Route | 50 Mbit/s | 250 Mbit/s |
+|---|---|---|
+| `router` | 1.120, 1.122, 1.150 | 1.125, 1.126, 1.131 |
+| `provider` | 1.146, 1.157, 1.166, 1.175, 1.205 | 1.188, 1.212 |
+| `failover` | 1.168, 1.169, 1.185, 1.202, 1.237 | |
+| `their-relay` | 1.153, 1.159, 1.162, 1.169, 1.178 | |
+| `their-gateway` | 1.168, 1.175, 1.228 | |
+
+A death cost 0.4 to 1.4 s over the run before it. The provider's repeater still misses 1.15 for a title of 40 s. Its tunnel crosses the line, so headers alone give about 1.095. One run at 250 Mbit/s changed its route a second time, which was not traced.
+
+The other relay reads raw packets, so its interface must not get them joined by offload. Its gateway takes about 1 s over its first join, and two runs in which it started before the repeater came wholly by unicast. The script now prints that share.
+
 ## Not done
 
 - The simulation has no repeaters, and nothing has been measured on real Wi-Fi.
 - An edge counts a repeater's copies on the links below it, but gives consoles no share of those links to keep within, as it does for relays.
-- A console below a link with `multicast = false` still gives the native route 0.6 s. Its edge could tell it not to.
+- A console below a link with `multicast = false` still gives the native route 0.4 s. Its edge could tell it not to.
 - The C library has not been run through a repeater. It has the same driver as `get` and the gateway, which have.
 - Linux's relay was not run. The tests stand in for it with a filter that drops leaves.

@@ -19,7 +19,8 @@ It does the same after 2 s of a console that hangs. A console that goes on finds
 A library can't safely start a copy of its application, so a Rust program has to ask for a watchdog, and the C library has none. A frozen control group stops the watchdog too.
 Applications are told to pause before a suspend, which leaves at once.
 
-REALSTOP
+On the kernel, from 15 to 40 s after Ctrl-Z or SIGSTOP, channels took nothing of a line of 50 Mbit/s, and another download got 47.7. With the link down they still took all of it. That is one run each.
+The table's row `stopped` only models the watchdog, as groups that expire after 2.5 s.
 
 ## A machine that sleeps or loses power
 

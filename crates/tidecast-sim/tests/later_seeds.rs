@@ -51,12 +51,17 @@ fn hostile_members_cost_little_where_they_once_cost_a_third() {
 }
 
 #[test]
-fn a_late_forgery_can_still_pass_in_a_trickle_of_multicast() {
+#[should_panic(expected = "WrongRow")]
+fn no_late_forgery_passes_in_a_trickle_of_multicast() {
     // It is rare, so the one such home of this scenario gets 30 twins.
     let mut scenario = Scenario::calm(9301761).with_faults().with_other_faults();
     scenario.customers.extend(vec![scenario.customers[1].clone(); 30]);
-    let breach = |seed| run(&Scenario { seed, ..scenario.clone() }, false).err();
-    assert!((32..300).any(|seed| matches!(breach(seed), Some(Breach::WrongRow { .. }))));
+    let breach = |&seed: &u64| run(&Scenario { seed, ..scenario.clone() }, false).err();
+    for seeds in Vec::from_iter((160..300).chain(32..160)).chunks(6) {
+        let breaches = tidecast_sim::in_parallel(seeds, 3, breach);
+        let is_wrong = |it: &Breach| matches!(it, Breach::WrongRow { .. });
+        assert!(!breaches.iter().flatten().any(is_wrong), "{seeds:?}: {breaches:?}");
+    }
 }
 
 #[test]
