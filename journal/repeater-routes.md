@@ -77,7 +77,7 @@ These runs had a release build, and shared three cores with a compiler and up to
 | Route | 50 Mbit/s | 250 Mbit/s |
 |---|---|---|
 | `router` | 1.120, 1.122, 1.150 | 1.125, 1.126, 1.131 |
-| `provider` | 1.146, 1.157, 1.166, 1.175, 1.205 | 1.188, 1.212 |
+| `provider` | 1.146, 1.157, 1.166, 1.175, 1.205 | 1.188, 1.193, 1.212 |
 | `failover` | 1.168, 1.169, 1.185, 1.202, 1.237 | |
 | `their-relay` | 1.153, 1.159, 1.162, 1.169, 1.178 | |
 | `their-gateway` | 1.168, 1.175, 1.228 | |
