@@ -57,7 +57,7 @@ fn no_late_forgery_passes_in_a_trickle_of_multicast() {
     let mut scenario = Scenario::calm(9301761).with_faults().with_other_faults();
     scenario.customers.extend(vec![scenario.customers[1].clone(); 30]);
     let breach = |&seed: &u64| run(&Scenario { seed, ..scenario.clone() }, false).err();
-    for seeds in Vec::from_iter((160..300).chain(32..160)).chunks(6) {
+    for seeds in Vec::from_iter((184..300).chain(32..184)).chunks(6) {
         let breaches = tidecast_sim::in_parallel(seeds, 3, breach);
         let is_wrong = |it: &Breach| matches!(it, Breach::WrongRow { .. });
         assert!(!breaches.iter().flatten().any(is_wrong), "{seeds:?}: {breaches:?}");
