@@ -66,3 +66,47 @@ Where neighbours react, they starve the class for seconds. That tripped the brea
 ## A fault in the table
 
 The simulation planned `many-builds` for its narrowest link, where a fleet with a map plans for its widest path. Lines of 90 Mbit/s therefore had layers of 29, and a stretch of 3 whatever the division. The baseline's p99 of 3.32 includes that.
+
+## Where it ended
+
+"After" is 7238fc29. It also has parts, sweeps, [leaving multicast](leaving-multicast.md) and the later rules for a console's own line, so not every change in a row is this work's. Each row was played once, on its usual seeds.
+
+| Row | Before | After | Also |
+|---|---|---|---|
+| `crowded-nodes` | 1.94, 5.59 | 1.38, 2.90 | Drops 4.3%, with no refusal |
+| The same from seed 3660691849 | | 1.47, 2.99 | Drops **5.8%**, with no refusal |
+| `crowded-lower-effort` | 1.78, 4.08 | 1.30, 2.46 | |
+| `many-builds` | 1.10, 3.32 | 1.15, **1.87** | The aim was 1.65. "Before" has the table's fault |
+| `60-on-a-swing` | 1.17, 1.87 | 1.12, 1.66 | Against line and link, the worst went from 1.57 to 1.29 |
+| `deep-swing` | 1.21, 3.49 | 1.17, 2.52 | |
+| `collapse` | 1.98, 2.67 | 1.89, 2.38 | All finish |
+| `collapse-slow-lines` | 1.86, 2.93 | 1.69, 2.64 | All finish |
+| `changing-morning` | 1.09, 1.18 | 1.09, 1.18 | Control packets went from 49.5 to 48.0 a minute |
+| `four-groups` | 1.14, 1.74 | **1.16, 1.80** | |
+| `shared-homes` | 2.11, 2.27 | 2.10, **2.76** | Control packets went from 49 to 67, and unicast from 0.03% to 0.58%. An earlier build with only this work had 2.28 |
+| `lower-effort` | 3.38, 16.5 | 1.92, **18.0** | Neighbours keep 100%, where they kept 66%. An earlier build with only this work had 8.22 |
+| `cubic-neighbours` | 1.41, 2.12 | 1.34, **2.37** | Neighbours keep 120%. Control packets went from 41 to 57 |
+| `bbr-neighbours` | 1.33, 3.13 | 1.35, 2.21 | They keep **92%** |
+| `video-neighbours` | 1.61, 2.05 | 1.48, **2.70** | They keep 99% |
+| `one-among-neighbours` | 1.87, 2.32 | 1.83, 2.30 | They keep **87%**, as before |
+
+The rows that got worse were accepted because the crowded rows gain far more. Their causes have not been traced.
+
+**Real processes fell short.** One lab run had the first three links of `crowded-nodes`, which are harder than most, with 90 consoles and 3 edges on 7 busy cores. All finished with no refusal and no broken promise.
+The median was 1.60, the three worst were 5.56, 3.80 and 3.19, and about 10% was dropped. The simulation gave such links 1.64 and 3.51, and 4%. The old program was not run beside it.
+The worst console had a fast line and the smaller title.
+
+## Faults that the pinned seeds showed
+
+- A jam's own delay made most reports of a trip over 5 s late, and the edge took those for trips that its own pause had caused. It then told consoles to start again. Now it discounts them only if it did sleep.
+- After a jam a console searched for its line afresh, which took up to 10 s. Now it resumes at the rate that it had found.
+- One chance dip in a queue taught a console that its leaves were fast.
+- One answered probe ended the faster probing before a silence of 10 s, even if loss then took the whole handshake.
+
+## What to try next
+
+- Run the lab with `--console-logs`, to find why it drops twice what the simulation does. Then trace `shared-homes` and the tail of `lower-effort`.
+- Let a cut stand in for a jam when it leaves each console 10 kbit/s or more. Consoles on the two deepest collapses needed 6 to 19 s after the link healed, before they kept their lines' rates.
+- In `many-builds`, consoles that have never been given their line's rate all look equally late. On a sample, half the cost of a change and less weight for crowds gave 1.81 in place of 1.94.
+- Finer layers, probes that all make together, and layers that decay were not tried. The state Overflow is still needed where a link has under three homes.
+- An edge's CPU and heartbeat bytes were not measured again.
