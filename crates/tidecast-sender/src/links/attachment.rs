@@ -14,7 +14,7 @@ use tidecast_wire::reception::{Obstacle, RepeaterInUse};
 use tidecast_wire::time::Time;
 
 use super::claims::{Claim, Member};
-use super::division::{Opening, TitleCost};
+use super::division::Opening;
 use super::home::EdgeLoads;
 use super::jam::Branch;
 use super::link_state::Part;
@@ -22,6 +22,7 @@ use super::port::Port;
 use super::queue::{Class, Ticket};
 use super::repeaters;
 use super::table::LinkTable;
+use super::title_cost::TitleCost;
 use super::usage::{LinkUsage, TitleUsage};
 use super::witnesses::is_witness;
 

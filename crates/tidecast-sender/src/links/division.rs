@@ -6,32 +6,18 @@
 //! with its cause.
 
 use std::cmp::Reverse;
-use std::sync::{Arc, OnceLock};
 
-use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS, Plan};
+use tidecast_wire::catalogue::{LayerIndex, MAX_CHANNELS};
 use tidecast_wire::layer_set::LayerSet;
-use tidecast_wire::layout::Layout;
 
-use super::claims::Claims;
-use super::extras::{Extras, Room};
-use super::ladder::{Rung, ladder};
+use super::extras::Room;
 use super::shortage::open_wanted;
+use super::title_cost::Demand;
 use super::usage::{LinkUsage, TitleUsage};
 use crate::base::tuning::{CHANNEL_FILL, CONTROL_BPS, LINK_FILL, MINORITY_SHARE};
 
 /// For each of a title's channels, how many of its first layers are open.
 pub type Opening = [LayerIndex; MAX_CHANNELS];
-
-/// What a title's layers cost a link.
-pub struct TitleCost {
-    pub(super) number: u32,
-    /// Element `n` is the rate of the first `n` layers of a channel.
-    first_bps: Vec<f64>,
-    /// How many layers there are but for the spare.
-    ordinary: LayerIndex,
-    ladder: OnceLock<Vec<Rung>>,
-    extras: Extras,
-}
 
 /// What a link has to give.
 #[derive(Clone, Copy, Default)]
@@ -43,33 +29,6 @@ pub struct Supply {
     /// Whether it has no link below it. Only such a link closes layers below the highest that is
     /// open, since the gaps of two links on one path would add up.
     pub is_access: bool,
-}
-
-/// What all the edges' consoles of one title ask of a link.
-pub struct Demand {
-    /// What its layers cost.
-    pub cost: Arc<TitleCost>,
-    /// Which layers they want.
-    pub usage: TitleUsage,
-    /// How much they need them. With no claims, titles weigh by their crowds alone.
-    pub claims: Claims,
-}
-
-impl Demand {
-    /// The ordinary layers that some console would use.
-    pub(super) fn wanted(&self) -> LayerSet {
-        LayerSet::first(self.usage.wanted.min(self.cost.ordinary))
-    }
-
-    /// The rate of the layers that have members.
-    pub(super) fn held_bps(&self) -> f64 {
-        self.claims.held.iter().map(|layers| self.cost.rate(*layers)).sum()
-    }
-
-    /// What these layers can cost the link. A few consoles can't make it carry more than their lines do.
-    pub(super) fn charge(&self, layers: LayerSet) -> f64 {
-        self.cost.rate(layers).min(self.claims.most_bps())
-    }
 }
 
 /// How a link is divided.
@@ -90,61 +49,6 @@ impl Division {
     /// The open layers of a title's first channel.
     pub(super) fn open(&self, title: usize) -> LayerSet {
         LayerSet::first(self.openings[title][0]).without(self.gaps[title])
-    }
-}
-
-impl TitleCost {
-    /// The cost of the title that has this number.
-    pub fn new(number: u32, plan: &Plan, layout: &Layout) -> Self {
-        let rates = (0..plan.layers.len() as LayerIndex).map(|layer| plan.rate_bps(layout, layer));
-        Self::of_rates(number, rates, plan.ordinary_layers(), Extras::of(plan))
-    }
-
-    fn of_rates(
-        number: u32,
-        rates: impl Iterator<Item = u64>,
-        ordinary: LayerIndex,
-        extras: Extras,
-    ) -> Self {
-        let mut first_bps = vec![0.0];
-        rates.for_each(|bps| first_bps.push(first_bps[first_bps.len() - 1] + bps as f64));
-        Self { number, first_bps, ordinary, ladder: OnceLock::new(), extras }
-    }
-
-    /// How many layers a channel has.
-    pub fn layers(&self) -> LayerIndex {
-        (self.first_bps.len() - 1) as LayerIndex
-    }
-
-    /// The rate of so many of a channel's first layers.
-    pub fn bps(&self, layers: LayerIndex) -> f64 {
-        self.first_bps[usize::from(layers.min(self.layers()))]
-    }
-
-    pub(super) fn ladder(&self) -> &[Rung] {
-        self.ladder.get_or_init(|| ladder(self, self.ordinary))
-    }
-
-    pub(super) fn layer_bps(&self, layer: LayerIndex) -> f64 {
-        self.bps(layer + 1) - self.bps(layer)
-    }
-
-    /// What a console on this line takes of the ordinary ones among these layers.
-    pub(super) fn taken(&self, layers: LayerSet, line_bps: f64) -> LayerSet {
-        let take = |(set, left_bps): (LayerSet, f64), layer| match left_bps - self.layer_bps(layer)
-        {
-            rest_bps @ 0.0.. => (set.with(layer), rest_bps),
-            _ => (set, left_bps),
-        };
-        (layers & LayerSet::first(self.ordinary))
-            .iter()
-            .rev()
-            .fold((LayerSet::NONE, line_bps), take)
-            .0
-    }
-
-    pub(super) fn rate(&self, layers: LayerSet) -> f64 {
-        layers.iter().map(|layer| self.layer_bps(layer)).sum()
     }
 }
 
@@ -218,10 +122,15 @@ fn open_extras(titles: &[Demand], openings: &mut [Opening], mut room: f64, unmet
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
     use super::*;
+    use crate::links::claims::Claims;
+    use crate::links::extras::Extras;
+    use crate::links::title_cost::TitleCost;
 
     /// The fastest line. Layers are a millionth of it times these.
     const LINE: u64 = 1_023_000_000;

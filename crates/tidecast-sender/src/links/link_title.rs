@@ -10,8 +10,9 @@ use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::time::Time;
 
 use super::claims::{Claims, Member};
-use super::division::{Demand, Opening, TitleCost};
+use super::division::Opening;
 use super::histogram::Histogram;
+use super::title_cost::{Demand, TitleCost};
 use super::usage::TitleUsage;
 use crate::base::tally::Tally;
 

@@ -5,8 +5,8 @@
 
 use tidecast_wire::layer_set::LayerSet;
 
-use super::division::Demand;
 use super::ladder::Rung;
+use super::title_cost::Demand;
 use crate::base::tuning::CROWD_WEIGHT;
 
 /// However urgent the others claim to be, a title weighs this share of what its crowd alone would.

@@ -10,11 +10,12 @@ use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 use tidecast_wire::relay::MAX_RELAY_TITLES;
 use tidecast_wire::time::Time;
 
-use super::division::{Supply, TitleCost};
+use super::division::Supply;
 use super::home::Homes;
 use super::link_state::LinkState;
 use super::outcomes::Outcomes;
 use super::status::LinkStatus;
+use super::title_cost::TitleCost;
 use crate::base::lock::lock;
 use crate::census::Census;
 

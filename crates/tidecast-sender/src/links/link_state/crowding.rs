@@ -8,32 +8,14 @@ use tidecast_wire::time::Time;
 
 use super::LinkState;
 use crate::base::tuning::CHANNEL_FILL;
-use crate::links::division::{Demand, Division, TitleCost};
+use crate::links::division::Division;
 use crate::links::link_title::LinkTitle;
-use crate::links::room::{Estimate, Judged};
+use crate::links::outlook::Outlook;
+use crate::links::title_cost::{Demand, TitleCost};
 use crate::links::witnesses::{Evidence, verdict};
 
 /// A link that is cut is tried about this often, by consoles with quick leaves and by those with slow ones.
 const TRIAL_GAPS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(6));
-
-/// What one edge's witnesses say, and the estimate that it goes by, with its age.
-pub(in crate::links) type Crowding = (Evidence, Option<(Estimate, Duration)>);
-
-/// What a link's consoles are advised by.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(in crate::links) struct Outlook {
-    pub is_short: bool,
-    pub is_crowded: bool,
-    pub lower_effort: bool,
-    /// When its last cut has taken effect, and until when it is full for any reason.
-    pub cut_until: Time,
-    pub full_until: Time,
-    pub judged: Judged,
-    /// Its consoles on channels, rounded down to a power of two.
-    pub members: u32,
-    /// While it is cut, the mean time between one console's trials, if its leaves are quick and if they are slow.
-    pub trial_gaps: Option<[Duration; 2]>,
-}
 
 impl LinkState {
     /// Takes in a trial by a console of this title.

@@ -1,0 +1,129 @@
+//! What a title's layers cost a link, and which of them its consoles ask for.
+
+use std::sync::{Arc, OnceLock};
+
+use tidecast_wire::catalogue::{LayerIndex, Plan};
+use tidecast_wire::layer_set::LayerSet;
+use tidecast_wire::layout::Layout;
+
+use super::claims::{Claims, bucket, rate};
+use super::extras::Extras;
+use super::ladder::Rung;
+use super::usage::TitleUsage;
+
+/// What a title's layers cost a link.
+pub struct TitleCost {
+    pub(super) number: u32,
+    /// Element `n` is the rate of the first `n` layers of a channel.
+    first_bps: Vec<f64>,
+    /// How many layers there are but for the spare.
+    pub(super) ordinary: LayerIndex,
+    ladder: OnceLock<Vec<Rung>>,
+    pub(super) extras: Extras,
+}
+
+impl TitleCost {
+    /// The cost of the title that has this number.
+    pub fn new(number: u32, plan: &Plan, layout: &Layout) -> Self {
+        let rates = (0..plan.layers.len() as LayerIndex).map(|layer| plan.rate_bps(layout, layer));
+        Self::of_rates(number, rates, plan.ordinary_layers(), Extras::of(plan))
+    }
+
+    pub(super) fn of_rates(
+        number: u32,
+        rates: impl Iterator<Item = u64>,
+        ordinary: LayerIndex,
+        extras: Extras,
+    ) -> Self {
+        let mut first_bps = vec![0.0];
+        rates.for_each(|bps| first_bps.push(first_bps[first_bps.len() - 1] + bps as f64));
+        Self { number, first_bps, ordinary, ladder: OnceLock::new(), extras }
+    }
+
+    /// How many layers a channel has.
+    pub fn layers(&self) -> LayerIndex {
+        (self.first_bps.len() - 1) as LayerIndex
+    }
+
+    /// The rate of so many of a channel's first layers.
+    pub fn bps(&self, layers: LayerIndex) -> f64 {
+        self.first_bps[usize::from(layers.min(self.layers()))]
+    }
+
+    pub(super) fn ladder(&self) -> &[Rung] {
+        self.ladder.get_or_init(|| ladder(self, self.ordinary))
+    }
+
+    pub(super) fn layer_bps(&self, layer: LayerIndex) -> f64 {
+        self.bps(layer + 1) - self.bps(layer)
+    }
+
+    /// What a console on this line takes of the ordinary ones among these layers.
+    pub(super) fn taken(&self, layers: LayerSet, line_bps: f64) -> LayerSet {
+        let take = |(set, left_bps): (LayerSet, f64), layer| match left_bps - self.layer_bps(layer)
+        {
+            rest_bps @ 0.0.. => (set.with(layer), rest_bps),
+            _ => (set, left_bps),
+        };
+        (layers & LayerSet::first(self.ordinary))
+            .iter()
+            .rev()
+            .fold((LayerSet::NONE, line_bps), take)
+            .0
+    }
+
+    pub(super) fn rate(&self, layers: LayerSet) -> f64 {
+        layers.iter().map(|layer| self.layer_bps(layer)).sum()
+    }
+}
+
+/// What all the edges' consoles of one title ask of a link.
+pub struct Demand {
+    /// What its layers cost.
+    pub cost: Arc<TitleCost>,
+    /// Which layers they want.
+    pub usage: TitleUsage,
+    /// How much they need them. With no claims, titles weigh by their crowds alone.
+    pub claims: Claims,
+}
+
+impl Demand {
+    /// The ordinary layers that some console would use.
+    pub(super) fn wanted(&self) -> LayerSet {
+        LayerSet::first(self.usage.wanted.min(self.cost.ordinary))
+    }
+
+    /// The rate of the layers that have members.
+    pub(super) fn held_bps(&self) -> f64 {
+        self.claims.held.iter().map(|layers| self.cost.rate(*layers)).sum()
+    }
+
+    /// What these layers can cost the link. A few consoles can't make it carry more than their lines do.
+    pub(super) fn charge(&self, layers: LayerSet) -> f64 {
+        self.cost.rate(layers).min(self.claims.most_bps())
+    }
+}
+
+/// Every set of so many of the first layers that a link may open.
+fn ladder(cost: &TitleCost, layers: LayerIndex) -> Vec<Rung> {
+    let rung = |layers: LayerSet| {
+        let (rate_bps, bottom) = (cost.rate(layers), bucket(cost.layer_bps(0)));
+        let top = bucket(rate_bps).saturating_add(1);
+        let log_rate = |line| cost.rate(cost.taken(layers, rate(line))).max(1.0).ln() as f32;
+        Rung { layers, rate_bps, top, log_rates: (bottom..=top).rev().map(log_rate).collect() }
+    };
+    (1..=layers).flat_map(|height| with_gaps(cost, height)).map(rung).collect()
+}
+
+fn with_gaps(cost: &TitleCost, height: LayerIndex) -> Vec<LayerSet> {
+    let smaller =
+        (1..height).rev().filter(|it| cost.layer_bps(*it) < 0.9 * cost.layer_bps(height - 1));
+    let mut sets = vec![LayerSet::first(height)];
+    for layer in smaller.take(GAPS) {
+        sets.extend(sets.clone().iter().map(|set| set.without(LayerSet::NONE.with(layer))));
+    }
+    sets
+}
+
+/// So many of the largest layers that are smaller than the highest may be left out.
+const GAPS: usize = 2;
