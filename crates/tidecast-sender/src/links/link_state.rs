@@ -87,10 +87,16 @@ impl LinkState {
         }
     }
 
-    pub fn hear_link(&mut self, now: Time, from: EdgeId, usage: LinkUsage, crowding: Crowding) {
+    pub fn hear_link(
+        &mut self,
+        now: Time,
+        from: EdgeId,
+        usage: LinkUsage,
+        (evidence, estimate): Crowding,
+    ) {
         self.others.insert(from, (now, usage));
-        self.others_evidence.insert(from, crowding.0);
-        crowding.1.into_iter().for_each(|estimate| self.room.hear(now, estimate));
+        self.others_evidence.insert(from, evidence);
+        estimate.into_iter().for_each(|estimate| self.room.hear(now, estimate));
     }
 
     pub fn hear_title(
