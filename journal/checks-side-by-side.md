@@ -16,5 +16,8 @@ The guess that `nice` would protect the tests was not borne out, though the othe
 `cargo test` still runs its programs one after another, and that is now most of the time: the commands take 260 s, the lab 68 s and the simulation about 170 s.
 `cargo nextest` was not tried. The lab's tests share out cores through a static, which a process for each test would defeat.
 
+We took the commands' 260 s for waiting on timers. In part it was a lock: `up` let go of its ports before its edges bound them, so the tests started their 166 fleets one at a time, at a second each. `up` now keeps its claim, and they took 202 s on a busy machine.
+The simulation's 23 programs, which by then took about 370 s one after another, became one.
+
 Running the steps on merged work found four faults in packaging that no part's own tests could: two lists of symbols, a unit that named a manual page, and a report from Valgrind.
 The last was the compiler testing an absent address's family before the `Option` around it. That is harmless, but applications run Valgrind too, so the function is kept out of line and nothing is suppressed.
