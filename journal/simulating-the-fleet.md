@@ -54,7 +54,7 @@ A sweep from 470000000 was stopped after about 25,000 seeds, of which four had f
 
 The last three do show a limit of the product. A backlog goes to the archive in one request, an entry at a time, and none of it is confirmed until all is. A group that is starting waits for that too.
 
-The sweep began again from 471000000. Seed 471037400 was the checker's fault: a machine woke with stopped clocks and was frozen again in the same instant, and its 2 s ran out before it had run at all. A freeze within 100 ms of waking now puts them off. Our first fix allowed one at any time in the 2 s, which its second reader found wider than its cause.
+The sweep began again from 471000000, on 903c4b9d, and one of its 100,000 seeds failed. They had 2.3 million faults and 5.3 million confirmed changes, and took two CPU hours. Seed 471037400 was the checker's fault: a machine woke with stopped clocks and was frozen again in the same instant, and its 2 s ran out before it had run at all. A freeze within 100 ms of waking now puts them off. Our first fix allowed one at any time in the 2 s, which its second reader found wider than its cause.
 
 ## What the seeds draw
 
