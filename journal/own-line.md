@@ -45,12 +45,13 @@ With real processes, on a busy AMD EPYC, the new side was a development build th
 | Measurement | 0.4 | Now |
 |---|---|---|
 | `line/changing`, where curl has 1.07 | 1.55, 1.52, 1.49 | 1.11, 1.12, 1.11 |
-| `line/beside-video`, where curl has 1.58 | 2.13, 2.12, 1.73 | 2.01, 1.92 |
+| `line/beside-video`, where curl has 1.58 | 2.13, 2.12, 1.73 | 2.01, 1.92, 2.19 |
 | A game's worst delay behind a queue of 500 ms | 340, 347 ms | 89, 77 ms |
 | The slowest 4 s segment of a video over Linux's Cubic | Never late | **23.0, 10.0, 10.7, 10.2 s** |
 
 **The last row is a regression, and is open.** A draft had passed it with 3.6 s, in its only run. If a segment is on the line during the first climb, that ends in a search. The search then cuts with no retreat, so leaves are never timed,
-each drain waits 4.4 s, and no lull is allowed. The first thing to try is to end such a search by `undo_rise`.
+each drain waits 4.4 s, and no lull is allowed. Ending such a search by `undo_rise` is not enough. In three runs the slowest segment then took 2.8 s, 5.5 s and 1.4 s,
+but in the last the console took nearly the whole line, so a segment had probably never finished.
 
 ## What each rule gains
 
