@@ -87,3 +87,5 @@ In de61f6e4 the variable `OFF` turns one rule off. These are the seeds that were
 - **A second console** can settle on a fifth of a line that the first has filled. Its first congestion looks like its own line's.
 - **Fading Wi-Fi** can pass for another download after three cuts, and the search that follows can trip the breaker.
 - The pinned seeds of slow recovery and of hostile members now pass, and so do 60 more `hostile` seeds on a draft. No fresh sweep of `recovery` was made.
+- **`lines_that_slow_and_recover_stay_on_multicast` is still flaky.** Run side by side, 3 of 8 runs carried over 1.3 copies. The worst had doubled its rate just before its end, with slow leaves. A download's last 15 s now skip such a probe, and 1 of 12 runs fails.
+  In that run the backlog read 9% high, probably from a token bucket, and each trial of the link then doubled the rate. Steps of 60 ms also overshoot by one layer too many on some starts.

@@ -30,9 +30,7 @@ fn a_flood_of_forgeries_costs_only_its_room_on_the_line() {
     }
 }
 
-/// A known issue, which about one seed in five shows.
 #[test]
-#[should_panic(expected = "more than its room")]
 fn a_forgery_for_every_packet_never_costs_more_than_its_room_on_the_line() {
     for seed in 0..32 {
         let stretch =

@@ -41,7 +41,14 @@ impl RateController {
     }
 
     pub(super) fn probe(&mut self) {
-        match Probing::first_step(&self.menu, &self.beliefs, self.layers) {
+        // A leap that fails wastes half of the line during a slow leave, which the last seconds can't repay.
+        let is_ending = 8.0 * (self.missing_bytes as f64) < DOUBT.as_secs_f64() * self.rate();
+        let is_costly = self.menu.leave_delay > 0.0 && self.line_bps().is_some() && is_ending;
+        let most_bps =
+            if is_costly { (1.0 + GENTLE_STEP) * self.beliefs.line_bps } else { f64::MAX };
+        match Probing::first_step(&self.menu, &self.beliefs, self.layers)
+            .filter(|(_, layers)| self.menu.rate(*layers) < most_bps)
+        {
             Some((climb, layers)) => self.take_step(climb, layers),
             None => self.settle(self.layers),
         }
