@@ -61,7 +61,8 @@ These are stretches of 100 MiB, through a model of an access point between two T
 
 **A busy machine then showed wrong verdicts** that the simulation had not: two tests and one run at 940 Mbit/s took whole titles by unicast. No log was kept. The likeliest cause is a pause of the sender's in the first glance.
 So a whole glance now counts only as the second in a row, no trial starts beside wanted blocks, and a first verdict is always checked if 500 MB are left. One test still failed once in three runs, on a verdict from 30 packets.
-So a first verdict on layers that brought under a third of the slowest line is checked after 2 to 3 s. The tables above are from before these four changes.
+So a first verdict on layers that brought under a third of the slowest line is checked after 2 to 3 s. The tables above are from before these four changes. With them, one run of each of the five access points gave 1.11 or 1.12.
+That test has passed once since, which does not show that wrong verdicts are gone.
 
 ## What is left
 

@@ -82,12 +82,15 @@ These runs had a release build, and shared three cores with a compiler and up to
 | `their-relay` | 1.153, 1.159, 1.162, 1.169, 1.178 | |
 | `their-gateway` | 1.168, 1.175, 1.228 | |
 
+At 940 Mbit/s, with a title of 12 s, one run each gave 1.206 natively, 1.218 through the router and 1.257 through the provider. So most of that miss is not the repeater's.
+
 A death cost 0.4 to 1.4 s over the run before it. The provider's repeater still misses 1.15 for a title of 40 s. Its tunnel crosses the line, so headers alone give about 1.095. One run at 250 Mbit/s changed its route a second time, which was not traced.
 
 The other relay reads raw packets, so its interface must not get them joined by offload. Its gateway takes about 1 s over its first join, and two runs in which it started before the repeater came wholly by unicast. The script now prints that share.
 
 ## Not done
 
+- In one lab run, homes of 6 to 25 Mbit/s behind their routers' repeaters took 3 to 17% of 200 MB by unicast. That was not traced.
 - The simulation has no repeaters, and nothing has been measured on real Wi-Fi.
 - An edge counts a repeater's copies on the links below it, but gives consoles no share of those links to keep within, as it does for relays.
 - A console below a link with `multicast = false` still gives the native route 0.4 s. Its edge could tell it not to.

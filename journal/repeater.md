@@ -34,6 +34,7 @@ These are Gbit/s a core from the example `repeater_speed`, on a busy machine. Of
 |---|---|---|---|
 | The first, one run | 7.6 | 20.7 | 22.3 |
 | Flows with no packets are passed over at once | 7.0, 7.9, 8.0 | 21.4, 21.9, 22.3 | 22.2, 22.8, 25.8 |
+| The same, with three cores to itself | 6.9, 9.1, 9.3 | 25.0, 28.3, 31.0 | 23.9, 25.6, 26.8 |
 
 I guessed that looking through silent tunnels took a fifth of the core. The change gained no more than the spread, and the two were not run in turn. No profile has been taken. The next things to try
 are `opt-level = 3`, for which there is room, since the program has 834 kB, and `--tunnels 0`, which would show what the silent tunnels do cost.
