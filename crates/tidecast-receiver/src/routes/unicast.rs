@@ -120,6 +120,16 @@ impl Routes {
             && self.may_be_basic(reception)
             && self.incumbent.is_none()
             && reception.now >= next_trial
+            && !self.awaits_named_repeater(reception)
+    }
+
+    /// A repeater that the edge names costs the provider less than blocks do, so it has time for its trial first.
+    fn awaits_named_repeater(&self, reception: &Reception) -> bool {
+        let is_untried = |it: &Candidate| matches!(it.route, Route::Provider(_)) && it.defeats == 0;
+        self.current.route == Route::Native
+            && reception.spare_unicast
+            && self.meter.spans <= SPANS
+            && self.others.iter().any(is_untried)
     }
 
     /// Returns whether the layers have lost again.
