@@ -71,3 +71,9 @@ That test has passed once since, which does not show that wrong verdicts are gon
 - **A home with a separate cap on multicast** also leaves its layers if they are below the slowest line. It is no slower, but 89% came by unicast, against 67%.
 - **A basic rate above the slowest line on sale** is tried only in a download that would last over 1,000 s.
 - **With no unicast to spare and no relay,** a console on such Wi-Fi keeps its layers, and so the air.
+
+## A named repeater goes first
+
+Once this was merged with the quicker climb, a console whose multicast only trickled went straight to unicast, and 13 of 14 runs of `native_multicast_that_trickles_gives_way_to_a_repeater` failed.
+Unicast's trial needs one second of measurement, and a repeater's needs two. Unicast now waits up to 4 s while a repeater that the edge names is untried, and 12 of 12 runs passed.
+It does not wait for the home router's, since most routers have none.
