@@ -127,3 +127,22 @@ members' p99 from 1.43-1.45 to 1.40-1.41 (seed 7, three runs).
 
 Resumed TLS sessions need ticket keys that the fleet shares, as a console seldom returns to the same edge. Keeping connections for 80 s
 removes the commonest handshake.
+
+## Key passes and doubted lines raised the peak after an outage
+
+Five changes to retries were merged within an hour, each tested on the simulation alone. On 0a958b88, `choked-edges` still held, with a p99 of 1.155. `outage-recovery` kept every promise and had a p99 of 1.292,
+but missed its bound of 7,500 upstream packets a second. These are single runs, cut off 10 to 20 s after the link returned, several at a time on 32 cores.
+
+| Build | Peak |
+|---|---|
+| f018c505, before those changes | 4,578 |
+| 0a958b88, run to its end | 8,096 |
+| Without the quicker probes just before a silence of 10 s | 8,417 |
+| Without doubting a line for its first 13,000 packets | 7,292 |
+| Without key passes | 6,828 |
+| Without either of the last two | 5,094 |
+| With no pass shown while neither blocks nor answers come | 7,890 and 8,169 |
+| The same, stopped before the link returned | 1,344 |
+
+We had guessed at the probes, and then at passes that are sent into the cut. Both guesses were wrong: the peak comes when the link returns. **This is still open.** The doubt was added so that a gentler start would keep
+the silences that the old overshoot had happened to prevent, and this scenario's whole title is under 13,000 packets. Next, end that doubt after a long outage, and count what a console sends once its pass is answered.
