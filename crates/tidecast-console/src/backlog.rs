@@ -68,6 +68,10 @@ impl Backlog {
         };
     }
 
+    pub fn is_keeping_up(&self) -> bool {
+        matches!(self.state, State::KeepingUp)
+    }
+
     pub fn is_paused(&self) -> bool {
         matches!(self.state, State::Stuck | State::Draining { .. })
     }

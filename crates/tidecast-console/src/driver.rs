@@ -20,6 +20,7 @@ use crate::intake::Intake;
 use crate::last_report;
 use crate::line::{Claim, Grant, Place, TINY_BYTES};
 use crate::resolver::Resolver;
+use crate::shortcut::Shortcut;
 use crate::streams::Streams;
 use crate::{Control, Error, Event, Layout, ObjectId, Progress, Refusal, Summary, Wait};
 
@@ -60,6 +61,7 @@ pub(crate) struct Driver<'a> {
     /// Whether an edge has ended its connection for a newer one, until its line has been told.
     is_superseded: bool,
     backlog: Backlog,
+    shortcut: Shortcut,
     diagnosis: Diagnosis,
     stage: Stage,
     /// Generations that are being decoded, or wait for that.
@@ -115,6 +117,7 @@ impl<'a> Driver<'a> {
             is_asleep: true,
             is_superseded: false,
             backlog,
+            shortcut: Shortcut::default(),
             diagnosis,
             stage,
             decodes,
@@ -355,6 +358,11 @@ impl<'a> Driver<'a> {
                     self.backlog.queued(block.data().len());
                     self.submit(Job::Write(block));
                 }
+                Output::Row(row)
+                    if self.backlog.is_keeping_up() && self.shortcut.try_keep(now(), &row) =>
+                {
+                    self.client.recycle_row(row)
+                }
                 Output::Row(row) => {
                     self.backlog.queued(row.bytes.capacity());
                     self.submit(Job::Keep(row));
@@ -428,6 +436,7 @@ impl<'a> Driver<'a> {
                 if !inventory.takes_rows {
                     self.client.stop_channels();
                 }
+                self.shortcut = Shortcut::to(inventory.scratch);
                 self.client.resume(inventory.holdings);
                 self.client.have_rows(&[], inventory.changed);
             }
@@ -444,6 +453,7 @@ impl<'a> Driver<'a> {
                 if !takes_more {
                     self.client.stop_channels();
                 }
+                self.shortcut.note_kept(now(), takes_more);
                 self.backlog.written(now(), row.bytes.capacity());
                 self.client.recycle_row(row);
             }

@@ -19,6 +19,7 @@ mod paused;
 mod resolver;
 mod room;
 mod scratch;
+mod shortcut;
 mod sink;
 /// What a download does with its sink. It is public for tests and benchmarks that need no fleet.
 #[doc(hidden)]

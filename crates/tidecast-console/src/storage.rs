@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 use tidecast_receiver::Holdings;
 use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
@@ -61,8 +61,6 @@ pub struct Storage {
     disk_rate: Option<u64>,
     /// The bytes of blocks that may still be copied to the scratch space before any row has come.
     early_copies: u64,
-    /// The bytes of the coded rows of each generation.
-    row_bytes: Vec<u64>,
     has_rows: bool,
     /// Whether the scratch space had rows of a previous version when it was opened.
     had_old_rows: bool,
@@ -84,6 +82,8 @@ pub struct Inventory {
     pub takes_rows: bool,
     /// The bytes a second that the disk writes, if that was measured.
     pub disk_rate: Option<u64>,
+    /// For [`Scratch::try_keep`].
+    pub scratch: Option<Weak<dyn Scratch>>,
 }
 
 /// What work in the background has come to.
@@ -114,17 +114,15 @@ impl Storage {
             old_versions = [sink.old_versions(), settings.old_versions.clone()].concat();
             scratch = open_scratch(sink, &layout, settings.uses_channels)?;
         }
-        let mut row_bytes = vec![0; missing.len()];
+        let mut has_rows = false;
         if let Some(scratch) = &scratch {
             for (generation, symbols) in (0..coding.generations()).zip(scratch.symbols()) {
-                let symbols: u64 = symbols.into_iter().map(u64::from).sum();
                 match missing[generation as usize] {
                     0 => scratch.release(generation)?,
-                    _ => row_bytes[generation as usize] = symbols * layout.symbol_size() as u64,
+                    _ => has_rows |= symbols != [0; 16],
                 }
             }
         }
-        let has_rows = row_bytes.iter().any(|bytes| *bytes > 0);
         let had_old_rows = scratch.as_ref().is_some_and(|scratch| scratch.has_old_rows());
         let takes_rows = settings.uses_channels && scratch.is_some() && missing_bytes > 0;
         let for_rows = scratch.as_ref().filter(|_| takes_rows);
@@ -149,7 +147,6 @@ impl Storage {
             disk_rate,
             early_copies: layout.length() / 8,
             has_rows,
-            row_bytes,
             blocks: sink.block_reader(),
             writer: sink.span_writer(),
             old_versions,
@@ -171,7 +168,8 @@ impl Storage {
         let spans = self.scratch.iter().flat_map(|scratch| scratch.all_changed_spans());
         let changed = spans.flat_map(|span| self.coding.blocks_in(span)).collect();
         let Self { takes_rows, disk_rate, .. } = *self;
-        Inventory { holdings: self.holdings(), changed, takes_rows, disk_rate }
+        let scratch = self.scratch.as_ref().map(Arc::downgrade);
+        Inventory { holdings: self.holdings(), changed, takes_rows, disk_rate, scratch }
     }
 
     /// Whether channels are of any use to it.
@@ -201,7 +199,6 @@ impl Storage {
     pub fn keep(&mut self, row: &ReceivedRow) -> Result<(), SinkError> {
         if self.missing[row.generation as usize] > 0 {
             self.in_scratch(|scratch| scratch.keep(row))?;
-            self.row_bytes[row.generation as usize] += row.bytes.len() as u64;
             self.has_rows = true;
         }
         Ok(())
@@ -351,7 +348,6 @@ impl Storage {
             return self.start_decode(order).map(|()| None);
         }
         if outcome == Decoded::Spoiled {
-            self.row_bytes[generation as usize] = 0;
             self.in_scratch(|scratch| scratch.discard(generation))?;
         }
         Ok(Some(outcome))
@@ -385,7 +381,6 @@ impl Storage {
         let generation = self.coding.generation_of(index);
         self.missing[generation as usize] -= 1;
         if self.missing[generation as usize] == 0 {
-            self.row_bytes[generation as usize] = 0;
             self.in_scratch(|scratch| scratch.release(generation))?;
         }
         Ok(())
@@ -462,7 +457,10 @@ impl Storage {
         if !is_disk_full(&error) {
             return error.into();
         }
-        let needed = self.missing_bytes.load(Relaxed).saturating_sub(self.row_bytes.iter().sum());
+        let counts = self.holdings().symbols.into_iter().zip(&self.missing);
+        let useful = counts.filter(|(_, missing)| **missing > 0).flat_map(|(counts, _)| counts);
+        let row_bytes = useful.map(u64::from).sum::<u64>() * self.layout.symbol_size() as u64;
+        let needed = self.missing_bytes.load(Relaxed).saturating_sub(row_bytes);
         SinkError::DiskFull { needed: needed.max(self.layout.block_size() as u64) }
     }
 }

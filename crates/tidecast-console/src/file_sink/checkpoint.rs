@@ -310,6 +310,10 @@ impl Scratch for CheckpointedScratch {
         self.file.keep(row)
     }
 
+    fn try_keep(&self, row: &ReceivedRow) -> bool {
+        self.file.try_keep(row)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.shared.flush().and(self.file.sync())
     }

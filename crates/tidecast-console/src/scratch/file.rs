@@ -237,6 +237,10 @@ impl Scratch for ScratchFile {
             .inspect_err(|error| _ = self.is_full.fetch_or(room::is_out_of_room(error), Relaxed))
     }
 
+    fn try_keep(&self, row: &ReceivedRow) -> bool {
+        !self.is_full.load(Relaxed) && self.rows.store.try_keep(row)
+    }
+
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()> {
         self.rows.read(generation, each)
     }

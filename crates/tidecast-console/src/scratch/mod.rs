@@ -71,6 +71,13 @@ pub trait Scratch: Send + Sync {
     /// Adds a row to its generation. If there is no room for it, the rest comes by unicast.
     fn keep(&self, row: &ReceivedRow) -> io::Result<()>;
 
+    /// The same on the network's thread, while the row is still in the processor's cache. It must not wait.
+    /// If it returns `false`, the row goes to [`Self::keep`], as the first always does.
+    fn try_keep(&self, row: &ReceivedRow) -> bool {
+        let _ = row;
+        false
+    }
+
     /// Gives `each` every undamaged row of a generation, in any order.
     fn read(&self, generation: Generation, each: &mut dyn FnMut(&ReceivedRow)) -> io::Result<()>;
 

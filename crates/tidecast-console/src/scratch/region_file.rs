@@ -84,8 +84,7 @@ impl RegionFile {
 
     pub fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
         let (header, room) = (self.format.row_header(row), self.format.region(row.generation));
-        let end = |regions: &Regions| room.start + u64::from(regions[row.generation].tally.bytes);
-        if end(&self.regions()) + (MAX_STORED_ROW + PAGE) as u64 > room.end {
+        if self.is_at_its_end(&self.regions(), row.generation) {
             // So much of it has rotted that the generation starts again.
             self.discard(row.generation)?;
         }
@@ -96,23 +95,43 @@ impl RegionFile {
                 None => self.freed.wait(regions).unwrap_or_else(PoisonError::into_inner),
             };
         }
-        let (end, region) = (end(&regions), &mut regions[row.generation]);
-        let within = end % PAGE as u64;
-        if region.buffer.len() == 0 && region.last_page.len() as u64 != within {
+        let region = &mut regions[row.generation];
+        if region.lacks_last_page() {
+            let end = room.start + u64::from(region.tally.bytes);
+            let within = end % PAGE as u64;
             region.last_page = vec![0; within as usize];
             let _costs_one_row =
                 self.file.file().read_exact_at(&mut region.last_page, end - within);
         }
-        regions.append(&header, row);
-        self.has_grown.store(true, Relaxed);
-        if self.has_writers.load(Relaxed) {
-            let is_due = regions.due(WRITERS_LEAD).is_some();
-            drop(regions);
-            is_due.then(|| self.due.notify_one());
-        } else if let Some(generation) = regions.due(0) {
-            drop(self.write_buffer(regions, generation)?);
+        self.append(regions, &header, row);
+        let regions = self.regions();
+        match regions.due(0).filter(|_| !self.has_writers.load(Relaxed)) {
+            Some(generation) => self.write_buffer(regions, generation).map(drop),
+            None => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Keeps a row if that takes neither the disk nor a wait, and returns whether it did.
+    pub fn try_keep(&self, row: &ReceivedRow) -> bool {
+        let Ok(regions) = self.regions.try_lock() else { return false };
+        let is_ready = regions.has_room_for_a_row()
+            && (self.has_writers.load(Relaxed) || regions.due(0).is_none())
+            && !regions[row.generation].lacks_last_page()
+            && !self.is_at_its_end(&regions, row.generation);
+        is_ready.then(|| self.append(regions, &self.format.row_header(row), row)).is_some()
+    }
+
+    fn is_at_its_end(&self, regions: &Regions, generation: Generation) -> bool {
+        let (room, used) = (self.format.region(generation), regions[generation].tally.bytes);
+        room.start + u64::from(used) + (MAX_STORED_ROW + PAGE) as u64 > room.end
+    }
+
+    fn append(&self, mut regions: Locked<'_>, header: &[u8], row: &ReceivedRow) {
+        regions.append(header, row);
+        self.has_grown.store(true, Relaxed);
+        let is_due = self.has_writers.load(Relaxed) && regions.due(WRITERS_LEAD).is_some();
+        drop(regions);
+        is_due.then(|| self.due.notify_one());
     }
 
     /// Says whether other threads will write the buffers that are due. Those that did are dismissed.

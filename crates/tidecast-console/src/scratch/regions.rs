@@ -60,6 +60,11 @@ impl Region {
         Self { tally, written: tally, synced, touched: tally.bytes.into(), ..Self::default() }
     }
 
+    /// Whether its last page must be read from the file before a row is added.
+    pub fn lacks_last_page(&self) -> bool {
+        self.buffer.len() == 0 && self.last_page.len() != self.tally.bytes as usize % PAGE
+    }
+
     /// Where its buffer starts.
     pub fn buffer_start(&self) -> u64 {
         u64::from(self.tally.bytes) - self.buffer.len() as u64

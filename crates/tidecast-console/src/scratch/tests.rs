@@ -61,7 +61,10 @@ fn rows_come_back_as_they_were_kept_from_memory_or_the_file_and_memory_stays_in_
         for step in 0..16_000 {
             let generation = random.random_range(0..[4, 200][step % 2]);
             let count = &mut counts[generation as usize];
-            rows.store.keep(&row(&rows, generation, *count)).unwrap();
+            let row = row(&rows, generation, *count);
+            if step % 3 == 0 || !rows.store.try_keep(&row) {
+                rows.store.keep(&row).unwrap();
+            }
             *count += 1;
             match random.random_range(0..4000) {
                 0 => *count = rows.store.discard(generation).map(|()| 0).unwrap(),

@@ -1,0 +1,35 @@
+//! Lets the network's thread put a row in the scratch space's memory itself.
+//!
+//! A row that waits for the sink's thread leaves the processor's cache, and so does the buffer for the next.
+
+use std::sync::Weak;
+use std::time::Duration;
+
+use tidecast_wire::time::Time;
+
+use crate::{ReceivedRow, Scratch};
+
+/// A row goes the long way this often, since only that finds failures and a full disk.
+const OPEN_FOR: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(crate) struct Shortcut {
+    scratch: Option<Weak<dyn Scratch>>,
+    open_until: Time,
+}
+
+impl Shortcut {
+    pub fn to(scratch: Option<Weak<dyn Scratch>>) -> Self {
+        Self { scratch, open_until: Time::default() }
+    }
+
+    /// Notes that a row has gone the long way.
+    pub fn note_kept(&mut self, now: Time, takes_more: bool) {
+        self.open_until = if takes_more { now + OPEN_FOR } else { now };
+    }
+
+    pub fn try_keep(&self, now: Time, row: &ReceivedRow) -> bool {
+        let scratch = self.scratch.as_ref().filter(|_| now < self.open_until);
+        scratch.and_then(Weak::upgrade).is_some_and(|scratch| scratch.try_keep(row))
+    }
+}
