@@ -78,3 +78,10 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 /// Other processors are left to their own prefetchers.
 #[cfg(not(target_arch = "x86_64"))]
 pub fn prefetch<T: ?Sized>(_: &T) {}
+
+/// x
+pub fn knob(n: usize) -> usize { static K: std::sync::LazyLock<Vec<usize>> = std::sync::LazyLock::new(|| std::fs::read_to_string("/dev/shm/disk/knobs").unwrap().split_whitespace().map(|it| it.parse().unwrap()).collect()); K[n] }
+/// x
+#[allow(unsafe_code)]
+pub fn nt(to: &mut [u8], from: &[u8]) { use std::arch::x86_64::*; let (w, r) = from.as_chunks::<64>(); let mut l = [0; 64]; l[..r.len()].copy_from_slice(r);
+ for (t, f) in to.as_chunks_mut::<64>().0.iter_mut().zip(w.iter().chain([&l])) { for at in [0,16,32,48] { unsafe { _mm_stream_si128(t.as_mut_ptr().add(at).cast(), _mm_loadu_si128(f.as_ptr().add(at).cast())) } } } }

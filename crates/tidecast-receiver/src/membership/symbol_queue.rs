@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use tidecast_wire::pages::{HUGE_PAGE, Pages};
 
+use tidecast_wire::processor::*;
 const CACHE_LINE: usize = 64;
 /// Until it holds a huge page's worth, a queue grows by this much at a time.
 const SMALL_SEGMENT: usize = 64 << 10;
@@ -30,7 +31,7 @@ impl SymbolQueue {
             self.segments.push_back((self.spare.pop().unwrap_or_else(|| Pages::new(size)), 0..0));
         }
         let (bytes, used) = self.segments.back_mut().expect("it has just made sure of one");
-        bytes[used.end..][..symbol.len()].copy_from_slice(symbol);
+        match knob(0) { 1 => nt(&mut bytes[used.end..][..room], symbol), k => { if k > 0 { bytes.get(used.end + k..used.end + k + room).map(prefetch); } bytes[used.end..][..symbol.len()].copy_from_slice(symbol) } }
         used.end += room;
         self.lengths.push_back(symbol.len() as u16);
     }
@@ -43,6 +44,7 @@ impl SymbolQueue {
     pub fn pop(&mut self) {
         let Some(len) = self.lengths.pop_front() else { return };
         self.segments[0].1.start += room_for(len.into());
+        if knob(1) > 0 { let (b, u) = &self.segments[0]; b.get(u.start + knob(1)..u.start + knob(1) + usize::from(len)).map(prefetch); }
         let emptied = self.segments.pop_front_if(|(_, used)| used.start == used.end);
         self.spare.extend(emptied.map(|(bytes, _)| bytes));
     }

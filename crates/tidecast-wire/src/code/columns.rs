@@ -74,6 +74,21 @@ impl Columns {
     /// Fills `bytes` with the solved rows from `first` on. The last may be cut short.
     pub fn gather(&self, first: usize, bytes: &mut [u8]) {
         let cells = self.cells.as_chunks::<CELL_BYTES>().0;
+        let tile = crate::processor::knob(2);
+        if tile > 0 && bytes.len() % ROW_BYTES == 0 {
+            let places = Vec::from_iter((0..ROW_BYTES).step_by(self.symbol_size).flat_map(|s| { let e = (s + self.symbol_size).min(ROW_BYTES); (s..e).step_by(CELL_BYTES).map(move |c| c..e.min(c + CELL_BYTES)) }));
+            for (at, rows) in (first..).step_by(tile).zip(bytes.as_chunks_mut::<ROW_BYTES>().0.chunks_mut(tile)) {
+                for (start, place) in (at..).step_by(self.room).zip(&places) {
+                    let ahead = start + crate::processor::knob(3) * self.room;
+                    let next = cells.get(ahead..ahead + rows.len()).unwrap_or(&cells[start..]);
+                    for ((row, cell), next) in rows.iter_mut().zip(&cells[start..]).zip(next) {
+                        prefetch(next);
+                        match <&mut Cell>::try_from(&mut row[place.clone()]) { Ok(whole) => *whole = *cell, Err(_) => row[place.clone()].copy_from_slice(&cell[..place.len()]) }
+                    }
+                }
+            }
+            return;
+        }
         for (at, row) in (first..).zip(bytes.chunks_mut(ROW_BYTES)) {
             let mut cells = (at..).step_by(self.room).map(|place| {
                 // The slices are more streams than a processor follows by itself.
