@@ -1,50 +1,66 @@
 //! A queue of one channel's symbols.
 //!
-//! A fast line's symbols wait for longer than the processor's cache keeps them. So they lie end to end in
-//! huge pages, where the processor loads them ahead by itself.
+//! A fast line's symbols wait for longer than the processor's cache keeps them, and a short copy to
+//! memory that is out of the cache stalls it. So they gather in one small buffer, which is streamed out when full.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
-use tidecast_wire::pages::{HUGE_PAGE, Pages};
+use tidecast_wire::pages::{Chunk, HUGE_PAGE, Pages};
+use tidecast_wire::processor::scatter;
 
 const CACHE_LINE: usize = 64;
-/// Until it holds a huge page's worth, a queue grows by this much at a time.
-const SMALL_SEGMENT: usize = 64 << 10;
+const SEGMENT: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct SymbolQueue {
     lengths: VecDeque<u16>,
-    /// Each with the part of it that has symbols, which is never empty.
-    segments: VecDeque<(Pages, Range<usize>)>,
-    spare: Vec<Pages>,
+    /// Each with the bytes of it that are used.
+    segments: VecDeque<(Chunk, usize)>,
+    latest: Vec<u8>,
+    /// Where the first symbol is, in the first segment or else among the latest.
+    start: usize,
+    spare: Vec<Chunk>,
 }
 
 impl SymbolQueue {
     pub fn push(&mut self, symbol: &[u8]) {
-        let room = room_for(symbol.len());
-        if self.segments.back().is_none_or(|(bytes, used)| used.end + room > bytes.len()) {
-            let size =
-                if self.lengths.len() * room < HUGE_PAGE { SMALL_SEGMENT } else { HUGE_PAGE };
-            self.spare.retain(|spare| spare.len() >= size);
-            self.segments.push_back((self.spare.pop().unwrap_or_else(|| Pages::new(size)), 0..0));
+        if self.latest.len() + room_for(symbol.len()) > SEGMENT {
+            self.stream_out();
         }
-        let (bytes, used) = self.segments.back_mut().expect("it has just made sure of one");
-        bytes[used.end..][..symbol.len()].copy_from_slice(symbol);
-        used.end += room;
+        let end = self.latest.len() + room_for(symbol.len());
+        self.latest.extend_from_slice(symbol);
+        self.latest.resize(end, 0);
         self.lengths.push_back(symbol.len() as u16);
     }
 
     pub fn front(&self) -> &[u8] {
-        let first = self.segments.front().zip(self.lengths.front());
-        first.map_or(&[], |((bytes, used), len)| &bytes[used.start..][..usize::from(*len)])
+        let bytes = self.segments.front().map_or(&self.latest[..], |(bytes, _)| bytes);
+        &bytes[self.start..][..self.lengths.front().map_or(0, |len| usize::from(*len))]
     }
 
     pub fn pop(&mut self) {
-        let Some(len) = self.lengths.pop_front() else { return };
-        self.segments[0].1.start += room_for(len.into());
-        let emptied = self.segments.pop_front_if(|(_, used)| used.start == used.end);
-        self.spare.extend(emptied.map(|(bytes, _)| bytes));
+        self.start += self.lengths.pop_front().map_or(0, |len| room_for(len.into()));
+        if let Some((emptied, _)) = self.segments.pop_front_if(|(_, used)| *used == self.start) {
+            self.spare.push(emptied);
+            self.start = 0;
+        } else if self.lengths.is_empty() {
+            self.latest.clear();
+            self.start = 0;
+        }
+    }
+
+    fn stream_out(&mut self) {
+        if self.spare.is_empty() {
+            let size = if self.segments.len() * SEGMENT < HUGE_PAGE { SEGMENT } else { HUGE_PAGE };
+            self.spare.extend(Pages::new(size).into_chunks(SEGMENT));
+        }
+        let mut segment = self.spare.pop().expect("it has just made sure of one");
+        scatter(
+            segment.as_chunks_mut::<CACHE_LINE>().0,
+            self.latest.chunks(CACHE_LINE).enumerate(),
+        );
+        self.segments.push_back((segment, self.latest.len()));
+        self.latest.clear();
     }
 }
 
