@@ -4,6 +4,8 @@
 //! Pages that are let go at once are also used again at once, which costs far less than fresh ones.
 
 use std::fs::{self, File};
+use std::num::NonZero;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use rustix::fs::{Advice, fadvise, fstatfs};
@@ -35,6 +37,16 @@ pub fn suits_direct_writes(file: &File, length: u64) -> bool {
 /// Lets go of the pages that are synced.
 pub fn release(file: &File) {
     let _only_advice = fadvise(file, 0, None, Advice::DontNeed);
+}
+
+/// Has the disk begin to read these bytes into the cache.
+pub fn start_reading(file: &File, range: Range<u64>) {
+    // Linux cuts each call down to the disk's read-ahead, which is this much by default.
+    const MOST: u64 = 128 << 10;
+    for offset in range.clone().step_by(MOST as usize) {
+        let len = NonZero::new(MOST.min(range.end - offset));
+        let _only_advice = fadvise(file, offset, len, Advice::WillNeed);
+    }
 }
 
 /// Has the disk begin on what was written, so that the next sync finds less to wait for.

@@ -416,7 +416,8 @@ impl Writer {
     }
 
     async fn read(&self, reader: Reader, range: Range<u64>) -> Result<Bytes, Cut> {
-        let read = tokio::task::spawn_blocking(move || reader.read(range).map(Bytes::from));
+        let end = self.rest[0].end;
+        let read = tokio::task::spawn_blocking(move || reader.read(range, end).map(Bytes::from));
         read.await.unwrap_or_else(|failed| Err(failed.into())).map_err(|error: std::io::Error| {
             // The next request opens the object again, and fetches what is damaged.
             let problem = Problem::Local(format!("the store can't be read: {error}"));

@@ -25,6 +25,8 @@ use crate::store::files;
 pub(crate) const FILE: &str = "object";
 /// How long to wait for another thread to let go of files, or of the room that they took.
 const LET_GO: Duration = Duration::from_millis(200);
+/// A client often writes its copy to the store's disk, which then reads this much between its seeks.
+const READ_AHEAD: u64 = 8 << 20;
 
 /// An object this large has 256 blocks or more, and takes most lines several seconds.
 const LARGE_BYTES: u64 = 64 << 20;
@@ -205,6 +207,7 @@ impl Object {
         let mut has_waited = false;
         while !self.is_stopped.load(Ordering::Relaxed) {
             let opened = FileSink::new(&path)
+                .map(FileSink::checking_only_when_read)
                 .map_err(SinkError::from)
                 .and_then(|mut sink| sink.open(&self.layout).map(|_| sink));
             match opened {
@@ -295,13 +298,16 @@ impl Reader {
         }
     }
 
-    /// As much of the start of `range` as is proven. It may wait for the disk.
-    pub fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+    /// As much of the start of `range` as is proven, for a response that goes on until `end`. It may wait for the disk.
+    pub fn read(&self, range: Range<u64>, end: u64) -> io::Result<Vec<u8>> {
         match self {
             Self::Stored(reader) => {
                 let mut bytes = vec![0; (range.end - range.start) as usize];
                 let length = reader.read_at(range.start, &mut bytes)?;
                 bytes.truncate(length);
+                if range.end.is_multiple_of(READ_AHEAD) {
+                    reader.read_ahead(range.end..end.min(range.end + 2 * READ_AHEAD));
+                }
                 Ok(bytes)
             }
             Self::Memory(memory) => Ok(memory.read(range)),

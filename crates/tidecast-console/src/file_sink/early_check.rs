@@ -33,6 +33,8 @@ pub struct EarlyCheck {
 
 pub struct Checks {
     checker: Checker,
+    /// Whether only a doubt, such as a broken lease, has anything read.
+    trusts_disk: bool,
     state: Mutex<State>,
     changed: Condvar,
     writes_begun: AtomicU64,
@@ -52,12 +54,13 @@ struct State {
 
 impl EarlyCheck {
     /// The blocks that are held now must be synced. A small file, or one on no local disk, is read only at the end.
-    pub fn start(checker: Checker, control: Control) -> Self {
+    pub fn start(checker: Checker, trusts_disk: bool, control: Control) -> Self {
         let (layout, held) = (checker.layout, checker.held.blocks());
         let is_worthwhile = page_cache::suits_direct_writes(checker.data.file(), layout.length());
         let state = State { synced: BlockSet::empty(layout.blocks()), ..State::default() }.into();
         let (changed, writes_begun, writes_ended) = Default::default();
-        let shared = Arc::new(Checks { checker, state, changed, writes_begun, writes_ended });
+        let shared =
+            Arc::new(Checks { checker, trusts_disk, state, changed, writes_begun, writes_ended });
         shared.note_synced(held.iter());
         let (own, named) = (shared.clone(), thread::Builder::new().name("read back".into()));
         let thread = is_worthwhile.then(|| named.spawn(move || own.run(&control)).ok());
@@ -71,11 +74,11 @@ impl EarlyCheck {
     /// Reads the rest of a file that is whole and synced, and returns the blocks that have changed or can't be read.
     pub fn finish(&mut self, control: &Control) -> io::Result<Vec<BlockIndex>> {
         self.stop();
-        let Checks { checker, state, .. } = &*self.shared;
+        let Checks { checker, trusts_disk, state, .. } = &*self.shared;
         let State { checked, lease, .. } = std::mem::take(&mut *lock(state));
         let is_trusted =
             || lease.as_ref().is_some_and(Lease::is_intact) && !checker.held.has_failed();
-        let rest = checker.runs().filter(|run| !checked.contains(run));
+        let rest = checker.runs().filter(|run| !trusts_disk && !checked.contains(run));
         let wrong = checker.wrong_blocks(rest.take_while(|_| is_trusted()), control)?;
         if is_trusted() {
             return Ok(wrong);
@@ -132,7 +135,7 @@ impl Checks {
             let next = state.due.range(last..).next().or(state.due.first()).copied();
             let ended = self.writes_ended.load(Relaxed);
             let is_quiet = self.writes_begun.load(Relaxed) == std::mem::replace(&mut writes, ended);
-            let pause = match next.filter(|_| state.lease.is_some()) {
+            let pause = match next.filter(|_| state.lease.is_some() && !self.trusts_disk) {
                 Some(run) if is_quiet => {
                     state.due.remove(&run);
                     drop(state);
@@ -205,9 +208,13 @@ mod tests {
     }
 
     fn await_checked(sink: &FileSink, runs: usize) {
+        await_state(sink, |state| state.checked.len() == runs);
+    }
+
+    fn await_state(sink: &FileSink, is_reached: impl Fn(&State) -> bool) {
         sink.checkpoints.flush().unwrap();
         let (checks, began) = (sink.early_check.as_ref().unwrap().checks(), Instant::now());
-        while lock(&checks.state).checked.len() != runs {
+        while !is_reached(&lock(&checks.state)) {
             assert!(began.elapsed().as_secs() < 60, "it was never read back");
             thread::sleep(WATCH);
         }
@@ -244,6 +251,21 @@ mod tests {
                 |path: &Path| Command::new("python3").args(["-c", &script]).arg(path).status();
             assert_eq!(lacking_after(|_, path| assert!(run(path).unwrap().success())), [block]);
         }
+    }
+
+    #[test]
+    fn a_file_that_is_checked_only_when_read_gives_no_wrong_byte_and_is_not_taken_for_whole_later()
+    {
+        let (folder, bytes) = (crate::folder_on_disk(), vec![7; 40 << 20]);
+        let layout = Layout::new(lone_block_hash(&bytes), bytes.len() as u64, 18).unwrap();
+        let mut sink = FileSink::new(folder.path().join("game")).unwrap().checking_only_when_read();
+        sink.open(&layout).unwrap();
+        prove_all(&layout, &bytes).unwrap().iter().for_each(|it| sink.write(0, it).unwrap());
+        rot(&sink);
+        await_state(&sink, |state| state.lease.is_some());
+        sink.finish().unwrap();
+        assert!(sink.reader().read_at(0, &mut [0; 20]).is_err());
+        assert!(!sink.open(&layout).unwrap().contains(0));
     }
 
     #[test]

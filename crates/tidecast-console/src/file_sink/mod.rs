@@ -4,6 +4,7 @@
 //! `PATH.partial-rows`. Invariants:
 //! - A file takes the name `PATH` only once each block has been proven, synced and read back from the
 //!   disk, with no other writer since. A file that has the name already is held to the same.
+//!   Only a file that is checked whenever it is read may go without the read-back.
 //! - A block's proof is written only after its bytes are synced.
 //! - No file is trusted: a block from an earlier download is held only once it is proven again.
 //! - No verdict outlives a download: the next one to the same sink checks the file again.
@@ -70,6 +71,7 @@ pub struct FileSink {
     has_searched: bool,
     writer: Option<Arc<Writer>>,
     early_check: Option<EarlyCheck>,
+    trusts_disk: bool,
     /// The present download's.
     control: Control,
     repairs: u32,
@@ -127,6 +129,7 @@ impl FileSink {
             has_searched: false,
             writer: None,
             early_check: None,
+            trusts_disk: false,
             data: DataFile::new(partial.file().clone()),
             control,
             repairs: 0,
@@ -143,6 +146,13 @@ impl FileSink {
             sink.survey(&layout)?;
         }
         Ok(sink)
+    }
+
+    /// Spares the disk the read-back, for a file that is only ever read through [`Self::reader`], which
+    /// checks every block. A write that the disk loses is then found only by that, or by a later download.
+    pub fn checking_only_when_read(mut self) -> Self {
+        self.trusts_disk = true;
+        self
     }
 
     /// Reads proven bytes from any thread, during the download and after it.
@@ -179,9 +189,8 @@ impl FileSink {
         (self.rows, self.state) = (None, State::Unchecked);
         self.record.0.remove();
         let fresh = Self::lock(self.destination.clone(), self.held.clone(), self.control.clone())?;
-        let repairs = self.repairs;
-        *self = fresh;
-        self.repairs = repairs;
+        let old = std::mem::replace(self, fresh);
+        (self.repairs, self.trusts_disk) = (old.repairs, old.trusts_disk);
         Ok(())
     }
 
@@ -274,8 +283,10 @@ impl FileSink {
     fn start_writer(&mut self, layout: Layout) {
         let (partial, data, held) = (self.partial.clone(), self.data.clone(), self.held.clone());
         let checker = Checker { layout, data: data.clone(), held: held.clone() };
-        let checks =
-            self.early_check.insert(EarlyCheck::start(checker, self.control.clone())).checks();
+        let checks = self
+            .early_check
+            .insert(EarlyCheck::start(checker, self.trusts_disk, self.control.clone()))
+            .checks();
         let writes_spans_directly =
             page_cache::suits_direct_writes(partial.file(), layout.length());
         let claims = self.checkpoints.claims(checks.clone());

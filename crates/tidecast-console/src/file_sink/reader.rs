@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidecast_wire::ids::BlockIndex;
 
 use super::data_file::DataFile;
-use crate::{BlockReader, BlockSet, Layout, ObjectId};
+use crate::{BlockReader, BlockSet, Layout, ObjectId, page_cache};
 
 /// Stands for a block's bytes once they are proven, to tell if they change on disk. It guards
 /// against accidents, at a fraction of the cost of proving them again.
@@ -146,6 +146,14 @@ impl ProvenReader {
         // A download of another object has begun meanwhile, so these may be bytes of either.
         buffer.fill(0);
         Ok(0)
+    }
+
+    /// Has the disk begin on the start of `range`, as far as that is proven. A hard disk that is also being
+    /// written then seeks once for all of it, and not for every read. It may wait for the disk.
+    pub fn read_ahead(&self, range: Range<u64>) {
+        let file = self.lock().as_ref().map(|held| held.file.clone());
+        let proven = range.start..range.end.min(self.proven_until(range.start));
+        file.inspect(|file| page_cache::start_reading(file.file(), proven));
     }
 
     fn fill(&self, offset: u64, buffer: &mut [u8]) -> io::Result<usize> {
