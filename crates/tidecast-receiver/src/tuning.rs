@@ -8,6 +8,8 @@ const fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
+pub fn off(n: &str) -> bool { static V: std::sync::OnceLock<String> = std::sync::OnceLock::new(); V.get_or_init(|| std::env::var("OFF").unwrap_or_default()).split(',').any(|it| it == n) } // XXX
+pub fn knob(n: &str, d: f64) -> f64 { static V: std::sync::OnceLock<Vec<(String, f64)>> = std::sync::OnceLock::new(); V.get_or_init(|| std::env::var("OFF").unwrap_or_default().split(',').filter_map(|it| it.split_once('=')).map(|(a, b)| (a.into(), b.parse().unwrap())).collect()).iter().find(|it| it.0 == n).map_or(d, |it| it.1) } // XXX
 // Measuring.
 
 /// A sample lasts this long and has this many packets, so that its quickest packet met no burst.
@@ -38,6 +40,11 @@ pub const STEADY_SPAN: Duration = millis(1000);
 /// little more than all those below it, and up to twice as much as those that a climb holds.
 pub const LEAST_STEP: f64 = 0.02;
 pub const DOUBLING: f64 = 2.1;
+/// Past what a line is known to carry, a step adds no more than this, so that it is undone before its
+/// queue reaches 100 ms. It allows two layers in a row, such as 31 and 16 Mbit/s after 31.
+pub const GENTLE_STEP: f64 = 0.52;
+/// Each step of a first climb may last this share of that time, to wait out a token bucket.
+pub const STEP_SHARE: f64 = 0.001;
 /// A line is full once it carries less than this share.
 pub const FULL: f64 = 0.9;
 /// The share of a measured capacity that is left free, so that a queue drains by itself.
@@ -74,6 +81,10 @@ pub const ROUND: Duration = millis(2800);
 pub const HEAVY_LOSS: f64 = 0.3;
 /// What a console has found out by one test, it doubts after this long, and later each time.
 pub const DOUBT: Duration = millis(15_000);
+/// Another download seems to have paused after this long with no queue, and has if it stays away this long.
+pub const LULL: (Duration, Duration) = (millis(120), millis(350));
+/// Each join or leave must gain this share as such a pause begins, and as it ends.
+pub const LULL_CHANGE_COST: (f64, f64) = (0.025, 0.2);
 
 // Layers and gateways.
 
@@ -81,6 +92,8 @@ pub const DOUBT: Duration = millis(15_000);
 pub const FEWEST_PACKETS: f64 = 8.0;
 /// Each join or leave must gain this share, on a line that is at its best and on one that has slowed.
 pub const CHANGE_COST: (f64, f64) = (0.002, 0.008);
+/// While a line that has slowed keeps moving, each must gain this many seconds of it before it next does.
+pub const CHANGE_PRICE: f64 = 0.12;
 /// Groups to use until a join fails, and the fewest that a single failure is taken to show.
 pub const GROUPS: (usize, usize) = (8, 4);
 /// Plain IGMP forwards a group for 2 s after a leave (RFC 3376, section 8.8).

@@ -38,9 +38,9 @@ impl Gateway {
         if self.leaves_fast == Some(true) { Duration::ZERO } else { SLOW_LEAVE }
     }
 
-    /// A leave seemed fast or slow. Congestion may end by chance just after one, so a single fast leave only casts doubt on slow ones.
+    /// A leave seemed fast or slow. Congestion may end or begin by chance just after one, so a single leave only casts doubt on the opposite.
     pub fn left(&mut self, was_fast: bool) {
-        self.leaves_fast = Some(was_fast).filter(|_| !was_fast || self.leaves_fast != Some(false));
+        self.leaves_fast = Some(was_fast).filter(|_| self.leaves_fast != Some(!was_fast));
     }
 
     /// How long a join may bring nothing.

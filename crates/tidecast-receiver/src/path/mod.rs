@@ -1,9 +1,11 @@
 //! What a console measures of its way to the fleet.
 
+mod backlog;
 mod gateway;
 mod monitor;
 mod window;
 
+pub(crate) use backlog::Backlog;
 pub(crate) use gateway::Gateway;
 pub(crate) use monitor::{Arrival, Monitor};
 pub(crate) use window::Window;

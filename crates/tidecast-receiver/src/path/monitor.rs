@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
+use super::backlog::Backlog;
 use super::window::{Sample, Window};
-use crate::tuning::{BASE_MEMORY, CLOCK_DRIFT, FULL, PACKETS, SAMPLE, SILENCE, TRAIN};
+use crate::tuning::{BASE_MEMORY, CLOCK_DRIFT, FULL, PACKETS, QUEUE, SAMPLE, SILENCE, TRAIN};
 
 /// Seconds of delay that are more than another path adds, and less than a jump of the clock.
 const SHIFT: Range<f64> = 0.04..4.0;
@@ -40,6 +41,9 @@ pub(crate) struct Monitor {
     arrivals: VecDeque<Time>,
     /// Seconds of queue that the latest packet met.
     pub last_queue: f64,
+    /// The packets that were lost for each of the last few dozen that came.
+    pub last_loss: f64,
+    backlog: Option<Backlog>,
     #[cfg(feature = "summaries")]
     told_train_speed: Option<f64>,
 }
@@ -47,6 +51,12 @@ pub(crate) struct Monitor {
 impl Monitor {
     pub fn note(&mut self, Arrival { at, lateness, advance }: Arrival) {
         self.note_delay(at, lateness);
+        self.last_loss += (advance.min(8) as f64 - 1.0 - self.last_loss) / 32.0;
+        if self.last_queue > QUEUE.0 {
+            self.backlog.get_or_insert(Backlog::new(at)).add(at, self.last_queue, advance);
+        } else {
+            self.backlog = None;
+        }
         self.arrivals.push_back(at);
         if self.arrivals.len() > PACKETS as usize {
             self.arrivals.pop_front();
@@ -76,6 +86,19 @@ impl Monitor {
     /// Takes so many seconds of what seemed a queue for the path's own delay.
     pub fn raise_base(&mut self, seconds: f64) {
         self.base = self.base.map(|base| base + seconds);
+    }
+
+    /// The queue that the latest packets have all met, if they have.
+    pub fn backlog(&self) -> Option<&Backlog> {
+        self.backlog.as_ref()
+    }
+
+    pub fn forget_backlog_before(&mut self, time: Time) {
+        self.backlog.take_if(|backlog| backlog.began() < time);
+    }
+
+    pub fn last_arrival(&self) -> Time {
+        self.last_arrival
     }
 
     /// The samples that began at `time` or later.

@@ -194,9 +194,32 @@ impl Menu {
     /// It is empty only if the limit leaves no room for any layer.
     fn best(&self, rate_bps: f64, held: LayerSet, change_bps: f64) -> LayerSet {
         let rate_bps = rate_bps.max(self.rates[0].max(self.least_bps)).min(self.limit_bps);
+        let worth = |(set, sum): (LayerSet, f64)| {
+            let (left, joined) = (held.without(set), set.without(held));
+            // A change must pay for itself before the rate is likely to move again.
+            let wasted = self.rate(left) * self.leave_delay / (2 * DOUBT).as_secs_f64();
+            (set, sum - wasted - change_bps * (left.len() + joined.len()) as f64)
+        };
+        let best = self.sets(rate_bps, held, change_bps).map(worth).max_by(|a, b| a.1.total_cmp(&b.1));
+        best.map(|(set, _)| set).unwrap_or_default()
+    }
+
+    /// A set with a rate between these two, which is near the first and takes few changes from `held`.
+    pub fn just_past(&self, held: LayerSet, near_bps: f64, far_bps: f64) -> Option<LayerSet> {
+        let sets = self.sets(near_bps.max(far_bps).min(self.limit_bps), held, 0.0);
+        let slack_bps = (far_bps - near_bps).abs() / crate::tuning::knob("slack", 8.0);
+        let cost = |(set, bps): &(LayerSet, f64)| {
+            f64::from(held.changes_to(*set)) * ((bps - near_bps).abs() + slack_bps)
+        };
+        let between = sets.filter(|(_, bps)| *bps > near_bps.min(far_bps));
+        between.min_by(|a, b| cost(a).total_cmp(&cost(b))).map(|(set, _)| set)
+    }
+
+    /// Every set within `rate_bps`, and its rate, that adds no layer below `least_bps` to `held`.
+    fn sets(&self, rate_bps: f64, held: LayerSet, least_bps: f64) -> impl Iterator<Item = (LayerSet, f64)> {
         let mut sets = vec![(LayerSet::default(), 0.0)];
         for (layer, rate) in (0..).zip(&self.rates[..self.layers]) {
-            if !held.contains(layer) && *rate < change_bps {
+            if !held.contains(layer) && *rate < least_bps {
                 continue;
             }
             for at in 0..sets.len() {
@@ -207,14 +230,7 @@ impl Menu {
                 }
             }
         }
-        let worth = |(set, sum): (LayerSet, f64)| {
-            let (left, joined) = (held.without(set), set.without(held));
-            // A change must pay for itself before the rate is likely to move again.
-            let wasted = self.rate(left) * self.leave_delay / (2 * DOUBT).as_secs_f64();
-            (set, sum - wasted - change_bps * (left.len() + joined.len()) as f64)
-        };
-        let best = sets.into_iter().skip(1).map(worth).max_by(|a, b| a.1.total_cmp(&b.1));
-        best.map(|(set, _)| set).unwrap_or_default()
+        sets.into_iter().skip(1)
     }
 }
 

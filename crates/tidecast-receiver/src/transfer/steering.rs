@@ -156,6 +156,7 @@ impl Transfer {
             monitor: &mut self.monitor,
             gateway: &mut self.gateway,
             settled: channel.settled(|layer| held.contains(layer)),
+            missing_bytes: self.layout.length().saturating_sub(self.ledger.received_bytes()),
             silence: channel.time_unmeasured(heard_until),
             unicast_bytes: self.account.unicast_bytes,
             spare_unicast: self.status.spare_unicast,

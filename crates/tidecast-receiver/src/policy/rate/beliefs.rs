@@ -7,7 +7,7 @@ use tidecast_wire::time::Time;
 use super::ceiling::Ceiling;
 use super::gauge::{Congestion, Gauge, chance};
 use crate::path::Window;
-use crate::tuning::{DEEPEST_BUCKET, DOUBT, FULL, LOSS, MEMORY, PROBE_STEP, STEADY_SPAN};
+use crate::tuning::*;
 
 /// A finding that is tested again, after twice as long each time.
 #[derive(Clone, Copy, Default)]
@@ -34,11 +34,15 @@ pub(super) struct Beliefs {
     /// The most that has been carried lately, or 0, and when that last was.
     pub line_bps: f64,
     pub line_seen: Time,
+    /// What steady flows, which give way to nobody, take of the line.
+    pub others_bps: f64,
     /// What the line carries with no other download on it, or 0, and when to search for that again.
     pub alone_bps: f64,
     pub search: Doubt,
     /// Whether that is only what a search won from the other download, for want of trains.
     pub is_alone_rough: bool,
+    /// How often in a row that download has seemed to pause, and had not.
+    pub false_lulls: u32,
     /// Cuts since the line was last calm for long, and when the last of them was.
     pub cuts: (u32, Time),
     /// Seconds of the line that its token bucket holds.
@@ -76,6 +80,30 @@ impl Beliefs {
     pub fn measure_bucket(&mut self, end: Congestion, rise: &Window<'_>, packet_bits: f64) {
         let burst = rise.burst(end.carried_bps * (1.0 - self.own_loss) / packet_bits);
         self.bucket = burst.clamp(FULL * FULL * self.bucket, DEEPEST_BUCKET);
+    }
+
+    /// A full queue passes the same share of every flow, so two overloads show what steady flows take.
+    pub fn measure_others(&mut self, high: Congestion, low: Congestion) {
+        let others_bps = (high.carried_bps - self.less_others(low).carried_bps) / (low.carried - high.carried);
+        if low.carried - high.carried > 1.0 - FULL {
+            self.others_bps = (self.others_bps + others_bps).clamp(0.0, low.carried_bps);
+        }
+    }
+
+    /// What an overload leaves the console, once the steady flows that it crowded out have theirs back.
+    pub fn less_others(&self, reading: Congestion) -> Congestion {
+        let crowded_bps = (self.others_bps * (1.0 - reading.carried)).min(reading.carried_bps / 2.0);
+        Congestion { carried_bps: reading.carried_bps - crowded_bps, ..reading }
+    }
+
+    /// The same for a probe. If that does not come back to `origin_bps`, those flows or the line have changed.
+    pub fn allow_for_others(&mut self, reading: Congestion, origin_bps: f64) -> Congestion {
+        let change = self.less_others(reading).carried_bps / origin_bps - 1.0;
+        if self.others_bps > 0.0 && change.abs() < PROBE_STEP.0 {
+            return self.less_others(reading);
+        }
+        self.others_bps = 0.0;
+        reading
     }
 
     pub fn accept_loss(&mut self, now: Time, loss: f64) {

@@ -10,6 +10,7 @@ use super::drain::{Cause, Drain};
 use super::gauge::Congestion;
 use super::state::State;
 use super::view::View;
+use crate::path::Gateway;
 use crate::policy::layers::{LayerSet, Menu};
 use crate::tuning::*;
 
@@ -38,7 +39,10 @@ impl Climb {
         origin_bps: f64,
     ) -> Option<(Self, LayerSet)> {
         let aim_bps = menu.rate(held) * (1.0 + step);
-        let layers = menu.raise(held, origin_bps * (1.0 + LEAST_STEP), aim_bps)?;
+        let raise = |least: f64| menu.raise(held, origin_bps * (1.0 + least), aim_bps);
+        // Where a large step is cheap, a small one would only take longer to judge.
+        let is_cheap = menu.leave_delay == 0.0 && step >= PROBE_STEP.1 && !off("least");
+        let layers = is_cheap.then(|| raise(step.min(GENTLE_STEP) / 2.0)).flatten().filter(|it| menu.rate(*it) < origin_bps * (1.0 + 3.0 * step)).or_else(|| raise(LEAST_STEP))?;
         Some((Self { origin: held, origin_bps, previous: held, step }, layers))
     }
 
@@ -62,43 +66,72 @@ impl Climb {
     /// will show again if it lasts.
     pub fn gained_nothing(&self, congestion: Congestion) -> bool {
         let change = congestion.carried_bps / self.origin_bps - 1.0;
-        // Only a queue measures closely enough to show a small fall.
-        let is_less = congestion.queue > 0.0 && (FULL - 1.0..-LEAST_STEP / 2.0).contains(&change);
+        // Only a queue that grew slowly measures closely enough to show a small fall.
+        let is_less = congestion.queue > 0.0 && congestion.carried > FULL * FULL && (FULL - 1.0..-LEAST_STEP / 2.0).contains(&change);
         change < LEAST_STEP && !is_less
     }
 }
 
 impl RateController {
-    pub(super) fn review_climb(&mut self, climb: Climb, view: &View<'_>) {
+    pub(super) fn review_climb(&mut self, climb: Climb, view: &View<'_>, gateway: &mut Gateway) {
         let View { gauge, window, .. } = view;
         let added = view.rate_bps() / view.menu.rate(climb.previous).max(1.0) - 1.0;
         // A large step that is not carried loses far more than the line does by itself.
         let least_loss = (added * HEAVY_LOSS / 2.0).clamp(LOSS, HEAVY_LOSS / 2.0);
         let span = gauge.span(5);
+        // Wi-Fi loses packets in spells, of which a few in a row would pass for a policer.
+        let has_spells = || view.samples.before(self.changed_before.max(self.rising_since)).whole_loss() > LOSS / 4.0;
+        let is_clear = |it: &Congestion| !(LOSS..HEAVY_LOSS).contains(&it.loss) || !has_spells() || off("spells");
+        if let Some(congestion) = view.overfill().filter(is_clear) {
+            return self.end_climb(climb, congestion, view, gateway);
+        }
         // Under heavy loss a new layer may never be heard.
         let congestion = gauge.congestion(window, span, least_loss).filter(|it| {
-            // Wi-Fi loses packets in spells, of which a few in a row would pass for a policer.
-            let has_spells =
-                view.samples.before(self.changed_before.max(self.rising_since)).whole_loss()
-                    > LOSS / 4.0;
-            it.queue > 0.0
-                || !has_spells
-                || gauge.congestion(window, STEADY_SPAN, least_loss).is_some()
+            it.queue > 0.0 || !has_spells() || gauge.congestion(window, STEADY_SPAN, least_loss).is_some()
         });
         if let Some(congestion) = congestion.filter(|it| view.is_settled || it.loss > HEAVY_LOSS) {
-            return self.end_climb(climb, congestion, view);
+            return self.end_climb(climb, congestion, view, gateway);
         }
-        // A step is carried once it would have emptied the bucket, and made a queue that shows clearly.
-        let slack = view.beliefs.bucket / FULL + 3.0 * gauge.threshold();
-        let hold = Duration::from_secs_f64(slack / added.max(LEAST_STEP));
-        // Near the top of its layers a large step may add little, and is not worth waiting on.
-        let hold = hold.min(if climb.step < DOUBLING / 4.0 { RETRY } else { STEADY_SPAN });
         let is_suspect = window.queue() > gauge.threshold()
             || view.monitor.last_queue > 2.0 * gauge.threshold()
+            || view.monitor.backlog().is_some_and(|it| it.length > SAMPLE.0 / 4 && it.queue() > gauge.threshold())
             || gauge.is_lossy(&window.last(span).unwrap_or(*window), least_loss);
-        if window.length().is_some_and(|length| length >= hold) && !is_suspect && view.is_settled {
+        let hold = self.time_to_judge(climb, added);
+        // It need not wait for samples if the latest packets show no trouble at all.
+        let is_clean = view.monitor.last_loss < LOSS && view.samples.len() > 0 && !off("haste");
+        let is_held = window.length().is_some_and(|length| length >= hold)
+            || is_clean && view.heard >= hold.max(SAMPLE.0).max(gauge.packet_time() * 3 * SAMPLE.1);
+        if is_held && !is_suspect && view.is_settled {
             self.go_on(climb);
         }
+    }
+
+    /// A step that `added` this share is carried once it would have emptied the bucket, and made a queue that shows clearly.
+    fn time_to_judge(&self, climb: Climb, added: f64) -> Duration {
+        let slack = self.beliefs.bucket / FULL + 3.0 * self.gauge().threshold();
+        // A line is likeliest to have its best rate, and to be overfilled by only what is past that.
+        let past_best = self.rate() / self.beliefs.line_bps.max(1.0) - 1.0;
+        let added = if past_best > 0.0 && !off("past") { added.min(past_best.max(PROBE_STEP.1)) } else { added };
+        let hold = Duration::from_secs_f64(slack * (1.0 + self.beliefs.others_bps / self.rate().max(1.0)) / added.max(LEAST_STEP));
+        // Near the top of its layers a large step may add little, and is not worth waiting on.
+        let hold = hold.min(if climb.step < DOUBLING / 4.0 { RETRY } else { STEADY_SPAN });
+        if self.line_bps().is_some() {
+            return hold;
+        }
+        // The bucket is unknown, and only a long download can afford to wait out a deep one.
+        let seconds_left = 8.0 * self.missing_bytes as f64 / self.menu.most_bps().max(1.0);
+        hold.max(Duration::from_secs_f64((knob("share", STEP_SHARE) * seconds_left).min(DEEPEST_BUCKET / 2.0)))
+    }
+
+    /// Takes a step to these `layers`. Where they are far past the line's best, and leaves are fast, it swaps layers for a smaller one.
+    pub(super) fn take_step(&mut self, climb: Climb, layers: LayerSet) {
+        let from_bps = self.rate().max(climb.origin_bps).max(self.beliefs.line_bps);
+        let [least_bps, most_bps] =
+            [(climb.step / 2.0).min(GENTLE_STEP / 2.0), GENTLE_STEP].map(|step| (1.0 + step) * from_bps);
+        let is_harsh = self.menu.rate(layers) > most_bps && self.rate() < 2.0 * self.beliefs.line_bps;
+        let swaps = is_harsh && self.menu.leave_delay == 0.0 && !off("gentle");
+        let gentle = swaps.then(|| self.menu.just_past(self.layers, least_bps, most_bps)).flatten();
+        self.enter(State::Climb(climb), gentle.unwrap_or(layers));
     }
 
     /// Takes the next step, after one that was carried.
@@ -114,7 +147,7 @@ impl RateController {
         let beliefs = &mut self.beliefs;
         (beliefs.available_bps, beliefs.is_policed, beliefs.ceiling) = (rate, false, ceiling);
         match next {
-            Some((climb, layers)) => self.enter(State::Climb(climb), layers),
+            Some((climb, layers)) => self.take_step(climb, layers),
             None => {
                 beliefs.carried(self.now, rate);
                 self.settle(menu.settle(rate * (1.0 + LEAST_STEP), self.layers));
@@ -122,7 +155,13 @@ impl RateController {
         }
     }
 
-    fn end_climb(&mut self, climb: Climb, congestion: Congestion, view: &View<'_>) {
+    fn end_climb(&mut self, climb: Climb, congestion: Congestion, view: &View<'_>, gateway: &mut Gateway) {
+        // Far less gets through after a swap if the layers that it left are still on the line.
+        let has_swapped = self.menu.rate(climb.previous.without(self.layers)) > PROBE_STEP.1 * self.rate();
+        if has_swapped && congestion.carried_bps < FULL * FULL * self.menu.rate(climb.previous).min(self.beliefs.line_bps.max(climb.origin_bps)) {
+            gateway.leaves_fast = None;
+            self.learn_leaves(gateway, Some(false));
+        }
         if self.line_bps().is_none() {
             // The step before may have been too much already.
             let was_over = self.menu.rate(climb.previous) > congestion.carried_bps;
@@ -136,16 +175,28 @@ impl RateController {
         if congestion.carried_bps > FULL * climb.origin_bps {
             self.measure_bucket(congestion, view);
         }
+        let congestion = self.beliefs.allow_for_others(congestion, climb.origin_bps);
         // What the line is known to carry can be no link's share.
         let is_link = self.beliefs.ceiling.is_some_and(|it| it.explains(self.layers, congestion))
             && (congestion.carried_bps / self.beliefs.line_bps - 1.0).abs() > LEAST_STEP;
         let (layers, available_bps) = match climb.gained_nothing(congestion) {
             true => (climb.origin, climb.origin_bps),
             false if is_link => (climb.previous, self.menu.rate(climb.previous)),
-            false => return self.cut(congestion, Cause::Rise, climb.previous),
+            false => {
+                let drain = self.plan_cut(congestion, Cause::Rise, climb.previous);
+                return self.undo_rise(drain, view);
+            }
         };
         self.beliefs.available_bps = available_bps;
-        self.drain(Drain::new(congestion, Cause::Rise, layers, layers));
+        self.undo_rise(Drain::new(congestion, Cause::Rise, layers, layers), view);
+    }
+
+    pub(super) fn undo_rise(&mut self, mut drain: Drain, view: &View<'_>) {
+        drain.times_leaves = self.last_leave.is_none_or(|at| self.now - at > SLOW_LEAVE);
+        match view.may_retreat && drain.times_leaves && drain.congestion.queue > 0.0 && !off("retreat") {
+            true => self.retreat(drain),
+            false => self.drain(drain),
+        }
     }
 
     /// Learns the depth of the line's token bucket from a rise that has met congestion.

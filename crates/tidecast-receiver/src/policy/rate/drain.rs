@@ -21,6 +21,14 @@ pub(super) struct Drain {
     /// What the console held before the congestion or its own rise, and what it will if this ends it.
     pub before: LayerSet,
     pub then: LayerSet,
+    /// Whether the congestion was the first to measure the line.
+    is_first: bool,
+    /// Whether a prompt cure shows that leaves are fast. It may instead be an earlier leave's doing.
+    pub times_leaves: bool,
+    /// Whether a retreat has just shown that they are, and emptied most of the queue.
+    pub has_retreated: bool,
+    /// The most that has come while the queue fell.
+    fastest_bps: f64,
     /// How long the cut took to bring any relief.
     relief: Option<Duration>,
 }
@@ -49,12 +57,17 @@ pub(super) enum Outcome {
 
 impl Drain {
     pub fn new(congestion: Congestion, cause: Cause, before: LayerSet, then: LayerSet) -> Self {
-        Self { congestion, cause, before, then, relief: None }
+        Self { congestion, cause, before, then, is_first: false, times_leaves: false, has_retreated: false, fastest_bps: 0.0, relief: None }
+    }
+
+    /// Whether the queue began to fall at once.
+    pub fn works_promptly(&self) -> bool {
+        self.relief.is_some_and(|relief| self.congestion.is_prompt(relief))
     }
 
     /// The layers to hold meanwhile.
     fn layers(&self, menu: &Menu, held: LayerSet, available_bps: f64) -> LayerSet {
-        if self.congestion.queue == 0.0 {
+        if self.congestion.queue == 0.0 || self.has_retreated && self.congestion.queue <= QUEUE.0 {
             return self.then;
         }
         // All that it gives up is wasted for as long as leaves take, unless a rise has it leave layers anyway.
@@ -76,8 +89,8 @@ impl Drain {
 
     /// Whether leaves are fast, if this cure shows. Congestion that it did not cause may have ended by itself.
     fn shows_fast_leaves(&self) -> Option<bool> {
-        let is_shown = self.cause != Cause::Other && self.congestion.carried < FULL;
-        self.relief.filter(|_| is_shown).map(|relief| self.congestion.is_prompt(relief))
+        let is_shown = self.cause != Cause::Other && self.congestion.carried < FULL && !self.has_retreated;
+        self.relief.map(|_| self.works_promptly()).filter(|is_fast| is_shown && (self.times_leaves || !is_fast))
     }
 
     pub fn review(&mut self, view: &View<'_>) -> Option<Outcome> {
@@ -85,6 +98,9 @@ impl Drain {
             (view, self.congestion);
         let span = if queue > 0.0 { SAMPLE.0 * 3 } else { gauge.time_to_lose(loss) };
         let latest = window.last(span)?;
+        if queue > 0.0 && !self.has_retreated {
+            self.fastest_bps = self.fastest_bps.max(latest.throughput() * gauge.packet_bits);
+        }
         let has_less_loss = queue > 0.0 || gauge.loss(&latest) < loss / 2.0;
         if has_less_loss && gauge.queued(&latest) == 0.0 {
             self.relief.get_or_insert(age.saturating_sub(latest.length()?));
@@ -102,8 +118,10 @@ impl Drain {
         if is_draining {
             self.relief.get_or_insert(age.saturating_sub(latest.length()?));
         }
-        // Once it has undone its own rise it allows for slow leaves, in case it was wrong about those.
-        let is_undone = self.cause != Cause::Other && !self.has_raised();
+        // Once it has undone its own rise it allows for slow leaves, unless most of the overload has gone.
+        let (still, overload) = (gauge.read(&latest), 1.0 - self.congestion.carried);
+        let has_eased = queue > 0.0 && overload > PROBE_STEP.0 && 1.0 - still.carried < overload / 2.0 && !gauge.is_overflowing(&latest) || self.has_retreated;
+        let is_undone = self.cause != Cause::Other && !self.has_raised() && (!has_eased || off("proven"));
         let leave = if is_undone { SLOW_LEAVE.as_secs_f64() } else { view.menu.leave_delay };
         let wait =
             Duration::from_secs_f64(leave * ROUND.div_duration_f64(SLOW_LEAVE) + queue.min(1.0))
@@ -112,7 +130,6 @@ impl Drain {
             return None;
         }
         let (least, most) = latest.queue_range();
-        let still = gauge.read(&latest);
         Some(if still.carried < FULL * self.congestion.carried {
             Outcome::Worse(still)
         } else if gauge.is_overflowing(&latest) {
@@ -126,7 +143,7 @@ impl Drain {
                 Cause::Other => Outcome::Overflowing(self.congestion),
                 _ => Outcome::Overflowing(Congestion { queue: most, ..still }),
             }
-        } else if *age < wait + STEADY_SPAN {
+        } else if *age < wait + STEADY_SPAN && (latest.growth() < LOSS || off("grows")) {
             return None;
         } else {
             Outcome::Queued(Congestion { queue: latest.queue().max(gauge.threshold()), ..still })
@@ -137,18 +154,27 @@ impl Drain {
 impl RateController {
     /// Takes just under what was carried. The console held `before` until the congestion, or its own rise.
     pub(super) fn cut(&mut self, congestion: Congestion, cause: Cause, before: LayerSet) {
+        let drain = self.plan_cut(congestion, cause, before);
+        self.drain(drain);
+    }
+
+    pub(super) fn plan_cut(&mut self, congestion: Congestion, cause: Cause, before: LayerSet) -> Drain {
         self.beliefs.available_bps = congestion.carried_bps * (1.0 - MARGIN);
-        if self.line_bps().is_none() {
+        let is_first = self.line_bps().is_none();
+        if is_first {
             self.beliefs.carried(self.now, self.beliefs.available_bps);
         }
-        self.drain(Drain::new(congestion, cause, before, self.fit()));
+        Drain { is_first, ..Drain::new(congestion, cause, before, self.fit()) }
     }
 
     pub(super) fn drain(&mut self, drain: Drain) {
-        self.enter(
-            State::Drain(drain),
-            drain.layers(&self.menu, self.layers, self.beliefs.available_bps),
-        );
+        let (menu, available_bps) = (&self.menu, self.beliefs.available_bps);
+        // It will keep the end of the queue, so it need not be able to undo the cut by one join.
+        let share = ((drain.congestion.queue - 0.03) / 1.5).clamp(LEAST_STEP / 2.0, DRAIN_SHARE.1);
+        let [near_bps, far_bps] = [1.0, FULL].map(|it| it * (1.0 - share) * available_bps);
+        let follows = self.may_follow() && drain.congestion.queue > 0.0 && !off("slowdrain");
+        let slow = follows.then(|| menu.just_past(self.layers, near_bps, far_bps)).flatten();
+        self.enter(State::Drain(drain), slow.unwrap_or_else(|| drain.layers(menu, self.layers, available_bps)));
     }
 
     pub(super) fn drained(
@@ -159,6 +185,7 @@ impl RateController {
     ) {
         let (now, is_own) = (self.now, drain.cause == Cause::Rise);
         let restored_bps = self.menu.rate(drain.before).max(self.beliefs.available_bps);
+        let (is_first, leaves_fast) = (drain.is_first, conditions.gateway.leaves_fast == Some(true));
         match outcome {
             Outcome::Cured => {
                 self.learn_leaves(conditions.gateway, drain.shows_fast_leaves());
@@ -167,6 +194,10 @@ impl RateController {
                 let queued = self.gauge().queued(&conditions.monitor.since(Time::default()));
                 // A loss that it did not cause may have been the sender's stall.
                 self.beliefs.is_policed = is_own && queued < LOSS && drain.congestion.queue == 0.0;
+                // Another console had filled the line, and has given way.
+                if is_first && FULL * drain.fastest_bps > drain.congestion.carried_bps && !off("gave") {
+                    return self.restart(drain.then);
+                }
                 self.settle(drain.then);
             }
             Outcome::Delay(seconds) => {
@@ -180,6 +211,16 @@ impl RateController {
             {
                 still.carried_bps *= 1.0 - std::mem::take(&mut self.beliefs.own_loss);
                 self.cut(still, Cause::Other, drain.before);
+            }
+            // A rise crowds out steady flows, and so counts some of what they take as the console's.
+            Outcome::Queued(still) | Outcome::Overflowing(still)
+                if is_own && leaves_fast && still.queue > 0.0 && (FULL * FULL * FULL..1.0 - LOSS).contains(&still.carried) && !off("others") =>
+            {
+                self.beliefs.measure_others(drain.congestion, still);
+                self.cut(self.beliefs.less_others(still), Cause::Other, self.layers);
+                if is_first {
+                    self.beliefs.line_bps = self.beliefs.available_bps;
+                }
             }
             // The first measurement may have been a little high, or a small flow may have begun.
             Outcome::Queued(still) if is_own || self.beliefs.cuts.0 < CUTS => {
@@ -195,7 +236,7 @@ impl RateController {
                 self.lower_ceiling(Overflow::new(self.menu.rate(drain.then)), 1.0);
             }
             // The layers that it left may still be on the line.
-            Outcome::Worse(_) if is_own && conditions.gateway.leaves_fast == Some(true) => {
+            Outcome::Worse(_) if is_own && leaves_fast => {
                 conditions.gateway.leaves_fast = None;
             }
             // Its rise has been undone, so this is new.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::path::Window;
+use crate::path::{Backlog, Window};
 use crate::tuning::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -104,6 +104,22 @@ impl Gauge {
         // Its second half shows the rate, as the loss may have begun late in the first.
         let halves = window.last(span.max(2 * self.span(3)))?.halves();
         halves.iter().all(|half| self.is_lossy(half, least_loss)).then(|| self.read(&halves[1]))
+    }
+
+    /// The congestion that a backlog shows, once its queue is long and has grown or overflowed.
+    /// The queue that a stall of the sender or of Wi-Fi leaves behind only falls.
+    pub fn overfill(&self, backlog: &Backlog) -> Option<Congestion> {
+        let carried_bps = backlog.throughput() * self.packet_bits / (1.0 - self.own_loss);
+        let (queue, loss) = (backlog.queue(), backlog.loss() - self.own_loss);
+        let reading = Congestion { carried_bps, carried: carried_bps / self.rate_bps, queue, loss };
+        // A queue that grows fast leaves less time to measure closely.
+        let (span, packets) = match queue > 3.0 * self.threshold() {
+            true => (SAMPLE.0, 0.0),
+            false => (2 * SAMPLE.0, self.own_loss / MARGIN / LOSS),
+        };
+        let is_measured = backlog.length >= span && backlog.packets >= packets.max(f64::from(3 * SAMPLE.1));
+        let is_overfull = backlog.rise() > self.threshold() || loss > 1.0 - FULL;
+        (is_measured && is_overfull && self.is_long(reading) && reading.carried < 1.0).then_some(reading)
     }
 
     /// Whether steady flows are too much for the bottleneck. They keep its queue full,

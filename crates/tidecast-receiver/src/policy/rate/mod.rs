@@ -13,10 +13,13 @@ mod capped;
 mod ceiling;
 mod climb;
 mod drain;
+mod follow;
 mod gauge;
+mod lull;
 mod overflow;
 mod pause;
 mod probing;
+mod retreat;
 mod search;
 mod share;
 mod state;
@@ -49,12 +52,15 @@ pub(crate) struct RateController {
     /// The layers that it has lately left, and when they will be off the line.
     leaving: LayerSet,
     clear_at: Time,
+    /// When it last left more than a little, however fast it takes leaves to be.
+    last_leave: Option<Time>,
     beliefs: Beliefs,
     probing: Probing,
     /// What it was told at this turn.
     now: Time,
     menu: Menu,
     unicast_bytes: u64,
+    missing_bytes: u64,
     slowest_line_bps: f64,
     packet_bits: f64,
 }
@@ -69,6 +75,7 @@ impl RateController {
             rising_since: now,
             leaving: LayerSet::NONE,
             clear_at: now,
+            last_leave: None,
             beliefs: Beliefs {
                 available_bps: slowest_line_bps,
                 cuts: (0, now),
@@ -78,6 +85,7 @@ impl RateController {
             now,
             menu: Menu::default(),
             unicast_bytes: 0,
+            missing_bytes: 0,
             slowest_line_bps,
             packet_bits,
         }
@@ -159,6 +167,7 @@ impl RateController {
     pub fn decide(&mut self, mut conditions: Conditions<'_>) -> LayerSet {
         let Conditions { now, menu, silence, unicast_bytes, .. } = conditions;
         (self.now, self.unicast_bytes) = (now, unicast_bytes);
+        self.missing_bytes = conditions.missing_bytes;
         if self.menu != menu {
             self.refit(menu);
         }
@@ -179,12 +188,15 @@ impl RateController {
 
     fn review(&mut self, conditions: &mut Conditions<'_>) {
         let now = self.now;
-        let samples = conditions.monitor.since(Time::default());
-        self.beliefs.limit_own_loss(&samples, self.gauge());
+        self.beliefs.limit_own_loss(&conditions.monitor.since(Time::default()), self.gauge());
         let since = match self.state {
             State::Drain(_) | State::Overflow(_) | State::Pause(_) => self.changed,
             _ => conditions.settled.unwrap_or_default().max(self.changed),
         };
+        if self.state.is_rising() {
+            conditions.monitor.forget_backlog_before(conditions.settled.map_or(now, |_| since));
+        }
+        let samples = conditions.monitor.since(Time::default());
         let view = View {
             menu: self.menu,
             beliefs: self.beliefs,
@@ -192,6 +204,8 @@ impl RateController {
             age: now - self.changed,
             // A join that keeps failing must not keep it from seeing congestion.
             is_settled: conditions.settled.is_some() || now - self.changed > 2 * SLOW_LEAVE,
+            may_retreat: conditions.gateway.leaves_fast.is_none() && !conditions.gateway.is_small(),
+            heard: conditions.monitor.last_arrival() - since,
             samples,
             window: samples.since(since),
             clear: samples.since(since.max(self.clear_at)),
@@ -205,18 +219,22 @@ impl RateController {
                 self.beliefs.alone_bps = line_bps;
                 self.share();
             }
-            State::Climb(climb) => self.review_climb(climb, &view),
+            State::Climb(climb) => self.review_climb(climb, &view, conditions.gateway),
             State::Search(search) => self.review_search(search, &view),
             State::Pause(pause) => self.review_pause(pause, &view, conditions.gateway),
             State::Steady => self.review_steady(&view, conditions.spare_unicast),
             State::Drain(mut drain) => match drain.review(&view) {
                 Some(outcome) => self.drained(drain, outcome, conditions),
+                None if drain.works_promptly() && self.may_follow() => self.follow(),
                 None => self.state = State::Drain(drain),
             },
+            State::Retreat(retreat) => self.review_retreat(retreat, &view, conditions.gateway),
+            State::Follow(follow) => self.review_follow(follow, &view),
             State::Share => {
-                let path_delay = self.review_share(&view);
+                let path_delay = self.review_share(&view, conditions.gateway);
                 conditions.monitor.raise_base(path_delay.unwrap_or_default());
             }
+            State::Lull => self.review_lull(&view),
             State::Overflow(overflow) => self.review_overflow(overflow, &view),
             State::Capped(capped) => self.review_cap(capped, &view),
             State::Silent if conditions.silence >= SILENCE => {
@@ -265,14 +283,14 @@ impl RateController {
 
     /// The layers for what is available. A line that has slowed will soon change again, so a close fit is worth less.
     fn fit(&self) -> LayerSet {
-        let cost = if self.beliefs.has_slowed() { CHANGE_COST.1 } else { CHANGE_COST.0 };
+        let cost = self.probing.change_cost(self.now, &self.beliefs);
         self.menu.fit(self.beliefs.available_bps, self.layers, cost)
     }
 
     /// Comes to rest on `layers`, or on more if a change of menu has left them short of what is available.
     fn settle(&mut self, layers: LayerSet) {
         let rate_bps = self.beliefs.available_bps.max(self.menu.rate(layers));
-        let layers = self.menu.fit(rate_bps, layers, CHANGE_COST.1);
+        let layers = self.menu.fit(rate_bps, layers, self.probing.change_cost(self.now, &self.beliefs).max(CHANGE_COST.1));
         self.enter(State::Steady, layers);
         self.probing.pause(self.now, &self.menu, &self.beliefs, layers);
         // No line on sale is this slow, so it was measured in trouble, and this is not its best.
@@ -292,6 +310,8 @@ impl RateController {
         let layers = match self.state {
             State::Silent if self.layers == self.lowest_layer() => self.layers,
             State::Silent => self.least_layers(),
+            State::Lull => self.lull_layers(),
+            State::Follow(_) if !menu.allows(self.layers) => return self.settle(fit(self.layers)),
             state if state.is_at_rest() => self.fit(),
             _ if self.layers.is_empty() => self.least_layers(),
             // A limit held it below what any line carries, where each step takes seconds to judge.
@@ -314,7 +334,7 @@ impl RateController {
             State::Climb(climb) if has_grown && menu.allows(self.layers) => {
                 climb.widen(&menu, self.layers).unwrap_or(self.layers)
             }
-            State::Drain(_) => return self.layers = fit(self.layers),
+            State::Drain(_) | State::Retreat(_) => return self.layers = fit(self.layers),
             _ => fit(self.layers),
         };
         if layers != self.layers {
@@ -326,6 +346,9 @@ impl RateController {
         let now = self.now;
         if self.menu.waste(self.layers, layers) > 0.0 {
             (self.leaving, self.clear_at) = (self.on_line(now).without(layers), now + SLOW_LEAVE);
+        }
+        if self.menu.rate(self.layers.without(layers)) > PROBE_STEP.1 * self.rate() {
+            self.last_leave = Some(now);
         }
         self.probing.count(now, self.layers.changes_to(layers));
         if !self.state.is_rising() {

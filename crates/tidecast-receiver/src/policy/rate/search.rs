@@ -34,6 +34,8 @@ pub(super) struct Start {
     pub loss: f64,
     /// What got through when the line was first full, if it has been.
     pub carried_bps: Option<f64>,
+    /// Whether nothing so far suggests another download.
+    seems_alone: bool,
 }
 
 impl RateController {
@@ -42,11 +44,11 @@ impl RateController {
     pub(super) fn first_search(&self, first: Congestion, before: &Window<'_>) -> Option<Search> {
         let (Congestion { carried, carried_bps, .. }, gauge) = (first, self.gauge());
         let loss = if gauge.is_lossy(before, LOSS) { before.loss() } else { 0.0 };
-        let start =
-            Start { lateness: before.usual_lateness(), loss, carried_bps: Some(carried_bps) };
-        let was_idle = gauge.queued(before) < MOSTLY && loss == 0.0;
-        let is_past_limit = gauge.is_long(first) && (carried < FULL || self.doubled().is_none());
-        let is_plain = was_idle && is_past_limit && carried_bps > FULL * self.slowest_line_bps;
+        let was_idle = gauge.queued(before) < knob("idle", LEAST_SHARE) && loss == 0.0;
+        let is_past_limit = gauge.is_long(first) && (carried < knob("mild", FULL * FULL) || self.doubled().is_none());
+        let seems_alone = was_idle && carried_bps > FULL * self.slowest_line_bps;
+        let is_plain = seems_alone && is_past_limit;
+        let start = Start { lateness: before.usual_lateness(), loss, carried_bps: Some(carried_bps), seems_alone };
         let search =
             Search { last: first, most_bps: carried_bps, train_bps: None, start: Some(start) };
         (!is_plain).then_some(search)
@@ -67,6 +69,13 @@ impl RateController {
 
     pub(super) fn review_search(&mut self, search: Search, view: &View<'_>) {
         let (last, span) = (search.last, STEADY_SPAN / 3);
+        // If a far higher rate brings no more, there was no other download to give way.
+        let is_plain = |it: &Congestion| it.carried < FULL * FULL && (it.carried_bps / last.carried_bps - 1.0).abs() < PROBE_STEP.0;
+        if search.start.is_some_and(|it| it.seems_alone) && !off("qsearch") && let Some(congestion) = view.overfill().filter(is_plain) {
+            self.measure_bucket(congestion, view);
+            let drain = self.plan_cut(congestion, Cause::Rise, LayerSet::NONE);
+            return self.undo_rise(drain, view);
+        }
         let Some(latest) = view.window.last(span) else { return };
         let reading = view.gauge.read(&latest);
         if !view.is_settled && reading.loss < HEAVY_LOSS {
@@ -81,6 +90,7 @@ impl RateController {
         let most_bps = search.most_bps.max(reading.carried_bps);
         let mut search = Search { last: reading, most_bps, train_bps, ..search };
         if let Some(start) = &mut search.start {
+            start.seems_alone = false;
             // If a higher rate loses no larger a share, the line was not yet full.
             let has_risen = self.rate() * FULL > last.carried_bps / last.carried;
             if has_risen
@@ -106,6 +116,8 @@ impl RateController {
         let has_gained = reading.carried_bps > (1.0 + (1.0 - FULL).max(chance)) * last.carried_bps;
         match (has_gained, reading.carried > FULL) {
             (false, false) => self.end_search(search, view),
+            // Any longer would trip the circuit breaker.
+            _ if reading.carried < MOSTLY && self.now - self.rising_since > ROUND && !off("short") => self.end_search(search, view),
             // With no more to take, it stays for as long as the other goes on giving way.
             (true, false) if self.doubled().is_none() => {
                 self.enter(State::Search(search), self.layers)

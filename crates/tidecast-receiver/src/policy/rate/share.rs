@@ -2,9 +2,11 @@
 
 use super::RateController;
 use super::climb::Climb;
+use super::drain::Cause;
 use super::search::Search;
 use super::state::State;
 use super::view::View;
+use crate::path::Gateway;
 use crate::tuning::*;
 
 impl RateController {
@@ -17,8 +19,25 @@ impl RateController {
     }
 
     /// Returns any seconds of what seemed the other's queue that are the path's own delay.
-    pub(super) fn review_share(&mut self, view: &View<'_>) -> Option<f64> {
+    pub(super) fn review_share(&mut self, view: &View<'_>, gateway: &mut Gateway) -> Option<f64> {
         let View { gauge, beliefs, clear, .. } = view;
+        // What a search has just left would still overfill the line, if leaves were slow.
+        let would_overfill = FULL * FULL * self.menu.rate(self.on_line(self.now)) > beliefs.alone_bps;
+        let is_carried = view.window.last(STEADY_SPAN / 3).is_some_and(|it| gauge.read(&it).carried > 1.0 - LOSS);
+        if would_overfill && is_carried && !beliefs.is_alone_rough && beliefs.alone_bps > 0.0 && view.age < STEADY_SPAN {
+            self.learn_leaves(gateway, Some(true));
+            self.clear_at = self.now;
+        }
+        // No other download takes so much, so the line has slowed.
+        let overload = gauge.congestion(clear, 2 * SILENCE, HEAVY_LOSS).filter(|it| it.queue > 0.0 && it.carried < FAIR_SHARE && !off("fell"));
+        if let Some(congestion) = overload {
+            self.beliefs.cuts.0 = 0;
+            self.cut(congestion, Cause::Other, self.layers);
+            return None;
+        }
+        if self.begin_lull(view) {
+            return None;
+        }
         if self.now >= beliefs.search.at {
             let last = gauge.read(&view.window.last(STEADY_SPAN / 2)?);
             // A search may end early by chance, so it lowers the last result only a little.
@@ -48,14 +67,14 @@ impl RateController {
         if is_idle {
             self.beliefs.cuts = (0, self.now);
             match Climb::begin(&self.menu, self.layers, DOUBLING / 2.0, self.rate()) {
-                Some((climb, layers)) => self.enter(State::Climb(climb), layers),
+                Some((climb, layers)) => self.take_step(climb, layers),
                 None => self.settle(self.layers),
             }
         } else if is_overflowing && !has_rival {
             self.overflow(self.layers, reading.carried);
         } else if standing.is_some_and(|seconds| seconds > gauge.threshold() / 2.0) {
             return standing;
-        } else if (fair_bps / beliefs.available_bps - 1.0).abs() > 1.0 - FULL {
+        } else if (fair_bps / beliefs.available_bps - 1.0).abs() > 1.0 - FULL || view.age > ROUND && (self.rate() / beliefs.available_bps - 1.0).abs() > 1.0 - FULL && self.fit() != self.layers {
             self.hold(State::Share, fair_bps);
         }
         None

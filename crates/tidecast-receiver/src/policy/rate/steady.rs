@@ -4,7 +4,6 @@ use super::RateController;
 use super::drain::Cause;
 use super::gauge::Congestion;
 use super::probing::Probing;
-use super::state::State;
 use super::view::View;
 use crate::tuning::*;
 
@@ -13,7 +12,11 @@ impl RateController {
         let (View { gauge, clear, .. }, now) = (view, self.now);
         let Some(latest) = clear.last(gauge.span(3)) else { return };
         // The line is full meanwhile, and a failover or a neighbour's probe is over sooner.
-        let congestion = gauge.congestion(clear, 2 * SILENCE, LOSS);
+        let congestion = gauge.congestion(clear, 2 * SILENCE, LOSS).or_else(|| {
+            // A deep fall would trip the breaker in that time, which only a collapse should.
+            let is_deep = |it: &Congestion| (HEAVY_LOSS / 4.0..1.0 - MOSTLY).contains(&it.carried) && !off("deep");
+            gauge.congestion(clear, SILENCE, HEAVY_LOSS).filter(is_deep)
+        });
         let is_calm = congestion.is_none() && gauge.is_calm(&latest);
         if (is_calm || self.has_no_less())
             && self.test_for_cap(gauge.read(&latest), self.layers, spare_unicast)
@@ -29,13 +32,18 @@ impl RateController {
         if is_long && now - beliefs.cuts.1 > RETRY {
             beliefs.carried(now, beliefs.available_bps);
             (beliefs.cuts.0, beliefs.alone_bps) = (0, beliefs.available_bps);
+            beliefs.false_lulls = 0;
             (beliefs.search.at, beliefs.is_alone_rough) = (now + 2 * DOUBT, false);
         }
         if now >= self.probing.next {
-            match Probing::first_step(&self.menu, beliefs, self.layers) {
-                Some((climb, layers)) => self.enter(State::Climb(climb), layers),
-                None => self.settle(self.layers),
-            }
+            self.probe();
+        }
+    }
+
+    pub(super) fn probe(&mut self) {
+        match Probing::first_step(&self.menu, &self.beliefs, self.layers) {
+            Some((climb, layers)) => self.take_step(climb, layers),
+            None => self.settle(self.layers),
         }
     }
 

@@ -18,6 +18,7 @@ pub(crate) struct Conditions<'a> {
     pub gateway: &'a mut Gateway,
     /// Since when the layers that it last chose have been on the line, if they are.
     pub settled: Option<Time>,
+    pub missing_bytes: u64,
     /// How long none of them has brought a packet.
     pub silence: Duration,
     /// The bytes that have come by unicast, and whether its links have room for more.
@@ -34,6 +35,10 @@ pub(super) struct View<'a> {
     pub age: Duration,
     /// Whether the layers have all brought a packet, or have had ample time to.
     pub is_settled: bool,
+    /// Whether leaves have yet to be timed, on a gateway with groups to spare for that.
+    pub may_retreat: bool,
+    /// For how long packets have come since the layers were all on the line.
+    pub heard: Duration,
     /// All the samples that are kept.
     pub samples: Window<'a>,
     /// The samples since those layers all came on the line.
@@ -47,6 +52,11 @@ impl View<'_> {
     /// What a busy bottleneck carries for all its flows, if that shows.
     pub fn train_bps(&self) -> Option<f64> {
         self.monitor.train_speed().map(|packets| packets * self.gauge.packet_bits)
+    }
+
+    /// The congestion that the latest packets show, if it is too plain to wait for samples.
+    pub fn overfill(&self) -> Option<Congestion> {
+        self.gauge.overfill(self.monitor.backlog().filter(|_| !off("quick"))?)
     }
 
     /// Whether others are using the console's own line, which is as fast as ever. Only behind a token

@@ -1,0 +1,68 @@
+//! Taking the whole line while the download that shares it has paused.
+//!
+//! A video fetches a segment every few seconds, and leaves the line idle in between. A queue that has
+//! gone may also be a TCP download's that has only backed off. That one is back at once, and the
+//! console then waits longer before it next believes in a pause.
+
+use std::time::Duration;
+
+use super::RateController;
+use super::state::State;
+use super::view::View;
+use crate::policy::layers::LayerSet;
+use crate::tuning::*;
+
+impl RateController {
+    /// Begins a lull if the line has been calm for long enough, and returns whether it has.
+    pub(super) fn begin_lull(&mut self, view: &View<'_>) -> bool {
+        let View { gauge, clear, .. } = view;
+        let is_calm = clear.last(self.lull_patience()).is_some_and(|it| gauge.is_calm(&it));
+        // After a slow leave, the other download would wait seconds for its share.
+        let is_cheap = self.menu.leave_delay == 0.0 && self.probing.can_pay(self.now);
+        if off("lull") || !is_calm || !is_cheap || view.monitor.last_queue > gauge.threshold() {
+            return false;
+        }
+        let layers = self.lull_layers();
+        let gains = FULL * self.menu.rate(layers) > self.rate();
+        if gains {
+            let changes = self.layers.changes_to(layers);
+            self.enter(State::Lull, layers);
+            self.probing.refund(changes);
+        }
+        gains
+    }
+
+    pub(super) fn lull_layers(&self) -> LayerSet {
+        self.menu.fit(self.beliefs.alone_bps, self.layers, LULL_CHANGE_COST.0)
+    }
+
+    fn lull_patience(&self) -> Duration {
+        LULL.0 * 4_u32.pow(self.beliefs.false_lulls.min(4))
+    }
+
+    pub(super) fn review_lull(&mut self, view: &View<'_>) {
+        let View { gauge, window, age, .. } = view;
+        let is_queued = view.monitor.backlog().is_some_and(|it| it.length >= 2 * SAMPLE.0);
+        let is_lossy = window.last(LULL.0).is_some_and(|it| gauge.is_lossy(&it, LOSS));
+        if is_queued || is_lossy {
+            // A token bucket hides the other download's return for a while.
+            let was_true = *age > LULL.1 + Duration::from_secs_f64(view.beliefs.bucket);
+            let was_busy = self.changed - self.changed_before > self.lull_patience() + LULL.1;
+            let beliefs = &mut self.beliefs;
+            beliefs.false_lulls = if was_true { 0 } else { beliefs.false_lulls + 1 };
+            if !was_true {
+                return self.hold(State::Share, self.beliefs.available_bps);
+            }
+            // The line has just carried its rate, which is all that a search could find.
+            if was_busy {
+                beliefs.search.at = beliefs.search.at.max(self.now + DOUBT);
+            }
+            let most_bps = (1.0 - HEAVY_LOSS) * beliefs.alone_bps;
+            self.enter(State::Share, self.menu.fit(most_bps, self.layers, LULL_CHANGE_COST.1));
+        } else if *age > if self.rate() < FULL * view.beliefs.line_bps { ROUND } else { BASE_MEMORY } {
+            self.beliefs.cuts.0 = 0;
+            self.probing.next = self.now;
+            self.hold(State::Steady, self.beliefs.alone_bps);
+        }
+    }
+}
