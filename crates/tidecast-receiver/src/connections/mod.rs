@@ -267,9 +267,10 @@ impl Connections {
 
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
     pub fn dial(&mut self, now: Time, download: &mut DownloadState) {
-        if let Some((edge, request)) =
-            self.pass_holder.show(now, download.keys(), self.dialer.edges())
-        {
+        // With no blocks and no answer to its probes it is cut off, and so is a whole crowd.
+        let is_cut_off = download.waited(now) >= PATIENCE && self.dialer.is_unanswered();
+        let keys = download.keys().filter(|_| !is_cut_off);
+        if let Some((edge, request)) = self.pass_holder.show(now, keys, self.dialer.edges()) {
             self.endpoint.send_bare(edge, request);
         }
         self.retries.note_channels(download.channel_packets());

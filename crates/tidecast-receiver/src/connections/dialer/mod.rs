@@ -252,6 +252,11 @@ impl Dialer {
         Some(Call::Probe(self.edges[index].address))
     }
 
+    /// Whether it is looking for an edge, and none has answered.
+    pub fn is_unanswered(&self) -> bool {
+        self.search.as_ref().is_some_and(|search| search.last_answer.is_none())
+    }
+
     /// When [`Self::dial`] next has a call.
     pub fn deadline(&self) -> Option<Time> {
         let probe = self.search.as_ref().filter(|_| self.usable().next().is_some())?.next_probe;
