@@ -56,6 +56,6 @@ impl RateController {
         }
         // The drain that may follow has no queue to empty, and no leave to time.
         (search.last.queue, search.last.carried) = (0.0, FULL);
-        self.conclude(search, is_busy, has_emptied && hidden > threshold.min(fall / 3.0));
+        self.conclude(search, is_busy, has_emptied && hidden > threshold.min(fall / 3.0), view);
     }
 }

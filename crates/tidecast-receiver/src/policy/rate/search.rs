@@ -159,13 +159,19 @@ impl RateController {
         let is_long =
             view.gauge.is_long(search.last) && search.start.is_none_or(|it| it.loss == 0.0);
         match is_policed || is_long {
-            true => self.conclude(search, !is_policed, false),
+            true => self.conclude(search, !is_policed, false, view),
             false => self.pause(search, view),
         }
     }
 
     /// Shares the line or takes it all. A policer is never `busy`, and passes trains at the speed of the link before it.
-    pub(super) fn conclude(&mut self, search: Search, is_busy: bool, was_queued: bool) {
+    pub(super) fn conclude(
+        &mut self,
+        search: Search,
+        is_busy: bool,
+        was_queued: bool,
+        view: &View<'_>,
+    ) {
         let Search { mut last, most_bps, train_bps, start } = search;
         let unlost = 1.0 - start.map_or(0.0, |start| start.loss);
         let line_bps = match train_bps {
@@ -184,7 +190,8 @@ impl RateController {
             self.beliefs.accept_loss(self.now + 3 * DOUBT, start.loss);
             last.carried_bps /= 1.0 - start.loss;
         }
-        self.cut(last, Cause::Rise, LayerSet::NONE);
+        let drain = self.plan_cut(last, Cause::Rise, LayerSet::NONE);
+        self.undo_rise(drain, view);
     }
 
     fn doubled(&self) -> Option<LayerSet> {
