@@ -1,4 +1,5 @@
-//! A member's key pass, for which any edge gives its next key in one datagram, with no connection.
+//! A member's key pass, for which any edge gives its next key, or the keys of another channel of
+//! its title, in one datagram and with no connection.
 //!
 //! A pass is its [`Terms`], sealed under a key that follows from an epoch's secret. That is on no
 //! disk, and is forgotten within a minute. The pass crosses the network in the clear, so it comes
@@ -26,6 +27,8 @@ const ANSWER: &[u8] = b"\xc0\x1a\x1a\x1a\x1a\0\0k!";
 /// A request's body is padded to this. That pays for the messages of its answer, so that an edge
 /// need never send more than it was sent.
 const BODY_BYTES: usize = 320;
+/// The same for a join, whose answer announces the channel and has up to three keys.
+const JOIN_BODY_BYTES: usize = 720;
 /// Passes are renewed for this many epochs after the last that came over a connection.
 pub const RENEWALS: u64 = 60;
 
@@ -52,17 +55,14 @@ pub struct Terms {
     pub since: u64,
 }
 
-/// A member's place on a channel.
-#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+/// A member's place on its title's channels.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub struct Seat {
-    /// The channel.
-    #[n(0)]
-    pub channel: ChannelIndex,
-    /// How many of its first layers were open to the member.
-    #[n(1)]
-    pub open_layers: LayerIndex,
+    /// How many of each channel's first layers were open to the member.
+    #[cbor(n(0), with = "minicbor::bytes")]
+    pub open_layers: Vec<LayerIndex>,
     /// Whether it is served by [`Stack::AddedIpv6`](crate::catalogue::Stack::AddedIpv6).
-    #[n(2)]
+    #[n(1)]
     pub is_added_ipv6: bool,
 }
 
@@ -80,12 +80,15 @@ pub struct KeyPass {
 /// What a member asks for with its pass.
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 pub struct Ask {
-    /// The last epoch whose key it has.
+    /// The last epoch whose key it has for the channel. With none, it asks to join that.
     #[n(0)]
-    pub has: u64,
+    pub has: Option<u64>,
     /// How many of the channel's first layers it would use.
     #[n(1)]
     pub layers: LayerIndex,
+    /// The channel.
+    #[n(2)]
+    pub channel: ChannelIndex,
 }
 
 /// A request that the holder of a true pass has made. Whether its terms still stand is not yet known.
@@ -119,7 +122,7 @@ impl KeyPass {
         let (mut head, mut body) = (REQUEST.to_vec(), Vec::new());
         varint::put_prefixed(&mut head, &self.sealed);
         tagged::put(&mut body, &ask);
-        body.resize(BODY_BYTES, 0);
+        body.resize(if ask.has.is_some() { BODY_BYTES } else { JOIN_BODY_BYTES }, 0);
         seal(&self.secret, head, &body)
     }
 
@@ -208,7 +211,7 @@ fn open(key: &Secret, sealed: &[u8], head_len: usize) -> Option<Vec<u8>> {
 mod tests {
     use super::*;
 
-    const ASK: Ask = Ask { has: 5, layers: 3 };
+    const ASK: Ask = Ask { has: Some(5), layers: 3, channel: 0 };
 
     fn with_epoch(sequence: u64, secret: u8) -> Catalogue {
         let (start, end) = Default::default();
@@ -218,7 +221,7 @@ mod tests {
 
     fn terms(since: u64) -> Terms {
         let [console, name] = ["living-room", "patch"].map(|it| it.parse().unwrap());
-        let seat = Seat { channel: 0, open_layers: 4, is_added_ipv6: false };
+        let seat = Seat { open_layers: vec![4], is_added_ipv6: false };
         Terms { console, name, token_key: Default::default(), lapses: 9, seat, since }
     }
 

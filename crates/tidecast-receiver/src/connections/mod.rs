@@ -133,7 +133,9 @@ impl Connections {
     pub fn handle_datagram(&mut self, arrived: Time, from: SocketAddr, datagram: &[u8]) -> bool {
         self.retries.new_since = None;
         if key_pass::is_answer(datagram) {
-            self.pass_holder.hear(from, datagram);
+            if self.pass_holder.hear(from, datagram) {
+                self.dialer.answered_pass(arrived, from);
+            }
             return false;
         }
         let arrival = self.endpoint.handle(arrived, from, datagram);
@@ -187,7 +189,7 @@ impl Connections {
             download.turned_away(now, rest);
             if download.may_have_lost_sender(now)
                 && self.dialer.edges().any(|known| known == edge)
-                && let Some((_, ask)) = download.keys()
+                && let Some((ask, _)) = download.pass_request()
                 && let Some(request) = self.pass_holder.ask_for_sources(ask)
             {
                 self.endpoint.send_bare(edge, request);
@@ -267,11 +269,6 @@ impl Connections {
 
     /// Decides whether another edge is needed, and starts the handshakes and probes that are due.
     pub fn dial(&mut self, now: Time, download: &mut DownloadState) {
-        if let Some((edge, request)) =
-            self.pass_holder.show(now, download.keys(), self.dialer.edges())
-        {
-            self.endpoint.send_bare(edge, request);
-        }
         self.retries.note_channels(download.channel_packets());
         self.line_delay = download.line().map_or(Duration::ZERO, handshake_delay);
         let pressed = download.is_pressed(now);
@@ -337,6 +334,11 @@ impl Connections {
         self.dialer.is_path_full =
             download.is_path_full() || self.current.as_ref().is_some_and(|it| it.is_queued(now));
         self.dialer.silence = now - download.last_news();
+        if let Some((edge, request)) =
+            self.pass_holder.show(now, download.pass_request(), &mut self.dialer)
+        {
+            self.endpoint.send_bare(edge, request);
+        }
         while now >= self.uplink_free {
             let pace = match self.retries.has_reserve(now) {
                 true => Pace::Hurried,
@@ -422,7 +424,7 @@ impl Connections {
     }
 
     fn on_probe_answer(&mut self, now: Time, edge: SocketAddr, availability: Availability) {
-        self.pass_holder.live_edge = Some(edge);
+        self.pass_holder.hear_probe_answer(edge, self.dialer.is_outage());
         // A full edge ends the handshake before it refuses, and by then the console has left its own.
         if availability != Availability::Open && self.is_moving_to(now, edge) {
             return self.give_up_handshakes(now, edge);

@@ -1,7 +1,8 @@
 //! When a member shows its key pass, and to which edge.
 //!
 //! A whole crowd may lack a key at once, perhaps because the fleet has none. So for each key a
-//! console goes round the fleet only once, at gaps that fill the time that it has left.
+//! console goes round the fleet only once, at gaps that fill the time that it has left. It does
+//! the same for each change of channel.
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -9,6 +10,9 @@ use std::time::Duration;
 
 use tidecast_wire::key_pass::{Ask, KeyPass};
 use tidecast_wire::time::Time;
+
+use super::Dialer;
+use crate::stall::PATIENCE;
 
 /// It begins this long before its keys end, which is after its own edge would have sent the next.
 const FIRST_LEAD: Range<Duration> = Duration::from_millis(3500)..Duration::from_millis(5000);
@@ -26,12 +30,16 @@ pub(super) struct PassHolder {
     /// Whether the pass came in answer to another.
     is_renewed: bool,
     /// The last edge that answered a pass or a probe, which is asked first.
-    pub live_edge: Option<SocketAddr>,
+    live_edge: Option<SocketAddr>,
+    /// Whether that answer has just ended an outage.
+    is_back: bool,
     /// The last epoch in which it has asked who sends its channel.
     asked_for_sources: u64,
     /// The place in the fleet of the next edge to ask.
     next_edge: usize,
     next_try: Time,
+    /// When it began to ask for another channel.
+    joining_since: Option<Time>,
     due: Option<Time>,
     /// The messages of an answer, until the download has them.
     answer: Option<Vec<u8>>,
@@ -46,9 +54,11 @@ impl PassHolder {
             turn,
             is_renewed,
             live_edge,
+            is_back: false,
             asked_for_sources: 0,
             next_edge,
             next_try,
+            joining_since: None,
             due,
             answer,
         }
@@ -59,30 +69,52 @@ impl PassHolder {
         self.is_renewed &= self.pass.replace(pass).is_none();
     }
 
-    /// Takes in a datagram that starts like an answer.
-    pub fn hear(&mut self, from: SocketAddr, datagram: &[u8]) {
-        if let Some(messages) = self.pass.as_ref().and_then(|it| it.open_answer(datagram)) {
-            (self.pass, self.is_renewed) = (None, true);
-            (self.answer, self.live_edge) = (Some(messages), Some(from));
-        }
+    /// Takes in a datagram that starts like an answer, and returns whether it is one.
+    pub fn hear(&mut self, from: SocketAddr, datagram: &[u8]) -> bool {
+        let Some(messages) = self.pass.as_ref().and_then(|it| it.open_answer(datagram)) else {
+            return false;
+        };
+        (self.pass, self.is_renewed, self.joining_since) = (None, true, None);
+        (self.answer, self.live_edge) = (Some(messages), Some(from));
+        true
+    }
+
+    pub fn hear_probe_answer(&mut self, from: SocketAddr, ends_outage: bool) {
+        self.live_edge = Some(from);
+        self.is_back |= ends_outage;
     }
 
     pub fn take_answer(&mut self) -> Option<Vec<u8>> {
         self.answer.take()
     }
 
-    /// The request that is due, if any. `keys` has when the console's keys end, and what to ask for.
+    /// The request that is due, if any. `request` has what to ask for, and when any keys end.
     pub fn show(
         &mut self,
         now: Time,
-        keys: Option<(Time, Ask)>,
-        mut edges: impl ExactSizeIterator<Item = SocketAddr> + Clone,
+        request: Option<(Ask, Option<Time>)>,
+        dialer: &mut Dialer,
     ) -> Option<(SocketAddr, Vec<u8>)> {
         self.due = None;
-        let (pass, (end, ask)) = self.pass.as_ref().zip(keys)?;
-        let leads = if self.is_renewed { LATER_LEAD } else { FIRST_LEAD };
+        let (joining_since, is_back) = (self.joining_since.take(), std::mem::take(&mut self.is_back));
+        let (pass, (ask, keys_end)) = self.pass.as_ref().zip(request)?;
+        let leads = if self.is_renewed && keys_end.is_some() { LATER_LEAD } else { FIRST_LEAD };
         let lead = leads.start + (leads.end - leads.start).mul_f64(self.turn);
-        let (due, count) = (self.next_try.max(end - lead), edges.len());
+        let end = match keys_end {
+            Some(end) => end,
+            // An edge that answers decides on joins, and counts them on its links.
+            None if dialer.need().is_none() => return None,
+            None => {
+                self.next_try = joining_since.map_or(Time::default(), |_| self.next_try);
+                *self.joining_since.insert(joining_since.unwrap_or(now)) + lead
+            }
+        };
+        if is_back {
+            // The crowd has just sent its probes. Half of the time is kept for more tries.
+            let rest = PATIENCE.mul_f64(0.5 + self.turn / 2.0).min((end - LAST_LEAD - now) / 2);
+            self.next_try = self.next_try.max(now + rest);
+        }
+        let (due, count) = (self.next_try.max(end - lead), dialer.edges().len());
         self.due = Some(due).filter(|due| *due < end - LAST_LEAD && count > 0);
         self.due.filter(|due| now >= *due)?;
         let is_first = self.next_try < due;
@@ -90,10 +122,10 @@ impl PassHolder {
         self.due = Some(self.next_try);
         // An answer's address can be forged, so only one of the fleet's is believed.
         let live =
-            self.live_edge.filter(|live| is_first && edges.clone().any(|edge| edge == *live));
-        let edge = live.or_else(|| {
+            self.live_edge.filter(|live| is_first && dialer.edges().any(|edge| edge == *live));
+        let edge = live.or_else(|| dialer.give_turn(now)).or_else(|| {
             self.next_edge += 1;
-            edges.nth(self.next_edge % count)
+            dialer.edges().nth(self.next_edge % count)
         })?;
         Some((edge, pass.request(ask)))
     }
@@ -101,9 +133,9 @@ impl PassHolder {
     /// A request for the key that it has already, once for each key. The answer names the channel's
     /// sources, which the console can't otherwise learn if its sender and standbys died with its edge.
     pub fn ask_for_sources(&mut self, ask: Ask) -> Option<Vec<u8>> {
-        let pass = self.pass.as_ref()?;
-        (std::mem::replace(&mut self.asked_for_sources, ask.has) != ask.has)
-            .then(|| pass.request(Ask { has: ask.has.saturating_sub(1), ..ask }))
+        let (pass, has) = self.pass.as_ref().zip(ask.has)?;
+        (std::mem::replace(&mut self.asked_for_sources, has) != has)
+            .then(|| pass.request(Ask { has: Some(has.saturating_sub(1)), ..ask }))
     }
 
     pub fn deadline(&self) -> Option<Time> {

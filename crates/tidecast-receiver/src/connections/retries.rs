@@ -28,8 +28,8 @@ const DOUBTFUL_LOSS: f32 = 0.01;
 /// The packets over which the share lost rises, and over which it falls: a line that loses packets
 /// in long bursts looks clean between them.
 const LOSS_MEMORY: (f32, f32) = (256.0, 4096.0);
-/// The share starts here, so a line is not known to be clean until it has carried 13,000 packets.
-const UNTRIED_LOSS: f32 = 0.25;
+/// A line is not known to be clean until it has carried this many packets.
+const TRIAL_PACKETS: u64 = 13_000;
 
 #[doc(hidden)]
 pub struct Retries {
@@ -49,6 +49,9 @@ pub struct Retries {
     held_turn: (Time, bool),
     /// The share lost, lately and at its fading peak, and the counts of packets and losses so far.
     loss: ((f32, f32), (u64, u64)),
+    /// Whether the line is doubted only for want of evidence. A silence that outlasts the reserve is
+    /// an outage, and ends that.
+    is_untried: bool,
     rng: SmallRng,
 }
 
@@ -71,7 +74,8 @@ impl Retries {
             held_until: Time::default(),
             paced_until: now,
             held_turn: (now, false),
-            loss: ((0.0, UNTRIED_LOSS), (0, 0)),
+            loss: Default::default(),
+            is_untried: true,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -81,6 +85,7 @@ impl Retries {
         let ((recent, peak), (old_packets, old_lost)) = self.loss;
         let new_lost = lost.saturating_sub(old_lost) as f32;
         let total = packets.saturating_sub(old_packets) as f32 + new_lost;
+        self.is_untried &= packets < TRIAL_PACKETS;
         if total > 0.0 {
             let toward = |share: f32, memory: f32| {
                 share + (total / memory).min(1.0) * (new_lost / total - share)
@@ -140,7 +145,7 @@ impl Retries {
     pub fn hold(&mut self, now: Time, time: Duration) {
         self.pace(now, time);
         // That explains any loss too.
-        (self.held_until, self.loss.0) = (now + time, (0.0, 0.0));
+        (self.held_until, self.loss.0, self.is_untried) = (now + time, (0.0, 0.0), false);
     }
 
     /// Lets packets go only in turns, as while it is held.
@@ -206,12 +211,13 @@ impl Retries {
         if let Some(start) = self.new_since.filter(|_| packets == 0) {
             return NEWCOMER_HURRIES.contains(&(now - start));
         }
-        (peak >= DOUBTFUL_LOSS || packets == 0 || now < self.reached_until)
+        (peak >= DOUBTFUL_LOSS || self.is_untried || packets == 0 || now < self.reached_until)
             && now >= self.blamed_until.max(self.held_until)
     }
 
     pub fn spend_reserve(&mut self) {
         self.reserve = self.reserve.saturating_sub(1);
+        self.is_untried &= self.reserve > 0;
     }
 }
 

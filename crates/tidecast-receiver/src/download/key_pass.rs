@@ -6,15 +6,19 @@ use tidecast_wire::time::Time;
 
 use super::DownloadState;
 use super::dispatch::dispatch;
+use crate::transfer::Transfer;
 
 impl DownloadState {
-    /// When a member's keys end, and how it would ask for the next. A pass is no better than the
-    /// token that it was made for, so one whose token was refused asks for none.
-    pub(crate) fn keys(&self) -> Option<(Time, Ask)> {
-        let transfer =
+    /// What a member would ask for with its pass, and when its keys end if it is on a channel. A pass
+    /// is no better than the token that it was made for, so one whose token was refused asks for nothing.
+    pub(crate) fn pass_request(&self) -> Option<(Ask, Option<Time>)> {
+        let Transfer { membership, layers_in_reach, .. } =
             self.transfer.as_ref().filter(|_| !self.finished && !self.token.is_awaited())?;
-        let has = transfer.membership.granted()?.last_sequence()?;
-        Some((transfer.membership.keys_end()?, Ask { has, layers: transfer.layers_in_reach }))
+        let (channel, has) = match membership.granted() {
+            Some(channel) => (channel.index, Some(channel.last_sequence()?)),
+            None => (membership.next_channel()?, None),
+        };
+        Some((Ask { has, layers: *layers_in_reach, channel }, membership.keys_end()))
     }
 
     /// Whether its channel is silent, with no sign that a jammed link is to blame.
@@ -25,10 +29,13 @@ impl DownloadState {
 
     pub(crate) fn hear_answer_to_pass(&mut self, now: Time, mut messages: &[u8]) {
         let Some(transfer) = &mut self.transfer else { return };
+        let announced = &mut None;
         while let Ok(Some(message)) = ToConsole::decode(&mut messages, MAX_NOTICE_LEN) {
-            if let Err(fault) = dispatch(now, message, transfer, &mut None, &mut self.outbox) {
+            if let Err(fault) = dispatch(now, message, transfer, announced, &mut self.outbox) {
                 return tracing::debug!(%fault, "an edge answered a key pass wrongly");
             }
         }
+        transfer.membership.join_by_pass();
+        transfer.hurry();
     }
 }

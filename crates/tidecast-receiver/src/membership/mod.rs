@@ -41,6 +41,10 @@ pub(crate) struct Membership {
     /// The channel that the edge has yet to answer for.
     asked: Option<ChannelIndex>,
     channel: Option<Channel>,
+    /// The channel that it has decided on.
+    chosen: Option<ChannelIndex>,
+    /// Whether it left its last channel by choice, and no edge has answered a join since.
+    is_changing: bool,
     /// The number of the last `MC_STATE`, of any channel.
     state_sequence: u64,
     /// Until when the edge refuses joins.
@@ -59,6 +63,8 @@ impl Membership {
             read_delay: ReadDelay::new(),
             asked: None,
             channel: None,
+            chosen: None,
+            is_changing: false,
             refused_until: Time::default(),
             released_at: None,
         }
@@ -84,13 +90,27 @@ impl Membership {
 
     /// Gives up any other channel, and asks for this one.
     pub fn choose(&mut self, now: Time, index: Option<ChannelIndex>, outbox: &mut Outbox) {
+        self.chosen = index;
         if self.index() != index {
+            self.is_changing |= self.granted().is_some();
             self.release(now, Reason::Unspecified, outbox);
         }
         let may_ask = outbox.connected && now >= self.refused_until && self.index().is_none();
         if let Some(index) = index.filter(|_| may_ask) {
             self.asked = Some(index);
             outbox.send(Request::Join(index));
+        }
+    }
+
+    /// The channel that it has left another for, and is not yet on.
+    pub fn next_channel(&self) -> Option<ChannelIndex> {
+        self.chosen.filter(|_| self.is_changing)
+    }
+
+    /// Joins the channel whose keys a pass has brought. Any edge that it has asked still owes its answer.
+    pub fn join_by_pass(&mut self) {
+        if let Some(channel) = self.channel.as_mut().filter(|it| it.last_sequence().is_some()) {
+            channel.is_granted |= std::mem::take(&mut self.is_changing);
         }
     }
 
@@ -117,7 +137,7 @@ impl Membership {
         if self.channel.as_ref().is_some_and(|channel| channel.id == announce.channel) {
             return self.set_sources(index, announce.source, standbys, outbox);
         }
-        if self.asked == Some(index) {
+        if self.asked.or(self.next_channel()) == Some(index) {
             // A fleet that was restored may have published the title again, under other IDs.
             self.channel.iter_mut().for_each(|old| old.leave_all(Time::default(), false, outbox));
             let sources = self.sources(announce.source, standbys, outbox);
@@ -163,7 +183,7 @@ impl Membership {
             let declined = ChannelState::DeclinedJoin(Reason::Unspecified);
             return outbox.send_soon(now, self.state(join.channel, declined));
         };
-        self.asked = None;
+        (self.asked, self.is_changing) = (None, false);
         if channel.has_key(join.key_sequence) {
             channel.is_granted = true;
             outbox.send_with_next(self.state(join.channel, ChannelState::Joined));
@@ -175,7 +195,7 @@ impl Membership {
     pub fn refused(&mut self, now: Time, index: ChannelIndex, wait: Duration, outbox: &mut Outbox) {
         if self.asked == Some(index) {
             self.release(now, Reason::Unspecified, outbox);
-            self.refused_until = now + wait.max(KEY_MARGIN);
+            (self.refused_until, self.is_changing) = (now + wait.max(KEY_MARGIN), false);
         }
     }
 

@@ -202,11 +202,8 @@ impl<S: Service> Server<S> {
         for (from, datagram) in std::mem::take(&mut self.passes) {
             match self.answer_pass(moment, (from, &datagram), host) {
                 Some(()) => self.shared.stats.keys_by_pass.add(1),
-                // Its console is looking for an edge, and can hear from this one why it has no key.
-                None if self.refusal(moment, host).is_some() => {
-                    self.route(moment.now, (from, PROBE), true, host)
-                }
-                None => self.shared.stats.dropped_datagrams.add(1),
+                // A console that is looking for an edge shows its pass in place of a probe.
+                None => self.route(moment.now, (from, PROBE), true, host),
             }
         }
         while let Some(session_id) = self.connections.pop_unread() {

@@ -141,19 +141,19 @@ impl Grants {
     }
 
     /// Follows the keys that a member has just been sent with a pass for the next.
-    pub fn give_passes(
+    pub fn give_pass(
         &self,
         (identity, stack, opening): (&Identity, Stack, Opening),
         moment: Moment<'_>,
         tell: Tell<'_>,
     ) {
         let epoch = current_and_coming(moment).find(|it| it.sequence == self.keyed);
-        for &Grant { channel, .. } in self.held() {
-            let open_layers = opening[usize::from(channel)];
-            let seat = Seat { channel, open_layers, is_added_ipv6: stack == Stack::AddedIpv6 };
-            if let Some((terms, epoch)) = identity.terms(seat, self.keyed).zip(epoch) {
-                tell(ToConsole::Own(Notice::KeyPass(KeyPass::new(&terms, epoch))));
-            }
+        let open_layers = opening.into_iter().take(self.title().plan.channels.len()).collect();
+        let seat = Seat { open_layers, is_added_ipv6: stack == Stack::AddedIpv6 };
+        if let Some((terms, epoch)) = identity.terms(seat, self.keyed).zip(epoch)
+            && self.is_member()
+        {
+            tell(ToConsole::Own(Notice::KeyPass(KeyPass::new(&terms, epoch))));
         }
     }
 

@@ -240,7 +240,7 @@ impl Session {
         let member = (&self.identity, self.stack, self.attachment.opening());
         // A pass nearly doubles the message, and a jammed link needs its room for refusals.
         if !self.attachment.is_jammed() {
-            self.grants.give_passes(member, moment, tell);
+            self.grants.give_pass(member, moment, tell);
         }
     }
 

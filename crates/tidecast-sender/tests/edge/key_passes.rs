@@ -44,7 +44,7 @@ impl Orphan {
             .insert("0", Claims { key, expires: 100, ..Claims::unlimited(console) });
         first.enrol(0);
         shard.run_until(15_000);
-        Self { shard, pass: first.transcript.key_pass.unwrap(), ask: Ask { has: 2, layers: 1 } }
+        Self { shard, pass: first.transcript.key_pass.unwrap(), ask: Ask { has: Some(2), layers: 1, channel: 0 } }
     }
 
     fn request(&self) -> KeyRequest {
@@ -63,12 +63,12 @@ impl Orphan {
         let mut messages = &answer[..];
         while let Some(message) = ToConsole::decode(&mut messages, MAX_NOTICE_LEN).unwrap() {
             match message {
-                Message::Draft(Frame::Key(key)) => self.ask.has = key.sequence,
+                Message::Draft(Frame::Key(key)) => self.ask.has = Some(key.sequence),
                 Message::Own(Notice::KeyPass(next)) => self.pass = next,
                 _ => {}
             }
         }
-        Some(self.ask.has)
+        self.ask.has
     }
 }
 
@@ -78,6 +78,16 @@ fn a_pass_gets_each_key_no_sooner_than_a_member_would() {
     assert_eq!([orphan.show(), orphan.show()], [Some(3), None]);
     orphan.shard.run_until(16_000);
     assert_eq!([orphan.show(), orphan.show()], [Some(4), None]);
+}
+
+#[test]
+fn a_join_gets_the_keys_that_a_member_has_and_only_for_a_channel_of_its_title() {
+    let join = |channel| {
+        let mut orphan = Orphan::new(None);
+        orphan.ask = Ask { has: None, channel, ..orphan.ask };
+        [orphan.show(), orphan.show()]
+    };
+    assert_eq!([0, 9, u16::MAX].map(join), [[Some(3), None], [None; 2], [None; 2]]);
 }
 
 #[test]
@@ -95,11 +105,12 @@ fn whatever_ends_a_session_ends_a_pass_and_those_that_follow_from_it() {
         |it| it.transcript.is_stale = true,
     ];
     for (nth, cause) in causes.into_iter().enumerate() {
-        let (mut first, mut renewed) = (Orphan::new(None), Orphan::new(None));
+        let [mut first, mut renewed, mut joining] = [None; 3].map(Orphan::new);
+        joining.ask.has = None;
         assert_eq!(renewed.show(), Some(3));
         renewed.shard.run_until(25_000);
-        [&mut first.shard, &mut renewed.shard].into_iter().for_each(cause);
-        assert_eq!([first.show(), renewed.show()], [None; 2], "cause {nth}");
+        [&mut first.shard, &mut renewed.shard, &mut joining.shard].into_iter().for_each(cause);
+        assert_eq!([first.show(), renewed.show(), joining.show()], [None; 3], "cause {nth}");
     }
 }
 
@@ -147,20 +158,42 @@ fn a_channel_runs_for_a_holder_alone_until_its_key_ends() {
 
 #[test]
 fn a_request_pays_for_the_longest_answer() {
-    let orphan = Orphan::new(None);
+    let mut orphan = Orphan::new(None);
     let (channel, sequence, end) = (u16::MAX, u64::MAX, FleetTime(Duration::MAX));
     let (sender, secret) = (IpAddr::V6(Ipv6Addr::from_bits(u128::MAX)), Secret::new([0; 32]));
-    let key = frame::Key { channel: ChannelId([0; 8]), sequence, from_packet_number: 0, secret };
+    let (id, standbys) = (ChannelId([0; 8]), vec![sender; MAX_SOURCES - 1]);
+    let bytes = |messages: &[ToConsole<'_>]| {
+        let mut bytes = Vec::new();
+        messages.iter().for_each(|message| message.encode(&mut bytes));
+        bytes.len()
+    };
+    let announce = frame::Announce {
+        channel: id,
+        source: sender,
+        group: (sender, u16::MAX).into(),
+        cipher_suite: u16::MAX,
+        header_secret: secret.clone(),
+        max_rate_kibps: u32::MAX.into(),
+        max_authentication_delay: Duration::from_secs(3600),
+        max_ack_delay: Duration::from_secs(3600),
+        ack_eliciting_threshold: u32::MAX.into(),
+        reordering_threshold: 0,
+    };
+    let announcement = bytes(&[
+        Message::Draft(Frame::Announce(announce)),
+        Message::Own(Notice::Announced { id, channel, standbys: standbys.clone() }),
+    ]);
+    let sources = bytes(&[Message::Own(Notice::Sources { channel, sender, standbys })]);
+    let key = frame::Key { channel: id, sequence, from_packet_number: 0, secret };
+    let key = bytes(&[
+        Message::Own(Notice::Epoch { sequence, start: end, end }),
+        Message::Own(Notice::Anchor { channel, sequence, anchor: Default::default() }),
+        Message::Draft(Frame::Key(key)),
+    ]);
     // The next pass's epoch may have a longer number.
-    let mut messages = vec![0; 7];
-    ToConsole::Draft(Frame::Key(key)).encode(&mut messages);
-    for notice in [
-        Notice::Epoch { sequence, start: end, end },
-        Notice::Anchor { channel, sequence, anchor: Default::default() },
-        Notice::Sources { channel, sender, standbys: vec![sender; MAX_SOURCES - 1] },
-        Notice::KeyPass(orphan.pass.clone()),
-    ] {
-        ToConsole::Own(notice).encode(&mut messages);
+    let pass = 7 + bytes(&[Message::Own(Notice::KeyPass(orphan.pass.clone()))]);
+    for (has, bytes) in [(Some(2), sources + key + pass), (None, announcement + 3 * key + pass)] {
+        orphan.ask.has = has;
+        assert!(orphan.request().reply.seal(&vec![0; bytes]).is_some(), "{bytes} bytes");
     }
-    assert!(orphan.request().reply.seal(&messages).is_some(), "{} bytes", messages.len());
 }

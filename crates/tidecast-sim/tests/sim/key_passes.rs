@@ -83,9 +83,7 @@ fn they_are_locked_out_when_they_are_revoked_or_their_tokens_expire() {
     }
 }
 
-/// A known issue: a pass is for one channel, and it takes a connection to join the next.
 #[test]
-#[should_panic(expected = "with parts")]
 fn they_go_on_from_one_part_to_the_next() {
     let speed = |scale| {
         let [usual, by_pass] = [calm(), takeover(10)].map(|scenario| {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidecast_fabric::Change;
-use tidecast_sim::{Cause, Fault, Outcome, Scenario, Second, Trouble, run};
+use tidecast_sim::{Cause, Fault, Mode, Outcome, Scenario, Second, Trouble, in_parallel, run};
 
 const TIMES: [u64; 3] = [2, 5, 10];
 const LINE_BPS: u64 = 400_000;
@@ -140,4 +140,30 @@ fn a_crowd_on_a_narrow_link_comes_back_from_a_cut_without_handshakes_or_loss() {
     let figures = format!("{dropped:.1} dropped and {handshakes:.1} a second, then {speed:.3}");
     println!("{figures}");
     assert!(dropped < 5.0 && handshakes < 2.0 && speed > 0.85, "{figures}");
+}
+
+/// A tenth of `outage-recovery.toml`, which allows each console 2.5 packets in the worst second.
+#[test]
+fn a_crowd_sends_no_burst_when_its_link_returns() {
+    const CONSOLES: u64 = 300;
+    // The link returns as keys end, as passes begin to be shown, and in their midst.
+    let peaks = in_parallel(&[27, 31, 33], 3, |&start| {
+        let (mut scenario, cut) = (crowd(6, CONSOLES, 230), start..start + 15);
+        let provider = &mut scenario.provider;
+        (provider.backbone_bps, provider.narrowest_link_bps) = (2_600_000, 2_600_000);
+        (provider.slowest_line_bps, provider.fastest_line_bps) = (500_000, 700_000);
+        for (nth, customer) in (0..).zip(&mut scenario.customers) {
+            customer.arrives = Duration::from_millis(1000 + 1000 * (start as u64 - 10) * nth / CONSOLES);
+            (customer.rate_bps, customer.line.loss) = (500_000 + nth * 373 % 200 * 1000, 0.0005);
+        }
+        scenario.faults = during(&cut, Trouble::Backbone(Change::Cut));
+        scenario.mode = Mode::Measured { until: Duration::from_secs(cut.end as u64 + 12) };
+        let outcome = run(&scenario, false).unwrap();
+        let speed = goodput(&outcome, &(cut.end + 7..cut.end + 12)) / goodput(&outcome, &(start - 5..start));
+        assert!(speed > 0.8, "{speed} of the speed after a cut at {start} s");
+        let peak = outcome.traffic[cut.end..].iter().map(Second::upstream_packets).max();
+        peak.unwrap() as f64 / CONSOLES as f64
+    });
+    println!("{peaks:.2?}");
+    assert!(peaks.iter().all(|peak| *peak < 2.25), "{peaks:.2?}");
 }

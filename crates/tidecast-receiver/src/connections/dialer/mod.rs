@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 use tidecast_quic::Availability;
 use tidecast_wire::time::Time;
 
-use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, LONGEST_SILENCE, PATIENCE, ROUND};
+use crate::stall::{FIRST_GAP, HOPELESS, HURRIED_GAP, LONGEST_SILENCE, PATIENCE, ROUND, STALL};
 use crate::{Failure, Wait};
 
 /// A console that full edges turn away asks again when the edge tells it to, and no sooner than
@@ -105,6 +105,8 @@ struct Search {
     need: Need,
     probes: u32,
     next_probe: Time,
+    /// The gap before that.
+    gap: Duration,
     handshakes: u32,
     /// The last handshake, or else the search's start.
     last_handshake: Time,
@@ -185,6 +187,7 @@ impl Dialer {
             need,
             probes: 0,
             next_probe: start,
+            gap: Duration::ZERO,
             handshakes: 0,
             last_handshake: start,
             asks_from: start,
@@ -245,11 +248,40 @@ impl Dialer {
             _ => longest.min(doubled(search.probes)).min(ROUND / count.max(3) as u32),
         };
         search.next_probe = now + gap.mul_f32(self.rng.random_range(0.8..1.2));
-        search.probes += 1;
+        (search.probes, search.gap) = (search.probes + 1, gap);
         if repeated != Some(index) {
             self.next_probed = index + 1;
         }
         Some(Call::Probe(self.edges[index].address))
+    }
+
+    /// Whether its search has been round the fleet with no answer. A whole crowd may then be
+    /// searching, and will all have their first answers in the same second.
+    pub fn is_outage(&self) -> bool {
+        let count = self.edges.len();
+        self.search.as_ref().is_some_and(|it| it.last_answer.is_none() && it.probes as usize > count.max(3))
+    }
+
+    /// In an outage, gives the next probe's turn to a key pass. Every edge answers a pass, if only
+    /// as it would a probe, so a fleet that returns need not get both.
+    pub fn give_turn(&mut self, now: Time) -> Option<SocketAddr> {
+        let (count, is_outage) = (self.edges.len(), self.is_outage());
+        let search = self.search.as_mut().filter(|_| is_outage)?;
+        let index = self.next_probed.checked_rem(count)?;
+        search.next_probe = search.next_probe.clamp(now, now + search.gap) + search.gap;
+        self.next_probed = index + 1;
+        Some(self.edges[index].address)
+    }
+
+    /// An edge gave a key for a pass. It is probed next, once the key has had time to bring blocks,
+    /// unless the console's 10 s are running out.
+    pub fn answered_pass(&mut self, now: Time, address: SocketAddr) {
+        let (Some(index), Some(search)) = (self.edge(address), &mut self.search) else { return };
+        if search.last_answer.is_none() {
+            let is_pressed = (STALL..LONGEST_SILENCE).contains(&self.silence);
+            let rest = if is_pressed { 0.0 } else { self.rng.random_range(0.5..1.0) };
+            (self.next_probed, search.next_probe) = (index, now + PATIENCE.mul_f32(rest));
+        }
     }
 
     /// When [`Self::dial`] next has a call.
@@ -267,12 +299,13 @@ impl Dialer {
     ) -> Option<Duration> {
         let index = self.edge(address)?;
         self.probes_pass = true;
+        let is_back = self.is_outage() && self.silence >= LONGEST_SILENCE;
         let search = self.search.as_mut()?;
         search.last_answer = Some(now);
         if let Availability::Full(named) = availability {
             // Other edges are asked at once the first time, as one full edge says little of them.
             (self.is_queueing, search.asks_from, search.invited) = (true, now, None);
-            self.was_crowded_out |= self.is_path_full;
+            self.was_crowded_out |= self.is_path_full || is_back;
             self.last_full = std::mem::replace(&mut self.was_crowded_out, true).then_some(index);
             self.last_full?;
             let named =

@@ -1,13 +1,13 @@
-//! Gives a member its next key for its key pass, with no connection.
+//! Gives a member its next key or its next channel for its key pass, with no connection.
 //!
-//! A pass gets a key only if a session with the same identity would. Any other gets no answer: its
-//! console hears why from the edge that it next connects to.
+//! A pass gets a key only if a session with the same identity would. Any other is answered as
+//! a probe, and its console hears why from the edge that it next connects to.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use tidecast_wire::catalogue::{LayerIndex, Stack, Title};
-use tidecast_wire::key_pass::{KeyPass, KeyRequest, RENEWALS, Seat};
+use tidecast_wire::key_pass::{Ask, KeyPass, KeyRequest, RENEWALS};
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::refusal::Refusal;
 
@@ -19,7 +19,8 @@ use crate::sessions::grants::{current_and_coming, tell_sources};
 use crate::sessions::identity::Identity;
 
 impl SessionTable {
-    /// The encoded messages that answer a request: one epoch's key, the sources and the next pass.
+    /// The encoded messages that answer a request: the sources, the next key and the next pass. A
+    /// join gets every key that a session's would.
     pub fn answer_pass(
         &mut self,
         moment: Moment<'_>,
@@ -27,24 +28,35 @@ impl SessionTable {
         connections: &dyn Connections,
     ) -> Option<Vec<u8>> {
         let KeyRequest { terms, ask, reply } = request;
+        let Ask { has, layers, channel } = *ask;
         self.passes.afford(moment.now, reply.mark(), from).then_some(())?;
         let title = self.title_of_pass(moment, request, connections).ok()?;
-        let epoch = current_and_coming(moment).find(|it| it.sequence > ask.has);
-        let epoch = epoch.filter(|it| it.sequence <= terms.since + RENEWALS)?;
-        let Seat { channel, open_layers, is_added_ipv6 } = terms.seat;
+        let lacked = current_and_coming(moment)
+            .filter(|it| Some(it.sequence) > has && it.sequence <= terms.since + RENEWALS);
+        let epochs = Vec::from_iter(lacked.take(if has.is_some() { 1 } else { usize::MAX }));
+        // An earlier epoch would seal a pass that is no good.
+        let last = epochs.last().filter(|it| it.sequence >= terms.since)?;
         title.plan.channels.get(usize::from(channel))?;
-        let stack = if is_added_ipv6 { Stack::AddedIpv6 } else { Stack::Main };
+        let open_layers = *terms.seat.open_layers.get(usize::from(channel))?;
+        let stack = if terms.seat.is_added_ipv6 { Stack::AddedIpv6 } else { Stack::Main };
 
-        let mut messages = Vec::new();
+        let (mut messages, keyring) = (Vec::new(), self.keyring(title).clone());
         let tell: Tell<'_> = &mut |message| message.encode(&mut messages);
-        let (sequence, start, end) = (epoch.sequence, epoch.start, epoch.end);
-        tell(ToConsole::Own(Notice::Epoch { sequence, start, end }));
-        self.keyring(title).send_key(channel, epoch, tell);
-        tell_sources(channel, self.fleet_view.sources.get(&title.number)?.of(channel, stack), tell);
-        tell(ToConsole::Own(Notice::KeyPass(KeyPass::new(terms, epoch))));
+        let sources = self.fleet_view.sources.get(&title.number)?.of(channel, stack);
+        match has {
+            Some(_) => tell_sources(channel, sources, tell),
+            None if sources.is_empty() || open_layers == 0 => return None,
+            None => keyring.announce(channel, sources, tell),
+        }
+        for epoch in &epochs {
+            let (sequence, start, end) = (epoch.sequence, epoch.start, epoch.end);
+            tell(ToConsole::Own(Notice::Epoch { sequence, start, end }));
+            keyring.send_key(channel, epoch, tell);
+        }
+        tell(ToConsole::Own(Notice::KeyPass(KeyPass::new(terms, last))));
 
-        let layers = ask.layers.min(open_layers).min(title.plan.layers.len() as LayerIndex);
-        let until = moment.now + (end - moment.fleet_now?);
+        let layers = layers.min(open_layers).min(title.plan.layers.len() as LayerIndex);
+        let until = moment.now + (last.end - moment.fleet_now?);
         self.passes.want((title, channel, layers), until, &self.shared);
         Some(messages)
     }
