@@ -50,10 +50,16 @@ Four pinned tests failed, and in none had a pass been at fault. Each was a fault
 | `recovery` 21170 | A climb overflowed a shared link, and took what was left, 3.3 of 8.3 Mbit/s, for its line | It climbs again if it ends below what was carried two steps before. Only raising its belief about the line brought 50% of it to 81%, where 90% is needed |
 | A flood of forgeries, and Cubic on a short queue | With no pass, 16 seeds gave stretches of 2.32 to 2.41 for a bound of 2.4, and two left Cubic under 6% | Both are known issues now, with guards over several seeds. With bug 385 put back, 0 and 2 of the guard's 5 seeds pass, where 4 must |
 
+## From one part to the next
+
+A pass first named one channel, so its holder stalled at the end of a part. It now holds the open layers of every channel, and the request names one. A request with no epoch is a join, whose answer
+announces the channel and has every key that a session's would. Only joins have the padding for that.
+
+A console joins by pass only if it left its last channel by choice, and only while it is looking for another edge. Letting one whose keys had run out join so was set aside on paper: answers are not
+shaped to links, and after an outage 3,000 of them would be 12 Mbit on a link of 14.
+
 ## What is left
 
-- **A pass names one channel.** A holder that is on one part of a large title stalls when that part is done, until it has a connection. The request should name any channel that was open to it,
-  and the answer should then announce that channel. The console would have to take that without a connection, and the request would need more padding.
 - A holder has no unicast. It can't get its hash list or its last blocks, so in a full fleet it waits for a place before it can finish.
 - It is not counted on its links, and hears no news of them.
 - Passes are not renewed after ten minutes. Nothing but caution sets that figure, now that removals are marked.

@@ -144,5 +144,21 @@ but missed its bound of 7,500 upstream packets a second. These are single runs, 
 | With no pass shown while neither blocks nor answers come | 7,890 and 8,169 |
 | The same, stopped before the link returned | 1,344 |
 
-We had guessed at the probes, and then at passes that are sent into the cut. Both guesses were wrong: the peak comes when the link returns. **This is still open.** The doubt was added so that a gentler start would keep
-the silences that the old overshoot had happened to prevent, and this scenario's whole title is under 13,000 packets. Next, end that doubt after a long outage, and count what a console sends once its pass is answered.
+We had guessed at the probes, and then at passes that are sent into the cut. Both guesses were wrong: the peak comes when the link returns. The doubt was added so that a gentler start would keep
+the silences that the old overshoot had happened to prevent, and this scenario's whole title is under 13,000 packets.
+
+### One question for each console
+
+A tenth of the scenario, in the simulation, counted that second by cause. The peak depends on where in a key epoch the link returns. A console in the worst place sent two probes, one or two passes and half a repeat,
+each on its own timer. These are packets from each of 300 consoles, for cuts of 15 s that start at three times. The first row had the changes together.
+
+| Change | 29 s | 31 s | 33 s |
+|---|---|---|---|
+| Before | 3.45 | 4.08 | 3.86 |
+| A spent reserve ends the doubt of an untried line. A pass takes a probe's turn, since every edge now answers one, and its answer puts off the next probe | 2.42 | 2.80 | 2.06 |
+| **And the first answer to a probe puts off the pass, and the first edge to say that it is full is believed** | 1.73 | 1.89 | 1.77 |
+
+The floor is about 1.5: one question, and the connection's own repeat. `a_crowd_sends_no_burst_when_its_link_returns` keeps this.
+
+Two things were seen and left. With only 25 consoles an edge, the edges answered as open and sent unicast to those whose keys had run out. That second had 3.8 packets each, against 4.9 before, most of them on connections.
+And consoles on untried lines send up to 25 a second *into* the cut, as they spend their reserves. The lab does not count those. A line of 25 Mbit/s is tried after 5 s.
