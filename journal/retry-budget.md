@@ -158,7 +158,7 @@ each on its own timer. These are packets from each of 300 consoles, for cuts of 
 | A spent reserve ends the doubt of an untried line. A pass takes a probe's turn, since every edge now answers one, and its answer puts off the next probe | 2.42 | 2.80 | 2.06 |
 | **And the first answer to a probe puts off the pass, and the first edge to say that it is full is believed** | 1.73 | 1.89 | 1.77 |
 
-The floor is about 1.5: one question, and the connection's own repeat. `a_crowd_sends_no_burst_when_its_link_returns` keeps this.
+The floor is about 1.5: one question, and the connection's own repeat. `a_crowd_sends_no_burst_when_its_link_returns` keeps this. The lab's run, cut off at 95 s on four busy cores, peaked at 5,814.
 
 Two things were seen and left. With only 25 consoles an edge, the edges answered as open and sent unicast to those whose keys had run out. That second had 3.8 packets each, against 4.9 before, most of them on connections.
 And consoles on untried lines send up to 25 a second *into* the cut, as they spend their reserves. The lab does not count those. A line of 25 Mbit/s is tried after 5 s.

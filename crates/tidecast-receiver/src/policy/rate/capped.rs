@@ -114,6 +114,8 @@ impl RateController {
                 match raise(2.0 * FULL).or_else(|| raise(1.0 + CAP_TEST)) {
                     Some(more) if has_room => self.enter_stage(capped, Stage::Retry, more),
                     None if has_room && is_lossy => self.enter_stage(capped, Stage::Fill, within),
+                    // No line on sale is this slow, so there is nothing to wait for.
+                    _ if channel_bps >= more_bps && rate < self.slowest_line_bps / 2.0 => self.leave_cap(),
                     _ => self.settle(within),
                 }
             }
@@ -123,13 +125,16 @@ impl RateController {
                 if gained < CAP_TEST * (rate - view.menu.rate(within)) {
                     return self.enter_stage(capped, Stage::Fill, within);
                 }
-                let Beliefs { line_bps, line_seen, .. } = self.beliefs;
-                self.beliefs =
-                    Beliefs { available_bps: rate, line_bps, line_seen, ..Beliefs::default() };
-                self.restart(self.layers);
+                self.leave_cap();
             }
             Stage::Retry => {}
         }
+    }
+
+    fn leave_cap(&mut self) {
+        let Beliefs { line_bps, line_seen, .. } = self.beliefs;
+        self.beliefs = Beliefs { available_bps: self.rate(), line_bps, line_seen, ..Beliefs::default() };
+        self.restart(self.layers);
     }
 
     fn enter_stage(&mut self, capped: Capped, stage: Stage, layers: LayerSet) {
