@@ -96,7 +96,8 @@ impl PassHolder {
         dialer: &mut Dialer,
     ) -> Option<(SocketAddr, Vec<u8>)> {
         self.due = None;
-        let (joining_since, is_back) = (self.joining_since.take(), std::mem::take(&mut self.is_back));
+        let (joining_since, is_back) =
+            (self.joining_since.take(), std::mem::take(&mut self.is_back));
         let (pass, (ask, keys_end)) = self.pass.as_ref().zip(request)?;
         let leads = if self.is_renewed && keys_end.is_some() { LATER_LEAD } else { FIRST_LEAD };
         let lead = leads.start + (leads.end - leads.start).mul_f64(self.turn);

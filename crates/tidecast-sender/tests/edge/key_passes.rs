@@ -44,7 +44,11 @@ impl Orphan {
             .insert("0", Claims { key, expires: 100, ..Claims::unlimited(console) });
         first.enrol(0);
         shard.run_until(15_000);
-        Self { shard, pass: first.transcript.key_pass.unwrap(), ask: Ask { has: Some(2), layers: 1, channel: 0 } }
+        Self {
+            shard,
+            pass: first.transcript.key_pass.unwrap(),
+            ask: Ask { has: Some(2), layers: 1, channel: 0 },
+        }
     }
 
     fn request(&self) -> KeyRequest {

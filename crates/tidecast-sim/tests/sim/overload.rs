@@ -153,13 +153,15 @@ fn a_crowd_sends_no_burst_when_its_link_returns() {
         (provider.backbone_bps, provider.narrowest_link_bps) = (2_600_000, 2_600_000);
         (provider.slowest_line_bps, provider.fastest_line_bps) = (500_000, 700_000);
         for (nth, customer) in (0..).zip(&mut scenario.customers) {
-            customer.arrives = Duration::from_millis(1000 + 1000 * (start as u64 - 10) * nth / CONSOLES);
+            customer.arrives =
+                Duration::from_millis(1000 + 1000 * (start as u64 - 10) * nth / CONSOLES);
             (customer.rate_bps, customer.line.loss) = (500_000 + nth * 373 % 200 * 1000, 0.0005);
         }
         scenario.faults = during(&cut, Trouble::Backbone(Change::Cut));
         scenario.mode = Mode::Measured { until: Duration::from_secs(cut.end as u64 + 12) };
         let outcome = run(&scenario, false).unwrap();
-        let speed = goodput(&outcome, &(cut.end + 7..cut.end + 12)) / goodput(&outcome, &(start - 5..start));
+        let speed = goodput(&outcome, &(cut.end + 7..cut.end + 12))
+            / goodput(&outcome, &(start - 5..start));
         assert!(speed > 0.8, "{speed} of the speed after a cut at {start} s");
         let peak = outcome.traffic[cut.end..].iter().map(Second::upstream_packets).max();
         peak.unwrap() as f64 / CONSOLES as f64

@@ -259,7 +259,9 @@ impl Dialer {
     /// searching, and will all have their first answers in the same second.
     pub fn is_outage(&self) -> bool {
         let count = self.edges.len();
-        self.search.as_ref().is_some_and(|it| it.last_answer.is_none() && it.probes as usize > count.max(3))
+        self.search
+            .as_ref()
+            .is_some_and(|it| it.last_answer.is_none() && it.probes as usize > count.max(3))
     }
 
     /// In an outage, gives the next probe's turn to a key pass. Every edge answers a pass, if only

@@ -115,7 +115,9 @@ impl RateController {
                     Some(more) if has_room => self.enter_stage(capped, Stage::Retry, more),
                     None if has_room && is_lossy => self.enter_stage(capped, Stage::Fill, within),
                     // No line on sale is this slow, so there is nothing to wait for.
-                    _ if channel_bps >= more_bps && rate < self.slowest_line_bps / 2.0 => self.leave_cap(),
+                    _ if channel_bps >= more_bps && rate < self.slowest_line_bps / 2.0 => {
+                        self.leave_cap()
+                    }
                     _ => self.settle(within),
                 }
             }
@@ -133,7 +135,8 @@ impl RateController {
 
     fn leave_cap(&mut self) {
         let Beliefs { line_bps, line_seen, .. } = self.beliefs;
-        self.beliefs = Beliefs { available_bps: self.rate(), line_bps, line_seen, ..Beliefs::default() };
+        self.beliefs =
+            Beliefs { available_bps: self.rate(), line_bps, line_seen, ..Beliefs::default() };
         self.restart(self.layers);
     }
 
