@@ -15,6 +15,7 @@ mod policy;
 mod reader;
 mod relay;
 mod replicator;
+mod skip_notice;
 mod token_bucket;
 mod tunnel;
 
@@ -25,6 +26,7 @@ pub use policy::{Policy, Rejection};
 pub use reader::Malformed;
 pub use relay::Relay;
 pub use replicator::{Batch, Rates, Replicator, Traffic, Upstream};
+pub use skip_notice::SkipNotice;
 pub use tunnel::{Change, Flow, Tunnel};
 
 /// The UDP port on which relays listen.

@@ -14,6 +14,7 @@ use slab::Slab;
 
 use crate::ip::Datagram;
 use crate::message::Message;
+use crate::skip_notice::SkipNotice;
 use crate::token_bucket::TokenBucket;
 use crate::tunnel::{Change, Flow, Tunnel};
 
@@ -59,6 +60,8 @@ pub enum Upstream {
 pub struct Traffic {
     /// Packets that were taken in.
     pub received: u64,
+    /// Packets that were not, as they had waited too long to be read.
+    pub overdue: u64,
     /// Copies that were sent.
     pub sent: u64,
     /// Their bytes, counting the tunnels' IP headers.
@@ -92,6 +95,8 @@ struct Feed {
     subscribers: usize,
     /// Whether any of `runs` has a message. Half of all flows are from standbys, which send none.
     has_any: bool,
+    /// What its tunnels are to be told before its next packet.
+    notice: Option<SkipNotice>,
     /// For each tick, where this flow's messages are, in runs of one size.
     runs: [Vec<(Range<usize>, usize)>; TICKS_KEPT],
 }
@@ -113,6 +118,10 @@ struct Limiter {
 impl Replicator {
     /// The time between ticks.
     pub const TICK: Duration = Duration::from_millis(1);
+
+    /// A packet that has waited this long is skipped, as its sender would have skipped it. All that
+    /// gathers in a longer pause would overflow a line's queue.
+    pub const OVERDUE: Duration = Duration::from_millis(20);
 
     /// A replicator with no tunnels.
     pub fn new(rates: Rates) -> Self {
@@ -170,11 +179,25 @@ impl Replicator {
         self.messages.iter().all(Vec::is_empty)
     }
 
-    /// Takes in a multicast datagram. It is ignored if no tunnel wants it, or no link could carry it.
-    pub fn receive(&mut self, datagram: Datagram<'_>) {
+    /// Takes in a multicast datagram that arrived `age` ago. It is ignored if no tunnel wants it,
+    /// or no link could carry it.
+    pub fn receive(&mut self, datagram: Datagram<'_>, age: Duration) {
         let flow = Flow { group: datagram.to.ip(), source: datagram.from.ip() };
         let key = self.flow_keys.get(&flow).filter(|_| datagram.payload.len() <= LARGEST_PAYLOAD);
         let Some(&key) = key else { return };
+        if age > Self::OVERDUE {
+            self.flows[key].notice = SkipNotice::in_place_of(datagram.payload);
+            self.limiter.traffic.overdue += 1;
+            return;
+        }
+        if let Some(notice) = self.flows[key].notice.take() {
+            self.wrap(key, Datagram { payload: &notice.encode(), ..datagram });
+        }
+        self.wrap(key, datagram);
+        self.limiter.traffic.received += 1;
+    }
+
+    fn wrap(&mut self, key: usize, datagram: Datagram<'_>) {
         let messages = &mut self.messages[self.slot];
         let start = messages.len();
         Message::Data(&[]).encode(messages);
@@ -185,7 +208,6 @@ impl Replicator {
             _ => runs.push((start..end, end - start)),
         }
         self.flows[key].has_any = true;
-        self.limiter.traffic.received += 1;
     }
 
     /// Serves the tunnels whose turn it is. `send` returns whether it sent the batch.

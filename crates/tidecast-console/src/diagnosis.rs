@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use tidecast_net::{MulticastPath, SocketCounters};
+use tidecast_wire::packet::SkipNotice;
 use tidecast_wire::time::Time;
 
 use crate::{Event, NoMulticast, Route, Wait};
@@ -87,8 +88,11 @@ impl Diagnosis {
         (self.is_repeated, self.silence) = (route != Route::Native, Silence::default());
     }
 
-    pub fn heard_channel(&mut self) {
-        self.silence = Silence::default();
+    pub fn heard_channel(&mut self, datagram: &[u8]) {
+        // A notice is small, and passes where the path's MTU stops every packet.
+        if SkipNotice::decode(datagram).is_none() {
+            self.silence = Silence::default();
+        }
     }
 
     pub fn heard_unicast(&mut self, len: usize) {

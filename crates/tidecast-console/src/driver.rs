@@ -203,7 +203,7 @@ impl<'a> Driver<'a> {
             socket.receive(deadline, &mut |datagram| {
                 intake.note(datagram.bytes.len());
                 if datagram.multicast {
-                    self.diagnosis.heard_channel();
+                    self.diagnosis.heard_channel(datagram.bytes);
                     self.client.handle_multicast(datagram.arrived, datagram.bytes);
                     // A finished row makes way for a spare buffer before the next one begins.
                     self.take_outputs();

@@ -93,6 +93,11 @@ impl Breaker {
             (*came + f64::from(count), Some(least.map_or(lateness, |it| it.min(lateness))));
     }
 
+    /// Takes in that so many of the packets that were due were never sent.
+    pub fn note_skipped(&mut self, packets: f64) {
+        self.interval.due = (self.interval.due - packets).max(0.0);
+    }
+
     /// Takes in whether the edge says that one of the console's links is jammed.
     pub fn hear_edge(&mut self, is_link_jammed: bool) {
         (self.is_link_jammed, self.is_held_off) = (is_link_jammed, is_link_jammed);

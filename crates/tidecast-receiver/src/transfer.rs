@@ -25,7 +25,7 @@ use crate::breaker::Breaker;
 use crate::event::PathEstimate;
 use crate::membership::Membership;
 use crate::outbox::{Outbox, Output};
-use crate::path::{Gateway, Monitor};
+use crate::path::{Gateway, Monitor, Pauses};
 use crate::policy::{RateController, Wanted};
 use crate::routes::Routes;
 use crate::shared_links::SharedLinks;
@@ -40,6 +40,7 @@ pub(crate) struct Transfer {
     pub fetches: Fetches,
     pub membership: Membership,
     pub monitor: Monitor,
+    pauses: Pauses,
     gateway: Gateway,
     pub routes: Routes,
     /// When the layers of the last route will be off the line.
@@ -58,6 +59,8 @@ pub(crate) struct Transfer {
     extra_bps: f64,
     estimate: PathEstimate,
     next_turn: Time,
+    /// By when it has asked to be run again, to watch its channel.
+    next_look: Option<Time>,
     /// Why multicast last failed to come, if the application has found that out.
     pub obstacle: Option<Obstacle>,
     /// When the title was first offered. A wait for its release is no part of what it reports.
@@ -96,6 +99,7 @@ impl Transfer {
             ledger,
             membership: Membership::new(layout, usable_plan(&layout, offer)),
             monitor: Monitor::default(),
+            pauses: Pauses::default(),
             gateway: Gateway::default(),
             routes: Routes::new(seed),
             choice: Default::default(),
@@ -111,6 +115,7 @@ impl Transfer {
             extra_bps: 0.0,
             estimate: PathEstimate::default(),
             next_turn: now,
+            next_look: None,
             obstacle: None,
             started: now,
             last_progress: now,
@@ -159,6 +164,12 @@ impl Transfer {
         outbox: &mut Outbox,
     ) -> Option<Time> {
         self.membership.watch_keys(now, outbox);
+        // It may have waited for a core with packets unread, or for the kernel to make a join.
+        if let Some(absence) = self.next_look.map(|due| now - due).filter(|it| *it > SAMPLE.0)
+            && let Some(channel) = self.membership.granted_mut()
+        {
+            channel.note_absence(now, absence);
+        }
         if now >= self.next_turn || !self.ledger.ready.is_empty() && self.fetches.has_hashes() {
             self.next_turn = now + SAMPLE.0 / 2;
             if waited > 2 * SILENCE {
@@ -177,9 +188,9 @@ impl Transfer {
         // Where packets are handed over seldom, a look between two batches would learn nothing.
         let delay = self.membership.read_delay.delay;
         let look = if delay > SILENCE / 2 { delay } else { SILENCE / 4 };
-        let watch = self.membership.granted().map(|_| now + look);
+        self.next_look = self.membership.granted().map(|_| now + look);
         let retry = Some(self.membership.refused_until).filter(|until| *until > now);
-        [watch, retry, self.membership.deadline(), self.fetches.sources.deadline(now)]
+        [self.next_look, retry, self.membership.deadline(), self.fetches.sources.deadline(now)]
             .into_iter()
             .flatten()
             .min()

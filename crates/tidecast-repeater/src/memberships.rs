@@ -83,8 +83,9 @@ impl Memberships {
                 let (from, to) = (run.from, SocketAddr::new(flow.group, *port));
                 // A console could send to the group from below, in an edge's name.
                 if Some(run.interface) == self.interface {
-                    run.packets
-                        .for_each(|payload| replicator.receive(Datagram { from, to, payload }));
+                    for payload in run.packets {
+                        replicator.receive(Datagram { from, to, payload }, run.age);
+                    }
                 }
                 true
             });

@@ -128,6 +128,7 @@ impl Figures {
         ];
         let dropped = [
             ("over_rate", sum(|it| it.traffic.over_rate)),
+            ("overdue", sum(|it| it.traffic.overdue)),
             ("unsent", sum(|it| it.traffic.unsent)),
         ];
         let rejected =

@@ -13,6 +13,7 @@ use tidecast_sender::{
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::packet::SkipNotice;
 use tidecast_wire::time::Time;
 
 use crate::forger::Forger;
@@ -217,6 +218,10 @@ impl ChannelOutput for ChannelSocket<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    fn send_notice(&mut self, group: SocketAddr, notice: SkipNotice) {
+        self.around.network.multicast(self.around.now, self.edge, group, &notice.encode());
     }
 
     fn key_in_use(&mut self, descriptor: &Descriptor, epoch: &Epoch) {

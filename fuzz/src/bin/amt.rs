@@ -17,7 +17,7 @@ enum Step<'a> {
     ToGateway(&'a [u8]),
     Join(u8, [u8; 2]),
     Leave(u8),
-    Multicast(u8, u8, &'a [u8]),
+    Multicast(u8, u8, u8, &'a [u8]),
     /// Later messages have two of their words exchanged, which no checksum notices.
     Exchange(u8, u8),
     Rebind(u8),
@@ -51,9 +51,9 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
             Step::ToGateway(bytes) => _ = gateway.handle(now, own, bytes),
             Step::Join(n, sources) => gateway.set_sources(now, group(n), &sources.map(source)),
             Step::Leave(n) => gateway.set_sources(now, group(n), &[]),
-            Step::Multicast(from, to, payload) => {
+            Step::Multicast(from, to, age, payload) => {
                 let (from, to) = ((source(from), 1).into(), (group(to), 1).into());
-                replicator.receive(Datagram { from, to, payload });
+                replicator.receive(Datagram { from, to, payload }, Duration::from_micros(100) * age.into());
             }
             Step::Exchange(a, b) => words = [a, b].map(usize::from),
             Step::Rebind(n) => tunnel.gateway = ([192, 0, 2, n >> 6], n.into()).into(),

@@ -2,7 +2,7 @@
 
 use std::iter;
 
-use tidecast_amt::{Flow, Upstream};
+use tidecast_amt::{Flow, Replicator, SkipNotice, Upstream};
 
 use crate::network::{Network, SOURCE, group};
 
@@ -42,6 +42,20 @@ fn a_slow_tunnel_gets_four_ticks_of_all_its_flows_in_one_batch() {
     network.run(20);
     network.run(40);
     assert_eq!(network.batches, [(network.homes[0].address, 12); 10]);
+}
+
+#[test]
+fn packets_that_waited_through_a_pause_give_way_to_one_notice() {
+    let mut network = Network::new(&[2]);
+    network.load = vec![(group(0), 1300)];
+    network.join(0, 0);
+    network.age = 2 * Replicator::OVERDUE;
+    assert_eq!(network.run(40), [0]);
+    network.age = Replicator::OVERDUE;
+    network.run(20);
+    let is_notice = |(_, payload): &(_, Vec<u8>)| SkipNotice::decode(payload).is_some();
+    let (first, rest) = network.homes[0].received.split_first().unwrap();
+    assert!(is_notice(first) && rest.len() > 15 && !rest.iter().any(is_notice));
 }
 
 #[test]

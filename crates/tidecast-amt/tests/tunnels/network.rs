@@ -33,6 +33,8 @@ pub struct Network {
     pub homes: Vec<Home>,
     /// The packets that the source sends at each tick: their groups and sizes. Each holds its serial number.
     pub load: Vec<(IpAddr, usize)>,
+    /// How long they have waited when the repeater reads them.
+    pub age: Duration,
     pub is_uplink_down: bool,
     pub ignores_leaves: bool,
     pub rejections: Vec<Rejection>,
@@ -66,6 +68,7 @@ impl Network {
             replicator: Replicator::new(UNLIMITED),
             homes: (0..).zip(hosts).map(home).collect(),
             load: vec![(group(0), 100)],
+            age: Duration::ZERO,
             is_uplink_down: false,
             ignores_leaves: false,
             rejections: Vec::new(),
@@ -123,11 +126,10 @@ impl Network {
         for &(group, size) in &self.load {
             self.serial += 1;
             let payload = &self.serial.to_be_bytes().repeat(size / 4);
-            self.replicator.receive(Datagram {
-                from: (SOURCE, 9).into(),
-                to: (group, 4434).into(),
-                payload,
-            });
+            self.replicator.receive(
+                Datagram { from: (SOURCE, 9).into(), to: (group, 4434).into(), payload },
+                self.age,
+            );
         }
         self.replicator.tick(self.now, |Batch { tunnel, parts, size }| {
             let bytes = Vec::from_iter(parts.iter().flat_map(|part| part.iter().copied()));

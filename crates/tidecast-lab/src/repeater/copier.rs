@@ -77,7 +77,8 @@ impl Copier {
 
     pub fn receive(&mut self, group: IpAddr, Datagram { from, bytes, .. }: &Datagram<'_>) {
         let to = (group, CHANNEL_PORT).into();
-        self.replicator.receive(ip::Datagram { from: *from, to, payload: bytes });
+        // The fabric hands packets over in batches, so their age is no sign of a pause.
+        self.replicator.receive(ip::Datagram { from: *from, to, payload: bytes }, Duration::ZERO);
     }
 
     pub fn is_idle(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 
+use tidecast_wire::packet::SkipNotice;
 use tidecast_wire::reception::Obstacle;
 use tidecast_wire::time::Time;
 
@@ -10,13 +11,20 @@ use super::DownloadState;
 impl DownloadState {
     /// Takes in a multicast datagram, which it overwrites.
     pub fn hear_channel(&mut self, arrived: Time, packet: &mut [u8]) {
-        if self.transfer.as_mut().is_none_or(|transfer| transfer.routes.hear_native(arrived)) {
+        if self
+            .transfer
+            .as_mut()
+            .is_none_or(|transfer| transfer.routes.hear_native(arrived, packet))
+        {
             self.open_packet(arrived, packet);
         }
     }
 
     fn open_packet(&mut self, arrived: Time, packet: &mut [u8]) {
         self.batch_began.get_or_insert(arrived);
+        if let Some(notice) = SkipNotice::decode(packet) {
+            return self.transfer.iter_mut().for_each(|it| it.hear_notice(arrived, notice));
+        }
         let transfer = self.transfer.as_mut();
         if transfer.and_then(|t| t.hear_channel(arrived, packet, &mut self.outbox)).is_none() {
             self.dropped_packets += 1;

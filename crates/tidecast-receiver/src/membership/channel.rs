@@ -14,7 +14,7 @@ use tidecast_wire::ids::{ChannelId, ChannelIndex, LayerIndex, layer_id, split_la
 use tidecast_wire::keys::ChannelKey;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::pacer::time_to_send;
-use tidecast_wire::packet::{Opener, channel_id_of, tagged_symbol};
+use tidecast_wire::packet::{Opener, SkipNotice, channel_id_of, tagged_symbol};
 use tidecast_wire::schedule::Schedule;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::tesla::{self, Anchor};
@@ -114,6 +114,8 @@ impl Channel {
         }
         self.silent_since = self.silent_since.max(arrived);
         if let Some(advance) = layer.opened.note(number).filter(|_| arrived >= self.wary_until) {
+            let has_skipped = advance > 0 && std::mem::take(&mut layer.has_skipped);
+            let advance = if has_skipped { 1 } else { advance };
             let own = arrival(&self.keys, layer, arrived, number, advance)?;
             let is_held = layer.left.is_none();
             listener(Heard::Arrival(if is_held { self.queues.note(index, own) } else { own }));
@@ -127,6 +129,20 @@ impl Channel {
             self.authenticate(&packet, key, listener);
         }
         Some(())
+    }
+
+    /// Takes in a notice, and returns whether it is of a layer that flows, and is to be believed.
+    pub fn hear_notice(&mut self, arrived: Time, notice: SkipNotice) -> bool {
+        let is_meant = |it: &Layer| it.id == ChannelId(notice.layer) && it.heard.is_some();
+        let layer = self.layers.iter_mut().flatten().find(|it| is_meant(it));
+        layer.filter(|_| arrived >= self.wary_until).map(|it| it.has_skipped = true).is_some()
+    }
+
+    /// The console was not running for so long, which is no silence of its layers.
+    pub fn note_absence(&mut self, now: Time, absence: Duration) {
+        for since in [&mut self.silent_since, &mut self.proven] {
+            *since = (*since + absence).min(now);
+        }
     }
 
     fn authenticate(&mut self, by: &Packet, key: tesla::ChainKey, listener: &mut impl Listener) {
@@ -279,13 +295,14 @@ impl Channel {
     }
 
     /// The layer with which other routes are probed.
-    pub fn lowest_layer(&self) -> Target {
+    pub fn lowest_layer(&self, is_next_open: bool) -> Target {
         let rate_bps = self.plan.rate_bps(&self.layout, 0).max(1);
         let packet_interval = time_to_send(self.layout.packet_bits(), rate_bps);
         Target {
             group: layer_group(self.group, 0),
             sources: self.sources.joined().to_vec(),
             packet_interval,
+            next_group: (is_next_open && self.layers.len() > 1).then(|| layer_group(self.group, 1)),
         }
     }
 
@@ -383,6 +400,7 @@ impl Channel {
             joined_as: (self.joined().count() + 1, has_left),
             heard: None,
             left: None,
+            has_skipped: false,
             opened: Default::default(),
             authenticated,
             row,

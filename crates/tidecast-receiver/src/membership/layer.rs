@@ -25,6 +25,8 @@ pub(super) struct Layer {
     /// When its first and its latest packet came.
     pub heard: Option<(Time, Time)>,
     pub left: Option<Time>,
+    /// Whether a notice says that the packets before its next were skipped.
+    pub has_skipped: bool,
     /// The numbers of the packets that opened, and of those that proved true.
     pub opened: Numbers,
     pub authenticated: Numbers,

@@ -14,6 +14,8 @@ const SMALL_GATEWAY_TRIES: u32 = 3;
 pub(crate) struct Gateway {
     /// Whether leaves take effect at once, if that has shown.
     pub leaves_fast: Option<bool>,
+    /// Whether the sender has just paused, which relieves a line as a leave does.
+    pub is_masked: bool,
     /// How long the last join took.
     join_delay: Duration,
     /// The most groups that have delivered at once.
@@ -40,7 +42,9 @@ impl Gateway {
 
     /// A leave seemed fast or slow. Congestion may end or begin by chance just after one, so a single leave only casts doubt on the opposite.
     pub fn left(&mut self, was_fast: bool) {
-        self.leaves_fast = Some(was_fast).filter(|_| self.leaves_fast != Some(!was_fast));
+        if !(was_fast && self.is_masked) {
+            self.leaves_fast = Some(was_fast).filter(|_| self.leaves_fast != Some(!was_fast));
+        }
     }
 
     /// How long a join may bring nothing.

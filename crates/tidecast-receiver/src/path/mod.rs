@@ -3,9 +3,11 @@
 mod backlog;
 mod gateway;
 mod monitor;
+mod pauses;
 mod window;
 
 pub(crate) use backlog::Backlog;
 pub(crate) use gateway::Gateway;
 pub(crate) use monitor::{Arrival, Monitor};
+pub(crate) use pauses::Pauses;
 pub(crate) use window::Window;

@@ -69,13 +69,21 @@ impl Monitor {
             self.close(sample);
             self.expire();
         }
-        let open =
-            self.open.get_or_insert(Sample { began: at, at, lateness, sent: 0, received: 0 });
+        let open = self.open.get_or_insert(Sample::new(at, lateness));
         if lateness < open.lateness {
             (open.at, open.lateness) = (at, lateness);
         }
         open.sent = open.sent.saturating_add(u32::from(advance > 0));
         open.received += 1;
+    }
+
+    /// Leaves out a time in which nothing was sent.
+    pub fn note_pause(&mut self, pause: Range<Time>) {
+        let mut samples = self.samples.iter_mut().chain(&mut self.open);
+        if let Some(sample) = samples.rfind(|sample| sample.began <= pause.start) {
+            sample.paused += pause.end - pause.start;
+        }
+        (self.last_arrival, self.backlog) = (self.last_arrival.max(pause.end), None);
     }
 
     /// Starts afresh, as the packets now come from another sender or by another path.
@@ -164,6 +172,6 @@ impl Monitor {
 }
 
 fn is_full(open: &Sample, now: Time) -> bool {
-    let age = now - open.began;
+    let age = (now - open.began).saturating_sub(open.paused);
     age >= SAMPLE.0 && (open.received >= SAMPLE.1 || age >= SILENCE)
 }

@@ -16,6 +16,19 @@ pub(super) struct Sample {
     pub lateness: f64,
     pub sent: u32,
     pub received: u32,
+    /// How long its sender paused before the next sample began.
+    pub paused: Duration,
+}
+
+impl Sample {
+    pub fn new(at: Time, lateness: f64) -> Self {
+        Self { began: at, at, lateness, sent: 0, received: 0, paused: Duration::ZERO }
+    }
+
+    /// The seconds in which its packets were sent.
+    fn seconds(&self, next: &Self) -> f64 {
+        (next.began - self.began).saturating_sub(self.paused).as_secs_f64().max(1e-6)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -153,7 +166,7 @@ impl<'a> Window<'a> {
     /// the rest, as when Wi-Fi drops out for a moment, since a busy bottleneck delivers evenly.
     fn totals(&self) -> (f64, f64, f64) {
         let totals = |[sample, next]: &[Sample; 2]| {
-            ((next.began - sample.began).as_secs_f64(), sample.sent.into(), sample.received.into())
+            (sample.seconds(next), sample.sent.into(), sample.received.into())
         };
         let all = || self.samples.array_windows().map(totals);
         let rates = all().map(|(seconds, _, received): (f64, f64, f64)| received / seconds);

@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use tidecast_amt::ip::Datagram;
+use tidecast_wire::packet::SkipNotice;
 use tidecast_wire::time::Time;
 
 use super::probe::{Probe, Stage, Target};
@@ -20,6 +22,8 @@ pub(super) struct Candidate {
     pub heard: Option<Time>,
     /// What it brought when it was last used, unless it was silent.
     pub gave_bps: Option<f64>,
+    /// The most that it brought for some seconds then.
+    pub peak_bps: f64,
     /// How many trials it has lost, and when it may have another.
     pub defeats: u32,
     pub next_trial: Time,
@@ -29,16 +33,26 @@ pub(super) struct Candidate {
 impl Candidate {
     pub fn new(route: Route, seed: [u8; 32]) -> Self {
         let tunnel = route.repeater().map(|at| Box::new(tidecast_amt::Gateway::new(at, seed)));
-        let (gateway, heard, gave_bps, defeats, next_trial, probe) = Default::default();
-        Self { route, tunnel, gateway, heard, gave_bps, defeats, next_trial, probe }
+        let (gateway, heard, gave_bps, peak_bps, defeats, next_trial, probe) = Default::default();
+        Self { route, tunnel, gateway, heard, gave_bps, peak_bps, defeats, next_trial, probe }
     }
 
     /// The channel packet in a datagram, if that is from this route's repeater.
     pub fn hear<'a>(&mut self, at: Time, from: SocketAddr, datagram: &'a [u8]) -> Option<&'a [u8]> {
         let tunnel = self.tunnel.as_mut().filter(|tunnel| tunnel.knows(from))?;
-        let packet = tunnel.handle(at.0, from, datagram)?.payload;
-        self.heard = Some(at);
-        Some(packet)
+        let Datagram { to, payload, .. } = tunnel.handle(at.0, from, datagram)?;
+        if SkipNotice::decode(payload).is_none() {
+            self.heard = Some(at);
+            self.probe.iter_mut().for_each(|probe| probe.note_packet(to.ip()));
+        }
+        Some(payload)
+    }
+
+    pub fn hear_native(&mut self, at: Time, datagram: &[u8]) {
+        if SkipNotice::decode(datagram).is_none() {
+            self.heard = Some(at);
+            self.probe.iter_mut().for_each(|probe| probe.stage = Stage::Passed);
+        }
     }
 
     pub fn is_shunned(&self) -> bool {
@@ -53,31 +67,24 @@ impl Candidate {
         self.probe.as_ref().is_some_and(|probe| probe.stage == Stage::Passed)
     }
 
-    /// Starts or continues a probe. Every packet up to `heard_until` has been read.
-    pub fn probe(
-        &mut self,
-        (now, heard_until): (Time, Time),
-        target: &Target,
-        outbox: &mut Outbox,
-    ) {
+    /// Starts or continues a probe.
+    pub fn probe(&mut self, now: Time, target: &Target, outbox: &mut Outbox) {
         let stage = match self.probe.as_ref().filter(|it| it.target == *target).map(|it| it.stage) {
             None => {
                 self.stop_probe(now, outbox);
-                self.set_sources(now, target.group, &target.sources, outbox);
-                Stage::Joined(now)
+                for group in self.probed_groups(target) {
+                    self.set_sources(now, group, &target.sources, outbox);
+                }
+                Stage::Joined
             }
-            Some(Stage::Joined(at)) if self.heard > Some(at) && self.tunnel.is_none() => {
-                Stage::Passed
+            Some(Stage::Delivering) if let Some(group) = target.next_group => {
+                self.set_sources(now, group, &[], outbox);
+                Stage::Left { at: now, packets: 0 }
             }
-            Some(Stage::Joined(at)) if self.heard > Some(at) => {
-                self.set_sources(now, target.group, &[], outbox);
-                Stage::Left(now)
-            }
-            Some(Stage::Left(at))
-                if let last = self.heard.map_or(at, |heard| heard.max(at))
-                    && heard_until - last >= target.pause() =>
-            {
-                self.gateway.leaves_fast = Some(last - at < SILENCE);
+            Some(Stage::Delivering) => Stage::Passed,
+            Some(Stage::Left { at, packets }) if target.shows_leave(packets) => {
+                let took = (now - at).saturating_sub(target.packet_interval * packets);
+                self.gateway.leaves_fast = Some(took < SILENCE);
                 Stage::Passed
             }
             Some(_) => return,
@@ -87,8 +94,14 @@ impl Candidate {
 
     pub fn stop_probe(&mut self, now: Time, outbox: &mut Outbox) {
         if let Some(probe) = self.probe.take() {
-            self.set_sources(now, probe.target.group, &[], outbox);
+            for group in self.probed_groups(&probe.target) {
+                self.set_sources(now, group, &[], outbox);
+            }
         }
+    }
+
+    fn probed_groups(&self, target: &Target) -> impl Iterator<Item = SocketAddr> + use<> {
+        [target.group].into_iter().chain(target.next_group.filter(|_| self.tunnel.is_some()))
     }
 
     fn set_sources(

@@ -16,8 +16,9 @@ use crate::tuning::*;
 /// How the route in use is doing.
 pub(crate) struct Reception {
     pub now: Time,
-    /// Every packet up to this has been read.
-    pub heard_until: Time,
+    /// When the last of `bits` came, by a clock that stands still while the sender says that it
+    /// paused. Time after that may be a pause that has yet to be told, or the console's own.
+    pub clock: Time,
     pub target: Target,
     /// For how long a packet has been overdue.
     pub silence: Duration,
@@ -28,6 +29,9 @@ pub(crate) struct Reception {
     pub is_steady: bool,
     /// What it has measured that layers can bring, which is more than they do while it drains a queue.
     pub measured_bps: f64,
+    /// What it believes that the route carries. Less comes while it shares the line, or while a layer
+    /// that it has left still takes a part, since the system hides that layer's packets.
+    pub capacity_bps: f64,
     /// The rate of the layers that have begun to come, and the queue that they meet.
     pub flowing_bps: f64,
     pub queue: Duration,
@@ -74,9 +78,7 @@ impl Routes {
                 && (reception.silence >= self.patience(other).0
                     || self.deserves_trial(other, reception));
             match is_wanted {
-                true => {
-                    other.probe((reception.now, reception.heard_until), &reception.target, outbox)
-                }
+                true => other.probe(reception.now, &reception.target, outbox),
                 false => other.stop_probe(reception.now, outbox),
             }
         }
@@ -156,6 +158,7 @@ impl Routes {
             self.others.iter().filter(|it| it.has_passed() && self.deserves_trial(it, reception));
         let route = ready.map(|it| it.route).min_by_key(|route| self.rank(*route))?;
         (self.current.gave_bps, self.incumbent) = (self.meter.rate_bps(), Some(self.current.route));
+        self.current.peak_bps = self.meter.peak_bps;
         Some(Switch::Trial(route))
     }
 
@@ -170,6 +173,8 @@ impl Routes {
         let incumbent = self.others.iter_mut().find(|it| it.route == route)?;
         let gave_bps = incumbent.gave_bps?;
         if if is_cheaper { bps >= FULL * gave_bps } else { FULL * bps > gave_bps } {
+            // If it has done better, it may have lost only to a dip of the line, and deserves another trial.
+            incumbent.gave_bps = Some(incumbent.peak_bps);
             put_off(incumbent, reception.now, &mut self.rng);
             return None;
         }

@@ -1,4 +1,4 @@
-//! Measures what the route in use brings.
+//! Measures what the route in use brings. Its times are those of [`Reception::clock`].
 
 use std::time::Duration;
 
@@ -21,12 +21,19 @@ const QUEUE: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct Meter {
+    /// The bits that had come before the route was taken.
+    bits_before: Option<u64>,
     /// When the open span began, and the bits that had come by then.
     began: Option<(Time, u64)>,
+    /// The highest [`Reception::capacity_bps`] in that span. It counts if less came.
+    capacity_bps: f64,
     latest_bps: [f64; SPANS],
+    /// What came in the last span, and the highest [`Self::rate_bps`] so far.
+    pub span_bps: f64,
+    pub peak_bps: f64,
     /// How many spans have ended.
     pub spans: usize,
-    /// When the route first brought anything. Glances count from then.
+    /// When the route first brought anything. Spans and glances count from then.
     pub first_bits: Option<Time>,
     glance: Option<Glance>,
     /// What came in the last glance.
@@ -52,26 +59,29 @@ struct Glance {
 
 impl Meter {
     pub fn note(&mut self, reception: &Reception) {
-        let Reception { now, bits, .. } = *reception;
-        let (began, bits_then) = *self.began.get_or_insert((now, bits));
-        self.first_bits = self.first_bits.or((bits > bits_then).then_some(now));
-        self.met_queue = (reception.queue > QUEUE).then_some(now).or(self.met_queue);
-        if self.first_bits.is_some() {
-            self.note_glance(reception);
+        let Reception { clock, bits, .. } = *reception;
+        self.met_queue = (reception.queue > QUEUE).then_some(clock).or(self.met_queue);
+        if bits == *self.bits_before.get_or_insert(bits) {
+            return;
         }
-        if now - began >= STEADY_SPAN {
+        self.first_bits.get_or_insert(clock);
+        self.note_glance(reception);
+        self.capacity_bps = self.capacity_bps.max(reception.capacity_bps);
+        let (began, bits_then) = *self.began.get_or_insert((clock, bits));
+        if clock - began >= STEADY_SPAN {
+            self.span_bps = (bits - bits_then) as f64 / (clock - began).as_secs_f64();
             self.latest_bps[self.spans % SPANS] =
-                (bits - bits_then) as f64 / (now - began).as_secs_f64();
-            (self.began, self.spans) = (Some((now, bits)), self.spans + 1);
+                self.span_bps.max(std::mem::take(&mut self.capacity_bps));
+            (self.began, self.spans) = (Some((clock, bits)), self.spans + 1);
+            self.peak_bps = self.peak_bps.max(self.rate_bps().unwrap_or(0.0));
         }
     }
 
     fn note_glance(&mut self, reception: &Reception) {
-        let Reception { now, heard_until, bits, flowing_bps, .. } = *reception;
-        let heard_until = if flowing_bps > 0.0 { heard_until } else { now };
-        let next = Glance { began: heard_until, bits, flowing_bps };
+        let Reception { clock, bits, flowing_bps, .. } = *reception;
+        let next = Glance { began: clock, bits, flowing_bps };
         let last = *self.last_turn.get_or_insert(next);
-        if bits > last.bits && heard_until - last.began >= SAMPLE.0 / 3 {
+        if bits > last.bits && clock - last.began >= SAMPLE.0 / 3 {
             let is_short = last.bps_until(next) < (1.0 - CAP_TEST) * last.flowing_bps;
             let (first, turns) = self.short_turns.unwrap_or((last, 0));
             self.short_turns = is_short.then_some((first, turns + 1));
@@ -81,21 +91,21 @@ impl Meter {
         let glance = self.glance.get_or_insert(next);
         glance.flowing_bps = glance.flowing_bps.min(flowing_bps);
         let early = self.short_turns.take_if(|it| it.1 >= SHORT_TURNS && reception.queue > QUEUE);
-        let whole = Some(*glance).filter(|it| heard_until - it.began >= GLANCE);
+        let whole = Some(*glance).filter(|it| clock - it.began >= GLANCE);
         if let Some(ended) = early.map(|(first, _)| first).or(whole) {
             let bps = ended.bps_until(next);
             let least = if self.met_queue > Some(ended.began) { CHOKED.0 } else { CHOKED.1 };
             let is_choked = bps > 0.0 && bps < least * ended.flowing_bps;
             self.glance_bps = Some(bps);
             self.short_glances = if is_choked { self.short_glances + 1 } else { 0 };
-            // A pause of the sender's, or of the console's own, also leaves one whole glance short.
+            // A failover, or a spell of loss, also leaves one whole glance short.
             let is_sure = is_choked && (early.is_some() || self.short_glances > 1);
             self.choked_to = is_sure.then(|| (bps / ended.flowing_bps, self.short_glances));
             *glance = next;
         }
     }
 
-    /// What has lately come, once that is more than the first climb.
+    /// What the route has lately carried, once that is more than the first climb.
     pub fn rate_bps(&self) -> Option<f64> {
         let mut rates = self.latest_bps;
         let rates = &mut rates[..self.spans.min(SPANS)];

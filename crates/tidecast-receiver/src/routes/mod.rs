@@ -2,7 +2,7 @@
 //! The last and dearest route is to hold no layer, and to take blocks by unicast.
 //!
 //! One route is in use, and all the layers are joined through it. Another is first *probed* with
-//! the lowest layer alone. It is taken at once if the present one is silent. Otherwise it gets a
+//! the lowest layers alone. It is taken at once if the present one is silent. Otherwise it gets a
 //! *trial* of a few seconds, and the one that gave more is kept. `choice` has those rules,
 //! and `unicast` those of the last route.
 
@@ -66,6 +66,10 @@ impl Routes {
         self.current.route != Route::Unicast
     }
 
+    pub fn knows_repeater(&self) -> bool {
+        self.tunnels().next().is_some()
+    }
+
     /// Takes in where repeaters may be: at the home's router, and where the edge says.
     pub fn offer(&mut self, router: Option<SocketAddr>, named: &[SocketAddr]) {
         let Self { current, others, offered, rng, .. } = self;
@@ -82,10 +86,10 @@ impl Routes {
         }
     }
 
-    /// Notes a packet of native multicast, and returns whether that is the route in use.
-    pub fn hear_native(&mut self, at: Time) -> bool {
+    /// Notes a datagram of native multicast, and returns whether that is the route in use.
+    pub fn hear_native(&mut self, at: Time, datagram: &[u8]) -> bool {
         let native = self.all().find(|it| it.route == Route::Native);
-        native.into_iter().for_each(|native| native.heard = Some(at));
+        native.into_iter().for_each(|native| native.hear_native(at, datagram));
         self.current.route == Route::Native
     }
 

@@ -1,14 +1,15 @@
-//! Finds out, with one slow layer, whether a route delivers, and whether a repeater obeys a leave.
+//! Finds out, with the slowest layers, whether a route delivers, and whether a repeater obeys a leave.
 //!
 //! A console sets its rate by leaving layers. Linux's own AMT relay goes on sending them for minutes,
-//! so one climb through it would fill the line for as long.
+//! so one climb through it would fill the line for as long. A probe therefore joins two layers and
+//! leaves one. That one must stop while the other goes on, which no pause of a sender can imitate.
 
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use tidecast_wire::time::Time;
 
-use crate::tuning::LONG_QUEUE;
+use crate::tuning::SAMPLE;
 
 /// A channel's lowest layer.
 #[derive(Clone, PartialEq)]
@@ -16,6 +17,8 @@ pub(crate) struct Target {
     pub group: SocketAddr,
     pub sources: Vec<IpAddr>,
     pub packet_interval: Duration,
+    /// The group of the next layer, if that is open. It is the one to leave.
+    pub next_group: Option<SocketAddr>,
 }
 
 pub(super) struct Probe {
@@ -25,16 +28,32 @@ pub(super) struct Probe {
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Stage {
-    /// It joined at this time, and waits for a packet.
-    Joined(Time),
-    /// It left at this time, and waits for the packets to stop.
-    Left(Time),
+    /// It waits for a packet, which for a repeater must be of the layer to leave.
+    Joined,
+    Delivering,
+    /// It has left that layer, since whose last packet the lowest has brought so many.
+    Left {
+        at: Time,
+        packets: u32,
+    },
     Passed,
 }
 
+impl Probe {
+    /// Takes in a packet that came through a repeater.
+    pub fn note_packet(&mut self, group: IpAddr) {
+        let is_to_leave = self.target.next_group.is_none_or(|next| next.ip() == group);
+        match &mut self.stage {
+            Stage::Joined if is_to_leave => self.stage = Stage::Delivering,
+            Stage::Left { packets, .. } => *packets = if is_to_leave { 0 } else { *packets + 1 },
+            _ => {}
+        }
+    }
+}
+
 impl Target {
-    /// A pause this long means that the layer has stopped, and not that a few packets were lost.
-    pub(super) fn pause(&self) -> Duration {
-        LONG_QUEUE.max(self.packet_interval * 4)
+    /// Whether so many packets in a row show that the next layer has stopped, and not that a few were lost.
+    pub(super) fn shows_leave(&self, packets: u32) -> bool {
+        packets >= 4 && self.packet_interval * packets >= 2 * SAMPLE.0
     }
 }

@@ -1,11 +1,12 @@
 //! The choice of a route, against real relays and with rates that a test sets.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use tidecast_amt::ip::Datagram;
 use tidecast_amt::message::Message;
-use tidecast_amt::{Policy, Relay, Tunnel};
+use tidecast_amt::{Change, Policy, Relay, Tunnel};
 use tidecast_wire::time::Time;
 
 use super::{Reception, Routes, Switch, Target};
@@ -15,6 +16,7 @@ use crate::path::Gateway;
 
 const STEP: Duration = Duration::from_millis(20);
 const GROUP: SocketAddr = address(Ipv4Addr::new(232, 0, 0, 1));
+const NEXT_GROUP: SocketAddr = address(Ipv4Addr::new(232, 0, 0, 2));
 const EDGE: SocketAddr = address(Ipv4Addr::new(192, 0, 2, 1));
 const REPEATERS: [SocketAddr; 2] =
     [address(Ipv4Addr::new(192, 168, 1, 1)), address(Ipv4Addr::new(192, 0, 2, 5))];
@@ -29,9 +31,10 @@ struct Home {
     /// What the native route, the router's repeater and the provider's bring.
     mbit: [u64; 3],
     needed_bits: f64,
-    /// Whether each repeater ignores leaves, whether it has ever had a flow, and the messages that it got.
+    capacity_bps: f64,
+    /// Whether each repeater ignores leaves, the groups that it sends, and the messages that it got.
     ignores_leaves: [bool; 2],
-    was_joined: [bool; 2],
+    groups: [BTreeSet<IpAddr>; 2],
     messages: [usize; 2],
     relays: [Relay; 2],
     is_joined_natively: bool,
@@ -58,8 +61,9 @@ impl Home {
         Self {
             mbit,
             needed_bits: 1e12,
+            capacity_bps: 0.0,
             ignores_leaves: [false; 2],
-            was_joined: [false; 2],
+            groups: Default::default(),
             messages: [0; 2],
             relays: [1, 2].map(|secret| Relay::new(policy.clone(), [secret; 32])),
             is_joined_natively: true,
@@ -83,12 +87,18 @@ impl Home {
         let now = self.now;
         let reception = Reception {
             now,
-            heard_until: now,
-            target: Target { group: GROUP, sources: vec![EDGE.ip()], packet_interval: STEP },
+            clock: self.heard,
+            target: Target {
+                group: GROUP,
+                sources: vec![EDGE.ip()],
+                packet_interval: STEP,
+                next_group: Some(NEXT_GROUP),
+            },
             silence: now - self.heard,
             is_given_up: now - self.heard > Duration::from_millis(1600),
             is_rising: false,
             is_steady: false,
+            capacity_bps: self.capacity_bps,
             measured_bps: 0.0,
             flowing_bps: 1e6,
             queue: Duration::ZERO,
@@ -128,26 +138,38 @@ impl Home {
         }
     }
 
-    /// Each route that works and is joined brings one packet, which stands for a step's worth.
+    /// Each route that works brings one packet of each group, and those stand for a step's worth.
     fn deliver(&mut self) {
-        let mut data = Vec::new();
-        Message::Data(&[]).encode(&mut data);
-        Datagram { from: EDGE, to: GROUP, payload: &[] }.encode(&mut data);
         for (route, mbit) in self.mbit.into_iter().enumerate().filter(|(_, mbit)| *mbit > 0) {
             let is_in_use = match route.checked_sub(1) {
-                None => self.is_joined_natively && self.routes.hear_native(self.now),
-                Some(at) => {
-                    self.relays[at].expire(self.now.0);
-                    let is_joined = self.relays[at].flows() > 0;
-                    self.was_joined[at] |= is_joined;
-                    (is_joined || self.ignores_leaves[at] && self.was_joined[at])
-                        && self.routes.hear_repeater(self.now, REPEATERS[at], &data).is_some()
-                }
+                None => self.is_joined_natively && self.routes.hear_native(self.now, &[]),
+                Some(at) => self.repeat(at),
             };
             if is_in_use {
                 (self.heard, self.bits) = (self.now, self.bits + mbit * STEP.as_micros() as u64);
             }
         }
+    }
+
+    fn repeat(&mut self, at: usize) -> bool {
+        self.relays[at].expire(self.now.0);
+        while let Some((_, change)) = self.relays[at].poll_change() {
+            match change {
+                Change::Subscribe(flow) => self.groups[at].insert(flow.group),
+                Change::Unsubscribe(flow) => {
+                    !self.ignores_leaves[at] && self.groups[at].remove(&flow.group)
+                }
+            };
+        }
+        let mut is_in_use = false;
+        for group in &self.groups[at] {
+            let mut data = Vec::new();
+            Message::Data(&[]).encode(&mut data);
+            Datagram { from: EDGE, to: (*group, GROUP.port()).into(), payload: &[] }
+                .encode(&mut data);
+            is_in_use |= self.routes.hear_repeater(self.now, REPEATERS[at], &data).is_some();
+        }
+        is_in_use
     }
 }
 
@@ -182,6 +204,36 @@ fn a_line_that_is_poor_by_any_route_has_ever_fewer_trials() {
     let mut home = Home::new([5, 0, 5]);
     let trials = [(); 2].map(|()| home.run(600).iter().filter(|it| **it == PROVIDER).count());
     assert!((4..=6).contains(&trials[0]) && trials[1] <= 2, "{trials:?}");
+}
+
+#[test]
+fn a_route_is_not_poor_while_layers_that_were_left_crowd_it() {
+    let mut home = Home { capacity_bps: 24e6, needed_bits: 4e8, ..Home::new([12, 0, 24]) };
+    assert_eq!(home.run(3), []);
+    (home.mbit[0], home.capacity_bps) = (24, 0.0);
+    assert_eq!((home.run(20), home.messages), (vec![], [0, 0]));
+}
+
+#[test]
+fn multicast_that_lost_only_to_a_dip_of_the_line_is_taken_again() {
+    let mut home = Home::new([100, 0, 100]);
+    home.run(10);
+    home.mbit[0] = 5;
+    assert_eq!(home.run(3), [PROVIDER]);
+    home.mbit[0] = 100;
+    assert_eq!(home.run(600), [Route::Native]);
+}
+
+#[test]
+fn a_pause_during_a_probe_does_not_pass_for_a_leave() {
+    for step in 0..20 {
+        let mut home = Home { ignores_leaves: [true; 2], ..Home::new([0, 100, 0]) };
+        assert!((0..step).all(|_| home.step().is_none()));
+        for mbit in [0, 100] {
+            home.mbit[1] = mbit;
+            assert_eq!(home.run(1), []);
+        }
+    }
 }
 
 #[test]

@@ -46,9 +46,9 @@ const RETRIAL: (Duration, Duration) = (Duration::from_secs(5), Duration::from_se
 impl Routes {
     /// The most to join for now, in place of a start at `start_bps`. Each second of 16 Mbit/s would leave an access point that sends at
     /// 1 Mbit/s with 15 s of queue, so native multicast first shows that it can keep up with less.
-    pub fn first_step_bps(&self, now: Time, start_bps: f64) -> Option<f64> {
+    pub fn first_step_bps(&self, clock: Time, start_bps: f64) -> Option<f64> {
         let Self { meter, best, .. } = self;
-        let has_lasted = meter.first_bits.is_some_and(|at| now - at > STEADY_SPAN);
+        let has_lasted = meter.first_bits.is_some_and(|at| clock - at > STEADY_SPAN);
         let is_over = meter.has_kept_up || has_lasted || best.0 > FIRST_STEP_BPS;
         let is_needed = self.current.route == Route::Native && start_bps > 2.0 * FIRST_STEP_BPS;
         (is_needed && !is_over).then_some(FIRST_STEP_BPS)
@@ -60,7 +60,7 @@ impl Routes {
         let Some(bps) = self.meter.glance_bps.filter(|_| self.takes_layers()) else { return };
         let bps = bps.max(reception.measured_bps);
         if bps >= self.best.0 || now - self.best.1 > MEMORY {
-            self.best = (bps.max(self.meter.rate_bps().unwrap_or(0.0)), now);
+            self.best = (bps.max(self.meter.span_bps), now);
         } else if bps >= FULL * self.best.0 {
             self.best.1 = now;
         }
@@ -82,7 +82,9 @@ impl Routes {
             () if reception.is_steady => 1,
             () => SPANS - 1,
         };
-        if !self.is_choked(reception) && now - self.meter.first_bits? < STEADY_SPAN * spans as u32 {
+        if !self.is_choked(reception)
+            && reception.clock - self.meter.first_bits? < STEADY_SPAN * spans as u32
+        {
             return None;
         }
         let is_leaving = match self.is_retrial() {

@@ -3,6 +3,7 @@
 use tidecast_wire::code::ReceivedRow;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::IP_UDP_OVERHEAD;
+use tidecast_wire::packet::SkipNotice;
 use tidecast_wire::time::Time;
 
 use super::Transfer;
@@ -27,7 +28,20 @@ impl Transfer {
         self.membership.read_delay.latest = at;
         self.listen(at, outbox, |channel, mut listener| channel.hear(at, packet, &mut listener))??;
         self.account.channel_packets += 1;
+        self.pauses.note_packet(at);
         Some(())
+    }
+
+    /// Takes in that a sender or a repeater has skipped packets.
+    pub fn hear_notice(&mut self, at: Time, notice: SkipNotice) {
+        let Some(channel) = self.membership.granted_mut() else { return };
+        if channel.hear_notice(at, notice) {
+            let pause = self.pauses.note_notice(at);
+            let bits = channel.joined_bps() * (pause.end - pause.start).as_secs_f64();
+            self.breaker.note_skipped(bits / self.layout.packet_bits() as f64);
+            self.monitor.note_pause(pause);
+            self.membership.read_delay.latest = at;
+        }
     }
 
     pub fn hear_block(

@@ -52,7 +52,7 @@ impl Transfer {
         let plan = self.membership.plan();
         let rate = |layer: &LayerIndex| plan.rate_bps(&self.layout, *layer) as f64;
         let highest = self.rate.layers().iter().last()?;
-        let most_bps = self.routes.first_step_bps(now, rate(&highest))?;
+        let most_bps = self.routes.first_step_bps(self.route_clock(now), rate(&highest))?;
         (0..highest).rfind(|layer| rate(layer) <= most_bps)
     }
 
@@ -71,6 +71,14 @@ impl Transfer {
         let address = self.routes.current().repeater()?;
         let place = self.status.repeaters.iter().position(|named| *named == address);
         Some(RepeaterInUse { named: place.map(|place| place as u8) })
+    }
+
+    /// See [`Reception::clock`].
+    fn route_clock(&self, now: Time) -> Time {
+        match self.routes.takes_layers() {
+            true => self.membership.read_delay.latest - self.pauses.excused(),
+            false => now,
+        }
     }
 
     fn reception(&self, now: Time, menu: Menu) -> Option<Reception> {
@@ -96,14 +104,15 @@ impl Transfer {
         let line_bps = if has_room { most_bps } else { self.lines.0.min(most_bps) };
         Some(Reception {
             now,
-            heard_until,
-            target: channel.lowest_layer(),
+            clock: self.route_clock(now),
+            target: channel.lowest_layer(self.status.open(channel.index).contains(1)),
             silence: channel.silence(heard_until).saturating_sub(usual_gap),
             is_given_up: self.rate.is_silent()
                 && channel.silence(heard_until) > self.gateway.patience() + usual_gap,
             is_rising: self.rate.is_rising(),
             is_steady: self.rate.is_steady(),
             measured_bps: self.rate.measured_bps(),
+            capacity_bps: self.rate.capacity_bps(),
             flowing_bps: channel.flowing_bps(),
             queue: self
                 .queue()

@@ -79,7 +79,14 @@ impl Transfer {
         self.lent_bps = free_bps.min(room_bps) * others_share;
         let reach_bps = self.rate.reach_bps().min(cap(allowed));
         let reach_bps = if self.routes.takes_layers() { reach_bps } else { 1.0 };
-        self.layers_in_reach = if has_use { menu.layers_for(reach_bps) as u8 } else { 0 };
+        // A probe of a repeater takes two layers.
+        let probed = if self.routes.knows_repeater() {
+            self.membership.plan().layers.len().min(2)
+        } else {
+            0
+        };
+        self.layers_in_reach =
+            if has_use { menu.layers_for(reach_bps).max(probed) as u8 } else { 0 };
     }
 
     /// What all the titles on its line may take together, and what its layers leave of that.
@@ -154,6 +161,7 @@ impl Transfer {
         let Some(channel) = self.membership.granted_mut().filter(|_| is_clear) else { return };
         let loss = self.monitor.since(now - 2 * SILENCE).loss();
         channel.watch(now, (heard_until, awake_since), (&mut self.gateway, loss), outbox);
+        self.gateway.is_masked = self.pauses.is_recent(now);
         let held = self.rate.layers();
         let layers = self.rate.decide(Conditions {
             now,

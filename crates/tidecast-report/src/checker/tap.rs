@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::keys::{CHANNEL_SUITE, HeaderKey, PacketKey};
-use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, channel_id_of};
+use tidecast_wire::packet::{HEADER_LEN, NUMBER_AT, SkipNotice, channel_id_of};
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::Time;
 use xxhash_rust::xxh3::xxh3_64;
@@ -74,6 +74,10 @@ impl Tap {
 
     /// Checks a UDP payload that an edge handed to the fabric.
     pub fn packet(&mut self, source: SocketAddrV4, group: SocketAddrV4, at: Time, bytes: &[u8]) {
+        // It has no key, number or content to check.
+        if SkipNotice::decode(bytes).is_some() {
+            return;
+        }
         if let Some(capture) = &self.shared.capture {
             lock(capture).add(source, group, at, bytes);
         }

@@ -16,7 +16,7 @@ use crate::base::blocks::Blocks;
 use tidecast_wire::catalogue::{Catalogue, EPOCH_LENGTH, Epoch};
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::{ChannelIndex, LayerIndex};
-use tidecast_wire::packet::Sealer;
+use tidecast_wire::packet::{Sealer, SkipNotice};
 use tidecast_wire::schedule::Schedule;
 use tidecast_wire::time::FleetTime;
 
@@ -33,6 +33,8 @@ pub(super) struct Emitter {
     layers: Vec<Layer>,
     /// The packets that they send in an epoch.
     packets: u64,
+    /// Whether the transmitter had to give the strand up for a while, as the whole edge was paused.
+    is_resuming: bool,
 }
 
 struct Layer {
@@ -42,6 +44,8 @@ struct Layer {
     read_ahead: ReadAhead,
     /// Whether its last burst ended for want of a row.
     starved: bool,
+    /// Whether it has skipped packets, and has yet to say so.
+    has_skipped: bool,
 }
 
 /// What one run of a transmitter works with.
@@ -57,8 +61,8 @@ pub(super) struct Turn<'a> {
 }
 
 impl Emitter {
-    pub fn new(channel_map: Arc<ChannelMap>, channel: ChannelIndex) -> Self {
-        Self { channel_map, channel, keyed: None, layers: Vec::new(), packets: 0 }
+    pub fn new(channel_map: Arc<ChannelMap>, channel: ChannelIndex, is_resuming: bool) -> Self {
+        Self { channel_map, channel, keyed: None, layers: Vec::new(), packets: 0, is_resuming }
     }
 
     /// Starts or stops layers so that `wanted` are sent, and follows the epochs. Returns the layers
@@ -76,8 +80,10 @@ impl Emitter {
                 next: schedule.first_due(epoch.sequence, turn.now - epoch.start),
                 read_ahead: ReadAhead::new(*descriptor.layout(), schedule),
                 starved: false,
+                has_skipped: self.is_resuming,
             });
         }
+        self.is_resuming = false;
         self.packets = self.layers.iter().map(|layer| layer.schedule.packets()).sum();
         wanted
     }
@@ -130,6 +136,13 @@ impl Emitter {
             layer.next += 1;
         }
         sealed
+    }
+
+    /// What must go before a layer's next burst, if packets have been skipped since its last.
+    pub fn take_notice(&mut self, index: LayerIndex, burst: &[u8]) -> Option<SkipNotice> {
+        let layer = self.layers.iter_mut().find(|it| it.index == index && it.has_skipped)?;
+        layer.has_skipped = false;
+        SkipNotice::in_place_of(burst)
     }
 
     /// Starts the reads that later bursts need.
@@ -203,6 +216,7 @@ impl Layer {
         let next = self.schedule.first_due(sequence, elapsed);
         let cause = if self.starved { &mut missed.starved } else { &mut missed.stalled };
         *cause += packet_time * (next - self.next) as u32;
+        self.has_skipped |= next > self.next;
         self.next = next;
     }
 }

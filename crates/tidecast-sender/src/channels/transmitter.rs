@@ -37,6 +37,8 @@ pub struct Transmitter {
     assignment: Arc<Mutex<Assignment>>,
     /// The strands that it is sending.
     emitters: Vec<(Weak<Strand>, Emitter)>,
+    /// Those that it was sending when its permission ran out.
+    interrupted: Vec<Weak<Strand>>,
     clock: SlewedClock,
     /// When it last asked to be run.
     wake_time: Option<Time>,
@@ -123,7 +125,7 @@ impl Transmitter {
     fn follow_assignment(&mut self, now: Time) {
         let assignment = lock(&self.assignment);
         if now >= assignment.permitted_until {
-            return self.emitters.clear();
+            return self.interrupted.extend(self.emitters.drain(..).map(|(strand, _)| strand));
         }
         self.emitters.retain(|(strand, _)| strand.strong_count() > 0);
         // Both lists are in the order in which the strands started.
@@ -131,9 +133,11 @@ impl Transmitter {
             |order: &Weak<_>| self.emitters.last().is_some_and(|(last, _)| last.ptr_eq(order));
         let first_new = assignment.strands.iter().rposition(is_known).map_or(0, |at| at + 1);
         for strand in assignment.strands[first_new..].iter().filter_map(Weak::upgrade) {
-            let emitter = Emitter::new(strand.channel_map.clone(), strand.channel);
+            let is_resuming = self.interrupted.iter().any(|it| it.as_ptr() == Arc::as_ptr(&strand));
+            let emitter = Emitter::new(strand.channel_map.clone(), strand.channel, is_resuming);
             self.emitters.push((Arc::downgrade(&strand), emitter));
         }
+        self.interrupted.clear();
     }
 
     /// Sends one burst of each of a strand's layers.
@@ -142,9 +146,13 @@ impl Transmitter {
         let packet_len = channel_map.title.layout.packet_len();
         for layer in emitter.prepare(strand.layers(), turn) {
             let packets = emitter.seal_burst(layer, turn, &mut self.buffer);
-            let mut refused = 0;
-            for source in self.sources.iter().filter(|_| packets > 0) {
+            if packets == 0 {
+                continue;
+            }
+            let (notice, mut refused) = (emitter.take_notice(layer, &self.buffer), 0);
+            for source in &self.sources {
                 let group = layer_group(channel_map.group(*channel, *source), layer);
+                notice.into_iter().for_each(|notice| turn.output.send_notice(group, notice));
                 if let Err(unsent) = self.send(group, packets, packet_len, turn.output) {
                     refused = unsent.packets.max(refused);
                     turn.missed.error = Some(unsent.cause);
@@ -183,6 +191,7 @@ impl Transmitters {
             wake_time: None,
             lateness: Duration::ZERO,
             emitters: Vec::new(),
+            interrupted: Vec::new(),
             clock: SlewedClock::default(),
             buffer: vec![0; BATCH_BYTES],
         }

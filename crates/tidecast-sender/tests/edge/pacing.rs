@@ -1,6 +1,6 @@
 //! When a channel's packets leave.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +8,7 @@ use tidecast_sender::heartbeat::{self, Item};
 use tidecast_sender::{Moment, Transmitter};
 use tidecast_wire::catalogue::{EPOCH_LENGTH, Plan, Title};
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::packet::channel_id_of;
 use tidecast_wire::schedule::Schedule;
 use tidecast_wire::time::{FleetTime, Time};
 
@@ -145,6 +146,20 @@ fn a_transmitter_that_is_far_behind_skips_to_the_present() {
         assert!(sending.latest(&packets) <= Transmitter::BURST);
         assert!(packets.len() > 1200 && skipped(&packets) == 0);
     }
+}
+
+#[test]
+fn each_layer_that_has_skipped_says_so_once_before_its_next_packet() {
+    let mut sending = Sending::new(FAST, ms(1000));
+    sending.edge.output.notices.clear();
+    sending.run(ms(100));
+    assert_eq!(sending.edge.output.notices, []);
+    sending.edge.now += ms(300);
+    let (packets, mut layers) = (sending.run(ms(300)), BTreeSet::new());
+    let firsts = packets.iter().enumerate().filter(|(_, sent)| layers.insert(sent.layer));
+    let notices = firsts.map(|(at, sent)| (channel_id_of(&sent.bytes).unwrap(), at));
+    assert_eq!(sending.edge.output.notices, Vec::from_iter(notices));
+    assert_eq!(layers.len(), FAST.len());
 }
 
 #[test]

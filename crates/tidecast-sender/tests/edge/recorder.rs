@@ -7,7 +7,7 @@ use tidecast_sender::{ChannelOutput, Unsent};
 use tidecast_wire::catalogue::Epoch;
 use tidecast_wire::descriptor::Descriptor;
 use tidecast_wire::ids::{ChannelId, LayerIndex};
-use tidecast_wire::packet::{Opener, channel_id_of};
+use tidecast_wire::packet::{Opener, SkipNotice, channel_id_of};
 use tidecast_wire::time::Time;
 
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub struct Recorder {
     pub groups: BTreeSet<SocketAddr>,
     /// The first title's packets.
     pub packets: Vec<Sent>,
+    /// The layer of each notice, and how many of those packets went before it.
+    pub notices: Vec<(ChannelId, usize)>,
     /// When each title last had a packet.
     pub last_sent: BTreeMap<usize, Time>,
     openers: BTreeMap<ChannelId, Opener>,
@@ -53,6 +55,10 @@ impl ChannelOutput for Recorder {
             self.packets.push(Sent { at: self.now, layer, number, bytes: packet.to_vec() });
         }
         Ok(())
+    }
+
+    fn send_notice(&mut self, _: SocketAddr, notice: SkipNotice) {
+        self.notices.push((ChannelId(notice.layer), self.packets.len()));
     }
 
     fn key_in_use(&mut self, descriptor: &Descriptor, epoch: &Epoch) {

@@ -20,6 +20,8 @@ const SPELL: (f64, f64) = (10.0, 300.0);
 const PATIENCE: (f64, f64) = (6.0, 1500.0);
 /// Runs also wait as long as if a slow drive or Wi-Fi's basic rate made the line this slow, in Mbit/s.
 const SLOWED: (f64, f64) = (100.0, 5.0);
+/// The second by which a fleet has started.
+const FIRST_ARRIVAL: f64 = 6.0;
 /// How long a console stops for, in seconds.
 const STOP: f64 = 400.0;
 /// A router forgets a silent member 260 s after its last report, and asks for one every 125 s (RFC 3376, section 8).
@@ -95,7 +97,7 @@ pub(crate) fn scenario(case: &Case, size: Size, seed: u64) -> Scenario {
         // Successive seeds and consoles cover the range of rates evenly.
         let place = ((seed % (1 << 20) + console as u64) as f64 * 0.618_033_988_749_895).fract();
         let mbit = between(case.lines_mbit, 1.0 - place);
-        let arrives = 6.0 + spread * draw.rng.random::<f64>();
+        let arrives = FIRST_ARRIVAL + spread * draw.rng.random::<f64>();
         sharing.rng = scenario.generator(&format!("sharing {console}"));
         let mut customer =
             Customer::new(Duration::from_secs_f64(arrives), bps(mbit), draw.line(bps(mbit)));
@@ -239,6 +241,11 @@ impl Draw<'_> {
     }
 
     fn fleet(&mut self) {
+        if self.case.has(Word::Stuttering) {
+            for (at, gap) in self.spells(FIRST_ARRIVAL, (0.06, 2.1)) {
+                self.add(at, gap / 3.0, Trouble::FreezeEdges((0..self.case.edges).collect()));
+            }
+        }
         if self.case.has(Word::Killed) {
             for (nth, (at, gap)) in self.spells(0.0, (50.0, 200.0)).into_iter().enumerate() {
                 self.add(

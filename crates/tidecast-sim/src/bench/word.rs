@@ -83,6 +83,8 @@ pub enum Word {
     UnicastOnly,
     /// Each of three or more edges in turn is dead for 20 s, about every 100 s.
     Killed,
+    /// Every edge is without a core for 20 to 700 ms at a time, and a third of the time in all.
+    Stuttering,
     /// The shared link has 100, 85, 70 or 50% of its rate, each for 10 to 300 s.
     Swing,
     /// The same with 100, 60, 35 or 20%.

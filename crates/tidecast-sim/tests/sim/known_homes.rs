@@ -42,6 +42,15 @@ fn a_console_on_a_busy_line_or_a_crowded_link_keeps_to_multicast() {
 }
 
 #[test]
+fn a_sender_that_stutters_sends_no_console_to_unicast() {
+    let case = "stuttering+slow-leave+line=25-50+fastest=200+gb=0.08+scale=2".parse().unwrap();
+    for seed in 0..6 {
+        let download = &play(&case, Size::USUAL, seed, false).downloads[0];
+        assert!(download.unicast_percent < 1.0, "seed {seed}: {download:?}");
+    }
+}
+
+#[test]
 fn a_console_whose_multicast_fills_an_access_points_queue_keeps_hearing_its_edge() {
     assert_eq!(figures("plain-air+basic=1+queue=400+gb=0.02").breaches, []);
 }

@@ -11,6 +11,7 @@ pub use payload::{TaggedSymbol, stream_id, tagged_symbol};
 use protector::Protector;
 pub use reference::reference_digest;
 pub use sealer::Sealer;
+pub use tidecast_amt::SkipNotice;
 
 use crate::ids::ChannelId;
 

@@ -11,6 +11,7 @@ use std::sync::mpsc::{Receiver, SyncSender};
 
 use crate::frame::nanos_now;
 use bytes::Bytes;
+use tidecast_wire::packet::SkipNotice;
 
 use super::batch::{Arrival, Batch, Origin, Packet, Pool};
 use super::consoles::Consoles;
@@ -200,7 +201,10 @@ impl Switch {
         let Some(tree) = self.subscriptions.tree(flow, &self.link_tree, links) else { return };
         let first = self.batch.arrivals.len();
         let entry = if let Origin::Injected(link) = packet.origin { link.into() } else { 0 };
-        let mut counter = (packet.origin == Origin::LocalEdge && !tree.tallied.is_empty())
+        let is_tallied = packet.origin == Origin::LocalEdge
+            && !tree.tallied.is_empty()
+            && SkipNotice::decode(self.batch.payload(packet)).is_none();
+        let mut counter = is_tallied
             .then(|| self.tallies.sent(flow, tree, packet.stamp, self.batch.payload(packet)));
         let reached = |link, moment: Moment| {
             let [as_packets, as_tallies] = tree.forms[link as usize];

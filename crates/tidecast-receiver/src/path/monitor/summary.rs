@@ -10,8 +10,7 @@ impl Monitor {
             let at = during.start;
             self.note_delay(at, lateness);
             (self.last_arrival, self.told_train_speed) = (during.end, train_speed);
-            let open =
-                self.open.get_or_insert(Sample { began: at, at, lateness, sent: 0, received: 0 });
+            let open = self.open.get_or_insert(Sample::new(at, lateness));
             if lateness < open.lateness {
                 (open.at, open.lateness) = (at, lateness);
             }
