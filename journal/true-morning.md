@@ -1,0 +1,33 @@
+# The morning at its true size
+
+`scenarios/extra/true-morning.toml` has 2,000,000 consoles of a 48 GB title, nearly all of them [summary consoles](summary-consoles.md). Each row here is one run.
+
+## One machine's share
+
+`true-morning-share.toml` has 62,500 consoles. It was played at 8870e32c on 32 cores, beside builds that we believed to be at idle priority.
+They were not: Linux shares the CPU evenly between login groups before it looks at priorities. The hypervisor also stole up to 38%. The run was void, and collapsed twice.
+
+| When | What happened | Our reading |
+|---|---|---|
+| 271 to 480 s | The senders stuttered, 47,000 consoles sent 211,000 packets in a second, and their breakers tripped. The link was then called jammed, and released, about every 17 s | A console that starts takes about 90 turns, and a calm one under 2 a second. When all start together their host falls behind, which trips them again |
+| From 723 s | The same beginning. Upstream then stayed at 300,000 packets a second, and nothing came down for 8 minutes | The switch took all of its consoles' packets in each round, but only 128 frames from the edges. So rounds grew without limit, and the edges were never heard |
+
+We first feared that the cycle was the product's. Three smaller runs did not bring it back, which points to the lab but does not prove it.
+
+| Consoles | Fault | The channel was back at full rate |
+|---|---|---|
+| 20,000 | Their link is cut for 4 s | Within 2 s |
+| 6,000 | The fabric is stopped for 1.2 s, five times | 15 s after the last |
+| 6,000 | Their link falls to 0.3% for 8 s | 21 s after it returned |
+
+A summary console's time goes to cache misses: the first touch of any of its parts is a peak in the profile. In the share, one cost 150 µs a second.
+With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864`, and 6,000 on each thread in place of 2,000, it cost 120 µs while the crowd arrived and 75 µs after.
+The two changes were not tried apart. Three cores of their own then took 18,000 through all three failures, with no wait over 3.1 s.
+
+## The question for more machines
+
+At 6,000 a core, the whole needs 40 hosts of summaries, which one machine can't stand in for. On loopback, carrying packets between hosts is nearly free.
+In the whole, each host of edges serves 170,000 consoles or more, sends them 1 to 2 Gbit/s of hash lists, and takes its channels through 32 regions.
+
+**Can a real host of eight cores do that, and does a real host of summaries hold 50,000?** An eighth of the morning on eight machines is the smallest run with about those loads:
+two hosts of edges, one of whole consoles and five of summaries. It costs a seventh of the whole, and decides how many machines that needs.
