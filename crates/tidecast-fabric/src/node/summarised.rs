@@ -87,7 +87,7 @@ impl Summarised {
     pub fn collect(&mut self, stats: &mut GroupStats, now: Nanos) -> Vec<Upstream> {
         let mut packets = Vec::new();
         for thread in 0..self.mailboxes.len() {
-            let letters = std::mem::take(&mut self.mailboxes[thread].lock().to_switch);
+            let letters = self.mailboxes[thread].lock().take_for_switch();
             for letter in letters {
                 match letter {
                     ToSwitch::Packet(packet) => packets.push(packet),

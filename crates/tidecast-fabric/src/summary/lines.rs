@@ -69,8 +69,8 @@ impl SummaryLines {
     pub fn exchange(&mut self, now: Time, mut wake: impl FnMut(usize, Time)) {
         let (at, shared) = (nanos(now.0), &mut self.shared);
         let mut mail = self.mailbox.lock();
-        let has_news = !shared.to_switch.is_empty();
-        mail.to_switch.append(&mut shared.to_switch);
+        mail.post_to_switch(&mut shared.to_switch);
+        let has_news = mail.awaits_switch();
         mail.health.merge(&mem::take(&mut self.health));
         mail.held_bytes = 0;
         let letters = mem::take(&mut mail.to_lines);
