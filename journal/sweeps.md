@@ -71,7 +71,9 @@ These have 1.2 GB, and took turns with 0.4 on a machine with more work than core
 **The run of 1.21 is no gain.** It took 38 MiB and received 1.05 titles, so it must have come by unicast from the edge. It kept no log. No rule for slow disks does that, so I suspect
 the choice of a route after a lossy first climb. That choice has changed since, and the row was not run again.
 
-## What is left
+## What was left
+
+[The entry on paces](paces-of-sweeps.md) takes up the pace, the crowded link, the disk's costs and the lab.
 
 - **A member that has only a key pass stops at the end of its part,** which is a known issue. Its request should be able to name another channel, and it should not leave the first channel while no edge answers.
 - **One pace suits only lines near 300 Mbit/s.** A hard disk at 940 gets 4.5, where its drive allows 1.9 to 2.7. A real one needs 1.45 to 1.6 s for a generation, and a dwell is 1.9 s. Sweeps of two or three paces would close much of that, but each takes room on a link.
