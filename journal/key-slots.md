@@ -34,9 +34,27 @@ No key ran out in any of them. 83,333 is a sixth of 500,000, and took 0.59 of it
 
 We expected half the packets to cost half the time. They don't, because each exchange finds its connection out of cache, and no function has over 6% of the profile.
 
-**Huge pages are the next step.** Earlier trials found no gain from `glibc.malloc.hugetlb=1`, probably because a thread's heap grows a page at a time and so gets none.
+Earlier trials found no gain from `glibc.malloc.hugetlb=1`, probably because a thread's heap grows a page at a time and so gets none.
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864` does give them, and saved 17% and 25%. It adds about 170 MB to an edge,
 and was not tried with unicast, publishing or a limit on memory, so it is not set. After that, only a compact form for idle connections would gain much.
+
+### Huge pages from inside the program
+
+An allocator that asks for huge pages would be every console's too, and would cost small edges memory. So 6bb11838 has the kernel collapse an edge's filled heaps, with `MADV_COLLAPSE`, whenever its crowd has grown.
+That put 0.70 of 0.73 GB in huge pages, at next to no cost in memory. **It showed no gain, and was not kept.** Each run had 33,333 members, on a machine whose load was about 40 on 32 cores.
+
+| µs a member-second | Without | With |
+|---|---|---|
+| In turn, under the profiler, with a core for the shard | 8.5 | 8.4 |
+| Side by side, with one core for each whole edge | 8.1 | 7.5 |
+| The same, with the cores exchanged | 6.2 | 7.1 |
+
+One build's swing is as large as the gain that the single runs above showed, so that gain may have been chance too. It would take a quiet machine and 83,333 members to tell. Unicast, publishing and a limit on memory were not tried with it.
+
+In the first row, 99% of the crowd had keys after 18.6 and 18.1 s. In the others they arrived over 24 s, the shard shared its core with channels, and that took 30 to 67 s.
+
+The profile is still flat. The kernel has a fifth, the sweep's prefetching 3.5 to 5%, and counting a member on its links and in the census about a tenth. Two ideas were not tried: loading a connection
+two members ahead when keys are handed out, and passing over a calm member for longer than 2.4 s, which now costs four looks for each key.
 
 ## Channels
 
