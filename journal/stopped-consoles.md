@@ -31,6 +31,7 @@ The table's row `stopped` only models the watchdog, as groups that expire after 
 | Move every layer to a new group each 45 s | A calm console makes 4 joins and leaves a minute, and would make about 17. A gateway of four groups has no room for the overlap, and every router would rebuild its trees as often |
 | Move them only when an edge has lost a member | In a crowd of a million that is always |
 | Change the source, and keep the group | It needs no room in a gateway. But it takes three senders or addresses in turn, and does nothing where a switch or gateway ignores sources. It is the one to try next |
+| Have the edge act on a member that has gone silent | It knows within a minute, but can only stop a layer for everyone. With no neighbour on the title, it does |
 | Leave the old groups when the machine starts again | It helps only a console that is back within 260 s |
 
 A query interval of 20 s bounds the time at 50 s, by RFC 3376's arithmetic, and the manual asks for that. Through our repeater it is 13 s.
