@@ -53,7 +53,10 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
             Step::Leave(n) => gateway.set_sources(now, group(n), &[]),
             Step::Multicast(from, to, age, payload) => {
                 let (from, to) = ((source(from), 1).into(), (group(to), 1).into());
-                replicator.receive(Datagram { from, to, payload }, Duration::from_micros(100) * age.into());
+                replicator.receive(
+                    Datagram { from, to, payload },
+                    Duration::from_micros(100) * age.into(),
+                );
             }
             Step::Exchange(a, b) => words = [a, b].map(usize::from),
             Step::Rebind(n) => tunnel.gateway = ([192, 0, 2, n >> 6], n.into()).into(),
