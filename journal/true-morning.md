@@ -31,3 +31,33 @@ In the whole, each host of edges serves 170,000 consoles or more, sends them 1 t
 
 **Can a real host of eight cores do that, and does a real host of summaries hold 50,000?** An eighth of the morning on eight machines is the smallest run with about those loads:
 two hosts of edges, one of whole consoles and five of summaries. It costs a seventh of the whole, and decides how many machines that needs.
+
+## An eighth
+
+This was 250,000 consoles and six edges at 26def128, with a backbone of 9 Gbit/s. Two of the six edges were killed. It cost 35 core-hours, and exited 3.
+
+| Measure | Result | Goal |
+|---|---|---|
+| Complete, of those not revoked | All 249,775 | All |
+| Stretch: median, p99, worst | 1.222, **1.343**, 1.876 | p99 of 1.2 |
+| Longest silence | 9.0 s | 10 s |
+| Lost their channel for want of a key | 1 | 250 |
+| By unicast | 0.005% | 0.1% |
+| Longest lockout | 18.4 s | 30 s |
+| Twins' worst crowd | **0.056**, with the summaries the faster | 0.03 |
+
+The machines were not steady: their hypervisors stole 10 to 45% at the worst, and all five hosts of summaries ran out of CPU at times. From 800 to 880 s the whole crowd was disturbed, with four times its usual packets upstream.
+One host of edges fell 2.4 s behind in the run. Its switch is one thread, and was 73% busy with four channels. We take that for the cause, but the records don't say when a host lagged.
+
+Ten thousand consoles on one machine, with the same failures, gave 1.135 and 1.235. That run was void, as its host once fell 24 s behind. Both runs show the same things.
+
+- **The slowest lines are the tail.** On lines of 25 to 50 Mbit/s, duplicates cost 30 to 120 s, or 4 to 14%. Such a console starts with a twentieth of each generation to go, and each change of layers leaves its generations a little more uneven.
+  The last of them then sets the time. A larger top-up by unicast would shorten that, and has not been tried. In a whole download of four hours the same seconds would hardly count, but a resumed one has them too.
+- **Hash lists are most of the unicast,** at 1.5 MB each. They peaked at 5.5 Gbit/s, so the whole would want 44. A host of edges carried 2.7, so twelve carry about 40 with the channels, and the scenario's backbone is now that in place of 20.
+- **Parts make the channels 6 Gbit/s,** where the first channel alone is 1.
+
+## The question for the whole
+
+The eighth had six edges, so no console was invited to a home edge, and no region had over 8,000. **Do 24 real edges admit and key 2,000,000 at once, and keep them through the three failures?**
+Nothing smaller has that many connections or that much talk between edges. The p99 is already known to miss, so the first attempt stops at 8 minutes, just after the killed edges are back.
+It takes 12 hosts of edges, 2 of whole consoles and 48 of summaries, and costs a third of a run to the end.
