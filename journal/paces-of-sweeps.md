@@ -56,18 +56,26 @@ Three more faults showed only in the simulation.
 That is one run on a busy machine, of a build without the last rules. The drive was busy for 96% of it, or 1.96 s for each generation, so **the drive is now the limit, and no pace would do better.**
 After ten minutes the writes had kept up with the fast sweep, and the read-back had done half. The line carried 1.39 titles, so the console later changed pace or collected gaps. It kept no log.
 
-These are the simulated table's two drives of each kind, with seeds from 0. The rows without a relay were played before the last rules too.
+These are the simulated table's two drives of each kind, with seeds from 0. They and the crowds below were played before the last rule, which tops up nearly whole generations from a part.
 
 | Mbit/s, disk | Before | After | Target |
 |---|---|---|---|
 | 100, hard disk | 1.19, 1.30 | 1.10, 1.15 | 1.2 |
-| 100, eMMC | 1.18, 1.32 | 1.15, **1.45** | 1.3 |
-| 300, hard disk | 1.43, 1.50 | 1.20, 1.40 | 1.55 |
-| 300, eMMC | 1.50, 1.73 | 1.34, 1.72 | 1.9 |
+| 100, eMMC | 1.18, 1.32 | 1.14, **1.37** | 1.3 |
+| 300, hard disk | 1.43, 1.50 | 1.19, 1.41 | 1.55 |
+| 300, eMMC | 1.50, 1.73 | 1.33, 1.74 | 1.9 |
+| 940, hard disk | 4.47, 4.53 | 3.74, 4.40 | |
 | 300, hard disk, relay | 1.05, 1.06 | 1.05, 1.05 | 1.15 |
 | 300, eMMC, relay | 1.06, 1.42 | 1.05, **1.42** | 1.35 |
+| 940, hard disk, relay | 1.99, 2.73 | 1.99, **2.73** | 2.6 |
 
-The slower eMMC needs 1.41 for one write and one read, so its row with a relay can't hold.
+Rows with a relay have 24 GB. Their two misses can't hold, since one write and one read take those drives 1.41 and 2.65. At 100 Mbit/s, the slower eMMC's decode is about as long as the slow dwell.
+A third pace mends that in the model, but costs eMMC 6% on changing lines.
+
+A real `get` of 1,100 MiB to a hard disk at 400 Mbit/s took **1.89**, 1.84 and 1.84 on a busy machine. It took 2.07 before, and should take under 1.85.
+
+**In the lab,** `scenarios/extra/sweeps.toml` kills the sender under four slow disks. Every copy was right and no promise broke, but both runs missed its 1.9. In the first, three consoles took 1.39 to 1.41, and one eMMC took **3.08**, with 29 s of decodes at its end.
+In the second, which was short of CPU, all took **2.4 to 3.2**. A lab console solves only after it has waited for its disk, so its decodes may outlast a dwell. That was not confirmed.
 
 These are the model's mean and worst with the final rules, on 16 seeds that nothing was tuned to.
 
@@ -84,7 +92,7 @@ These are the model's mean and worst with the final rules, on 16 seeds that noth
 
 Parts alone beat the last row, at 1.17 and 1.22, and a hard disk's quick steps, at 1.63. The model flatters parts, but the choice between the two is probably still too eager there.
 
-In crowds, cells are median and p99, before and then after.
+In crowds, cells are median and p99, before and then after. The first row also predates the rule to board at most a second early.
 
 | Crowd | Hard disk | eMMC | SATA | NVMe |
 |---|---|---|---|---|
