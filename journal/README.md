@@ -134,6 +134,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Old faults, new design](old-faults-new-design.md) | Which test now plays each fault that `restore` was tested with? |
 | [Checking the archive](checking-the-archive.md) | What did an independent check of the archive and of its replaced tests find? |
 | [Checking the merged fleet](checking-the-merged-fleet.md) | Do the promises hold on real processes after the fixes, and through key passes, leases and relays that fill? |
+| [Checking parts, repeaters and upgrades](checking-parts-and-upgrades.md) | Do parts, sweeps, repeaters and an upgrade from 0.4 keep the promises under faults? |
 | [Old commands](old-commands.md) | How is a paused or cut-off edge kept from undoing or ignoring a change? |
 | [Taking edges out](taking-edges-out.md) | When is it safe to stop an edge? |
 | [Publishing](publishing.md) | How does a file get to every edge? |
