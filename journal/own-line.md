@@ -49,7 +49,7 @@ With real processes, on a busy AMD EPYC, the new side was a development build th
 | A game's worst delay behind a queue of 500 ms | 340, 347 ms | 89, 77 ms |
 | The slowest 4 s segment of a video over Linux's Cubic | Never late | **23.0, 10.0, 10.7, 10.2 s** |
 
-**The last row is a regression, and is open.** A draft had passed it with 3.6 s, in its only run. If a segment is on the line during the first climb, that ends in a search. The search then cuts with no retreat, so leaves are never timed,
+**The last row was a regression,** which was [mended later](giving-way.md). A draft had passed it with 3.6 s, in its only run. If a segment is on the line during the first climb, that ends in a search. The search then cuts with no retreat, so leaves are never timed,
 each drain waits 4.4 s, and no lull is allowed. Ending such a search by `undo_rise` is not enough. In three runs the slowest segment then took 2.8 s, 5.5 s and 1.4 s,
 but in the last the console took nearly the whole line, so a segment had probably never finished.
 
