@@ -12,7 +12,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ use tokio::sync::mpsc::{self, OwnedPermit};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::Gateway;
 use crate::demand::ClientName;
 use crate::limit::Limit;
 use crate::memory::WINDOW;
@@ -32,7 +33,6 @@ use crate::pace::Pace;
 use crate::problem::Problem;
 use crate::read_ahead::ReadAhead;
 use crate::unread::Ends;
-use crate::{Gateway, lock};
 
 /// What one read of the disk takes in, which is the largest block. A response holds up to two.
 const CHUNK: u64 = 256 << 10;
@@ -116,7 +116,7 @@ pub(crate) struct Writer {
     ends: Ends,
     client: ClientName,
     pace: Pace,
-    reads: Arc<Mutex<ReadAhead>>,
+    reads: ReadAhead,
     /// What it has yet to send of the object.
     rest: VecDeque<Range<u64>>,
     /// Whether its bytes are fetched in order even while the object is fetched whole.
@@ -181,7 +181,7 @@ impl Writer {
             ends,
             client,
             pace,
-            reads: Arc::default(),
+            reads: ReadAhead::default(),
             rest,
             is_hurried,
             turn: (!is_hurried).then_some((asked, 0)),
@@ -418,12 +418,8 @@ impl Writer {
         self.gateway.lease_memory(title).map(Some)
     }
 
-    async fn read(&self, reader: Reader, range: Range<u64>, ready: u64) -> Result<Bytes, Cut> {
-        let reads = self.reads.clone();
-        let read = tokio::task::spawn_blocking(move || {
-            lock(&reads).read(&reader, range, ready).map(Bytes::from)
-        });
-        read.await.unwrap_or_else(|failed| Err(failed.into())).map_err(|error: std::io::Error| {
+    async fn read(&mut self, reader: Reader, range: Range<u64>, ready: u64) -> Result<Bytes, Cut> {
+        self.reads.read(reader, range, ready).await.map_err(|error| {
             // The next request opens the object again, and fetches what is damaged.
             let problem = Problem::Local(format!("the store can't be read: {error}"));
             self.lease.object().fail(problem.clone());

@@ -1,52 +1,123 @@
-//! Reads a long response's bytes in large runs.
+//! Reads a long response's bytes in large runs, each while the one before is sent.
 //!
 //! A client often writes its copy to the store's own disk, and a hard disk then seeks for every read.
 //! A large run also passes by the page cache, which takes most of a small read's CPU time.
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
+use bytes::Bytes;
+use tidecast_console::ProvenReader;
 use tidecast_wire::pages::Pages;
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::object::Reader;
 
-const RUN: usize = 8 << 20;
+const RUN: u64 = 8 << 20;
 /// A response that has less than this ready is short, or is close behind its download and finds its bytes cached.
 const WORTHWHILE: u64 = 128 << 20;
 
 /// Further responses read a chunk at a time, so that memory stays bounded.
 static BUFFERS: Semaphore = Semaphore::const_new(4);
+/// Only one response gets a second buffer, since several keep the disk busy without.
+static SECOND_BUFFERS: Semaphore = Semaphore::const_new(1);
 
 /// One response's reads.
 #[derive(Default)]
 pub(crate) struct ReadAhead {
-    buffer: Option<(Pages, SemaphorePermit<'static>)>,
-    /// The object's bytes that are in the buffer.
-    held: Range<u64>,
+    sending: Option<Run>,
+    /// The run before that, whose last chunks may still be queued.
+    sent: Option<Run>,
+    /// A read that is under way, and its offset.
+    next: Option<(u64, JoinHandle<io::Result<Run>>)>,
 }
 
+/// Checked bytes of the object. The chunks that are cut from them share their buffer.
+#[derive(Clone)]
+struct Run {
+    buffer: Arc<Buffer>,
+    range: Range<u64>,
+}
+
+type Buffer = (Pages, SemaphorePermit<'static>);
+
 impl ReadAhead {
-    /// As much of the start of `range` as is proven. All is `ready` up to that offset. It may wait for the disk.
-    pub fn read(&mut self, reader: &Reader, range: Range<u64>, ready: u64) -> io::Result<Vec<u8>> {
-        let Reader::Stored(stored) = reader else { return reader.read(range) };
-        if !self.held.contains(&range.start) {
-            let ahead = ready - range.start;
-            self.held = 0..0;
-            self.buffer.take_if(|_| ahead < RUN as u64);
-            let is_at_run = range.start.is_multiple_of(RUN as u64);
-            if self.buffer.is_none() && is_at_run && ahead >= WORTHWHILE {
-                self.buffer = BUFFERS.try_acquire().ok().map(|permit| (Pages::new(RUN), permit));
+    /// As much of the start of `range` as is proven. All is `ready` up to that offset.
+    pub async fn read(
+        &mut self,
+        reader: Reader,
+        range: Range<u64>,
+        ready: u64,
+    ) -> io::Result<Bytes> {
+        if let Reader::Stored(stored) = &reader
+            && let Some(run) = self.run_at(stored, range.start, ready).await?
+        {
+            let Range { start, end } = run.range;
+            if self.next.is_none() && end + RUN <= ready {
+                let buffer = match self.sent.take_if(|it| Arc::strong_count(&it.buffer) == 1) {
+                    Some(sent) => Arc::into_inner(sent.buffer),
+                    None => new_buffer(&SECOND_BUFFERS),
+                };
+                self.next = buffer.map(|buffer| (end, start_read(stored, end, buffer)));
             }
-            let Some((buffer, _)) = self.buffer.as_mut().filter(|_| is_at_run) else {
-                return reader.read(range);
-            };
-            self.held = range.start..range.start + stored.read_at(range.start, buffer)? as u64;
+            let within = (range.start - start) as usize..(range.end.min(end) - start) as usize;
+            return Ok(match self.next {
+                Some(_) => Bytes::from_owner(run).slice(within),
+                // The next run may have to go into this very buffer.
+                None => Bytes::copy_from_slice(&run.as_ref()[within]),
+            });
         }
-        let [start, end] =
-            [range.start, range.end.min(self.held.end)].map(|at| (at - self.held.start) as usize);
-        Ok(self.buffer.as_ref().expect("it holds bytes").0[start..end].to_vec())
+        *self = Self::default();
+        spawn_blocking(move || reader.read(range).map(Bytes::from)).await?
     }
+
+    /// The run that has `offset`, unless a small read suits better or no buffer is free.
+    async fn run_at(
+        &mut self,
+        stored: &ProvenReader,
+        offset: u64,
+        ready: u64,
+    ) -> io::Result<Option<Run>> {
+        if self.sending.as_ref().is_none_or(|run| !run.range.contains(&offset)) {
+            self.sent = self.sending.take();
+            let read = match self.next.take() {
+                Some((start, read)) if start == offset => read,
+                _ if !offset.is_multiple_of(RUN) || offset + RUN > ready => return Ok(None),
+                _ => {
+                    let own = self.sent.take().and_then(|run| Arc::into_inner(run.buffer));
+                    let new = || (offset + WORTHWHILE <= ready).then(|| new_buffer(&BUFFERS))?;
+                    let Some(buffer) = own.or_else(new) else { return Ok(None) };
+                    start_read(stored, offset, buffer)
+                }
+            };
+            self.sending = Some(read.await??);
+        }
+        Ok(self.sending.clone())
+    }
+}
+
+impl AsRef<[u8]> for Run {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer.0
+    }
+}
+
+fn new_buffer(from: &'static Semaphore) -> Option<Buffer> {
+    from.try_acquire().ok().map(|permit| (Pages::new(RUN as usize), permit))
+}
+
+fn start_read(
+    stored: &ProvenReader,
+    start: u64,
+    mut buffer: Buffer,
+) -> JoinHandle<io::Result<Run>> {
+    let stored = stored.clone();
+    spawn_blocking(move || {
+        let length = stored.read_at(start, &mut buffer.0)? as u64;
+        Ok(Run { buffer: buffer.into(), range: start..start + length })
+    })
 }
 
 #[cfg(test)]
@@ -58,8 +129,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_long_response_gets_the_titles_bytes_from_any_offset_and_never_a_rotten_one() {
+    #[tokio::test]
+    async fn a_long_response_gets_the_titles_bytes_from_any_offset_and_never_a_rotten_one() {
         let folder = tempfile::tempdir().unwrap();
         let bytes = Vec::from_iter((0..37_000_001_u32).flat_map(u32::to_le_bytes));
         let (path, end) = (folder.path().join("object"), bytes.len() as u64);
@@ -68,27 +139,37 @@ mod tests {
         sink.open(&layout).unwrap();
         prove_all(&layout, &bytes).unwrap().iter().for_each(|it| sink.write(0, it).unwrap());
         sink.finish().unwrap();
-        let send = |mut at: u64| {
-            let (mut reads, mut has_read_ahead) = (ReadAhead::default(), false);
+        // Returns whether it read in runs, and whether it read one while it sent another.
+        let send = async |from: u64| {
+            let (mut reads, mut at, mut how) = (ReadAhead::default(), from, (false, false));
+            let mut queued = std::collections::VecDeque::new();
             while at < end {
-                let chunk = reads.read(
-                    &Reader::Stored(sink.reader()),
-                    at..end.min((at | 0x3_ffff) + 1),
-                    end,
-                )?;
-                assert!(!chunk.is_empty() && bytes[at as usize..].starts_with(&chunk));
+                let range = at..end.min((at | 0x3_ffff) + 1);
+                let chunk = reads.read(Reader::Stored(sink.reader()), range, end).await?;
+                assert!(!chunk.is_empty());
                 at += chunk.len() as u64;
-                has_read_ahead |= reads.buffer.is_some();
+                queued.push_back((at as usize, chunk));
+                let kept = if at < end { 2 } else { 0 };
+                let mut written = queued.drain(..queued.len().saturating_sub(kept));
+                assert!(written.all(|(end, chunk)| bytes[..end].ends_with(&chunk)));
+                if at == 15 * RUN {
+                    how = (reads.sending.is_some(), reads.next.is_some());
+                }
             }
-            io::Result::Ok(has_read_ahead)
+            io::Result::Ok(how)
         };
-        assert_eq!([0, 12_345, 100 << 20].map(|at| send(at).unwrap()), [true, true, false]);
+        assert_eq!(send(0).await.unwrap(), (true, true));
+        assert_eq!(send(12_345).await.unwrap(), (true, true));
+        assert_eq!(send(100 << 20).await.unwrap(), (false, false));
+        let another_responses = SECOND_BUFFERS.acquire().await;
+        assert_eq!(send(0).await.unwrap(), (true, false));
+        drop(another_responses);
         std::fs::File::options()
             .write(true)
             .open(&path)
             .unwrap()
             .write_all_at(b"rot", 30 << 20)
             .unwrap();
-        assert!(send(0).is_err());
+        assert!(send(0).await.is_err());
     }
 }
