@@ -147,3 +147,25 @@ Slices of 64 bytes in the solver, so that its work fits the second-level cache, 
 
 **The target is missed.** In turn, on a busy machine, 0.4's `get` took 3.50, 2.92 and 3.34, and the new one 2.89, 2.52 and 2.67. The Rust library took 2.22 and the C library 2.18. An idle machine was not tried.
 Next to try: one progress event for each batch and not for each row, and finding why `get` costs more than the libraries.
+
+### Ordering the solver's steps
+
+In a profile of `get` on a crowded machine, at 3.1 s a GB, the network's thread had 52% of the samples, decoding 37%, writing rows 6%, the sink's thread 3% and the read-back 2%.
+So fewer progress events, which the sink's thread handles, can gain little. The largest single item was the solver's XORs, at 12%.
+
+Each sum has a different number of terms, and often needs the sum before it. We expected sorted steps to spare mispredicted branches and waits.
+These are the medians that `code_speed` gave for solving, in s a GB, in two rounds taken in turn:
+
+| Order of the steps | No loss | 2% loss |
+|---|---|---|
+| **As peeling finds them** | 0.210, 0.197 | 0.315, 0.283 |
+| The last pass sorted by number of terms | 0.198, 0.198 | 0.293, 0.290 |
+| And peeling's passes by depth, and then by number of terms | 0.201, 0.205 | 0.304, 0.334 |
+
+Neither gains anything beyond the noise, so neither was kept. A slice takes about 55,000 XORs of 128 bytes, at 1.4 ns each, and only fewer XORs would help.
+The same build took 0.275 while the machine was busier, so neighbours change these figures more than either design does.
+
+### Prefetching waiting symbols, again
+
+Tags spend as long on a symbol as decrypting does, so we again tried to load the queue into the cache, 16 kB ahead of its reads. In one profile of each build, tags and the queue took 1.52 times the samples of decrypting, where they had taken 1.64.
+That is under 1% of the whole. Three runs of 1.2 GB each, in turn at a load of about 100, took 2.93 to 3.17 s a GB with it and 2.66 to 3.01 without. It was not kept.

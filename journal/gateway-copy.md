@@ -26,3 +26,19 @@ For the copy itself there were two designs. Figures are stretches for 2.4 GB, wi
 
 The first cost the gateway 1.6 CPU seconds a GB, mostly for small pages and many small requests. With the second, the wait after the last packet fell from 6.9 and 7.6 s to 5.0 on NVMe.
 On the hard disk it was 55 s with both, of which the drive needs 48. The 2.74 lost its time before that, in a download that received 1.48 titles and not 1.34.
+
+## Reading one run while another is sent
+
+With 2.4 GB at 940 Mbit/s, the gateway took 1.78 on SATA where `get` took 1.32, and 1.41 on NVMe where `get` took 1.17. Its waits after the last packet were 12.6 and 5.2 s, against 3.4 and 0.5.
+The drives need 9.6 and 2.0 s to read and write the copy, which adds 0.47 and 0.10 to the stretch. With the 1.06 that headers cost, **SATA can't meet 1.35 through the gateway**, whatever the download does.
+
+NVMe had 2.7 s to gain. A response waited for each run of 8 MiB with nothing to send, and then copied each chunk of 256 KiB on another thread. It now reads the next run into a second buffer meanwhile, and its chunks share the buffer.
+These runs of 1.2 GB on NVMe took turns, on a machine whose load rose past 100. The second build also had [a prefetch](console-cpu.md#prefetching-waiting-symbols-again), which does nothing after the last packet.
+
+| Reads | Stretch | Wait after the last packet, s | CPU s/GB, with curl's |
+|---|---|---|---|
+| One buffer | 1.54, 1.54, 1.62 | 3.05, 3.07, 4.76 | 4.74, 4.88, 3.98 |
+| **Two buffers, and no copy** | 1.50, 1.53, 1.55 | 2.65, 2.88, 3.15 | 4.12, 4.72, 5.07 |
+
+Each pair gained, but by less than we hoped, and any saving of CPU time is lost in the noise. The two changes were not timed apart, and no hard disk was tried.
+Gateway and curl together take about 2 CPU seconds a GB more than `get`, which is the whole of the wait. So on one core the limit is the processor, and the next step is a profile that says how much of that is curl's.

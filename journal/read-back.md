@@ -74,3 +74,23 @@ That may explain the worst runs of both versions, but it was not looked into. 48
 - That run also read 2.91 titles. A decode reads the blocks that it holds through the page cache, so the kernel's read-ahead is the likely waste.
 - A slow disk misses 128 MiB, since a sweep holds one generation in the decoder while the next fills the pool. Those take 106 MiB, and the program's own pages 16. At 2.5 Gbit/s, packets that wait for their key take 60 MB.
 - At 400 Mbit/s, 1,100 MiB to a hard disk took 2.07, at idle priority. The disk was busy for 33 s of 48, so the limit is the sweep's 1.9 s for each generation. A dwell of 1.65 s would be needed for 1.85.
+
+## One real download of 48 GB
+
+`tidecast-bench disk/940-sata --size 48GB --clients get` ran once, on a machine with a load of about 30. Its edge had one core, and shared that with a compiler of the lowest priority for part of the time.
+
+| Size | Stretch | CPU s/GB | MiB | Written | Read | Disk busy | Wait at the end, s |
+|---|---|---|---|---|---|---|---|
+| 2.4 GB | 1.32 | 2.58 | 123 | 2.02 | 2.01 | 0.74 | 3.4 |
+| 48 GB | **1.43** | 2.88 | **168** | 1.96 | 2.15 | 0.70 | 52 |
+
+The drive does not forbid the target of 1.35, since its busy time comes to a stretch of 1.0. The log shows two things that a short title hides. Neither was mended here.
+
+- **The first 33 s came by unicast.** Two trials of the native route each ended within a second, and the third came 29 s later. This is probably also why the run of 12 GB above wrote only 1.64 titles.
+  We suspect an edge that had just published and was slow to start its channel. The edge's log was not kept.
+- **At 51%, near the end of the second part, it all but stopped for 5 s or more.** The console measured 75% loss and cut its rate to 125 Mbit/s. It is not known whether the edge skipped packets or the console's socket overflowed.
+
+At that moment the process had 154 MiB. Its mappings, judged by their sizes, were the decoder and its buffers (56), the pool of rows or the packets that wait for keys (36), one more region (36), and the program's own pages (15).
+By the code, the pool is 30 MiB and not 20 at this size, because `WritePolicy::memory` allows two chunks for each of 954 generations. A part has at most 28% of them, so counting only those that take rows should save 10 MiB. That was not built.
+
+On a hard disk with sweeps of 1.57 s, a download of 48 GB reached 179 MiB. Its read-back had done 9.2 GB when 18.3 were written. Longer runs in the read-back, and fewer seeks for each checkpoint, are the next things to try there.
