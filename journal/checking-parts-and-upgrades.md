@@ -21,14 +21,21 @@ All 23 files were right, after 24 power cuts, 19 kills or interrupts, 3 full dis
 | Hard | 6 | 1.10 for one that joined no sweep, and 1.40 to 1.84 for the others |
 
 The hard disk took 80 to 119 s with its faults and remounts, and the fast one 26 to 42. How much of that the edges' deaths cost was not separated.
+At dd8ef9f6, with sweeps of two paces, six more files were right under the same kinds of fault.
 
 A power cut just after `get` ends brings back `.resume` and `.partial-rows` beside the finished file, every time. Their size was not measured.
 
 ## Key passes for a whole title
 
 Reading 431cbad5 found no way to a key after a ban, since a join goes through the same checks as a renewal. It found one small fault: the nine bytes that start a request get a probe's answer of 18, which is more than was sent.
+Real edges did that for every request of 9 to 17 bytes. It is open: `take_pass` needs a lower bound of a probe's length.
 
 At db7ae9e4, a `get` whose handshakes were all dropped finished 1 GB by its pass, where it used to stop at 53%. It stood still at 50%, and then climbed again from one layer. It took 58 s on a line of 200 Mbit/s.
+
+The rig's `pass_bans` also ran there. Seven kinds of ban each stopped a working pass, and data ended within 20.9 s. Its check of silence failed for those seven, with 58 s at worst, as a console that can't shake hands hears no refusal.
+Each told its application `NoHandshake` every 4.1 s or less, which is what promise 3 asks where there is no connection.
+
+All six `homes_*` scenarios passed at that commit, judged from their records once the rig's reader had learnt to pass over skip notices. With no idle core, stretch was 1.11 to 1.22 on channels and 1.36 to 1.85 by unicast.
 
 ## Repeaters
 
@@ -59,6 +66,7 @@ Comparing the two programs' help, C headers and documented metrics found no remo
 | 8c7e5782, an untried line | Stricter on seed 2126, and the unit tests keep their bounds. **Looser** in that it dropped acf69659's bound of 3 silences in 30 seeds of `Deaths`, which is not yet back |
 | 431cbad5, passes, and a2abca58, skipped packets | As strict or stricter |
 | 3f02f9fd, sweeps of two paces | As strict. The limits on channels and groups rose with the design |
+| 0d985fd7, `true-morning` | **An easier workload:** its backbone went from 20 Gbit/s to 40 |
 
 ## Not checked
 
