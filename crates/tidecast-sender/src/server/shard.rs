@@ -306,7 +306,9 @@ impl<S: Service> Server<S> {
     }
 
     fn take_pass(&mut self, from: SocketAddr, datagram: &[u8]) {
-        if self.passes.len() < MAX_PASSES && datagram.len() < HANDSHAKE_BYTES {
+        // One that fails is answered as a probe, so it must be as long as that answer.
+        let is_sized = (PROBE.len()..HANDSHAKE_BYTES).contains(&datagram.len());
+        if self.passes.len() < MAX_PASSES && is_sized {
             self.passes.push((from, datagram.to_vec()));
         } else {
             self.shared.stats.dropped_datagrams.add(1);
