@@ -58,3 +58,12 @@ and a steady flow that had been imagined once was confirmed by every later probe
 - **One test could replace several rules.** While a queue drains, a console that is alone keeps the whole line's throughput, and one beside others does not.
 - **A line with no queue** is not the controller's fault. The simulated sender's bursts are 5 ms apart, and that line passes about three packets of each, or 6.4 Mbit/s.
 - A policer still starves another download, and a start with slow leaves still fills a long queue. Layers that double can't be added in smaller steps.
+
+## Taken out again
+
+The change landed as b39a92a7, and was undone within the hour. On the merged code it failed two simulated tests that had passed just before, and that pass without it:
+
+- Seed 12 of `collapse` leaves a console with no block and no refusal for 10 s, which breaks promise 3.
+- An eMMC at 900 Mbit/s takes 5.53 at one scale and 6.20 at another, where a tenth is allowed between them.
+
+Neither was traced. The video and the short queue are therefore known issues again. Trace those two first, and then land its three parts one at a time, each with the whole table.

@@ -16,7 +16,6 @@ mod drain;
 mod follow;
 mod gauge;
 mod hidden_line;
-mod leaves;
 mod link;
 mod lull;
 mod overflow;
@@ -35,11 +34,10 @@ use tidecast_wire::time::Time;
 
 use self::beliefs::Beliefs;
 use self::capped::{Capped, Stage};
-use self::climb::{Climb, Rise};
+use self::climb::Climb;
 use self::drain::{Cause, Drain, Outcome};
 use self::gauge::Gauge;
 use self::hidden_line::Line;
-use self::leaves::TimedLeave;
 use self::link::LinkMemory;
 pub(crate) use self::link::LinkWord;
 use self::probing::Probing;
@@ -49,21 +47,21 @@ pub(crate) use self::trial::Tried;
 pub(crate) use self::view::Conditions;
 use self::view::View;
 use super::layers::{LayerSet, Menu};
+use crate::path::Gateway;
 use crate::tuning::*;
 
 pub(crate) struct RateController {
     state: State,
     layers: LayerSet,
-    /// When the state or the layers last changed, and the time before.
+    /// When the state or the layers last changed, the time before, and when the latest rise began.
     changed: Time,
     changed_before: Time,
-    rise: Rise,
+    rising_since: Time,
     /// The layers that it has lately left, and when they will be off the line.
     leaving: LayerSet,
     clear_at: Time,
     /// When it last left more than a little, however fast it takes leaves to be.
     last_leave: Option<Time>,
-    timed_leave: Option<TimedLeave>,
     beliefs: Beliefs,
     probing: Probing,
     /// What its line carried before a link jammed, until it has measured that again.
@@ -85,11 +83,10 @@ impl RateController {
             layers: LayerSet::NONE,
             changed: now,
             changed_before: now,
-            rise: Rise::default(),
+            rising_since: now,
             leaving: LayerSet::NONE,
             clear_at: now,
             last_leave: None,
-            timed_leave: None,
             beliefs: Beliefs {
                 available_bps: slowest_line_bps,
                 cuts: (0, now),
@@ -233,7 +230,6 @@ impl RateController {
         {
             self.enter(State::Silent, self.least_layers());
         }
-        self.check_timed_leave(&mut conditions);
         if !self.follow_link(&mut conditions) {
             self.review(&mut conditions);
         }
@@ -317,6 +313,12 @@ impl RateController {
     fn restart(&mut self, layers: LayerSet) {
         (self.beliefs.own_loss, self.beliefs.ceiling) = (0.0, None);
         self.enter(State::Climb(Climb::start()), layers);
+    }
+
+    /// Takes in how fast a leave has just proved to be.
+    fn learn_leaves(&mut self, gateway: &mut Gateway, is_fast: Option<bool>) {
+        is_fast.into_iter().for_each(|is_fast| gateway.left(is_fast));
+        self.menu.leave_delay = gateway.leave_delay().as_secs_f64();
     }
 
     /// The congestion does not depend on the rate, so the console goes back to `rate_bps`.
@@ -410,9 +412,8 @@ impl RateController {
         }
         self.probing.count(now, self.layers.changes_to(layers));
         if !self.state.is_rising() {
-            self.rise = Rise::default();
+            self.rising_since = now;
         }
-        self.rise.add_step(now, self.menu.rate(layers));
         self.changed_before = std::mem::replace(&mut self.changed, now);
         (self.state, self.layers) = (state, layers);
         let Beliefs { available_bps, line_bps, own_loss, .. } = self.beliefs;

@@ -35,6 +35,7 @@ impl RateController {
             && view.age < STEADY_SPAN
         {
             self.learn_leaves(gateway, Some(true));
+            self.clear_at = self.now;
         }
         // No other download takes so much, so the line has slowed.
         let overload = gauge
@@ -44,14 +45,6 @@ impl RateController {
             self.beliefs.cuts.0 = 0;
             self.cut(congestion, Cause::Other, self.layers);
             return None;
-        }
-        // By now, half of the line has had the time to empty the console's own queue.
-        let queue = view.monitor.queue();
-        if view.age > LULL.1
-            && queue > gauge.threshold()
-            && view.window.last(3 * SAMPLE.0).is_some_and(|it| it.growth() > -PROBE_STEP.1)
-        {
-            self.beliefs.see_rival();
         }
         if self.begin_lull(view) {
             return None;
