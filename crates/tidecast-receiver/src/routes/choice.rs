@@ -47,6 +47,8 @@ pub(crate) struct Reception {
     pub clears_in: Duration,
     /// Whether the console's links have room for a copy of its own.
     pub spare_unicast: bool,
+    /// Whether channels have a lower-effort class. Unicast can then beat them at the neighbours' cost.
+    pub is_lower_effort: bool,
     /// Whether blocks that the application wants first are taking a part of the line.
     pub has_wanted_blocks: bool,
 }

@@ -109,6 +109,7 @@ impl Home {
             most_bps: 1e9,
             clears_in: Duration::ZERO,
             spare_unicast: true,
+            is_lower_effort: false,
             has_wanted_blocks: false,
         };
         self.routes.offer(Some(REPEATERS[0]), &REPEATERS[1..]);

@@ -155,7 +155,9 @@ impl Routes {
         let (slowest_bps, fastest_bps) = reception.lines_bps;
         let low_bps = (LOW_END.0 * slowest_bps).max(LOW_END.1 * fastest_bps);
         let most_bps = WIFI_MULTICAST_BPS.min(low_bps).min(FULL * reception.most_bps);
-        (self.meter.met_queue.is_some() || self.meter.choked_to.is_some()) && self.best.0 < most_bps
+        (self.meter.met_queue.is_some() || self.meter.choked_to.is_some())
+            && self.best.0 < most_bps
+            && !reception.is_lower_effort
     }
 
     /// On unicast: says if that has failed its trial, or has stopped paying since.

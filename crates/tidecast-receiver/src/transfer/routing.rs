@@ -121,6 +121,7 @@ impl Transfer {
             needed_bits: 8.0 * (self.ledger.needed_rows() * ROW_BYTES as u64) as f64,
             poor_bps: (1.0 - CAP_TEST) * line_bps,
             most_bps,
+            is_lower_effort: self.status.advice.lower_effort,
             has_wanted_blocks: !self.is_by_unicast && self.fetches.on_order() > 0,
             lines_bps: self.lines,
             clears_in: if takes_layers { clears_in } else { Duration::ZERO },
