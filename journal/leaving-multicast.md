@@ -77,3 +77,16 @@ That test has passed once since, which does not show that wrong verdicts are gon
 Once this was merged with the quicker climb, a console whose multicast only trickled went straight to unicast, and 13 of 14 runs of `native_multicast_that_trickles_gives_way_to_a_repeater` failed.
 Unicast's trial needs one second of measurement, and a repeater's needs two. Unicast now waits up to 4 s while a repeater that the edge names is untried, and 12 of 12 runs passed.
 It does not wait for the home router's, since most routers have none.
+
+## A lower-effort class
+
+A change elsewhere moved the seeds of `links/lower-effort`, and the neighbours then kept 52% of what they would beside TCP. Consoles had tried unicast before the edges knew that the class was starved.
+Unicast won, since it is not in that class, and a third of all bytes then came that way.
+
+| Rule | Neighbours keep |
+|---|---|
+| No trial while the edge says that such a link is crowded | 52%. The trials begin before that word |
+| That, and a return to layers at that word | 47%. A console with no layer is no witness, so the word stayed away for 330 s |
+| **No trial at all below such a class** | Over 95% on each seed |
+
+The price is that Wi-Fi with a basic rate stays on multicast there, which is a known issue. A trial whose unicast is itself marked as lower effort would tell the two apart.

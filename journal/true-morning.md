@@ -61,3 +61,28 @@ Ten thousand consoles on one machine, with the same failures, gave 1.135 and 1.2
 The eighth had six edges, so no console was invited to a home edge, and no region had over 8,000. **Do 24 real edges admit and key 2,000,000 at once, and keep them through the three failures?**
 Nothing smaller has that many connections or that much talk between edges. The p99 is already known to miss, so the first attempt stops at 8 minutes, just after the killed edges are back.
 It takes 12 hosts of edges, 2 of whole consoles and 48 of summaries, and costs a third of a run to the end.
+
+## The whole, for eight minutes
+
+This was 0d985fd7 on 62 machines, for 88 core-hours. **The run was void.** One host fell 7.1 s behind, and 46 of the 50 hosts of consoles had over 10% of their time stolen, up to 72%. Every host of summaries ran out of CPU.
+
+| Measure | Result | Goal |
+|---|---|---|
+| At once; members | 2,000,000; 1,999,974 | 2,000,000 |
+| Longest silence | **19.1 s** | 10 s |
+| Lost their channel for want of a key | **0.114%** | 0.1% |
+| Members with no key at a switch | **2,206** | 0 |
+| Longest lockout, of 1,800 revoked | 19.0 s, and none opened a packet after it | 30 s |
+| Longest gap in a channel | 1.5 s | |
+| Refused when the run was stopped | **23,953** | 0 |
+| The busiest edge | 3.4 cores, 2.8 GB, and its limit of 130,000 connections | |
+
+The fleet admitted everyone as fast as they came, 5,600 a second. But the crowd was calm only for the first 90 s, with 500,000 consoles. From then on it sent two to four times its usual packets upstream,
+and unicast fell from 12 Gbit/s to about 1.5. After the kills the channel carried 0.5 to 0.7 Gbit/s in place of 1, and no console had finished at 480 s. None of that has been traced.
+
+## What to do before the next attempt
+
+1. **Find what a crowd sends when its sender is late.** All three large runs show the same rise upstream, and in the first it came as the senders stuttered. Late tallies may be a cause that only the lab has, since a line that has passed a slice never sees it.
+   Stopping the fabric's process for a moment brings the rise back with 6,000 consoles on one machine.
+2. **Find why edges were full** when the mean was 83,000. Home edges are chosen by a hash, and 32 regions may be too few to spread evenly. In the eighth, edges that came back also stayed empty.
+3. **Give summaries more room.** 42,000 on eight such cores is too many once anything disturbs them. Have the records say when a host lagged.

@@ -31,6 +31,12 @@ fn a_short_download_on_wifi_with_slow_leaves_is_as_quick_as_by_unicast() {
     assert_as_quick_as_by_unicast("plain-air+slow-leave");
 }
 
+#[test]
+#[should_panic(expected = "slower than by unicast")]
+fn wifi_below_a_lower_effort_class_is_as_quick_as_by_unicast() {
+    assert_as_quick_as_by_unicast("fair-air+link=1000+lower-effort");
+}
+
 /// A trial of unicast may bring a tenth of so short a title, and a wrong verdict nearly all of it.
 #[test]
 fn a_console_on_a_busy_line_or_a_crowded_link_keeps_to_multicast() {
