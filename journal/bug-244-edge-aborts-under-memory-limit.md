@@ -43,3 +43,8 @@ More than four publishers who each have a slow line of their own now share four 
 A tester then saw two bytes wait 29 s behind 60 slow uploads. Titles of up to 1 MiB now have a queue of their own. A larger one still waits half a second for each upload ahead of it, at each turn.
 
 **Tests.** Another test publishes 24 titles on up to four cores. The test above now publishes 64 titles at once, and the edge aborts without the fix. `turns::tests` has the queue, and fails if turns never end or if small titles share the large ones' queue.
+
+## Threads' stacks
+
+The test of an edge with 296 MiB once failed on a very busy machine, and its output was lost. Fifteen runs did not bring that back, so the cause is inferred. During 64 uploads the edge has over 50 threads,
+and a slow disk adds more. Each reserved 2 MiB of stack, all of which such a limit counts. With 512 KiB for the runtime's and the disks' threads, the peak fell from 241 to 246 MiB to 178 to 183, in three runs each.
