@@ -185,7 +185,9 @@ impl Replicator {
         let flow = Flow { group: datagram.to.ip(), source: datagram.from.ip() };
         let key = self.flow_keys.get(&flow).filter(|_| datagram.payload.len() <= LARGEST_PAYLOAD);
         let Some(&key) = key else { return };
-        if age > Self::OVERDUE {
+        // Once it skips, it skips to the present, and so leaves no queue on a full line.
+        let is_skipping = self.flows[key].notice.is_some();
+        if age > if is_skipping { Self::OVERDUE / 4 } else { Self::OVERDUE } {
             self.flows[key].notice = SkipNotice::in_place_of(datagram.payload);
             self.limiter.traffic.overdue += 1;
             return;

@@ -3,6 +3,7 @@
 mod choosing;
 mod fetching;
 mod figures;
+mod housemates;
 mod intake;
 mod routing;
 mod steering;
@@ -45,6 +46,7 @@ pub(crate) struct Transfer {
     pub routes: Routes,
     /// When the layers of the last route will be off the line.
     route_clear_at: Time,
+    following: housemates::Following,
     pub choice: choosing::Choice,
     rate: RateController,
     pub breaker: Breaker,
@@ -104,6 +106,7 @@ impl Transfer {
             routes: Routes::new(seed),
             choice: Default::default(),
             route_clear_at: now,
+            following: Default::default(),
             rate: RateController::new(now, slowest, layout.packet_bits() as f64),
             breaker: Breaker::default(),
             links: SharedLinks::new(seed),
@@ -190,10 +193,17 @@ impl Transfer {
         let look = if delay > SILENCE / 2 { delay } else { SILENCE / 4 };
         self.next_look = self.membership.granted().map(|_| now + look);
         let retry = Some(self.membership.refused_until).filter(|until| *until > now);
-        [self.next_look, retry, self.membership.deadline(), self.fetches.sources.deadline(now)]
-            .into_iter()
-            .flatten()
-            .min()
+        let hurry = (self.next_turn <= now).then_some(now);
+        [
+            self.next_look,
+            hurry,
+            retry,
+            self.membership.deadline(),
+            self.fetches.sources.deadline(now),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Whether it lacks a block that it is to fetch now, and that no decode is about to bring.

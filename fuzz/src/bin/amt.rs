@@ -53,7 +53,10 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step<'_>>| {
             Step::Leave(n) => gateway.set_sources(now, group(n), &[]),
             Step::Multicast(from, to, age, payload) => {
                 let (from, to) = ((source(from), 1).into(), (group(to), 1).into());
-                replicator.receive(Datagram { from, to, payload }, Duration::from_micros(100) * age.into());
+                replicator.receive(
+                    Datagram { from, to, payload },
+                    Duration::from_micros(100) * age.into(),
+                );
             }
             Step::Exchange(a, b) => words = [a, b].map(usize::from),
             Step::Rebind(n) => tunnel.gateway = ([192, 0, 2, n >> 6], n.into()).into(),
@@ -100,7 +103,9 @@ fn round_trip(bytes: &[u8]) {
     assert_eq!(Message::decode(&again), Ok(message));
     match message {
         Message::Query { packet, .. } => _ = decode_query(packet),
-        Message::Update(_, packet) if let Ok(records) = decode_report(packet) => {
+        Message::Update(_, packet) | Message::Housemates(packet)
+            if let Ok(records) = decode_report(packet) =>
+        {
             assert_eq!(decode_report(&encode_report(packet[0] >> 4 == 6, &records)), Ok(records));
         }
         Message::Data(packet) if let Ok(datagram) = Datagram::decode(packet) => {

@@ -52,6 +52,8 @@ fn packets_that_waited_through_a_pause_give_way_to_one_notice() {
     network.age = 2 * Replicator::OVERDUE;
     assert_eq!(network.run(40), [0]);
     network.age = Replicator::OVERDUE;
+    assert_eq!(network.run(10), [0]);
+    network.age = Replicator::TICK;
     network.run(20);
     let is_notice = |(_, payload): &(_, Vec<u8>)| SkipNotice::decode(payload).is_some();
     let (first, rest) = network.homes[0].received.split_first().unwrap();

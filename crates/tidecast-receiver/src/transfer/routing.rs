@@ -33,6 +33,9 @@ impl Transfer {
         let (Switch::Failover(route) | Switch::Trial(route) | Switch::Back(route, _)) = switch;
         self.routes.switch(now, route, &mut self.gateway, outbox);
         self.monitor.forget();
+        self.following = Default::default();
+        // No packet will prompt the turn that joins layers by the new route.
+        self.hurry();
         // Unicast that has stood in goes on until packets come. Otherwise the route is measured afresh.
         if !self.rate.is_silent() || !self.routes.takes_layers() {
             self.rate = RateController::new(now, self.lines.0, self.layout.packet_bits() as f64);
@@ -125,6 +128,7 @@ impl Transfer {
             lines_bps: self.lines,
             clears_in: if takes_layers { clears_in } else { Duration::ZERO },
             spare_unicast: self.status.spare_unicast
+                && !self.following.is_on()
                 && !self.breaker.blames_link()
                 && !self.links.is_full(),
         })

@@ -66,6 +66,7 @@ impl Transfer {
         if let Some(menu) = self.pass_breaker(now, menu, outbox)
             && self.routes.takes_layers()
         {
+            let menu = self.follow_housemates(now, menu);
             self.hold_layers(now, awake_since, menu, outbox);
         }
         self.routes.offer(allowed.router, &self.status.repeaters);

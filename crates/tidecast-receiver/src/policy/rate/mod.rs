@@ -158,10 +158,12 @@ impl RateController {
 
     /// What it believes that layers could bring, with any share that it leaves to another download.
     pub fn capacity_bps(&self) -> f64 {
-        let Beliefs { available_bps, line_bps, own_loss, .. } = self.beliefs;
+        let Beliefs { available_bps, line_bps, alone_bps, own_loss, .. } = self.beliefs;
         let bps = match self.state {
             State::Silent => 0.0,
-            State::Search(_) | State::Pause(_) | State::Share | State::Lull => line_bps,
+            State::Search(_) | State::Pause(_) | State::Share | State::Lull => {
+                line_bps.max(alone_bps)
+            }
             _ => available_bps.min(line_bps),
         };
         bps * (1.0 - own_loss)
