@@ -10,6 +10,7 @@ mod data_dir;
 mod disk;
 mod fingerprints;
 mod https;
+mod huge_pages;
 mod key_log;
 mod link_metrics;
 mod load;

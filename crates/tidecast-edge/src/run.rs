@@ -104,6 +104,7 @@ async fn serve(
     stats.set_max_revoked(config.id, max_revoked.map(|most| most as u64));
     traffic::load(&config.data_dir, &stats);
     tokio::spawn(traffic::keep_saved(config.data_dir.as_path().into(), stats.clone()));
+    tokio::spawn(crate::huge_pages::follow_crowd(stats.clone()));
     let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();
     let limits = Limits { connections, members: config.max_members.map_or(connections, u64::from) };
     let shared = SharedState::new(stats.clone(), limits, config.provider);
