@@ -139,11 +139,21 @@ impl RateController {
         }
         // A step too many costs most then, but only a long download can afford to wait out a deep bucket.
         let seconds_left = 8.0 * self.missing_bytes as f64 / self.menu.most_bps().max(1.0);
-        hold.max(Duration::from_secs_f64((STEP_SHARE * seconds_left).min(DEEPEST_BUCKET / 2.0)))
+        let deep = Duration::from_secs_f64((STEP_SHARE * seconds_left).min(DEEPEST_BUCKET / 2.0));
+        // Any download waits out a usual one before it doubles a rate that may be too much already.
+        let may_double =
+            (self.slowest_line_bps / MOSTLY..self.menu.most_bps() / 4.0).contains(&self.rate());
+        hold.max(deep).max(if may_double { 2 * SAMPLE.0 } else { Duration::ZERO })
     }
 
-    /// Takes a step to these `layers`. Where they are far past the line's best, and leaves are fast, it swaps layers for a smaller one.
-    pub(super) fn take_step(&mut self, climb: Climb, layers: LayerSet) {
+    /// Takes a step to these `layers`, or a smaller one where they are far past the line's best.
+    /// That may take a swap of layers, if leaves are fast.
+    pub(super) fn take_step(&mut self, climb: Climb, mut layers: LayerSet) {
+        let best_bps = (1.0 + PROBE_STEP.1) * self.beliefs.line_bps;
+        if self.rate() < FULL * self.beliefs.line_bps && self.menu.rate(layers) > best_bps {
+            let least_bps = (1.0 + LEAST_STEP) * self.rate().max(climb.origin_bps);
+            layers = self.menu.raise(self.layers, least_bps, best_bps).unwrap_or(layers);
+        }
         let from_bps = self.rate().max(climb.origin_bps).max(self.beliefs.line_bps);
         let [least_bps, most_bps] = [(climb.step / 2.0).min(GENTLE_STEP / 2.0), GENTLE_STEP]
             .map(|step| (1.0 + step) * from_bps);

@@ -16,6 +16,7 @@ mod drain;
 mod follow;
 mod gauge;
 mod hidden_line;
+mod leaves;
 mod link;
 mod lull;
 mod overflow;
@@ -38,6 +39,7 @@ use self::climb::Climb;
 use self::drain::{Cause, Drain, Outcome};
 use self::gauge::Gauge;
 use self::hidden_line::Line;
+use self::leaves::TimedLeave;
 use self::link::LinkMemory;
 pub(crate) use self::link::LinkWord;
 use self::probing::Probing;
@@ -47,7 +49,6 @@ pub(crate) use self::trial::Tried;
 pub(crate) use self::view::Conditions;
 use self::view::View;
 use super::layers::{LayerSet, Menu};
-use crate::path::Gateway;
 use crate::tuning::*;
 
 pub(crate) struct RateController {
@@ -62,6 +63,7 @@ pub(crate) struct RateController {
     clear_at: Time,
     /// When it last left more than a little, however fast it takes leaves to be.
     last_leave: Option<Time>,
+    timed_leave: Option<TimedLeave>,
     beliefs: Beliefs,
     probing: Probing,
     /// What its line carried before a link jammed, until it has measured that again.
@@ -87,6 +89,7 @@ impl RateController {
             leaving: LayerSet::NONE,
             clear_at: now,
             last_leave: None,
+            timed_leave: None,
             beliefs: Beliefs {
                 available_bps: slowest_line_bps,
                 cuts: (0, now),
@@ -230,6 +233,7 @@ impl RateController {
         {
             self.enter(State::Silent, self.least_layers());
         }
+        self.check_timed_leave(&mut conditions);
         if !self.follow_link(&mut conditions) {
             self.review(&mut conditions);
         }
@@ -313,12 +317,6 @@ impl RateController {
     fn restart(&mut self, layers: LayerSet) {
         (self.beliefs.own_loss, self.beliefs.ceiling) = (0.0, None);
         self.enter(State::Climb(Climb::start()), layers);
-    }
-
-    /// Takes in how fast a leave has just proved to be.
-    fn learn_leaves(&mut self, gateway: &mut Gateway, is_fast: Option<bool>) {
-        is_fast.into_iter().for_each(|is_fast| gateway.left(is_fast));
-        self.menu.leave_delay = gateway.leave_delay().as_secs_f64();
     }
 
     /// The congestion does not depend on the rate, so the console goes back to `rate_bps`.
