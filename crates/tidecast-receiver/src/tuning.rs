@@ -138,3 +138,9 @@ pub const HASH_SHARE: f64 = 0.03;
 
 /// The last of a channel may go by unicast, up to this share, when few of a channel's packets bring it.
 pub const TOP_UP: f64 = 2e-4;
+
+pub fn off(name: &str) -> bool {
+    static OFF: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("OFF").unwrap_or_default());
+    OFF.split(',').any(|it| it == name)
+}

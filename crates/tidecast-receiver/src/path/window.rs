@@ -173,7 +173,13 @@ impl<'a> Window<'a> {
         let usual = median(rates).unwrap_or_default();
         let is_usual =
             |(seconds, _, received): &(f64, f64, f64)| *received > 0.85 * usual * seconds - 2.5;
-        all().filter(is_usual).fold((0.0, 0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))
+        // What a token bucket saved up meanwhile comes in the next one.
+        let mut was_usual = true;
+        let is_even = |it: &(f64, f64, f64)| {
+            let is_burst = !std::mem::replace(&mut was_usual, is_usual(it)) && it.2 > usual * it.0 + 2.5;
+            is_usual(it) && (!is_burst || crate::tuning::off("burst"))
+        };
+        all().filter(is_even).fold((0.0, 0.0, 0.0), |a, b| (a.0 + b.0, a.1 + b.1, a.2 + b.2))
     }
 }
 

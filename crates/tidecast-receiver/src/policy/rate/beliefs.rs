@@ -43,6 +43,12 @@ pub(super) struct Beliefs {
     pub is_alone_rough: bool,
     /// How often in a row that download has seemed to pause, and had not.
     pub false_lulls: u32,
+    /// How often in a row its queue has gone as soon as the console gave way.
+    pub false_returns: u32,
+    /// When that download last kept a queue up, though the console had given way.
+    pub rival_seen: Time,
+    /// What was available before it seemed to begin, until it has been seen.
+    pub unshared_bps: f64,
     /// Cuts since the line was last calm for long, and when the last of them was.
     pub cuts: (u32, Time),
     /// Seconds of the line that its token bucket holds.
@@ -106,6 +112,11 @@ impl Beliefs {
         }
         self.others_bps = 0.0;
         reading
+    }
+
+    pub fn see_rival(&mut self, now: Time) {
+        self.alone_bps = self.alone_bps.max(std::mem::take(&mut self.unshared_bps));
+        self.rival_seen = now;
     }
 
     pub fn accept_loss(&mut self, now: Time, loss: f64) {

@@ -257,6 +257,12 @@ impl RateController {
                     self.beliefs.line_bps = self.beliefs.available_bps;
                 }
             }
+            // Beside a flow that gives no way, TCP overflows the queue too, but only a little.
+            Outcome::Overflowing(still)
+                if !is_own && still.queue > 0.0 && still.loss < HEAVY_LOSS / 2.0 && !off("mild") && (leaves_fast || off("mildfast")) =>
+            {
+                self.share()
+            }
             // The first measurement may have been a little high, or a small flow may have begun.
             Outcome::Queued(still) if is_own || self.beliefs.cuts.0 < CUTS => {
                 self.beliefs.cuts = (CUTS, now);

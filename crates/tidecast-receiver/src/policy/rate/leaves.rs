@@ -9,6 +9,7 @@ use super::RateController;
 use super::state::State;
 use super::view::Conditions;
 use crate::path::Gateway;
+use crate::policy::layers::LayerSet;
 use crate::tuning::*;
 
 /// A leave that seemed fast, while a slow one would still be under way.
@@ -17,7 +18,8 @@ pub(super) struct TimedLeave {
     relieved_at: Time,
     /// When a slow one would take effect.
     clear_at: Time,
-    /// What the line carried during the overload.
+    /// The layers that overloaded the line, and what it carried.
+    layers: LayerSet,
     line_bps: f64,
 }
 
@@ -29,8 +31,9 @@ impl RateController {
         self.menu.leave_delay = gateway.leave_delay().as_secs_f64();
         if was_slow && is_fast == Some(true) {
             let line_bps = self.beliefs.available_bps.max(self.beliefs.alone_bps);
+            let layers = self.on_line(self.now);
             let clear_at = std::mem::replace(&mut self.clear_at, self.now);
-            self.timed_leave = Some(TimedLeave { relieved_at: self.now, clear_at, line_bps });
+            self.timed_leave = Some(TimedLeave { relieved_at: self.now, clear_at, layers, line_bps });
         }
     }
 
@@ -39,12 +42,12 @@ impl RateController {
         let Some(timed) = self.timed_leave.filter(|it| self.now < it.clear_at) else { return };
         let since = conditions.settled.unwrap_or(self.now).max(timed.relieved_at).max(self.changed);
         let gauge = self.gauge();
-        let share = timed.line_bps / self.menu.rate(self.layers | self.leaving);
+        let share = timed.line_bps / self.menu.rate(self.layers | timed.layers);
         let overload = gauge.congestion(&conditions.monitor.since(since), gauge.span(3), LOSS);
-        if overload.is_some_and(|it| share < FULL && it.carried < (share / FULL).min(FULL)) {
+        if overload.is_some_and(|it| !off("check") && share < FULL && it.carried < (share / FULL).min(FULL)) {
             conditions.gateway.leaves_fast.take_if(|is_fast| *is_fast);
             self.learn_leaves(conditions.gateway, None);
-            (self.timed_leave, self.clear_at) = (None, timed.clear_at);
+            (self.timed_leave, self.leaving, self.clear_at) = (None, timed.layers, timed.clear_at);
             if let State::Drain(drain) = &mut self.state {
                 (drain.has_retreated, drain.times_leaves) = (false, false);
             }

@@ -35,7 +35,6 @@ impl RateController {
             && view.age < STEADY_SPAN
         {
             self.learn_leaves(gateway, Some(true));
-            self.clear_at = self.now;
         }
         // No other download takes so much, so the line has slowed.
         let overload = gauge
@@ -45,6 +44,11 @@ impl RateController {
             self.beliefs.cuts.0 = 0;
             self.cut(congestion, Cause::Other, self.layers);
             return None;
+        }
+        // By now, half of the line has had the time to empty the console's own queue.
+        let queue = view.monitor.queue();
+        if view.age > LULL.1 && queue > gauge.threshold() && view.window.last(3 * SAMPLE.0).is_some_and(|it| it.growth() > -PROBE_STEP.1) {
+            self.beliefs.see_rival(self.now);
         }
         if self.begin_lull(view) {
             return None;
