@@ -45,8 +45,8 @@ pub(super) struct Beliefs {
     pub false_lulls: u32,
     /// How often in a row its queue has gone as soon as the console gave way.
     pub false_returns: u32,
-    /// When that download last kept a queue up, though the console had given way.
-    pub rival_seen: Time,
+    /// Whether it has kept a queue up since its last pause, though the console had given way.
+    pub is_rival_seen: bool,
     /// What was available before it seemed to begin, until it has been seen.
     pub unshared_bps: f64,
     /// Cuts since the line was last calm for long, and when the last of them was.
@@ -114,9 +114,12 @@ impl Beliefs {
         reading
     }
 
-    pub fn see_rival(&mut self, now: Time) {
-        self.alone_bps = self.alone_bps.max(std::mem::take(&mut self.unshared_bps));
-        self.rival_seen = now;
+    pub fn see_rival(&mut self) {
+        self.is_rival_seen = true;
+        // A download that has just begun seems to pause until it has gathered speed.
+        if self.unshared_bps > 0.0 {
+            (self.alone_bps, self.false_lulls) = (std::mem::take(&mut self.unshared_bps), 0);
+        }
     }
 
     pub fn accept_loss(&mut self, now: Time, loss: f64) {

@@ -40,6 +40,15 @@ impl RateController {
         LULL.0 * (1 << self.beliefs.false_lulls.min(8))
     }
 
+    /// After this long the other download has ended, or was never there.
+    fn longest_lull(&self) -> Duration {
+        match () {
+            () if self.beliefs.unshared_bps > 0.0 => STEADY_SPAN,
+            () if self.rate() < FULL * self.beliefs.line_bps => ROUND,
+            () => DOUBT / 2,
+        }
+    }
+
     pub(super) fn review_lull(&mut self, view: &View<'_>) {
         let View { gauge, window, age, .. } = view;
         let is_queued = view.monitor.backlog().is_some_and(|it| it.length >= 2 * SAMPLE.0);
@@ -47,12 +56,12 @@ impl RateController {
         if is_queued || is_lossy {
             // A token bucket hides the other download's return for a while.
             let was_true = *age > LULL.1 + Duration::from_secs_f64(view.beliefs.bucket);
-            let was_busy = view.beliefs.rival_seen > self.changed_before;
             let beliefs = &mut self.beliefs;
             beliefs.false_lulls = if was_true { 0 } else { beliefs.false_lulls + 1 };
             if !was_true {
                 return self.hold(State::Share, self.beliefs.available_bps);
             }
+            let was_busy = std::mem::take(&mut beliefs.is_rival_seen);
             beliefs.false_returns = if was_busy { 0 } else { beliefs.false_returns + 1 };
             // The queue is the console's own, on a line that has a little less than it had.
             if beliefs.false_returns >= CUTS && !off("returns") {
@@ -66,8 +75,7 @@ impl RateController {
             }
             let most_bps = MOSTLY * beliefs.alone_bps;
             self.enter(State::Share, self.menu.fit(most_bps, self.layers, LULL_CHANGE_COST.1));
-        } else if *age > if self.rate() < FULL * view.beliefs.line_bps { ROUND } else { DOUBT / 2 }
-        {
+        } else if *age > self.longest_lull() {
             self.beliefs.cuts.0 = 0;
             self.probing.next = self.now;
             self.hold(State::Steady, self.beliefs.alone_bps);

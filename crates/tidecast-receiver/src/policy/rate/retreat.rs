@@ -44,13 +44,15 @@ impl RateController {
         let lasts = |(since, then): (Time, f64)| {
             off("lasts") || heard - since >= 2 * SAMPLE.0 && queue < threshold.max(then - threshold)
         };
+        // A console that is short of CPU reads its packets late.
+        let age = (heard - self.changed).max(view.age.saturating_sub(SILENCE));
         let patience = if has_fallen { SILENCE } else { SILENCE / 3 };
         if relief.is_some_and(lasts) {
             let is_shown = drain.congestion.carried < 1.0 - PROBE_STEP.0;
             self.learn_leaves(gateway, is_shown.then_some(true));
             (drain.congestion.queue, drain.has_retreated) = ((queue / 2.0).max(QUEUE.0), true);
             self.drain(drain);
-        } else if view.age.as_secs_f64() > patience.as_secs_f64() + peak.min(DEEPEST_BUCKET) {
+        } else if age.as_secs_f64() > patience.as_secs_f64() + peak.min(DEEPEST_BUCKET) {
             // A queue that has not overflowed yet will go on growing.
             let has_room = view.monitor.last_loss < LOSS;
             drain.congestion.queue =

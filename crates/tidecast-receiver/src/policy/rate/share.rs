@@ -48,7 +48,7 @@ impl RateController {
         // By now, half of the line has had the time to empty the console's own queue.
         let queue = view.monitor.queue();
         if view.age > LULL.1 && queue > gauge.threshold() && view.window.last(3 * SAMPLE.0).is_some_and(|it| it.growth() > -PROBE_STEP.1) {
-            self.beliefs.see_rival(self.now);
+            self.beliefs.see_rival();
         }
         if self.begin_lull(view) {
             return None;

@@ -32,7 +32,7 @@ impl RateController {
         if is_long && now - beliefs.cuts.1 > RETRY {
             beliefs.carried(now, beliefs.available_bps);
             (beliefs.cuts.0, beliefs.alone_bps) = (0, beliefs.available_bps);
-            (beliefs.false_lulls, beliefs.unshared_bps) = (0, 0.0);
+            beliefs.false_lulls = 0;
             (beliefs.search.at, beliefs.is_alone_rough) = (now + 2 * DOUBT, false);
         }
         if now >= self.probing.next {
@@ -65,9 +65,9 @@ impl RateController {
             && self.menu.leave_delay == 0.0
             && congestion.carried > 1.0 - PROBE_STEP.1
             && congestion.queue > 3.0 * self.gauge().threshold() && !off("newcomer");
+        self.beliefs.unshared_bps = if is_newcomer { self.beliefs.available_bps } else { 0.0 };
         if is_newcomer {
             self.beliefs.alone_bps = (1.0 - MARGIN) * congestion.carried_bps;
-            self.beliefs.unshared_bps = self.beliefs.available_bps;
             return self.share();
         }
         match is_losing && congestion.queue > 0.0 && congestion.loss < HEAVY_LOSS / 2.0 {
