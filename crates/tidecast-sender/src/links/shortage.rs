@@ -10,10 +10,12 @@ use super::title_cost::Demand;
 use crate::base::tuning::CROWD_WEIGHT;
 
 /// However urgent the others claim to be, a title weighs this share of what its crowd alone would.
-const LEAST_WEIGHT: f64 = 0.5;
+const LEAST_WEIGHT: f64 = 0.3;
+/// A title's claims are divided by this power of its crowd, so that a few late consoles count beside many.
+const CROWD_DISCOUNT: f64 = 0.65;
 /// A change costs messages, and overfills the link while leaves take effect. So it must gain this much
 /// for the share of a title's layers that it closes, and this much more for the share of its rate.
-const CHANGE_COST: (f64, f64) = (0.15, 0.5);
+const CHANGE_COST: (f64, f64) = (0.1, 0.3);
 
 /// Some layers that a title could have.
 #[derive(Clone, Copy)]
@@ -67,7 +69,7 @@ fn best_step(choices: &[Choice], held: &Choice, room: f64) -> Option<(f64, Choic
 fn weights(titles: &[Demand]) -> impl Iterator<Item = f64> {
     let crowd = |title: &Demand| f64::from(title.usage.crowd.max(1));
     let by_crowd = move |title: &Demand| crowd(title).powf(CROWD_WEIGHT);
-    let by_claims = move |title: &Demand| title.claims.weight() / crowd(title).sqrt();
+    let by_claims = move |title: &Demand| title.claims.weight() / crowd(title).powf(CROWD_DISCOUNT);
     let crowds: f64 = titles.iter().map(by_crowd).sum();
     let claims = titles.iter().map(by_claims).sum::<f64>().max(1.0);
     titles.iter().map(move |it| (by_claims(it) / claims).max(LEAST_WEIGHT * by_crowd(it) / crowds))

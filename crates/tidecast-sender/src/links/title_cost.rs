@@ -109,7 +109,14 @@ fn ladder(cost: &TitleCost, layers: LayerIndex) -> Vec<Rung> {
     let rung = |layers: LayerSet| {
         let (rate_bps, bottom) = (cost.rate(layers), bucket(cost.layer_bps(0)));
         let top = bucket(rate_bps).saturating_add(1);
-        let log_rate = |line| cost.rate(cost.taken(layers, rate(line))).max(1.0).ln() as f32;
+        // What a gap takes from a line counts twice, as that console would be better off with fewer layers open.
+        let taken = |line_bps: f64| {
+            let [own, gapless] = [layers, LayerSet::first(layers.height() - 1)]
+                .map(|it| cost.rate(cost.taken(it, line_bps)).max(1.0).ln() as f32);
+            own - (gapless - own).max(0.0)
+        };
+        let log_rate =
+            |line| (taken(LINE_RANGE.0 * rate(line)) + taken(LINE_RANGE.1 * rate(line))) / 2.0;
         Rung { layers, rate_bps, top, log_rates: (bottom..=top).rev().map(log_rate).collect() }
     };
     (1..=layers).flat_map(|height| with_gaps(cost, height)).map(rung).collect()
@@ -125,5 +132,7 @@ fn with_gaps(cost: &TitleCost, height: LayerIndex) -> Vec<LayerSet> {
     sets
 }
 
+/// A line may be between these multiples of its bucket's rate. One just short of a layer loses much by a gap below that.
+const LINE_RANGE: (f64, f64) = (0.89, 1.05);
 /// So many of the largest layers that are smaller than the highest may be left out.
 const GAPS: usize = 2;
