@@ -60,7 +60,7 @@ impl LinkNews {
         let has_queue = matches!(path.testimony, Some(Testimony::Trouble { queue_ms: 1.., .. }));
         let is_known = told.is_some() || transfer.links.is_full() && !advice.lower_effort;
         (has_queue || advice.is_crowded && !advice.lower_effort)
-            && (!is_known || share < WORSE * WORSE * told.unwrap_or(1.0))
+            && (!is_known || share < WORSE * told.unwrap_or(WORSE))
             && self.trouble[usize::from(share < WORSE)].try_spend(now, RATION.0, RATION.1)
     }
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 
 use crate::layer_set::LayerSet;
+#[doc(hidden)] #[macro_export] macro_rules! k { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<f64> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).ok().map_or($d as f64, |it| it.parse().unwrap())) }}; } //TMP
+#[doc(hidden)] #[macro_export] macro_rules! on { ($n:literal) => { $crate::k!($n, 0) > 0.0 }; } //TMP
 
 /// A link is clear this long after edges close layers. Word takes up to a second to reach the
 /// consoles, and their leaves may take two more.

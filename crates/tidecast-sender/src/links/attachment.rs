@@ -214,6 +214,7 @@ impl Attachment {
             if let Trial::Gained { layers, .. } = &mut trial {
                 *layers = *layers & (self.open() | self.advice.on_trial);
             }
+if tidecast_wire::on!("TR") { println!("TRIAL {} {:.2} t{} {trial:?} {:.1}", self.link(), now.0.as_secs_f64() - 1000.0, self.title.number, if let Trial::Gained { layers, .. } = trial { self.title.rate(layers) / 1e6 } else { 0.0 }); } //TMP
             self.hops
                 .iter()
                 .for_each(|hop| self.table.state(hop.link).note_trial(now, &self.title, trial));
@@ -313,13 +314,16 @@ impl Attachment {
             part.link.relay_bps = lines_bps;
         }
         let copied_at = needs.relayed.map(|relayed| relayed.link).or(repeaters_link);
+        let mut is_news = true;
         for (depth, hop) in self.hops.iter_mut().enumerate() {
             if copied_at == Some(hop.link) {
                 (part.link, part.title.lines_bps, part.member.held) = (from_edge, lines_bps, held);
             }
             let mut state = self.table.state(hop.link);
             advice.is_witness |= depth == 0 && is_witness(needs.lot, state.outlook.members);
-            let is_news = needs
+            // Trouble that a lower link's verdict has explained is no evidence against those above.
+            is_news |= tidecast_wire::on!("OLDUP"); //TMP
+            is_news &= needs
                 .testified
                 .zip(needs.path.trouble())
                 .is_none_or(|(at, share)| state.outlook.judged.is_outdated_by(at, share));
@@ -342,7 +346,9 @@ impl Attachment {
             (advice.gaps, advice.is_short) =
                 (advice.gaps | gaps, advice.is_short || outlook.is_short);
             if let Some(gaps) = outlook.trial_gaps {
-                let gap = gaps[usize::from(needs.path.leaves_slowly)].as_millis();
+                // A trial shows no more than its console's line carries, so those with most to spare make most.
+                let haste = (needs.line_bps as f64 / self.title.rate(open).max(1.0) - 0.5).clamp(0.5, 2.0);
+                let gap = gaps[usize::from(needs.path.leaves_slowly)].div_f64(haste.powf(tidecast_wire::k!("HASTE", 1.0))).as_millis();
                 advice.trial_gap_ms = advice.trial_gap_ms.max(gap.try_into().unwrap_or(u32::MAX));
             }
             advice.is_crowded |= outlook.is_crowded;
@@ -396,6 +402,7 @@ impl Attachment {
                 } else {
                     wanted_bps
                 },
+                has_found_line: needs.path.has_found_line,
                 ignores_gaps: needs.ignores_gaps,
                 channel: channel.unwrap_or(0) as u8,
                 held: channel.map_or(LayerSet::NONE, |_| needs.path.held),

@@ -17,27 +17,37 @@ const URGENCY: (f64, f64) = (4.0, 0.25);
 /// No stretch counts as more, which bounds what a console gains by lying.
 const WORST_STRETCH: f64 = 3.0;
 
+/// The slowest and fastest lines on sale, and the fastest that a console has found below one link.
+#[derive(Clone, Copy)]
+pub(crate) struct Lines {
+    pub slowest_bps: f64,
+    pub fastest_bps: f64,
+    pub fastest_found_bps: Option<f64>,
+}
+
 /// One console's claim on a full link.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Claim {
     /// The bucket of its line, or of a guess at that.
     line: u8,
     /// What it weighs for each bit a second of that line.
-    urgency: u16,
+    urgency: u32,
 }
 
 impl Claim {
-    /// The claim of a console that has reported this, and has had `seen_bps` on one of these lines on sale.
+    /// The claim of a console that has reported this, and has had `seen_bps` on one of these lines.
     pub fn new(
         report: Option<&Measurements>,
         layout: &Layout,
-        (seen_bps, has_ever_found): (u64, bool),
-        (slowest, fastest): (u64, u64),
+        (seen_bps, found_bps): (u64, u64),
+        lines: Lines,
     ) -> Self {
-        let (seen, slowest, fastest) = (seen_bps as f64, slowest as f64, fastest as f64);
+        let (seen, slowest, fastest) = (seen_bps as f64, lines.slowest_bps, lines.fastest_bps);
         // A console can't find its line until it is given that much, so an unknown one is guessed high.
-        let guess = (2.0 * seen).max(4.0 * (slowest * fastest).sqrt());
-        let guess = if has_ever_found { 1.3 * seen } else { guess };
+        let usual = tidecast_wire::k!("GUESS", 4.0) * (slowest * fastest).sqrt();
+        let guess = (tidecast_wire::k!("SEEN", 1.5) * seen).max(lines.fastest_found_bps.map_or(usual, |it| usual.min(tidecast_wire::k!("NB", 1.3) * it)));
+        // One that has lost its limit in a probe is likely to find it again close by.
+        let guess = if seen < 1.15 * found_bps as f64 { 1.3 * seen } else { guess };
         let line_bps = if report.is_some_and(|it| it.path.has_found_line) { seen } else { guess };
         let line_bps = line_bps.clamp(slowest, fastest);
         let ideal = 8.0 * layout.length().max(1) as f64 / line_bps;
@@ -45,16 +55,16 @@ impl Claim {
             let left = f64::from(it.missing_blocks) / f64::from(layout.blocks().max(1));
             (it.elapsed_ms as f64 / 1e3 / ideal, left.min(1.0))
         });
-        let stretch = (spent + 1.06 * left).clamp(1.0, WORST_STRETCH);
-        let urgency = 8.0 * stretch.powf(URGENCY.0) / (0.1 + left).powf(URGENCY.1);
+        let stretch = (spent + 1.06 * left).clamp(1.0, tidecast_wire::k!("WS", WORST_STRETCH));
+        let urgency = 64.0 * stretch.powf(tidecast_wire::k!("URG", 5.0)) / ((0.1 + left) * (ideal / 100.0).powf(tidecast_wire::k!("ABS", 1.0))).powf(tidecast_wire::k!("URG1", 0.4));
         // Steps of a quarter of an octave spare the links a recount at most reports.
-        Self { line: bucket(line_bps), urgency: rate(bucket(urgency)) as u16 }
+        Self { line: bucket(line_bps), urgency: rate(bucket(urgency)) as u32 }
     }
 
     /// The same, for a console that a lower link holds to this rate.
     pub(super) fn within(self, rate_bps: f64) -> Self {
         let line = self.line.min(bucket(rate_bps).saturating_add(1));
-        Self { line, urgency: (f64::from(self.urgency) * rate(self.line) / rate(line)) as u16 }
+        Self { line, urgency: (f64::from(self.urgency) * rate(self.line) / rate(line)) as u32 }
     }
 
     pub(super) fn line_bps(self) -> f64 {
@@ -76,6 +86,7 @@ pub(super) struct Member {
     pub claim: Claim,
     /// The most that it would take, however much were open.
     pub most_bps: u64,
+    pub has_found_line: bool,
     pub ignores_gaps: bool,
     pub channel: u8,
     pub held: LayerSet,
@@ -100,12 +111,16 @@ pub struct Claims {
     /// How many would join the layers of a gap.
     #[n(4)]
     pub(super) ignoring_gaps: u64,
+    /// The bucket of the fastest line that any has found, even if it has gone since.
+    #[n(5)]
+    pub(super) fastest_line: Option<u8>,
 }
 
 impl Claims {
     /// Counts a console if `by` is 1, and takes it back if it is -1.
     pub(super) fn change(&mut self, member: &Member, by: i64) {
         self.urgency.change(member.claim.line, by * i64::from(member.claim.urgency));
+        self.fastest_line = self.fastest_line.max(member.has_found_line.then_some(member.claim.line));
         self.most_bps = self.most_bps.saturating_add_signed(by * member.most_bps as i64);
         self.ignoring_gaps =
             self.ignoring_gaps.saturating_add_signed(by * i64::from(member.ignores_gaps));
@@ -118,6 +133,7 @@ impl Claims {
         self.held.resize(channels, LayerSet::NONE);
         self.held.iter_mut().zip(&other.held).for_each(|(own, other)| *own = *own | *other);
         self.ignoring_gaps = self.ignoring_gaps.saturating_add(other.ignoring_gaps);
+        self.fastest_line = self.fastest_line.max(other.fastest_line);
         self.open = self.open | other.open;
     }
 

@@ -300,6 +300,7 @@ impl LinkState {
         self.hear_witnesses(now, &titles);
         let rate_bps = self.room.bps(now);
         self.room_bps = self.room.is_cut(now).then_some(rate_bps);
+let rate_bps = self.supply.rate_bps.min((rate_bps as f64 * tidecast_wire::k!("FILL", 1.0)) as u64); //TMP
         let division = divide(Supply { rate_bps, ..self.supply }, &self.total, &titles);
         (self.multicast_bps, self.unicast_bps) = (division.multicast_bps, division.unicast_bps);
         self.follow_division(now, &titles, &division);
@@ -341,7 +342,7 @@ impl LinkState {
         self.others.retain(|_, (heard, _)| is_fresh(heard));
         self.others_evidence.retain(|edge, _| self.others.contains_key(edge));
         self.titles.retain(|_, title| {
-            title.others.retain(|_, (heard, _)| is_fresh(heard));
+            title.others.retain(|_, (heard, _)| now - *heard < Duration::from_secs_f64(tidecast_wire::k!("ORPH", 9.0)));
             title.has_consoles() || title.is_told || !title.others.is_empty()
         });
     }

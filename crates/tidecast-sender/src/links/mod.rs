@@ -33,7 +33,7 @@ mod usage;
 mod witnesses;
 
 pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
-pub(crate) use claims::Claim;
+pub(crate) use claims::{Claim, Lines};
 pub use claims::Claims;
 pub use division::{Division, Opening, Supply, divide};
 pub(crate) use home::EdgeLoads;

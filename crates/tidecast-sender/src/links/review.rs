@@ -117,6 +117,7 @@ impl LinkReview {
                 table.note_news(link);
             }
             let Some((usage, (evidence, room), titles)) = word else { continue };
+if tidecast_wire::on!("TR") { println!("LK {link} {} {:.2} {}", me.0, now.0.as_secs_f64() - 1000.0, state.dump(now)); } //TMP
             tracing::debug!(?now, edge = me.0, status = ?state.status(&table.map.link(link).name, &Default::default(), None), "reviewed a link");
             let edges = catalogue.edges.keys().copied();
             // A relay may report to any edge, and is told by that which titles are in demand.

@@ -88,7 +88,7 @@ impl Room {
 
     pub fn bps(&self, now: Time) -> u64 {
         self.latest.map_or(self.map_bps, |(estimate, at)| {
-            let hold = if estimate.is_limit { HOLD.0 * self.steadiness() } else { HOLD.1 };
+            let hold = if estimate.is_limit { HOLD.0 * self.steadiness() } else { Duration::from_secs_f64(tidecast_wire::k!("H1", 3.0)) };
             let steps = (now - (at + hold)).div_duration_f64(GROWTH).ceil();
             // The first step adds a fifth, and the seventh doubles it.
             let doublings = steps * (steps + 3.0) / 16.0;

@@ -67,10 +67,10 @@ fn best_step(choices: &[Choice], held: &Choice, room: f64) -> Option<(f64, Choic
 fn weights(titles: &[Demand]) -> impl Iterator<Item = f64> {
     let crowd = |title: &Demand| f64::from(title.usage.crowd.max(1));
     let by_crowd = move |title: &Demand| crowd(title).powf(CROWD_WEIGHT);
-    let by_claims = move |title: &Demand| title.claims.weight() / crowd(title).sqrt();
+    let by_claims = move |title: &Demand| title.claims.weight() / crowd(title).powf(tidecast_wire::k!("CW", 0.65));
     let crowds: f64 = titles.iter().map(by_crowd).sum();
     let claims = titles.iter().map(by_claims).sum::<f64>().max(1.0);
-    titles.iter().map(move |it| (by_claims(it) / claims).max(LEAST_WEIGHT * by_crowd(it) / crowds))
+    titles.iter().map(move |it| (by_claims(it) / claims).max(tidecast_wire::k!("LW", 0.3) * by_crowd(it) / crowds))
 }
 
 fn choices(title: &Demand, weight: f64, may_leave_gaps: bool, room: f64) -> Vec<Choice> {
@@ -84,8 +84,8 @@ fn choices(title: &Demand, weight: f64, may_leave_gaps: bool, room: f64) -> Vec<
         let used: f64 = lines.iter().map(|(line, share)| share * rung.log_rate_on(*line)).sum();
         // Layers that are wanted only for probes are worth a little too.
         let spare = rung.log_rate_on(u8::MAX) * if lines.is_empty() { 1.0 } else { 1e-3 };
-        let change = CHANGE_COST.0 * cost.rate(claims.open.without(rung.layers)) / open_bps
-            + CHANGE_COST.1 * (1.0 - cost_bps / paid_bps).max(0.0);
+        let change = tidecast_wire::k!("CC0", 0.1) * cost.rate(claims.open.without(rung.layers)) / open_bps
+            + tidecast_wire::k!("CC1", 0.3) * (1.0 - cost_bps / paid_bps).max(0.0);
         Choice { layers: rung.layers, cost_bps, worth: weight * (used + spare - change) }
     };
     let is_possible = |rung: &&Rung| {

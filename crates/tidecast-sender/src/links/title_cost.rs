@@ -109,7 +109,13 @@ fn ladder(cost: &TitleCost, layers: LayerIndex) -> Vec<Rung> {
     let rung = |layers: LayerSet| {
         let (rate_bps, bottom) = (cost.rate(layers), bucket(cost.layer_bps(0)));
         let top = bucket(rate_bps).saturating_add(1);
-        let log_rate = |line| cost.rate(cost.taken(layers, rate(line))).max(1.0).ln() as f32;
+        // A line may be anywhere in its bucket, and one just short of a layer loses much by a gap below that.
+        let taken = |line_bps: f64| {
+            let [own, gapless] = [layers, LayerSet::first(layers.height() - 1)]
+                .map(|it| cost.rate(cost.taken(it, line_bps)).max(1.0).ln() as f32);
+            own - tidecast_wire::k!("HARM", 2.0) as f32 * (gapless - own).max(0.0)
+        };
+        let log_rate = |line| (taken(tidecast_wire::k!("LO", 0.89) * rate(line)) + taken(tidecast_wire::k!("HI", 1.05) * rate(line))) / 2.0;
         Rung { layers, rate_bps, top, log_rates: (bottom..=top).rev().map(log_rate).collect() }
     };
     (1..=layers).flat_map(|height| with_gaps(cost, height)).map(rung).collect()

@@ -10,7 +10,7 @@ use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reporte
 use tidecast_wire::time::Time;
 
 use crate::base::tuning::{SMALL_FETCH_BLOCKS, SWEEP};
-use crate::links::{Claim, Reception};
+use crate::links::{Claim, Lines, Reception};
 
 /// A console that gets little multicast tries it again now and then, and is judged over this long.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -36,7 +36,8 @@ pub(super) struct Progress {
     pub reception: Reception,
     /// The open layers that it last reported, or those that it is likely to hold since it was told of a change.
     pub held: LayerSet,
-    has_ever_found_line: bool,
+    /// Its line, as of the last report that had found its limit.
+    found_bps: u64,
 }
 
 impl Progress {
@@ -51,7 +52,7 @@ impl Progress {
             unicast_bps: 0,
             reception: Reception::Unknown,
             held: LayerSet::NONE,
-            has_ever_found_line: false,
+            found_bps: 0,
         }
     }
 
@@ -70,7 +71,9 @@ impl Progress {
         let is_late = self.lateness(now, new.elapsed_ms) > patience;
         let (by_channels, by_unicast) = self.measure(now, new, layout, open_bps);
 
-        self.has_ever_found_line |= new.path.has_found_line;
+        if new.path.has_found_line {
+ self.found_bps = self.line_bps().unwrap_or(0);
+}
         // A false report can only flatter this figure.
         let add = |sum: u64, bytes| sum.saturating_add(bytes).min(MOST_COPIES * layout.length());
         self.withheld = (add(self.withheld.0, by_channels), add(self.withheld.1, by_unicast));
@@ -160,13 +163,13 @@ impl Progress {
         }
     }
 
-    /// Its claim on a full link, where these are the slowest and the fastest line on sale.
-    pub fn claim(&self, layout: &Layout, lines_bps: (u64, u64)) -> Claim {
+    /// Its claim on a full link, if it has one of these lines.
+    pub fn claim(&self, layout: &Layout, lines: Lines) -> Claim {
         Claim::new(
             self.latest.as_ref(),
             layout,
-            (self.line_bps().unwrap_or(0), self.has_ever_found_line),
-            lines_bps,
+            (self.line_bps().unwrap_or(0), self.found_bps),
+lines,
         )
     }
 

@@ -142,6 +142,8 @@ impl Figures {
         };
         let bytes = |second: &Second| second.down.values().map(|count| count.bytes as f64).sum();
         let downloads = Vec::from_iter(consoles().map(download));
+if tidecast_wire::on!("DUMP") { let mut o = String::new(); for (c, d) in downloads.iter().enumerate() { let u = &scenario.customers[c]; o += &format!("DL {} {c} {} {} {} {:.2} {:.2} {:.3} {:.3} {:.3} {}\n", scenario.seed, u.link, u.title, u.rate_bps, u.arrives.as_secs_f64(), d.seconds, d.line_stretch, d.best_stretch, d.stretch, u.line.leave_delay.as_secs()); if tidecast_wire::on!("TR") { o += &format!("IN {c} {:?}\n", Vec::from_iter(outcome.intake[c].iter().map(|it| it.needed_bytes))); } } print!("{o}"); } //TMP
+if tidecast_wire::on!("TR") { for f in &scenario.faults { if let Some((l, tidecast_fabric::Change::Rate { factor })) = f.trouble.of_link() { println!("FA {l} {} {} {}", f.at.as_secs_f64(), f.lasts.as_secs_f64(), factor * scenario.links.get(l).map_or(scenario.provider.backbone_bps, |it| it.rate_bps) as f64); } } } //TMP
         let both_ways = offered().chain(outcome.traffic.iter().flat_map(|second| &second.up));
         let control = both_ways.filter(|it| *it.0 == Cause::Control).map(|it| it.1.packets as f64);
         let minutes: f64 = downloads.iter().map(|it| it.seconds / 60.0).sum();

@@ -46,6 +46,8 @@ impl Climb {
             .then(|| raise(step.min(GENTLE_STEP) / 2.0))
             .flatten()
             .filter(|it| menu.rate(*it) < origin_bps * (1.0 + 3.0 * step))
+            // Where a link leaves a gap in the layers, only a step across it gains much.
+            .or_else(|| raise(GENTLE_STEP / 2.0).filter(|_| step >= DOUBLING))
             .or_else(|| raise(LEAST_STEP))?;
         Some((Self { origin: held, origin_bps, previous: held, step }, layers))
     }

@@ -13,7 +13,10 @@ use crate::policy::layers::LayerSet;
 use crate::tuning::*;
 
 /// Below a crowded link, a limit that has been met only once is probed again this soon.
-const SECOND_LOOK: Duration = Duration::from_secs(4);
+const SECOND_LOOK: Duration = Duration::from_secs(3);
+/// That probe takes at least and about so many times the limit. A full link takes the same share of
+/// any rate, so only the line can keep such a leap from gaining.
+const LEAP: (f64, f64) = (1.2, 1.6);
 
 /// How well the console knows the limit of its own line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +41,9 @@ pub(super) struct HiddenLine {
     has_more: bool,
     /// What was available before the present rise.
     rose_from_bps: Option<f64>,
+    /// What its last step took, and when it may look again at a limit that it has not confirmed.
+    rose_to_bps: f64,
+    next_look: Time,
     /// When the next probe was due, as of the last turn.
     next_probe: Time,
     /// On a full link: when it may next step up, and the share that got through before its last step.
@@ -77,11 +83,9 @@ impl RateController {
                 self.probing.next = line.next_probe;
             }
         }
-        if word.is_crowded && line.known != Line::Confirmed {
-            self.probing.next = self.probing.next.min(self.now + SECOND_LOOK);
-        }
         line.next_probe = self.probing.next;
         if self.state.is_rising() {
+            line.rose_to_bps = self.menu.rate(self.layers);
             line.rose_from_bps.get_or_insert(self.beliefs.available_bps.min(self.beliefs.line_bps));
         } else if let Some(from_bps) = line.rose_from_bps.take() {
             self.end_rise(from_bps, word.is_crowded);
@@ -90,6 +94,7 @@ impl RateController {
 
     fn end_rise(&mut self, from_bps: f64, is_crowded: bool) {
         let gain = self.beliefs.available_bps / from_bps.max(1.0) - 1.0;
+        self.link.line.next_look = self.now + SECOND_LOOK;
         // A line seldom falls just as it is probed.
         if is_crowded && gain < -PROBE_STEP.0 && matches!(self.state, State::Drain(_)) {
             return self.beliefs.available_bps = from_bps;
@@ -98,8 +103,10 @@ impl RateController {
         if was_stopped {
             self.link.line.found_bps = self.beliefs.line_bps;
         }
+        // A link's queue would stop a small step just as the line does.
+        let is_telling = !is_crowded || self.link.line.rose_to_bps > LEAP.0 * from_bps;
         self.link.line.known = match self.link.line.known {
-            Line::Found if was_stopped && gain.abs() < PROBE_STEP.0 => Line::Confirmed,
+            Line::Found if was_stopped && is_telling && gain.abs() < PROBE_STEP.0 => Line::Confirmed,
             known @ (Line::Found | Line::Confirmed) if gain < PROBE_STEP.0 => known,
             _ if was_stopped => Line::Found,
             _ => Line::Unknown,
@@ -115,14 +122,9 @@ impl RateController {
                 self.beliefs.carried(self.now, self.rate().max(self.beliefs.available_bps));
                 self.settle(self.layers);
             }
-            State::Steady
-                if std::mem::take(&mut self.link.line.has_more) && !self.has_found_line() =>
-            {
-                let (origin, origin_bps, layers) =
-                    (self.fit(), self.beliefs.available_bps, self.leap(2.0));
-                if self.menu.rate(layers) < (1.0 + LEAST_STEP) * origin_bps {
-                    return false;
-                }
+            State::Steady => {
+                let Some(layers) = self.look_for_line(is_calm) else { return false };
+                let (origin, origin_bps) = (self.fit(), self.beliefs.available_bps);
                 let climb = Climb { origin, origin_bps, previous: origin, ..Climb::start() };
                 self.enter(State::Climb(climb), layers);
             }
@@ -131,11 +133,31 @@ impl RateController {
         true
     }
 
+    /// The layers for a leap past what its line is known to carry, if one is due.
+    fn look_for_line(&mut self, is_calm: bool) -> Option<LayerSet> {
+        let (from_bps, line) = (self.beliefs.available_bps, &mut self.link.line);
+        let is_due = (self.link.is_crowded || line.is_held_back && tidecast_wire::k!("SHORT", 1) > 0.0) && is_calm && self.now >= line.next_look;
+        if is_due {
+            line.next_look = self.now + STEADY_SPAN;
+        }
+        match (std::mem::take(&mut line.has_more), line.known) {
+            (has_more, Line::Unknown) if has_more || is_due => {
+                let least_bps = (1.0 + LEAST_STEP) * from_bps;
+                let layers = Some(self.leap(2.0)).filter(|it| self.menu.rate(*it) >= least_bps);
+                layers.or_else(|| self.menu.raise(self.fit(), LEAP.0 * from_bps, 0.0))
+            }
+            (_, Line::Found) if is_due => {
+                self.menu.raise(self.fit(), LEAP.0 * from_bps, LEAP.1 * from_bps)
+            }
+            _ => None,
+        }
+    }
+
     /// Climbs by what arrives, since a full link's queue hides the line's own. A link takes the same
     /// share at any rate, so a step that loses more has met the line.
     pub(super) fn feel_for_line(&mut self, conditions: &Conditions<'_>) {
         // Only a lower-effort class stays full for so long that a console can't wait to find its line.
-        let enough = if conditions.link.lower_effort { Line::Confirmed } else { Line::Found };
+        let enough = if conditions.link.lower_effort || tidecast_wire::on!("FEEL") { Line::Confirmed } else { Line::Found };
         let window =
             conditions.monitor.since(conditions.settled.unwrap_or(self.now).max(self.changed));
         let is_due = self.link.line.known < enough && window.covers(STEADY_SPAN / 2);
@@ -154,7 +176,7 @@ impl RateController {
         }
         if !is_worse {
             line.share = carried;
-        } else if carried_bps > FULL * before_bps && conditions.link.lower_effort {
+        } else if carried_bps > FULL * before_bps && (conditions.link.lower_effort || tidecast_wire::on!("FEEL")) {
             let is_again =
                 line.known == Line::Found && carried_bps < (1.0 + PROBE_STEP.0) * before_bps;
             line.known = if is_again { Line::Confirmed } else { Line::Found };

@@ -36,7 +36,7 @@ enum Stage {
     /// It held `origin` before the first step.
     Rising { origin: LayerSet },
     /// It has left the closed layers, and waits for the queue to go.
-    Clearing { layers: LayerSet, was_plain: bool },
+    Clearing { layers: LayerSet, was_plain: bool, lingers: bool },
 }
 
 /// A trial that is over.
@@ -58,7 +58,7 @@ impl RateController {
     pub fn layers_on_links(&self) -> LayerSet {
         match self.link.trials.stage {
             Some(Stage::Rising { origin }) => origin,
-            Some(Stage::Clearing { layers, .. }) => self.layers | layers,
+            Some(Stage::Clearing { layers, lingers: true, .. }) => self.layers | layers,
             _ => self.layers,
         }
     }
@@ -68,8 +68,12 @@ impl RateController {
         let stage = self.link.trials.stage.filter(|_| self.state == State::Steady);
         self.link.trials.stage = match stage {
             Some(Stage::Rising { origin }) => self.review_trial(origin, conditions),
-            Some(Stage::Clearing { was_plain, .. }) => {
-                stage.filter(|_| !self.has_cleared(was_plain, conditions))
+            Some(Stage::Clearing { layers, was_plain, lingers }) => {
+                (!self.has_cleared(was_plain, conditions)).then(|| Stage::Clearing {
+                    layers,
+                    was_plain,
+                    lingers: lingers || self.finds_queue_lingering(conditions),
+                })
             }
             None if is_calm && conditions.link.is_trial_due && self.wants_more() => {
                 self.step_up(self.layers, conditions.link.on_trial)
@@ -91,6 +95,10 @@ impl RateController {
 
     fn step_up(&mut self, origin: LayerSet, menu: Option<Menu>) -> Option<Stage> {
         let rate = self.rate();
+        // Past its line's rate, a trial shows nothing more of the link.
+        if self.has_found_line() && rate > FULL * self.beliefs.available_bps.max(self.beliefs.line_bps) {
+            return None;
+        }
         let layers = menu?.raise(self.layers, (1.0 + STEP.0) * rate, (1.0 + STEP.1) * rate)?;
         self.enter(State::Steady, layers);
         Some(Stage::Rising { origin })
@@ -125,20 +133,32 @@ impl RateController {
             false => met_link.then_some(Trial::NoRoom),
         };
         tracing::debug!(?trial, carried, "tried a link");
-        let is_news = has_gained || self.may_clear_slowly();
+        let lingers = self.may_clear_slowly();
+        let is_news = has_gained || lingers;
+        // Whatever ended the trial, the line has carried this much.
+        if !met_link && DISCOUNT * carried_bps > self.beliefs.available_bps && tidecast_wire::k!("LEARN", 1) > 0.0 {
+            self.beliefs.carried(self.now, DISCOUNT * carried_bps);
+        }
         self.link.trials.last = Some(Tried { at: self.now, trial, is_news });
         self.enter(State::Steady, origin);
-        is_full.then_some(Stage::Clearing { layers, was_plain: carried < FULL })
+        is_full.then_some(Stage::Clearing { layers, was_plain: carried < FULL, lingers })
+    }
+
+    /// Witnesses are about to report a queue that outlasts its trial, and the edges must know its cause.
+    fn finds_queue_lingering(&mut self, conditions: &Conditions<'_>) -> bool {
+        let window = conditions.monitor.since(self.changed);
+        let lingers =
+            self.now - self.changed > SILENCE / 2 && window.growth() > -LOSS && window.len() > 2;
+        if lingers {
+            self.link.trials.last = Some(Tried { at: self.now, trial: None, is_news: true });
+        }
+        lingers
     }
 
     fn has_cleared(&mut self, was_plain: bool, conditions: &mut Conditions<'_>) -> bool {
         let (age, window) = (self.now - self.changed, conditions.monitor.since(self.changed));
         let is_clear = window.last(3 * SAMPLE.0).is_some_and(|it| self.gauge().is_calm(&it));
         if !is_clear && age < ROUND {
-            // Witnesses are about to report this queue, and the edges must know its cause.
-            if age > SILENCE / 3 && window.growth() > -LOSS && window.len() > 2 {
-                self.link.trials.last.iter_mut().for_each(|it| it.is_news = true);
-            }
             return false;
         }
 

@@ -8,6 +8,7 @@ use tidecast_wire::time::Time;
 
 use super::LinkState;
 use crate::base::tuning::CHANNEL_FILL;
+use crate::links::claims::rate;
 use crate::links::division::Division;
 use crate::links::link_title::LinkTitle;
 use crate::links::outlook::Outlook;
@@ -18,6 +19,7 @@ use crate::links::witnesses::{Evidence, verdict};
 const TRIAL_GAPS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(6));
 
 impl LinkState {
+pub fn dump(&self, now: Time) -> String { let mut o = format!("room {:.1}{}{} ", self.room.bps(now) as f64 / 1e6, if now < self.room.cut_until { "C" } else if now < self.room.full_until { "F" } else { " " }, if self.is_jammed() { "J" } else { "" }); for (n, t) in &self.titles { let d = t.demand(); o += &format!("| t{n} n{} want {:.1} open {:.1} {:b} held {:.1} w {:.0} ", d.usage.crowd, d.charge(d.wanted()) / 1e6, d.cost.rate(d.claims.open) / 1e6, d.claims.open.iter().map(|l| 1u32 << l).sum::<u32>(), d.held_bps() / 1e6, d.claims.weight() / 1e7); } o } //TMP
     /// Takes in a trial by a console of this title.
     pub fn note_trial(&mut self, now: Time, cost: &TitleCost, trial: Trial) {
         let Trial::Gained { layers, carried, met_link } = trial else {
@@ -33,6 +35,11 @@ impl LinkState {
             let share = if carried < 1000 { f64::from(carried) / 1e3 } else { 1.01 / CHANNEL_FILL };
             self.room.raise(now, (offered_bps * share) as u64, met_link);
         }
+    }
+
+    /// The fastest line that a console below it has found.
+    pub fn fastest_line_bps(&self) -> Option<f64> {
+        self.titles.values().filter_map(LinkTitle::fastest_line).max().map(rate)
     }
 
     pub(super) fn demands(&self) -> Vec<Demand> {
@@ -62,6 +69,7 @@ impl LinkState {
                 .zip(titles)
                 .map(|(it, all)| it.recent_bps(self.room.judged.until.min(now), &all.claims))
                 .sum();
+if tidecast_wire::on!("TR") { println!("EV {:.2} {verdict:.2?} load {:.1}", now.0.as_secs_f64() - 1000.0, layers_bps / 1e6); } //TMP
             tracing::debug!(?now, ?verdict, layers_bps, "a link is full");
             self.room.note_verdict(now, verdict, layers_bps + self.unicast_load_bps());
         }
@@ -88,7 +96,7 @@ impl LinkState {
     /// A console with slow leaves overfills the link for seconds, so it seldom makes a trial while others can.
     fn trial_gaps(&self) -> [Duration; 2] {
         let [all, quick] = [self.total.held_back, self.total.held_back_quick].map(rounded);
-        let slow = TRIAL_GAPS.1 * if self.total.held_back_quick > 0 { 6 } else { 1 };
+        let slow = TRIAL_GAPS.1 * (1 + 5 * self.total.held_back_quick.min(quick));
         [TRIAL_GAPS.0 * quick, slow * all].map(|gap| gap * self.room.steadiness())
     }
 
