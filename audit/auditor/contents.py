@@ -17,7 +17,8 @@ from .tesla import Chains
 SAMPLE = 60
 # The percentages of the generations at which five parts meet, and two.
 PART_BOUNDS = [(0, 20, 48, 72, 90, 100), (0, 85, 100)]
-FIRST_SWEEP, MOST_SWEEPS, SWEEP_BPS = 6, 4, 225_000_000
+FIRST_SWEEP = 6
+SWEEP_MBITS = [270, 210, 270, 210, 270, 270, 210, 270, 210, 270]
 # Rates count an IPv4 header.
 IPV6_EXTRA = 20
 CRC_BITS, CRC_MASK = 32, 0xFFFF_FFFF
@@ -53,8 +54,10 @@ class Published:
         if (nth := channel_index - FIRST_SWEEP) >= 0:
             rows = len(self._rows[0])
             bits = (rows + 8 + rows // 600) * COLUMNS * (SYMBOL_BYTES + SYMBOL_OVERHEAD - IPV6_EXTRA) * 8
-            dwell_ms = -(-1000 * bits // SWEEP_BPS)
-            return [Sweep(count, count * nth // sweeps, dwell_ms) for sweeps in range(nth + 1, MOST_SWEEPS + 1)]
+            pace = SWEEP_MBITS[nth]
+            dwell_ms, before = -(-bits // (1000 * pace)), SWEEP_MBITS[:nth].count(pace)
+            counts = range(before + 1, SWEEP_MBITS.count(pace) + 1)
+            return [Sweep(count, count * before // alike, dwell_ms) for alike in counts]
         ends = [bounds[channel_index - 1 : channel_index + 1] for bounds in PART_BOUNDS if channel_index < len(bounds)]
         return [part for start, end in ends if (part := range(count * start // 100, count * end // 100))]
 

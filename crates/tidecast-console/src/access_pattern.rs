@@ -1,7 +1,7 @@
 //! The sizes, places and intervals by which a download uses its disk. `tidecast-disk` models consoles' disks from them.
 
 pub use crate::backlog::Backlog;
-pub use crate::disk_speed::{PROBE, SLOW_DISK, WORTH_PROBING};
+pub use crate::disk_speed::{PROBE, WORTH_PROBING, speed_of};
 pub use crate::file_sink::checkpoint::{WRITE_OUT, block_interval};
 pub use crate::file_sink::read_back::RUN as READ_BACK_RUN;
 pub use crate::file_sink::record::slot;

@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::Instant;
 
+use tidecast_receiver::DiskSpeed;
 use tidecast_wire::pages::Pages;
 
 /// Below this many bytes a second are hard disks and eMMC, on which a scattered write costs milliseconds.
@@ -15,6 +16,14 @@ pub const SLOW_DISK: u64 = 150_000_000;
 pub const PROBE: usize = 8 << 20;
 /// For a shorter download, that time is not worth spending.
 pub const WORTH_PROBING: u64 = 256 << 20;
+/// Flash that writes slowly still reads about this many bytes a second. A timed read would only show the drive's cache.
+const LEAST_READ_RATE: u64 = 90_000_000;
+
+/// What follows from the rate at which a disk writes.
+pub fn speed_of(write_rate: u64) -> DiskSpeed {
+    let read_rate = write_rate.max(LEAST_READ_RATE);
+    DiskSpeed { write_rate, read_rate, is_slow: write_rate < SLOW_DISK }
+}
 
 /// The bytes a second of a synced write to the disk under `folder`, if it takes direct I/O.
 pub fn write_rate(folder: &Path) -> Option<u64> {

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidecast_net::{Socket, now};
-use tidecast_receiver::{Client, DiskSpeed, LineUse, Output, Turn, WORTH_TELLING};
+use tidecast_receiver::{Client, LineUse, Output, Turn, WORTH_TELLING};
 use tidecast_wire::message::LEAST_ALLOWED_BPS;
 use tidecast_wire::time::Time;
 
@@ -16,7 +16,7 @@ use crate::application::{Done, Job, Jobs};
 use crate::backlog::Backlog;
 use crate::control::Wishes;
 use crate::diagnosis::Diagnosis;
-use crate::disk_speed::SLOW_DISK;
+use crate::disk_speed::speed_of;
 use crate::intake::Intake;
 use crate::last_report;
 use crate::line::{Claim, Grant, Place, TINY_BYTES};
@@ -440,8 +440,7 @@ impl<'a> Driver<'a> {
                 self.shortcut = Shortcut::to(inventory.scratch);
                 self.client.resume(inventory.holdings);
                 if let Some(write_rate) = inventory.disk_rate {
-                    let is_slow = write_rate < SLOW_DISK;
-                    self.client.set_disk_speed(DiskSpeed { write_rate, is_slow });
+                    self.client.set_disk_speed(speed_of(write_rate));
                 }
                 self.client.have_rows(&[], inventory.changed);
             }

@@ -176,7 +176,7 @@ impl Transfer {
                 self.listen(now, outbox, |channel, mut listener| channel.flush(&mut listener));
             }
             let allowed = self.choose(now, allowed, wanted, outbox);
-            self.hand_over(allowed, outbox);
+            self.hand_over(now, allowed, outbox);
             let blocks = self.find_wanted(now, allowed, wanted);
             self.steer(now, awake_since, allowed, wanted, outbox);
             if allowed.fetches {
@@ -207,7 +207,7 @@ impl Transfer {
     }
 
     /// Tells the application which generations to decode, and gets the list that proves them.
-    fn hand_over(&mut self, allowed: Allowed, outbox: &mut Outbox) {
+    fn hand_over(&mut self, now: Time, allowed: Allowed, outbox: &mut Outbox) {
         let from = (allowed.hashes_from * self.layout.length() as f64) as u64;
         let is_due = self.ledger.received_bytes() > self.ledger.proven_bytes().max(from);
         let is_needed = allowed.hashes || is_due || !self.ledger.ready.is_empty();
@@ -216,7 +216,7 @@ impl Transfer {
             list.into_iter().for_each(|list| outbox.push(Output::Hashes(list)));
         }
         if self.fetches.has_hashes() {
-            self.order_decodes(outbox);
+            self.order_decodes(now, outbox);
         }
         self.ledger.obsolete.drain(..).for_each(|it| outbox.push(Output::Discard(it)));
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidecast_console::access_pattern::{Backlog, SLOW_DISK};
+use tidecast_console::access_pattern::{Backlog, speed_of};
 use tidecast_disk::{Files, Step};
 use tidecast_fabric::{DriveCounters, ScaledDrive};
 use tidecast_receiver::DiskSpeed;
@@ -46,8 +46,10 @@ impl DiskQueue {
     }
 
     pub fn speed(&self) -> Option<DiskSpeed> {
-        let real = self.files.write_rate()?;
-        Some(DiskSpeed { write_rate: (real as f64 / self.scale) as u64, is_slow: real < SLOW_DISK })
+        let real = speed_of(self.files.write_rate()?);
+        let [write_rate, read_rate] =
+            [real.write_rate, real.read_rate].map(|rate| (rate as f64 / self.scale) as u64);
+        Some(DiskSpeed { write_rate, read_rate, ..real })
     }
 
     pub fn submit(&mut self, now: Time, job: Job, bytes: usize) {

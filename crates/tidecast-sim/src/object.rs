@@ -166,7 +166,8 @@ pub(crate) fn plan_for(layout: &Layout, scenario: &Scenario) -> Plan {
     let parts = real.parts().map(|index| &real.channels[usize::from(index)]);
     let parts = parts.map(|part| scaled(part.start)..scaled(part.end));
     plan.channels.splice(1.., parts.filter(|part| !part.is_empty() && *part != whole));
-    plan.add_sweeps(layout, real.sweeps().len(), (SWEEP_BPS as f64 / scenario.scale) as u64);
+    let paces = SWEEP_BPS.map(|bps| (bps as f64 / scenario.scale) as u64);
+    plan.add_sweeps(layout, paces.into_iter().take(real.sweeps().len()));
     plan
 }
 

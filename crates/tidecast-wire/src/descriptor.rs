@@ -45,7 +45,7 @@ impl Descriptor {
         ];
         integers.extend(plan.layers.iter().copied().map(u64::from));
         integers.extend(plan.channels.iter().flat_map(|run| [run.start, run.end]).map(u64::from));
-        integers.extend(plan.dwell_ms.map(u64::from));
+        integers.extend(plan.dwell_ms.iter().flatten().copied().map(u64::from));
         let integers: Vec<_> = integers.into_iter().flat_map(u64::to_be_bytes).collect();
         let parts: [&[u8]; _] = [incarnation.expose(), &layout.object().0, reference, &integers];
         let hash = Secret::derive("tidecast 2 descriptor", &parts);

@@ -62,11 +62,8 @@ impl Schedule {
         let (generation, round) = match self.sweep {
             Some(sweep) => {
                 let first = u128::from(slot * self.columns);
-                (
-                    sweep
-                        .generation_at(first * EPOCH_LENGTH.as_millis() / u128::from(self.packets)),
-                    slot,
-                )
+                let millis = first * EPOCH_LENGTH.as_millis() / u128::from(self.packets);
+                (sweep.generation_in(sweep.dwells_at(millis)), slot)
             }
             None => (
                 self.first_generation + (slot % self.generations) as Generation,

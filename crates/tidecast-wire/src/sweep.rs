@@ -9,25 +9,27 @@ use crate::code::{Coding, Generation};
 use crate::ids::ChannelIndex;
 use crate::layout::Layout;
 
-/// A member takes enough to miss this much of a dwell, as in a failover, and this share of the other packets.
-const SLACK: (Duration, f64) = (Duration::from_millis(400), 0.03);
+/// A member takes at most this many times a sweep's pace. That covers bad Wi-Fi, and more would cost shared links a trunk.
+const MOST_PACES: f64 = 1.18;
 
 /// Where one sweep is at each time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Sweep {
     dwell_ms: u32,
     generations: Generation,
-    /// A title's sweeps are evenly spaced.
+    /// A title's sweeps of one pace are evenly spaced.
     first: Generation,
 }
 
 impl Sweep {
     /// A channel of a plan that has passed [`Plan::check`], if it is a sweep.
     pub fn new(plan: &Plan, channel: ChannelIndex) -> Option<Self> {
-        let (dwell_ms, sweeps) = (plan.dwell_ms?, plan.sweeps());
-        let (generations, nth) =
-            (plan.channels[0].end, sweeps.clone().position(|it| it == channel)?);
-        Some(Self { dwell_ms, generations, first: generations * nth as u32 / sweeps.len() as u32 })
+        let dwells = plan.dwell_ms.as_ref()?;
+        let place = plan.sweeps().position(|it| it == channel)?;
+        let (dwell_ms, generations) = (dwells[place], plan.channels[0].end);
+        let alike = |dwells: &[u32]| dwells.iter().filter(|it| **it == dwell_ms).count() as u32;
+        let first = generations * alike(&dwells[..place]) / alike(dwells);
+        Some(Self { dwell_ms, generations, first })
     }
 
     /// How long it stays on each generation.
@@ -35,16 +37,19 @@ impl Sweep {
         Duration::from_millis(self.dwell_ms.into())
     }
 
-    /// Its generation, so many milliseconds of epochs after the start of epoch 0.
-    pub fn generation_at(&self, millis: u128) -> Generation {
-        let dwells = millis / u128::from(self.dwell_ms) + u128::from(self.first);
-        (dwells % u128::from(self.generations)) as Generation
+    /// How many dwells have passed, so many milliseconds of epochs after the start of epoch 0.
+    pub fn dwells_at(&self, millis: u128) -> u128 {
+        millis / u128::from(self.dwell_ms)
+    }
+
+    /// Its generation once so many dwells have passed.
+    pub fn generation_in(&self, dwells: u128) -> Generation {
+        ((dwells + u128::from(self.first)) % u128::from(self.generations)) as Generation
     }
 
     /// The rate at which a member can count on a whole generation in each dwell. It has no use for more.
     pub fn full_bps(&self, layout: &Layout) -> f64 {
-        let heard = self.dwell().saturating_sub(SLACK.0).max(self.dwell() * 4 / 5);
-        generation_bits(layout) as f64 / heard.as_secs_f64() / (1.0 - SLACK.1)
+        MOST_PACES * generation_bits(layout) as f64 / self.dwell().as_secs_f64()
     }
 }
 

@@ -231,6 +231,10 @@ impl Scratch for WatchedScratch {
         self.rows.symbols()
     }
 
+    fn prepare(&self, _: u64, _: usize) -> Option<u64> {
+        self.checker.disk.as_ref()?.write_rate
+    }
+
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {
         self.checker.stall.wait();
         self.checker.disk.iter().for_each(|disk| disk.keep(row));

@@ -19,6 +19,8 @@ const SLEEP: Duration = Duration::from_millis(2);
 
 #[derive(Clone)]
 pub(super) struct Disk {
+    /// What the client is told. A title that is scaled down has no sweeps, so then that is nothing.
+    pub write_rate: Option<u64>,
     files: Arc<Mutex<Files>>,
     began: Instant,
     recorder: Recorder,
@@ -26,7 +28,9 @@ pub(super) struct Disk {
 
 impl Disk {
     pub fn new(drive: ScaledDrive, layout: Layout, recorder: Recorder) -> Self {
-        Self { files: Arc::new(Files::new(drive, layout).into()), began: Instant::now(), recorder }
+        let files = Files::new(drive, layout);
+        let write_rate = files.write_rate().filter(|_| drive.scale <= 1.0);
+        Self { write_rate, files: Arc::new(files.into()), began: Instant::now(), recorder }
     }
 
     pub fn keep(&self, row: &ReceivedRow) {

@@ -44,7 +44,7 @@ pub enum Command {
     Edits(Vec<(Seen, Edit)>),
 
     // Only the logs of 0.1 and 0.2 hold the rest, which have no guard.
-    Publish(Name, Title),
+    Publish(Name, Box<Title>),
     Withdraw(Name),
     Reschedule(Name, u64),
     Revoke(Vec<ConsoleId>),

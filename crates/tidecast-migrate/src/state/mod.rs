@@ -131,7 +131,7 @@ impl State {
             Command::Edits(edits) => edits
                 .into_iter()
                 .try_for_each(|(seen, edit)| self.make_guarded(seen, edit, index))?,
-            Command::Publish(name, title) => self.list(name, title)?,
+            Command::Publish(name, title) => self.list(name, *title)?,
             Command::Withdraw(name) => self.make(Edit::Withdraw(name))?,
             Command::Reschedule(name, at) => self.make(Edit::Reschedule(name, at))?,
             Command::Revoke(consoles) => self.revoke(consoles)?,

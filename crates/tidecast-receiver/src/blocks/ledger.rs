@@ -140,6 +140,13 @@ impl Ledger {
         self.generations[generation as usize].needed
     }
 
+    /// The rows that channels are to bring of each generation.
+    pub fn needs_from_channels(&self) -> Vec<u32> {
+        let mut needs = Vec::from_iter(self.generations.iter().map(|count| count.needed));
+        self.left_to_unicast().for_each(|generation| needs[generation as usize] = 0);
+        needs
+    }
+
     /// What a channel over these generations is to bring.
     pub fn needed_from(&mut self, generations: &Range<Generation>) -> Need {
         if let Some((_, answer)) = self.answers.iter().find(|(asked, _)| asked == generations) {

@@ -1,20 +1,26 @@
 //! Says when a generation that a sweep has brought is to be decoded.
 //!
 //! Its rows stay in memory only until the next generation needs the room. A late decode would read them
-//! from the disk, and so make the next one late too. It therefore waits until the console leaves the sweep.
+//! from the disk, and so make the next one late too. It therefore waits until no other is about to arrive.
 
 use std::collections::VecDeque;
 
 use tidecast_wire::code::{Generation, MAX_ROWS};
+use tidecast_wire::time::Time;
 
 /// The rows that a slow disk's application keeps in memory.
 pub const ROWS_IN_MEMORY: u32 = MAX_ROWS + MAX_ROWS / 8;
+/// The weight of one decode in the mean of their times.
+const WEIGHT: f64 = 0.05;
 
 #[derive(Default)]
 pub(crate) struct Decodes {
     /// Those that are still in memory, and how few rows will be needed in all when they no longer are.
     fresh: VecDeque<(Generation, u64)>,
-    late: Vec<Generation>,
+    late: VecDeque<Generation>,
+    /// When the decode of a fresh one began, and the seconds that those have lately taken.
+    began: Option<Time>,
+    pub mean_seconds: f64,
 }
 
 impl Decodes {
@@ -29,15 +35,22 @@ impl Decodes {
     }
 
     /// The generation for a decoder that is idle.
-    pub fn next(&mut self, needed_rows: u64) -> Option<Generation> {
-        while let Some((late, _)) = self.fresh.pop_front_if(|(_, until)| needed_rows < *until) {
-            self.late.push(late);
+    pub fn next(&mut self, now: Time, needed_rows: u64) -> Option<Generation> {
+        if let Some(began) = self.began.take() {
+            self.mean_seconds += WEIGHT * ((now - began).as_secs_f64() - self.mean_seconds);
         }
-        self.fresh.pop_front().map(|(generation, _)| generation)
+        while let Some((late, _)) = self.fresh.pop_front_if(|(_, until)| needed_rows < *until) {
+            self.late.push_back(late);
+        }
+        let (generation, _) = self.fresh.pop_front()?;
+        self.began = Some(now);
+        Some(generation)
     }
 
-    pub fn release(&mut self) -> impl Iterator<Item = Generation> {
-        self.fresh.drain(..).map(|(generation, _)| generation).chain(self.late.drain(..))
+    /// Any generation, for when no fresh one is expected.
+    pub fn release(&mut self) -> Option<Generation> {
+        self.began = None;
+        self.fresh.pop_front().map(|(generation, _)| generation).or_else(|| self.late.pop_front())
     }
 }
 
@@ -49,9 +62,9 @@ mod tests {
     fn a_generation_that_has_left_memory_waits_for_the_end_of_the_sweep() {
         let mut decodes = Decodes::default();
         decodes.hold(7, MAX_ROWS, 90_000);
-        assert_eq!(decodes.next(89_000), None);
+        assert_eq!(decodes.next(Time::default(), 89_000), None);
         decodes.hold(8, MAX_ROWS, 87_000);
-        assert_eq!(decodes.next(86_900), Some(8));
-        assert!(decodes.release().eq([7]));
+        assert_eq!(decodes.next(Time::default(), 86_900), Some(8));
+        assert_eq!([decodes.release(), decodes.release()], [Some(7), None]);
     }
 }

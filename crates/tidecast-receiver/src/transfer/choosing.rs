@@ -10,16 +10,23 @@ use tidecast_wire::time::Time;
 use super::{Allowed, Transfer, cap};
 use crate::outbox::{Outbox, Output};
 use crate::policy::{
-    Decodes, Disk, DiskSpeed, Outlook, Prospect, SweepProspect, Wanted, is_top_up,
+    Decodes, Disk, DiskSpeed, Outlook, Prospect, ROWS_IN_MEMORY, Reception, SweepProspect, Wanted,
+    is_top_up,
 };
 use crate::tuning::RETRY;
 
 /// From leaving one channel to the first packet of the next, where leaves are fast.
 const CHANGE: Duration = Duration::from_millis(400);
+/// From when a packet is due until its row is counted, on a line with a long queue.
+const KEY_WAIT: Duration = Duration::from_millis(600);
+/// A console is aboard a sweep at most this long before the first dwell that it needs.
+const EARLY: Duration = Duration::from_secs(1);
 /// A relay must promise to be this many times as fast as channels.
 const RELAY_GAIN: f64 = 1.1;
 /// Blocks from a relay replace the rows that a console holds, so those may be at most this share of the title.
 const SPARE_ROWS: f64 = 0.1;
+/// A slow disk is given this many decodes at a time, so that it is soon free for a sweep.
+const SLOW_DECODES: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct Choice {
@@ -29,6 +36,7 @@ pub(crate) struct Choice {
     is_relayed: bool,
     /// The rows that each dwell brings, if that channel is a sweep.
     brings: Option<u32>,
+    reception: Reception,
     decodes: Decodes,
 }
 
@@ -43,7 +51,12 @@ impl Transfer {
     ) -> Allowed {
         self.top_up();
         let rate_bps = self.rate.available_bps().min(cap(allowed));
-        let mut outlook = self.outlook(now, rate_bps);
+        if self.choice.disk.is_some_and(|it| it.is_slow) && !self.rate.is_rising() && rate_bps > 0.0
+        {
+            let packets = (self.account.channel_packets, self.account.lost);
+            self.choice.reception.note(now, self.rate.available_bps(), packets);
+        }
+        let mut outlook = self.outlook(now, cap(allowed));
         // Wanted blocks would take the room that a sweep counts on.
         outlook.sweeps.retain(|it| !wanted.has_pending_hurry() || self.is_on(it.index));
         // A change of channel would cut a measurement of the line short.
@@ -63,7 +76,8 @@ impl Transfer {
         }
         let sweep = self.sweep().filter(|_| !is_relayed && !self.is_by_unicast);
         let chosen = outlook.sweeps.iter().find(|it| self.is_on(it.index));
-        self.choice.brings = sweep.and(chosen).map(|it| it.brings);
+        let rows = self.ledger.coding.rows(0) + self.ledger.coding.surplus(0);
+        self.choice.brings = sweep.and(chosen).map(|it| it.may_bring.min(rows));
         let sweep_bps = sweep.map(|it| (it.full_bps(&self.layout) * self.tunnel_overhead()) as u64);
         Allowed {
             multicast: allowed.multicast && !is_relayed,
@@ -79,15 +93,18 @@ impl Transfer {
     }
 
     /// Tells the application which generations to decode now.
-    pub(super) fn order_decodes(&mut self, outbox: &mut Outbox) {
-        let (Choice { decodes, brings, .. }, ledger) = (&mut self.choice, &mut self.ledger);
+    pub(super) fn order_decodes(&mut self, now: Time, outbox: &mut Outbox) {
+        let (Choice { decodes, brings, disk, .. }, ledger) = (&mut self.choice, &mut self.ledger);
         let (order, needed_rows) = (|it| outbox.push(Output::Decode(it)), ledger.needed_rows());
-        let Some(rows) = *brings else {
-            return decodes.release().chain(ledger.ready.drain(..)).for_each(order);
-        };
+        if decodes.len() == 0 && disk.is_none_or(|it| !it.is_slow) {
+            return ledger.ready.drain(..).for_each(order);
+        }
+        let rows = brings.unwrap_or(ROWS_IN_MEMORY);
         ledger.ready.drain(..).for_each(|ready| decodes.hold(ready, rows, needed_rows));
-        if decodes.len() > 0 && ledger.undecoded() == decodes.len() {
-            decodes.next(needed_rows).into_iter().for_each(order);
+        let under_way = ledger.undecoded() - decodes.len();
+        match brings {
+            Some(_) => (under_way..1).map_while(|_| decodes.next(now, needed_rows)).for_each(order),
+            None => (under_way..SLOW_DECODES).map_while(|_| decodes.release()).for_each(order),
         }
     }
 
@@ -111,42 +128,59 @@ impl Transfer {
         }
     }
 
-    fn outlook(&mut self, now: Time, rate_bps: f64) -> Outlook {
+    fn outlook(&mut self, now: Time, cap_bps: f64) -> Outlook {
         let (plan, layout) = (self.membership.plan(), &self.layout);
+        let rate_bps = self.rate.available_bps().min(cap_bps);
+        let usual = self.choice.reception.usual(rate_bps);
         let open_bps = |index: ChannelIndex| {
             let open = self.status.open_layers.get(usize::from(index));
-            open.map_or(0.0, |open| rate_bps.min(plan.prefix_bps(layout, *open) as f64))
+            open.map_or(0.0, |open| plan.prefix_bps(layout, *open) as f64)
         };
         let mut prospect = |index: ChannelIndex| {
-            let range = plan.channels.get(usize::from(index));
-            let need = range.map(|range| self.ledger.needed_from(range)).unwrap_or_default();
-            let packets = open_bps(index) / layout.packet_bits() as f64;
-            Prospect { index, need, rate: packets * layout.symbol_size() as f64 }
+            let generations = plan.channels.get(usize::from(index)).cloned().unwrap_or_default();
+            let need = self.ledger.needed_from(&generations);
+            let packets =
+                usual.mean_bps.min(cap_bps).min(open_bps(index)) / layout.packet_bits() as f64;
+            Prospect { index, generations, need, rate: packets * layout.symbol_size() as f64 }
         };
         let whole = prospect(0);
         let parts = plan.parts().map(prospect).filter(|part| part.need.bytes > 0).collect();
         let (disk, change) = (Disk::new(self.choice.disk, self.lines.1), self.change_time());
         let sweep = |index| {
             let (sweep, clock) = (Sweep::new(plan, index)?, self.membership.keyring.elapsed(now)?);
-            let share = (open_bps(index) / sweep.full_bps(layout)).min(1.0);
-            let rows = self.ledger.coding.rows(0) + self.ledger.coding.surplus(0);
-            let [present, next, on_joining] = [Duration::ZERO, sweep.dwell(), change]
-                .map(|later| self.ledger.needed(sweep.generation_at(clock + later.as_millis())));
-            let (dwell, brings) = (sweep.dwell(), (share * f64::from(rows)) as u32);
-            (brings > 0).then_some(SweepProspect {
+            let (reception, dwell) = (&self.choice.reception, sweep.dwell().as_secs_f64());
+            let rows = |bps: f64, share: f64| {
+                let bps = bps.min(open_bps(index)).min(sweep.full_bps(layout));
+                (share * dwell * bps / (layout.packet_bits() * layout.columns() as u64) as f64)
+                    as u32
+            };
+            // The level ignores a cap, which may only be the disk holding other channels back.
+            let [brings, level] =
+                [rate_bps, usual.low_bps].map(|bps| rows(bps, reception.sure_share(dwell)));
+            let may_bring =
+                rows(rate_bps.max(reception.high_bps()).min(cap_bps), reception.mean_share());
+            // Rows count only once their packets' keys have come.
+            let first = sweep.dwells_at(clock.saturating_sub(KEY_WAIT.as_millis()));
+            let next = sweep.dwells_at(clock + change.as_millis()) + 1;
+            let is_due = sweep.dwells_at(clock + (change + EARLY).as_millis()) >= next;
+            let (next, under_way) = (sweep.generation_in(next), (next - first) as u32);
+            (level > 0).then_some(SweepProspect {
                 index,
                 dwell,
-                brings,
-                present,
                 next,
-                on_joining,
+                is_due,
+                under_way,
+                brings,
+                level,
+                may_bring,
             })
         };
         let has_use = disk.is_slow && whole.need.bytes > 0;
         let sweeps = plan.sweeps().filter(|_| has_use).filter_map(sweep).collect();
-        let (generations, generation_bytes) =
-            (self.ledger.coding.generations() as usize, self.generation_bytes());
-        Outlook { whole, parts, sweeps, disk, generations, generation_bytes, change }
+        let needs = if has_use { self.ledger.needs_from_channels() } else { Vec::new() };
+        let (generation_bytes, decode_seconds) =
+            (self.generation_bytes(), self.choice.decodes.mean_seconds);
+        Outlook { whole, parts, sweeps, needs, disk, decode_seconds, generation_bytes, change }
     }
 
     /// The rate from which a relay would be sooner than channels, if line and disk could take that.
@@ -167,9 +201,10 @@ impl Transfer {
         CHANGE + self.known_leave_delay() + retry
     }
 
-    /// Whether its links have room beyond the first channel, as far as their other channels show.
+    /// Whether its links have room beyond the first channel, as far as its parts show.
     fn has_link_room(&self) -> bool {
-        self.status.open_layers.iter().skip(1).max() != Some(&0)
+        self.status.open_layers.iter().skip(1).take(self.membership.plan().parts().len()).max()
+            != Some(&0)
     }
 
     fn generation_bytes(&self) -> f64 {

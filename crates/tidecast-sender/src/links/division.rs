@@ -107,15 +107,19 @@ fn open_extras(titles: &[Demand], openings: &mut [Opening], mut room: f64, unmet
         let load = |layers: LayerIndex| cost.bps(layers.min(usage.wanted));
         room -= load(opening[0]) - paid_bps;
 
-        // The next console to come may want all of the first channel, so its layers keep their room.
+        // The next console to come may want all of the first channel, so parts leave room for its layers.
         let kept_bps = (cost.bps(opening[0].min(cost.ordinary)) - load(opening[0])).max(0.0);
         // A few members can't fill the link, whichever channels they take.
         let most_bps = (usage.lines_bps as f64 - load(opening[0])).max(0.0);
         let has_room_for_all = most_bps + unmet_bps <= room;
-        let free_bps = if has_room_for_all { f64::INFINITY } else { room - kept_bps };
+        let free_bps = if has_room_for_all { f64::INFINITY } else { room };
         let rates = (|it| cost.bps(it), cost.ordinary);
-        let taken_bps =
-            cost.extras.open(rates, &usage.flowing, opening, Room { free_bps, unmet_bps });
+        let taken_bps = cost.extras.open(
+            rates,
+            &usage.flowing,
+            opening,
+            Room { free_bps, kept_bps, unmet_bps },
+        );
         room -= taken_bps.min(most_bps);
     }
 }
@@ -223,6 +227,12 @@ mod tests {
         assert_eq!(on(1.1, 0, &slow_lines).openings[0], padded(&[11]));
         slow_lines[0].1.lines_bps = LINE;
         assert_eq!(on(1.1, 0, &slow_lines).openings[0], padded(&[11, 11, 11]));
+    }
+
+    #[test]
+    fn a_sweep_borrows_the_first_channels_room_until_a_fast_line_wants_it() {
+        let opening = |wanted| on(1.1, 0, &[title(50, wanted, 4)]).openings[0];
+        assert_eq!([opening(9), opening(11)], [padded(&[11, 0, 0, 9]), padded(&[11])]);
     }
 
     proptest! {

@@ -18,6 +18,8 @@ pub(super) struct Extras {
 /// What a link has left for them.
 pub(super) struct Room {
     pub free_bps: f64,
+    /// What the first channel's idle layers may take back. Only sweeps borrow that, as their members lose little if they close.
+    pub kept_bps: f64,
     /// What unicast lacks. Channels that have no members leave that.
     pub unmet_bps: f64,
 }
@@ -44,15 +46,17 @@ impl Extras {
         };
         let parts = 1..1 + self.parts;
         let channels = (parts.end..parts.end + self.sweeps).chain(parts.rev());
+        let free_bps =
+            |channel| room.free_bps - if channel <= self.parts { room.kept_bps } else { 0.0 };
         let mut taken_bps = 0.0;
         for channel in channels.clone() {
-            opening[channel] = flowing[channel].min(within(room.free_bps - taken_bps));
+            opening[channel] = flowing[channel].min(within(free_bps(channel) - taken_bps));
             taken_bps += bps(opening[channel]);
         }
         for channel in channels {
             let open = &mut opening[channel];
             let own_bps = if *open > 0 { bps(*open) } else { -room.unmet_bps };
-            *open = within(own_bps + room.free_bps - taken_bps).max(*open);
+            *open = within(own_bps + free_bps(channel) - taken_bps).max(*open);
         }
         taken_bps
     }

@@ -25,7 +25,7 @@ fn a_complaint_that_overtakes_its_hello_is_answered() {
 fn a_console_that_cannot_follow_every_channel_is_offered_the_first() {
     let mut shard = TestShard::new(room_for(3));
     let title = shard.title();
-    title.plan.add_sweeps(&title.layout, 3, LINE_BPS);
+    title.plan.add_sweeps(&title.layout, [LINE_BPS; 3]);
     for (console, (most, offered)) in
         [(None, 1), (Some(3), 1), (Some(4), 4)].into_iter().enumerate()
     {

@@ -14,10 +14,13 @@ const SEVERAL_FROM: (u64, u64) = (1_000_000_000, 150_000_000);
 const PART_ENDS: [Generation; 5] = [20, 48, 72, 90, 100];
 /// The same, where groups are short.
 const FEW_PART_ENDS: [Generation; 2] = [85, 100];
-/// A generation that a console has missed comes again after a lap divided by this.
-const SWEEPS: usize = 4;
-/// Layers of this rate bring a whole generation in a sweep's dwell. Slow eMMC can just write that much.
-pub const SWEEP_BPS: u64 = 225_000_000;
+/// A hard disk can just write and check this much.
+const FAST: u64 = 270_000_000;
+/// Slow eMMC can just write this much.
+const SLOW: u64 = 210_000_000;
+/// The pace of each sweep, which is the rate of layers that bring a whole generation in its dwell. A generation
+/// that a console has missed comes again after a lap, divided by the number of sweeps of that pace.
+pub const SWEEP_BPS: [u64; 10] = [FAST, SLOW, FAST, SLOW, FAST, FAST, SLOW, FAST, SLOW, FAST];
 
 impl Plan {
     /// The plan for consoles on lines of these rates, with at most `most_groups` layers in all.
@@ -33,7 +36,7 @@ impl Plan {
         let most = most_groups.map_or(usize::MAX, |most| most as usize / plan.layers.len());
         if most > PART_ENDS.len() {
             plan.add_parts(&PART_ENDS);
-            plan.add_sweeps(layout, SWEEPS.min(most - plan.channels.len()), SWEEP_BPS);
+            plan.add_sweeps(layout, SWEEP_BPS.into_iter().take(most - plan.channels.len()));
         } else if most > FEW_PART_ENDS.len() {
             plan.add_parts(&FEW_PART_ENDS);
         }
@@ -48,10 +51,11 @@ impl Plan {
         }
     }
 
-    /// Adds sweeps in whose dwell layers of `rate_bps` bring a generation. They come after any parts.
-    pub fn add_sweeps(&mut self, layout: &Layout, count: usize, rate_bps: u64) {
-        let dwell_ms = (1000 * generation_bits(layout)).div_ceil(rate_bps);
-        self.dwell_ms = (count > 0).then_some(dwell_ms as u32);
-        self.channels.extend(std::iter::repeat_n(0..Coding::new(layout).generations(), count));
+    /// Adds a sweep for each of these paces. They come after any parts.
+    pub fn add_sweeps(&mut self, layout: &Layout, paces_bps: impl IntoIterator<Item = u64>) {
+        let dwell_ms = |bps| (1000 * generation_bits(layout)).div_ceil(bps) as u32;
+        let dwells = Vec::from_iter(paces_bps.into_iter().map(dwell_ms));
+        self.channels.extend(dwells.iter().map(|_| 0..Coding::new(layout).generations()));
+        self.dwell_ms = Some(dwells).filter(|it| !it.is_empty());
     }
 }

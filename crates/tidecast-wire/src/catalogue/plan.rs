@@ -12,7 +12,7 @@ use crate::ids::{ChannelIndex, LayerIndex};
 use crate::layout::Layout;
 
 /// The most channels that a title can have.
-pub const MAX_CHANNELS: usize = 10;
+pub const MAX_CHANNELS: usize = 16;
 /// The most layers that a channel can have.
 pub const MAX_LAYERS: usize = 16;
 /// The most packets that a layer sends in an epoch, which is about 70 Gbit/s. Keys of one phase
@@ -30,10 +30,10 @@ pub struct Plan {
     /// which come last. The others are the title's parts.
     #[n(1)]
     pub channels: Vec<Range<Generation>>,
-    /// How long its [sweeps](crate::sweep) stay on each generation, if it has any.
+    /// How long each of its [sweeps](crate::sweep) stays on a generation, if it has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[n(2)]
-    pub dwell_ms: Option<u32>,
+    pub dwell_ms: Option<Vec<u32>>,
 }
 
 /// Why a plan can't be followed.
@@ -78,7 +78,11 @@ impl Plan {
             };
             ranges.iter().try_fold(0, follow) == Some(generations)
         };
-        if self.dwell_ms.is_some_and(|dwell_ms| dwell_ms == 0 || self.sweeps().is_empty()) {
+        let is_whole = |it: ChannelIndex| self.channels[usize::from(it)] == self.channels[0];
+        let fits = |dwells: &Vec<u32>| {
+            (1..self.channels.len()).contains(&dwells.len()) && !dwells.contains(&0)
+        };
+        if !self.dwell_ms.as_ref().is_none_or(fits) || !self.sweeps().all(is_whole) {
             return Err(PlanError::Dwell);
         }
         let (whole, parts) = self.channels[..self.parts().end.into()].split_at(1);
@@ -98,7 +102,7 @@ impl Plan {
     /// The plan as such a console is told it.
     pub fn within(&self, most: u8) -> Self {
         let channels = self.channels[..self.channels_within(most)].to_vec();
-        let dwell_ms = self.dwell_ms.filter(|_| channels.len() > 1);
+        let dwell_ms = self.dwell_ms.clone().filter(|_| channels.len() > 1);
         Self { layers: self.layers.clone(), channels, dwell_ms }
     }
 
@@ -109,8 +113,8 @@ impl Plan {
 
     /// The channels that are sweeps.
     pub fn sweeps(&self) -> Range<ChannelIndex> {
-        let is_sweep = |range: &&Range<_>| self.dwell_ms.is_some() && **range == self.channels[0];
-        let count = self.channels.iter().skip(1).rev().take_while(is_sweep).count();
+        let dwells = self.dwell_ms.as_ref().map_or(0, Vec::len);
+        let count = dwells.min(self.channels.len().saturating_sub(1));
         (self.channels.len() - count) as ChannelIndex..self.channels.len() as ChannelIndex
     }
 

@@ -80,8 +80,8 @@ fn whatever_decides_a_packets_bytes_changes_every_key() {
         |title| title.plan.layers[1] += 1,
         |title| title.plan.layers.push(800),
         |title| title.plan.channels = vec![0..6, 0..4, 4..6],
-        |title| title.plan.add_sweeps(&title.layout, 7, 100_000_000),
-        |title| title.plan.add_sweeps(&title.layout, 7, 200_000_000),
+        |title| title.plan.add_sweeps(&title.layout, [100_000_000; 13]),
+        |title| title.plan.add_sweeps(&title.layout, [200_000_000; 13]),
     ];
     let mut seen = BTreeSet::new();
     for change in changes {

@@ -33,7 +33,7 @@ fn a_large_title_on_fast_lines_has_trunks_a_spare_parts_and_sweeps() {
         plan.channels[..7],
         [0..954, 0..190, 190..457, 457..686, 686..858, 858..954, 0..954]
     );
-    assert_eq!((plan.parts(), plan.sweeps()), (1..6, 6..10));
+    assert_eq!((plan.parts(), plan.sweeps()), (1..6, 6..16));
     let within = |groups| Plan::for_lines(&layout, 25 * MBIT..=1000 * MBIT, Some(groups));
     assert_eq!([38, 39, 78, 91].map(|groups| within(groups).sweeps()), [1..1, 3..3, 6..6, 6..7]);
     assert_eq!(Plan::for_lines(&layout, 25 * MBIT..=100 * MBIT, None).channels.len(), 1);
@@ -68,12 +68,21 @@ fn a_plan_that_cannot_be_followed_is_refused() {
     assert_eq!(with(&[0..all, 0..2, 2..all]), Ok(()));
     assert_eq!(with(&[0..all, 0..2, 3..all]), Err(PlanError::Coverage));
     assert_eq!(with(&[0..all, 0..all, all..all]), Err(PlanError::Coverage));
-    assert_eq!(with(&vec![0..all; 11]), Err(PlanError::Channels(11)));
+    assert_eq!(with(&vec![0..all; 17]), Err(PlanError::Channels(17)));
     let dwelling = |dwell_ms, count| {
         Plan { layers: vec![9], channels: vec![0..all; count], dwell_ms }.check(&layout)
     };
-    assert_eq!((dwelling(Some(1), 3), dwelling(None, 3)), (Ok(()), Err(PlanError::Coverage)));
-    assert_eq!([dwelling(Some(0), 3), dwelling(Some(1), 1)], [Err(PlanError::Dwell); 2]);
+    assert_eq!(
+        (dwelling(Some(vec![1, 2]), 3), dwelling(None, 3)),
+        (Ok(()), Err(PlanError::Coverage))
+    );
+    assert_eq!(
+        [vec![1, 0], vec![1; 3], vec![]].map(|it| dwelling(Some(it), 3)),
+        [Err(PlanError::Dwell); 3]
+    );
+    let over_a_part =
+        Plan { layers: vec![9], channels: vec![0..all, 0..2], dwell_ms: Some(vec![1]) };
+    assert_eq!(over_a_part.check(&layout), Err(PlanError::Dwell));
     assert_eq!(with(&[]), Err(PlanError::Channels(0)));
     assert_eq!(plan(&[9], all + 1).check(&layout), Err(PlanError::Coverage));
     assert_eq!(plan(&[9; 17], all).check(&layout), Err(PlanError::Layers(17)));
@@ -110,7 +119,7 @@ proptest! {
         let [slowest, line, fastest] = [0.0, place, 1.0].map(|power| (slowest * spread.powf(power)) as u64);
         let plan = Plan::for_lines(&layout, slowest..=fastest, limit);
         prop_assert_eq!(plan.check(&layout), Ok(()));
-        prop_assert!(plan.layers.is_sorted() && plan.groups() <= limit.unwrap_or(160) as usize);
+        prop_assert!(plan.layers.is_sorted() && plan.groups() <= limit.unwrap_or(256) as usize);
         prop_assert!(filled(&layout, &plan, slowest) > 0.95, "{plan:?}");
         let total = (0..plan.layers.len() as u8).map(|layer| plan.rate_bps(&layout, layer)).sum::<u64>();
         prop_assert!(total <= 2 * fastest && (plan.channels.len() == 1 || 3 * total <= 5 * fastest));

@@ -50,15 +50,20 @@ fn a_layer_takes_its_channels_generations_in_turn_and_shares_no_symbol_with_anot
 
 #[test]
 fn all_layers_of_a_sweep_stay_on_one_generation_and_share_no_row_with_another_channel() {
-    let plan = Plan { layers: vec![130, 1300], channels: vec![0..6; 7], dwell_ms: Some(2000) };
+    // The seconds of each sweep's dwell, and its first generation.
+    let sweeps = [(2, 0), (1, 0), (2, 1), (2, 2), (1, 3), (2, 3), (2, 4), (2, 5)];
+    let dwell_ms = Some(Vec::from(sweeps.map(|(dwell, _)| 1000 * dwell as u32)));
+    let plan = Plan { layers: vec![130, 1300], channels: vec![0..6; 9], dwell_ms };
     let mut seen = BTreeSet::new();
-    for (channel, layer) in (0..7).flat_map(|channel| [(channel, 0), (channel, 1)]) {
+    for (channel, layer) in (0..9).flat_map(|channel| [(channel, 0), (channel, 1)]) {
         let schedule = Schedule::new(&layout(), &plan, channel, layer);
         for number in (0..schedule.numbers(3).start).step_by(13) {
             let Place { generation, row, .. } = schedule.place(number);
             assert!(seen.insert((generation, row)) && channel_of(row) == channel);
-            let dwells = 5 * schedule.sequence(number) + schedule.due(number).as_secs() / 2;
-            assert!(channel == 0 || u64::from(generation) == (dwells + u64::from(channel) - 1) % 6);
+            let seconds = 10 * schedule.sequence(number) + schedule.due(number).as_secs();
+            if let Some((dwell, first)) = channel.checked_sub(1).map(|it| sweeps[usize::from(it)]) {
+                assert_eq!(u64::from(generation), (seconds / dwell + first) % 6);
+            }
         }
     }
     assert!(Schedule::new(&layout(), &plan, 6, 0).place(u64::MAX).generation < 6);

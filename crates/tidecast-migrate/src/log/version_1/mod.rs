@@ -67,7 +67,7 @@ fn command(old: old::Command, titles: &mut Titles) -> Result<Option<Command>> {
                 _ => return Ok(None),
             };
             titles.insert(name.clone(), listed.clone());
-            Command::Publish(name.try_into()?, title(listed)?)
+            Command::Publish(name.try_into()?, title(listed)?.into())
         }
     }))
 }
