@@ -1,0 +1,2 @@
+pub mod code{pub type Generation=u32;pub const ROW_BYTES:usize=16384;} pub mod ids{pub type ChannelIndex=u16;}
+pub mod time{use std::time::Duration; #[derive(Clone,Copy,Default,PartialEq,PartialOrd)] pub struct Time(pub Duration); impl std::ops::Add<Duration> for Time{type Output=Time;fn add(self,d:Duration)->Time{Time(self.0+d)}}}
