@@ -40,7 +40,21 @@ I guessed that looking through silent tunnels took a fifth of the core. The chan
 are `opt-level = 3`, for which there is room, since the program has 834 kB, and `--tunnels 0`, which would show what the silent tunnels do cost.
 
 It took 3.5 MiB of memory for one home of 250 Mbit/s, and 12 to 21 MiB with 10,000 tunnels. The fuzz target `amt` found nothing in 706,614 runs.
-The Debian package was built and passes lintian, but its unit has not run under systemd. No build for a router's processor was made, and the OpenWrt script has not been run.
+The Debian package was built and passes lintian, but its unit has not run under systemd. The OpenWrt script has not been run.
+
+## Built with musl
+
+With `--features blake3/pure` and `rust-lld`, the build needs no C compiler for the router. It is static, and has 773 kB for aarch64 and 898 kB for x86-64.
+The first stops under qemu-user 7.2, which lacks `IP_MULTICAST_ALL`, so it has passed no packet. The second served a home of 250 Mbit/s in 2.3 to 4.7 MB of memory.
+
+These runs shared their cores with other work, and had no run with glibc beside them. So it is not known whether the machine, musl or [skipping overdue packets](wrong-routes.md) made them slower. Find that out first.
+
+| Measure | Three runs |
+|---|---|
+| Gbit/s a core, homes of 25 Mbit/s | 5.9, 5.9, 6.0 |
+| Of 100 | 11.0, 15.0, 8.0 |
+| Of 1,000 | 20.4, 18.1, 15.6 |
+| Stretch through the router at 250 Mbit/s | 1.162, 1.266, 1.460 |
 
 ## Other implementations
 
