@@ -48,3 +48,6 @@ A tester then saw two bytes wait 29 s behind 60 slow uploads. Titles of up to 1 
 
 The test of an edge with 296 MiB once failed on a very busy machine, and its output was lost. Fifteen runs did not bring that back, so the cause is inferred. During 64 uploads the edge has over 50 threads,
 and a slow disk adds more. Each reserved 2 MiB of stack, all of which such a limit counts. With 512 KiB for the runtime's and the disks' threads, the peak fell from 241 to 246 MiB to 178 to 183, in three runs each.
+
+That guess was probably wrong. One of about 30 other runs, on a busy machine, failed with the edge well under its limit. A `publish` gave up after 3 s, as 64 commands shook hands with one busy core.
+That is not mended. A command that has had any sign of an edge should wait as long as it does for an election.

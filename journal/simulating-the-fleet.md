@@ -87,3 +87,13 @@ The tests of certificates, connections, wall clocks and late commands still run 
 
 In `tidecast-sim`, five tests that pin a seed changed their results when the first epoch moved by a fraction of a second. The first epoch is now fixed where the model had it, which brought four back unchanged.
 The fifth asserts that a late forgery can still pass. Its seed no longer shows that, nor did 400 others with the same scenario, so it now gives the capped home 30 twins, with which about one seed in 30 does.
+
+## A fresh sweep
+
+2b575f9c, which is not merged, writes a cold start's backlog as one object. Of its 100,000 seeds from 914000000, five failed. None lost a ban or a change. Four fail without it too, and none is traced.
+
+| Seeds | What fails | Without that change |
+|---|---|---|
+| 914030488, 914035120, 914059994 | A key is used too long after it was committed | They fail |
+| 914036243 | The healed fleet does not serve, after moves of the archive and the removal of its leader | It fails |
+| 914033994 | The fleet never serves again | It passes |

@@ -27,3 +27,15 @@ fn no_key_is_used_for_too_long_after_machines_were_suspended() {
 fn every_healed_fleet_settles() {
     play(&[990030463, 470014992, 470018113, 470025286]);
 }
+
+#[test]
+#[should_panic(expected = "too long after it was committed")]
+fn no_key_is_used_for_too_long_on_any_seed() {
+    play(&[914030488, 914035120, 914059994]);
+}
+
+#[test]
+#[should_panic(expected = "the healed fleet does not work")]
+fn a_fleet_serves_after_moves_of_its_archive_and_the_removal_of_its_leader() {
+    play(&[914036243]);
+}
