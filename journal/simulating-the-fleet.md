@@ -87,3 +87,15 @@ The tests of certificates, connections, wall clocks and late commands still run 
 
 In `tidecast-sim`, five tests that pin a seed changed their results when the first epoch moved by a fraction of a second. The first epoch is now fixed where the model had it, which brought four back unchanged.
 The fifth asserts that a late forgery can still pass. Its seed no longer shows that, nor did 400 others with the same scenario, so it now gives the capped home 30 twins, with which about one seed in 30 does.
+
+## The sweep after batches
+
+Of the 100,000 seeds from 914000000, five failed. None reported a lost ban, a lost change or a second history. They were not run on the code before batches, so it is not known which are new.
+
+| Seeds | What failed | State |
+|---|---|---|
+| One from 914030000 | An edge panicked in `drop_tail`, as its archive contradicted itself past the end of the edge's chain | It now reports the entry. We suspect a late put after a rollback, and did not trace it |
+| 914030488, 914035120, 914059994 | A key was used too long after it was committed. The last two follow stopped clocks or a suspension | Open |
+| 914036243 | The healed fleet did not serve, after moves of the archive and the removal of its leader | Open |
+
+Another 10,000 seeds from 913000000, with batches of as few as two entries, met that panic once and nothing else.
