@@ -43,3 +43,10 @@ More than four publishers who each have a slow line of their own now share four 
 A tester then saw two bytes wait 29 s behind 60 slow uploads. Titles of up to 1 MiB now have a queue of their own. A larger one still waits half a second for each upload ahead of it, at each turn.
 
 **Tests.** Another test publishes 24 titles on up to four cores. The test above now publishes 64 titles at once, and the edge aborts without the fix. `turns::tests` has the queue, and fails if turns never end or if small titles share the large ones' queue.
+
+## The test on a busy machine
+
+The test failed once in CI, and once in about 30 runs at idle priority on a busy machine. In ours the edge was well under its limit, and a `publish` said "no edge answers: edge 0: no answer within 3 s". The edge is pinned to one busy core
+while 64 commands shake hands, and `ask_fleet_if` gives up after `EDGE_WAIT` unless that same call has heard an edge. That is not mended. A command that has had any sign of an edge, such as a QUIC Retry, should get `FLEET_WAIT`.
+
+Those runs also peaked at up to 273 of the 296 MiB, and half of that was the stacks of 69 threads. The deepest that we sampled used 68 KiB. The runtime's threads and the disk's readers now have 512 KiB each. The peak was not measured again.

@@ -14,6 +14,7 @@ use tidecast_wire::layout::Layout;
 use tidecast_wire::proof::ProvenBlock;
 
 use crate::BlockCache;
+use crate::memory::STACK_BYTES;
 
 /// Reads that may wait for a thread. Any more fail, and are asked for again later.
 const MAX_QUEUED: usize = 16 << 10;
@@ -36,7 +37,7 @@ impl Disk {
         for _ in 0..threads {
             let (queue, cache) = (queue.clone(), cache.clone());
             let work = move || queue.into_iter().for_each(|job| job(&cache));
-            thread::Builder::new().name(name.to_owned()).spawn(work)?;
+            thread::Builder::new().name(name.to_owned()).stack_size(STACK_BYTES).spawn(work)?;
         }
         Ok(Self { cache, jobs, buffer: Vec::new() })
     }

@@ -12,6 +12,9 @@ use crate::Stats;
 const LEAST: (u64, u64) = (256 << 20, 40 << 20);
 /// That leaves room for so many revoked consoles, and each further one takes so many bytes at its peak.
 const REVOKED: (u64, u64) = (20_000, 1000);
+/// The stack of each thread that waits for the disk. A busy edge has dozens, and a limit counts all
+/// of a stack, used or not.
+pub(crate) const STACK_BYTES: usize = 512 << 10;
 
 /// The memory that this process may use, if that is limited.
 pub fn limit() -> Option<u64> {

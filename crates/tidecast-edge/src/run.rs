@@ -75,8 +75,11 @@ pub fn run(
         })
         .map_err(cannot(format!("use {}", config.data_dir.display())))?;
     let workers = shards(&config).min(8);
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(workers)
+        .thread_stack_size(crate::memory::STACK_BYTES)
+        .enable_all()
+        .build();
     let runtime = runtime.map_err(cannot("start a runtime"))?;
     let outcome = runtime.block_on(serve(&config, sockets, ready));
     runtime.shutdown_background();
