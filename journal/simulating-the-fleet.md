@@ -94,7 +94,7 @@ Of the 100,000 seeds from 914000000, five failed. None reported a lost ban, a lo
 
 | Seeds | What failed | State |
 |---|---|---|
-| One from 914030000 | An edge panicked in `drop_tail`, as its archive contradicted itself past the end of the edge's chain | It now reports the entry. We suspect a late put after a rollback, and did not trace it |
+| Probably 914033994 | An edge panicked in `drop_tail`, as its archive contradicted itself past the end of the edge's chain | The panic is mended, but that fleet never serves again. We suspect a late put after a rollback, and did not trace it |
 | 914030488, 914035120, 914059994 | A key was used too long after it was committed. The last two follow stopped clocks or a suspension | Open |
 | 914036243 | The healed fleet did not serve, after moves of the archive and the removal of its leader | Open |
 
