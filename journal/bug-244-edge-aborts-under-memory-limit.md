@@ -50,4 +50,4 @@ The test of an edge with 296 MiB once failed on a very busy machine, and its out
 and a slow disk adds more. Each reserved 2 MiB of stack, all of which such a limit counts. With 512 KiB for the runtime's and the disks' threads, the peak fell from 241 to 246 MiB to 178 to 183, in three runs each.
 
 That guess was probably wrong. One of about 30 other runs, on a busy machine, failed with the edge well under its limit. A `publish` gave up after 3 s, as 64 commands shook hands with one busy core.
-That is not mended. A command that has had any sign of an edge should wait as long as it does for an election.
+A command that has shaken hands with an edge now waits as long as it does for an election. We don't know whether that one got so far, and a handshake still has only 3 s.

@@ -93,18 +93,19 @@ pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<
 ) -> Result<T, Error> {
     let probe = |edge, pause| async move {
         sleep(pause).await;
+        let link = Link::connect(fleet, edge).await;
+        let is_alive = link.is_ok();
         let ready = async {
-            let link = Link::connect(fleet, edge).await?;
+            let link = link?;
             link.ask(&Request::Ready {}, EDGE_WAIT).await.map(|Done {}| link)
         };
-        (edge, ready.await)
+        (edge, is_alive, ready.await)
     };
     let mut probes: FuturesUnordered<_> =
         fleet.edges().iter().map(|edge| probe(edge.id, Duration::ZERO)).collect();
     let (started, mut last_heard, mut incompatible) = (Instant::now(), None, None);
     let mut refusals = Refusals::of(fleet);
-    while let Some((edge, ready)) = probes.next().await {
-        let was_ready = ready.is_ok();
+    while let Some((edge, is_alive, ready)) = probes.next().await {
         let outcome = match ready {
             Ok(link) => {
                 check().await?;
@@ -128,7 +129,8 @@ pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<
                 incompatible = Some(Error::Incompatible(format!("edge {edge}: {cause}")));
                 continue;
             }
-            Err(Failure::Silent(cause)) if !was_ready => {
+            // An edge that has shaken hands is only busy, and is worth waiting for.
+            Err(Failure::Silent(cause)) if !is_alive => {
                 if last_heard.is_none() && started.elapsed() >= EDGE_WAIT {
                     let unreachable = Error::Unreachable(format!("edge {edge}: {cause}"));
                     return Err(incompatible.unwrap_or(unreachable));
