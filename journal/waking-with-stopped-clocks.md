@@ -15,3 +15,30 @@ The price is that channels stop 2 s after a quorum is lost. Admissions and unica
 
 The bound can't hold for machines that are a quorum by themselves, such as a fleet's only edge: nothing that they can see differs from no pause at all. Asking the archive for the time would show it,
 but then keys would stop whenever the archive did. `only_the_check_of_its_time_stops_an_edge_that_wakes_cut_off` shows the old behaviour with the rule broken, and the bound with it kept.
+
+## Three ways in which a wrong time lasted
+
+Three of 100,000 seeds used a key for too long. The trace now prints each change of an edge's offset, which showed each cause at once. The checker was right in all three. In each, the fleet as a whole went on with a late time,
+so every key that it held then was used for that much longer: by 2.4 s, 1.7 s and up to 19 s.
+
+| Seed | Cause | Rule now |
+|---|---|---|
+| 914030488 | One edge's clocks stopped while it was cut off. Much later the two others lost their time, and the new leader took that edge's. It had counted itself toward the quorum, although it had no time | Only edges that have a time count. A leader that is elected with a lapsed time asks too, since the stale edge could as well have won |
+| 914035120 | A leader that was asking for the time was frozen for 3.4 s. It took the middle of that round trip, and then called its anchor exact | A reading that may be off by over 0.4 s sets no clock |
+| 914059994 | Three edges with no time read it from a leader in the 100 ms before that noticed its suspension. Their datagrams then agreed with each other, which passed for a quorum's word | Datagrams show only a time that a second reading or a quorum has confirmed |
+| Found by reading | A datagram bore out any clock that it was not ahead of, so an edge that woke from a longer pause renewed a stale edge's keys for a second | A time that is over 1.3 s behind bears nothing out |
+
+Each has a script at the end of `faults/clocks.rs`, which fails on the code before. Reading also showed that a follower's first reading in a new era counted as confirmed by its readings in the last,
+and that a second answer counted by when it came and not by when it was asked for. Both are mended, and have tests in `clock.rs`.
+
+| Option | Why not |
+|---|---|
+| Drop a time as soon as it lapses | Every loss of the quorum for 2 s would start an era, and all consoles would need keys at once |
+| Have every new leader ask for the time | That takes 0.3 to 0.45 s, which an election does not have to spare within the 2 s for which edges stay current |
+| Read every 50 ms until the time is confirmed | Tried. It confirms up to 0.2 s sooner, which is worth little. It also moved later cold starts in the consoles' simulation by some milliseconds, and recovery seed 5345 then failed for a reason of the console's own: it took a squeeze of the backbone for a cap in its home |
+| Let a follower judge a first reading by how long its group has existed | It holds only with a near archive, and only for a group's first era |
+
+It costs two things. A leader whose clock jumps while it has a bare quorum now starts an era, where it took its follower's word. And if the leader dies within 0.45 s of its followers' first reading, they have a gap of about a second,
+since that is the very case of 914059994. Three older tests killed the leader as soon as the fleet was ready, and failed. An edge is now ready only once its time is confirmed, which is also what a rolling restart should wait for. Those tests are unchanged.
+
+One limit stays. An edge that wakes with every clock stopped trusts its time for up to 2 s. If within those it leads a quorum of edges that have no time, they take its own.

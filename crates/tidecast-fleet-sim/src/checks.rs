@@ -111,7 +111,10 @@ impl Checks {
             let Some(node) = machine.running() else { continue };
             self.check_history(index, node)?;
             for epoch in &node.catalogue().epochs {
-                self.committed.entry(*epoch.secret.expose()).or_insert(now);
+                self.committed.entry(*epoch.secret.expose()).or_insert_with(|| {
+                    tracing::info!(at = ?now.0, index, epoch.sequence, ?epoch.start, "a new epoch");
+                    now
+                });
             }
             if self.misled_at(cluster, index).is_none_or(|at| now - at > WAKING + self.grace) {
                 self.check_keys(index, machine, now)?;

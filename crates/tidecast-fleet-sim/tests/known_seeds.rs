@@ -29,7 +29,6 @@ fn every_healed_fleet_settles() {
 }
 
 #[test]
-#[should_panic(expected = "too long after it was committed")]
 fn no_key_is_used_for_too_long_on_any_seed() {
     play(&[914030488, 914035120, 914059994]);
 }

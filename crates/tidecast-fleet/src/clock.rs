@@ -17,6 +17,10 @@ const MISSED_PAUSE: Duration = Duration::from_millis(500);
 /// How long readings must stay behind a clock before they set it back. If it is the leader's clock
 /// that stood still, the other edges' datagrams have shown it that by then.
 const BEHIND_FOR: Duration = Duration::from_secs(3);
+/// Edges that were paused along with this one have noticed within this long, and dropped their time too.
+pub const NOTICE_JUMP: Duration = Duration::from_millis(200);
+/// The most that an anchor may be off by, which is what the lockout's 25 s leave to spare.
+const LOOSEST: Duration = Duration::from_millis(400);
 /// An edge that is up is heard more often than this.
 const HEARD_WITHIN: Duration = Duration::from_millis(800);
 
@@ -47,6 +51,11 @@ impl TimedReading {
     pub fn round_trip(&self) -> Duration {
         (self.answered - self.asked).saturating_sub(self.reading.held)
     }
+
+    /// Whether it came back soon enough to set a clock by.
+    pub fn is_tight(&self) -> bool {
+        self.round_trip() / 2 <= LOOSEST
+    }
 }
 
 #[derive(Clone, Default)]
@@ -55,11 +64,11 @@ pub struct Clock {
     era: Era,
     anchor: Option<Anchor>,
     trusted_until: Time,
-    /// When the first and the last readings came since it was last void.
-    read_between: Option<(Time, Time)>,
+    /// When it took this time from a single reading, until something bears that out.
+    unseasoned_since: Option<Time>,
     /// When each edge's last datagram came.
     heard: BTreeMap<EdgeId, Time>,
-    /// The same for those whose last datagram showed a time that was not ahead.
+    /// The same for those whose last datagram showed a time that was level with this one.
     agreed: BTreeMap<EdgeId, Time>,
     /// The edges whose last datagram came from this edge's future.
     ahead: BTreeSet<EdgeId>,
@@ -115,18 +124,23 @@ impl Clock {
 
     /// Whether its time may be passed on. One reading may have come from a leader that had yet to notice a pause.
     pub fn is_seasoned(&self) -> bool {
-        self.read_between.is_none_or(|(first, last)| last - first > MISSED_PAUSE)
+        self.unseasoned_since.is_none()
+    }
+
+    /// Whether a leader may go by it without asking. Once its trust has lapsed, it may have missed any pause.
+    pub fn is_proven(&self, now: Time) -> bool {
+        self.is_seasoned() && now < self.trusted_until
     }
 
     /// Whether an edge agreed with this clock so long after its first reading that it had noticed any pause.
     pub fn still_agrees_with(&self, edge: EdgeId) -> bool {
-        let both = self.agreed.get(&edge).zip(self.read_between);
-        both.is_some_and(|(at, (first, _))| *at - first > MISSED_PAUSE)
+        let both = self.agreed.get(&edge).zip(self.unseasoned_since);
+        both.is_some_and(|(at, first)| *at - first > MISSED_PAUSE)
     }
 
-    /// Takes note that a quorum still agrees with it, which counts as another reading.
-    pub fn bear_out(&mut self, now: Time) {
-        self.read_between.iter_mut().for_each(|(_, last)| *last = now);
+    /// Takes note that a quorum has borne its time out.
+    pub fn season(&mut self) {
+        self.unseasoned_since = None;
     }
 
     /// Answers a question that arrived at `asked`.
@@ -149,7 +163,10 @@ impl Clock {
             return self.ahead.len() >= self.witnesses(now);
         }
         self.ahead.remove(&edge);
-        self.agreed.extend(both.map(|_| (edge, now)));
+        // One that is far behind has stood still itself, and knows nothing of this clock.
+        let is_level =
+            |(own, (_, time)): &(Anchor, _)| own.at(now) - *time < HEARD_WITHIN + MISSED_PAUSE;
+        self.agreed.extend(both.filter(is_level).map(|_| (edge, now)));
         false
     }
 
@@ -189,13 +206,18 @@ impl Clock {
     /// Sets the time of an era that this edge is about to propose. It counts once the group enters that era.
     pub fn propose(&mut self, era: Era, fleet: FleetTime, now: Time) {
         self.anchor = Some(Anchor { era, local: now, fleet, error: Duration::ZERO });
+        self.season();
     }
 
-    /// Takes a timed reading if it is tighter than the anchor, or shows that the anchor is wrong.
+    /// Takes a timed reading if it is tighter than the anchor, or shows that the anchor is wrong. If it is too loose
+    /// to take, a wrong anchor is only dropped.
     pub fn adjust(&mut self, timed: &TimedReading) {
         let (reading, answered, error) = (timed.reading, timed.answered, timed.round_trip() / 2);
         let new = Anchor { era: reading.era, local: answered, fleet: reading.time + error, error };
-        self.read_between.get_or_insert((answered, answered)).1 = answered;
+        if new.era != self.era {
+            return;
+        }
+        self.unseasoned_since.take_if(|first| timed.asked - *first >= NOTICE_JUMP);
         let is_behind = |old: Anchor| new.fleet + error + old.error_at(answered) < old.at(answered);
         let since = self.behind_since.unwrap_or(answered);
         self.behind_since = self.anchor().is_some_and(is_behind).then_some(since);
@@ -206,8 +228,11 @@ impl Clock {
             let old_error = old.error_at(answered);
             error <= old_error || old.at(answered).0.abs_diff(new.fleet.0) > error + old_error
         };
-        if new.era == self.era && self.anchor().is_none_or(improves) {
-            self.anchor = Some(new);
+        if self.anchor().is_none_or(improves) {
+            if self.at(answered).is_none_or(|old| new.fleet > old + MISSED_PAUSE) {
+                self.unseasoned_since = Some(answered);
+            }
+            self.anchor = timed.is_tight().then_some(new);
         }
     }
 
@@ -300,6 +325,26 @@ mod tests {
             (0..2).for_each(|_| clock.lead(now));
             assert_eq!(clock.at(now), Some(before + ms(moved)));
         }
+    }
+
+    #[test]
+    fn a_time_is_seasoned_only_by_a_reading_of_its_era_that_was_asked_for_well_after_it() {
+        let mut clock = anchored();
+        clock.adjust(&timed(1110, (1, 50_013, 0), 1900));
+        assert!(!clock.is_seasoned());
+        clock.adjust(&timed(2000, (1, 50_902, 0), 2000));
+        assert!(clock.is_seasoned());
+        clock.enter(Era(2));
+        clock.adjust(&timed(3000, (2, 70_000, 0), 3000));
+        clock.adjust(&timed(4000, (3, 90_000, 0), 4000));
+        assert!(!clock.is_seasoned());
+    }
+
+    #[test]
+    fn a_loose_reading_drops_a_wrong_anchor_and_sets_none() {
+        let mut clock = anchored();
+        clock.adjust(&timed(2000, (1, 60_000, 0), 3000));
+        assert_eq!(clock.at(Time(ms(3000))), None);
     }
 
     #[test]

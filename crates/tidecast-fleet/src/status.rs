@@ -22,7 +22,7 @@ pub struct FleetStatus {
     pub voters: Vec<EdgeId>,
     /// Whether this edge has its seat in the group. A voter that has restarted has none until it has caught up.
     pub votes: bool,
-    /// Whether it has caught up, and has its seat or is due none.
+    /// Whether it has caught up, is sure of the time, and has its seat or is due none.
     pub is_settled: bool,
     /// Whether it only votes, so that no console is sent to it.
     pub only_votes: bool,

@@ -87,7 +87,9 @@ impl Log {
             Cluster::new(scenario.generator("fleet").random(), genesis, Time::default());
         cluster.network.is_steady = true;
         cluster.start_all();
-        cluster.run_until(Duration::from_secs(10), Cluster::is_settled);
+        // The run has to catch up with it, so it stops as soon as it can.
+        let all_serve = |it: &Cluster| it.running().all(|index| it.serves(index));
+        cluster.run_until(Duration::from_secs(10), all_serve);
         let time = cluster.node(0).timing().fleet_time(cluster.now).expect("the fleet has formed");
         let offset = FIRST_EPOCH + time.0 - cluster.now;
         let (started, revoking, unlisted, remapping, commands) = Default::default();

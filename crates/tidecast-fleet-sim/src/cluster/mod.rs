@@ -16,8 +16,9 @@ use tidecast_fleet::{Archive, ArchiveError, ArchiveId, Chain, Edge, Error, Genes
 use tidecast_trust::{ArchiveKey, Peer};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
+use tracing::Level;
 
-use crate::machine::{Machine, Turn};
+use crate::machine::{Machine, Process, Turn};
 use crate::network::Network;
 use crate::store::{MemoryStore, Mishap};
 
@@ -185,7 +186,15 @@ impl Cluster {
         if !matches!(input, Input::Tick | Input::Clock(..)) {
             tracing::trace!(?input);
         }
+        let zero = |process: &Process| {
+            let (era, time) = process.node.timing().at_least(now)?;
+            Some((era, (self.now.0.saturating_sub(time.0).as_secs_f64() * 10.0).round() / 10.0))
+        };
+        let before = tracing::enabled!(Level::INFO).then(|| zero(process));
         process.handle(input, &mut turn);
+        if before.is_some_and(|before| before != zero(process)) {
+            tracing::info!("its fleet time now counts from {:?}", zero(process));
+        }
         let Turn { messages, write, request, .. } = turn;
         let (process, from, disk_delay) = (process.number, machine.edge, machine.disk_delay);
         if write.is_some() {
@@ -209,7 +218,7 @@ impl Cluster {
     fn ping(&mut self, index: usize) {
         let (machine, ticks) = (&self.machines[index], self.now.0.as_millis() / TICK.as_millis());
         let Some(node) = machine.running() else { return };
-        let (from, time) = (machine.edge, node.timing().at_least(machine.clock(self.now)));
+        let (from, time) = (machine.edge, node.timing().for_others(machine.clock(self.now)));
         let peers = node.peers().map(|edge| edge.peer.id);
         for peer in Vec::from_iter(peers.filter(|peer| u128::from(peer.0) % 6 == ticks % 6)) {
             if let Some((to, delay)) = self.route(index, peer).filter(|it| it.1 < STALE_DATAGRAM) {

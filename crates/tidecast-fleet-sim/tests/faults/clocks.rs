@@ -230,3 +230,103 @@ fn a_clone_that_is_displaced_while_its_start_waits_for_a_disk_never_serves() {
     fleet.edit(0, revoke("thief")).unwrap();
     assert!(!fleet.run_until(s(4.0), |it| it.serves(1) && it.status(1).group < it.status(0).group));
 }
+
+/// A check that no edge goes by a time which has fallen behind since now.
+fn keeps_up(fleet: &Cluster) -> impl Fn(&Cluster) -> bool + use<> {
+    let time = |it: &Cluster, index: usize| {
+        it.node(index).timing().fleet_time(it.machines[index].clock(it.now))
+    };
+    let (began, before) = (fleet.now, time(fleet, 0).unwrap());
+    move |it| {
+        let mut times = it.running().filter_map(|index| time(it, index));
+        times.all(|time| time + s(0.5) > before + (it.now - began))
+    }
+}
+
+/// Whichever of the two is elected, the stale one is the only edge with a time.
+#[test]
+fn a_clock_that_stopped_unnoticed_is_not_taken_up_by_edges_that_lose_the_time_later() {
+    let mut leaders = [0; 2];
+    for seed in 0..20 {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        // No epoch falls due meanwhile, so neither edge is behind the other.
+        fleet.run_for(s(6.0));
+        let ([gone, other, stale], keeps_up) = (fleet.roles(), keeps_up(&fleet));
+        fleet.isolate(&[stale]);
+        fleet.pause(stale);
+        fleet.run_for(s(3.0));
+        fleet.resume_with_stopped_clock(stale, false);
+        fleet.run_for(s(2.0));
+        fleet.stop(gone);
+        fleet.deliver(other, s(0.0), Input::ClockJumped(s(3.0)));
+        fleet.run_for(s(1.0));
+        fleet.network.cuts.clear();
+        fleet.holds_for(10.0, keeps_up);
+        assert!(fleet.is_settled());
+        leaders[usize::from(fleet.leader() == Some(stale))] += 1;
+    }
+    assert!(leaders[0] > 0 && leaders[1] > 0, "{leaders:?}");
+}
+
+#[test]
+fn a_leader_takes_no_time_from_answers_that_lay_in_its_socket() {
+    for millis in (200..600).step_by(10) {
+        let mut fleet = fleet(3);
+        fleet.machines.iter_mut().for_each(|it| it.distance = s(0.015));
+        fleet.run_for(s(3.0));
+        let ([leader, others @ ..], keeps_up) = (fleet.roles::<3>(), keeps_up(&fleet));
+        fleet.deliver(leader, s(0.0), Input::ClockJumped(s(3.0)));
+        fleet.run_for(s(0.001) * millis);
+        fleet.pause(leader);
+        fleet.run_for(s(0.05));
+        fleet.network.cut(&[0, 1, 2], &[0, 1, 2]);
+        // So no later answer corrects it.
+        others.into_iter().for_each(|it| fleet.deliver(it, s(1.0), Input::ClockJumped(s(3.0))));
+        fleet.run_for(s(4.0));
+        fleet.network.cuts.clear();
+        fleet.resume(leader);
+        fleet.holds_for(5.0, keeps_up);
+        assert!(fleet.is_settled());
+    }
+}
+
+#[test]
+fn edges_that_read_one_wrong_time_do_not_bear_each_other_out() {
+    let mut misled = 0;
+    for seed in 0..20 {
+        let mut fleet = fleet_of(seed, (0..3).map(edge));
+        fleet.run_for(s(3.0));
+        let ([leader, others @ ..], keeps_up) = (fleet.roles::<3>(), keeps_up(&fleet));
+        (0..3).for_each(|index| fleet.pause(index));
+        fleet.run_for(s(5.0));
+        others.into_iter().for_each(|index| fleet.resume_with_stopped_clock(index, true));
+        fleet.run_for(s(0.5));
+        // It dies before it has looked at its other clocks.
+        fleet.resume_with_stopped_clock(leader, false);
+        fleet.run_for(s(0.1));
+        fleet.stop(leader);
+        misled +=
+            usize::from(others.iter().all(|it| fleet.machines[*it].lease(fleet.now).is_some()));
+        fleet.run_for(s(1.9));
+        fleet.holds_for(10.0, keeps_up);
+        assert!(fleet.is_settled());
+    }
+    assert!(misled > 0);
+}
+
+#[test]
+fn an_edge_that_wakes_from_a_longer_pause_does_not_bear_out_one_that_missed_its_own() {
+    for millis in (0..300).step_by(50) {
+        let mut fleet = fleet(3);
+        fleet.run_for(s(3.0));
+        let [leader, stale, suspended] = fleet.roles();
+        fleet.isolate(&[leader]);
+        [stale, suspended].into_iter().for_each(|index| fleet.pause(index));
+        fleet.run_for(s(30.0));
+        fleet.resume_with_stopped_clock(stale, false);
+        fleet.run_for(s(5.0) + s(0.001) * millis);
+        fleet.network.cut_one_way(&[stale], &[suspended]);
+        fleet.resume_with_stopped_clock(suspended, true);
+        fleet.holds_for(3.0, |it| it.machines[stale].lease(it.now).is_none());
+    }
+}

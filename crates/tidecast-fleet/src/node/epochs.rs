@@ -14,10 +14,10 @@ use tidecast_wire::time::{FleetTime, Time};
 
 use super::agreed::Agreed;
 use super::host::{Host, Rule};
-use super::reads::{NOTICE_JUMP, STOPPED_AFTER};
+use super::reads::STOPPED_AFTER;
 use super::state::Node;
 use super::state::leader::{Search, Timekeeping};
-use crate::clock::{Era, TimedReading};
+use crate::clock::{Era, NOTICE_JUMP, TimedReading};
 use crate::history::entry::Body;
 
 /// The numbers that a `Start` reserves. They are few, so that a fleet which keeps starting does not use up all 2^32.
@@ -104,9 +104,11 @@ impl Node {
     /// The fleet's time, or `Some(None)` once a quorum has answered and too few had it.
     fn leaders_time(&mut self, now: Time) -> Option<Option<FleetTime>> {
         let (member, leader) = (self.member.as_ref()?, self.leader.as_mut()?);
-        if self.clock.at(now).is_some() || member.applied.epochs.is_empty() {
+        let own = self.clock.at(now);
+        leader.timekeeping.is_unproven &= own.is_some() && !self.clock.is_proven(now);
+        if own.is_some() && !leader.timekeeping.is_unproven || member.applied.epochs.is_empty() {
             leader.timekeeping.search = None;
-            return Some(self.clock.at(now));
+            return Some(own);
         }
         let new = Search { began: now, first_round: leader.round + 1, readings: BTreeMap::new() };
         let Search { began, first_round, readings } = leader.timekeeping.search.get_or_insert(new);
@@ -121,11 +123,20 @@ impl Node {
         }
         // A clock that is wrong has stood still, so the one that is furthest ahead counts.
         let sure = readings.values().filter(is_sure).map(|(_, timed)| timed);
-        let best = sure.max_by_key(|timed| timed.reading.time + (now - timed.answered));
-        // If most have dropped their time, the few that kept theirs may only have failed to notice why.
-        let has_time = |edge, _| edge == self.id || readings.get(&edge).filter(is_sure).is_some();
-        let best = best.filter(|_| member.applied.is_quorum(has_time));
-        best.into_iter().for_each(|best| self.clock.adjust(best));
+        let by_now = |timed: &&TimedReading| timed.reading.time + (now - timed.answered);
+        let best = sure.max_by_key(by_now);
+        // Any minority of the clocks may have stood still unnoticed, so only edges that have a time count.
+        let has_time = |edge, _| match edge == self.id {
+            true => own.is_some() && (best.is_some() || self.clock.is_seasoned()),
+            false => readings.get(&edge).filter(is_sure).is_some(),
+        };
+        if !member.applied.is_quorum(has_time) {
+            self.clock.void();
+        } else if let Some(best) = best.filter(|best| Some(by_now(best)) > own) {
+            self.clock.adjust(best);
+        }
+        self.clock.season();
+        leader.timekeeping.is_unproven = false;
         Some(self.clock.at(now))
     }
 }

@@ -35,14 +35,12 @@ impl Node {
         let Some(member) = &mut self.member else { return };
         tracing::info!(term = member.term, "leading the fleet");
         member.campaign = None;
-        if !self.clock.is_seasoned() {
-            self.clock.void();
-        }
         let Proposal { agreed, entry } = member.accepted.clone();
         let archiver = Archiver::new(agreed.confirmed.max(member.group.slot - 1));
         let now = host.now();
-        self.leader =
-            Some(Leader { elected: now, answered_at: now, archiver, ..Leader::default() });
+        let mut leader = Leader { elected: now, answered_at: now, archiver, ..Leader::default() };
+        leader.timekeeping.is_unproven = !self.clock.is_proven(now);
+        self.leader = Some(leader);
         self.propose(Agreed::clone(&agreed), entry, now);
     }
 
@@ -174,6 +172,7 @@ impl Node {
     fn answer_reads(&mut self, host: &mut dyn Host) {
         while let (Some(member), Some(leader)) = (&self.member, &mut self.leader)
             && member.applied.version.term == member.term
+            && !leader.timekeeping.is_unproven
             && let Some(read) = leader.reads.pop_front_if(|read| read.round <= leader.answered)
         {
             let reading = self.clock.reading(read.arrived, host.now());

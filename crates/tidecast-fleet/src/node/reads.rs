@@ -13,7 +13,7 @@ use super::host::{Host, Rule};
 use super::message::{GroupMessage, ReadReply};
 use super::state::Node;
 use super::state::member::Reads;
-use crate::clock::{Era, TimedReading};
+use crate::clock::{Era, NOTICE_JUMP, TimedReading};
 
 /// It outlasts an election, so that replacing a leader stops no download.
 pub const CURRENT_FOR: Duration = Duration::from_secs(2);
@@ -31,8 +31,6 @@ const QUICK: Duration = Duration::from_millis(10);
 const MAX_UNAPPLIED: usize = 8;
 /// A shorter jump is a clock being corrected, or a migration. No machine is saved and restored so fast.
 const ROLLBACK: Duration = Duration::from_secs(10);
-/// Edges that were paused along with this one have noticed within this long, and dropped their time too.
-pub const NOTICE_JUMP: Duration = Duration::from_millis(200);
 
 impl Node {
     pub(super) fn read_if_due(&mut self, host: &mut dyn Host) {
@@ -99,7 +97,7 @@ impl Node {
         if voters.is_quorum(agrees) && self.clock.agrees_with(from, now) {
             self.clock.trust_until(now + BORNE_OUT_FOR);
             if voters.is_quorum(|edge| edge == self.id || self.clock.still_agrees_with(edge)) {
-                self.clock.bear_out(now);
+                self.clock.season();
             }
         }
     }

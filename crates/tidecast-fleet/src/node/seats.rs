@@ -14,8 +14,8 @@ use super::agreed::Seats;
 use super::group::seating;
 use super::host::{Host, Rule};
 use super::message::Ack;
-use super::reads::NOTICE_JUMP;
 use super::state::Node;
+use crate::clock::NOTICE_JUMP;
 use crate::history::entry::Body;
 use crate::history::roster::{Members, Voters};
 

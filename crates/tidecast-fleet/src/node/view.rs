@@ -27,6 +27,7 @@ const CLOCK_MARGIN: Duration = Duration::from_millis(250);
 #[derive(Clone, Copy, Default)]
 pub struct Timing {
     anchor: Option<Anchor>,
+    is_seasoned: bool,
     trusted_until: Time,
     current_at: Option<Time>,
     stragglers_until: FleetTime,
@@ -38,9 +39,14 @@ impl Timing {
         self.anchor.filter(|_| now < self.trusted_until).map(|anchor| anchor.at(now))
     }
 
-    /// A time that has certainly been reached, for other edges to check theirs by.
+    /// A time that has certainly been reached.
     pub fn at_least(&self, now: Time) -> Option<(Era, FleetTime)> {
         self.anchor.map(|anchor| anchor.at_least(now))
+    }
+
+    /// The same, for other edges to check theirs by. Edges that have just had one wrong reading would all agree.
+    pub fn for_others(&self, now: Time) -> Option<(Era, FleetTime)> {
+        self.at_least(now).filter(|_| self.is_seasoned)
     }
 
     /// Whether the catalogue has every change that was in force over two seconds before `now`.
@@ -76,6 +82,7 @@ impl Node {
         let member = self.member.as_ref().filter(|member| member.reads.has_caught_up());
         member.map_or_else(Timing::default, |member| Timing {
             anchor: self.clock.anchor(),
+            is_seasoned: self.clock.is_seasoned(),
             trusted_until: self.clock.trusted_until(),
             current_at: member.reads.current_at,
             stragglers_until: member.applied.stragglers_until,
@@ -108,7 +115,7 @@ impl Node {
             term: member.map_or(0, |member| member.term),
             voters: members.voters.new.iter().copied().collect(),
             votes,
-            is_settled: caught_up && (votes || needs_no_seat),
+            is_settled: caught_up && timing.is_seasoned && (votes || needs_no_seat),
             only_votes: members.edges.get(&self.id).is_some_and(|edge| !edge.serves),
             joining: members.joining.iter().copied().collect(),
             sites: members.settled().map(|edge| (edge.peer.id, edge.site.clone())).collect(),

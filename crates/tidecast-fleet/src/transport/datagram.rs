@@ -78,7 +78,7 @@ impl Clocks {
         Datagram {
             sent,
             wall: self.wall.reading(sent),
-            fleet: self.timing().at_least(sent),
+            fleet: self.timing().for_others(sent),
             payload,
         }
         .encode()

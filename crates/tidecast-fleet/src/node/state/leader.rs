@@ -112,6 +112,8 @@ impl Archiver {
 
 #[derive(Clone, Default)]
 pub struct Timekeeping {
+    /// Whether it was elected with a time that it may not use or pass on until others have borne it out.
+    pub is_unproven: bool,
     pub search: Option<Search>,
     pub due_since: Option<Time>,
 }
@@ -131,6 +133,7 @@ impl Timekeeping {
             return;
         };
         let since = search.readings.remove(&edge).map(|(since, _)| since);
+        let timed = timed.filter(TimedReading::is_tight);
         search.readings.extend(timed.map(|it| (edge, (since.unwrap_or(it.answered), it))));
     }
 }
