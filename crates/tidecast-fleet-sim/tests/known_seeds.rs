@@ -34,7 +34,6 @@ fn no_key_is_used_for_too_long_on_any_seed() {
 }
 
 #[test]
-#[should_panic(expected = "the healed fleet does not work")]
 fn a_fleet_serves_after_moves_of_its_archive_and_the_removal_of_its_leader() {
     play(&[914036243]);
 }

@@ -267,3 +267,23 @@ fn a_damaged_copy_that_is_filled_from_a_stale_one_does_not_count_after_a_restart
     }
     assert!(fleet.status(1).applied > 0 && !fleet.seed_archive(&[1, 2], None));
 }
+
+/// The group waits for stragglers, so the new edge has the chain and is not yet current when the archive is lost.
+#[test]
+fn a_new_edge_gets_no_vote_until_its_copy_counts_toward_seeding() {
+    let mut fleet = fleet(1);
+    let new = fleet.add_machine();
+    fleet.confirm(Edit::AddEdge(edge(new)));
+    fleet.restart(0);
+    assert!(fleet.run_until(s(5.0), |it| it.leader().is_some()));
+    fleet.machines[new].reaches_archive = false;
+    fleet.start(new);
+    fleet.run_for(s(1.5));
+    assert!(fleet.node(0).confirmed().members.joining.is_empty() && !fleet.serves(0));
+    fleet.store.contents().objects.clear();
+    fleet.set_archive_up(true);
+    fleet.run_for(s(5.0));
+    assert!(fleet.seed_archive(&[0, new], None));
+    use_new_store(&mut fleet);
+    assert!(fleet.run_until(s(10.0), |it| it.is_settled() && it.status(new).votes));
+}

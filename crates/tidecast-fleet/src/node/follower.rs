@@ -105,6 +105,7 @@ impl Node {
             head: self.chain.head(),
             // So a group confirms nothing until it has the bans that were in force before it.
             synced: if self.saver.notes().orphans.is_empty() { self.saver.synced() } else { 0 },
+            vouches: self.saver.has_vouched(),
             archived: self.archived(),
             reaches_archive: self.archive.answers(),
             has_bans: self.calls.has_bans(self.chain.state()),

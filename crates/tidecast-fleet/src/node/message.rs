@@ -94,6 +94,8 @@ pub struct Holds {
     pub applied: u64,
     pub head: Place,
     pub synced: u64,
+    /// Whether its copy would count toward seeding an archive, even after a restart.
+    pub vouches: bool,
     /// The last slot that it has found in its own archive, and whether that still answers.
     pub archived: u64,
     pub reaches_archive: bool,

@@ -59,8 +59,10 @@ impl Node {
             Body::Voters(Voters::of(voters.new.clone()))
         } else {
             let old = Some(&voters.new).filter(|_| !host.breaks(Rule::JointVoters));
-            let joint = Voters { new: members.better_voters(is_up, is_dead)?, old: old.cloned() };
-            Body::Voters(Some(joint).filter(|joint| joint.is_quorum(is_up))?)
+            // A lost archive is seeded from most of the new voters' copies, so those must count.
+            let is_fit = |edge| self.up_to_date(edge, now).is_some_and(|ack| ack.holds.vouches);
+            let joint = Voters { new: members.better_voters(is_fit, is_dead)?, old: old.cloned() };
+            Body::Voters(Some(joint).filter(|joint| joint.is_quorum(is_fit))?)
         };
         let is_seated = applied.seats.len() == voters.sets().count()
             && applied.seats.iter().zip(voters.sets()).all(|(seats, set)| seats.keys().eq(set));

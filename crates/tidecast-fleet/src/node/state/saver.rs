@@ -67,6 +67,10 @@ impl Saver {
         }
     }
 
+    pub fn has_vouched(&self) -> bool {
+        self.notes.vouches && self.are_notes_synced()
+    }
+
     pub fn hear_of(&mut self, archive: ArchiveId) {
         if archive > self.notes.archive {
             (self.notes.archive, self.are_notes_new) = (archive, true);
