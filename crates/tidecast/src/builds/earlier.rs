@@ -13,12 +13,13 @@ use tidecast_console::{Event, Name, Options, Refusal};
 use tidecast_edge::admin::{Client, TitleStatus};
 use tidecast_fabric::FabricSockets;
 use tidecast_trust::FleetDir;
+use tidecast_wire::catalogue::Branch;
 
 use super::FolderOptions;
 use crate::note;
 
-/// How many earlier builds get a patch of their own. Older ones go through these.
-const BASES: usize = 3;
+/// How many of the newest builds get a patch of their own, whether or not players are on them.
+const NEWEST: usize = 3;
 /// How long a download may bring nothing.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -27,6 +28,8 @@ pub struct Shelf<'a> {
     fleet: FleetDir,
     client: &'a Client,
     titles: &'a [TitleStatus],
+    /// In Unix seconds.
+    now: u64,
     /// Each earlier build is installed here in turn, so all but the first come as patches.
     folder: PathBuf,
 }
@@ -41,16 +44,19 @@ pub struct Base {
 pub struct Known {
     pub name: Name,
     pub index: Index,
+    pub is_held: bool,
+    /// Whether a branch names it, or it is the newest that is released. Players update from these, and go back to them.
+    pub is_current: bool,
 }
 
 impl<'a> Shelf<'a> {
     pub fn new(
         fleet: FleetDir,
         client: &'a Client,
-        titles: &'a [TitleStatus],
+        (titles, now): (&'a [TitleStatus], u64),
         spool: &Path,
     ) -> Self {
-        Self { fleet, client, titles, folder: spool.join("earlier") }
+        Self { fleet, client, titles, now, folder: spool.join("earlier") }
     }
 
     /// The bases for a new build, the newest first. `own` is its index, if it has been published before.
@@ -60,35 +66,59 @@ impl<'a> Shelf<'a> {
         choices: &FolderOptions,
         report: Report,
     ) -> Result<Vec<Base>> {
-        let on_fleet = |known| Base { known: Some(known), local: None };
         if choices.no_patches {
             return Ok(Vec::new());
         }
-        if choices.from.is_empty() {
-            let series = self
-                .series_before(name, own)
-                .context("can't read the earlier builds. --no-patches does without them")?;
-            if series.is_empty() {
-                note!(
-                    "No earlier build's name starts with {:?}, so there are no patches",
-                    stem(name)
-                );
+        let earlier = self
+            .series_before(name, own)
+            .context("can't read the earlier builds. --no-patches does without them")?;
+        let mut bases = match &choices.from[..] {
+            [] => Vec::from_iter(closest(earlier, name).into_iter().map(Base::on_fleet)),
+            named => {
+                let base = |from: &String| {
+                    let base = self.named(from, &earlier, choices, report);
+                    base.with_context(|| format!("can't patch from {from}"))
+                };
+                named.iter().map(base).collect::<Result<_>>()?
             }
-            return Ok(series.into_iter().take(BASES).map(on_fleet).collect());
-        }
-        let series = self.series_before(name, own)?;
-        let base = |from: &String| {
-            if !Path::new(from).is_dir() {
-                let title = self.builds().find(|title| title.name.as_str() == from);
-                let name = title.context("it is neither a folder nor a live build")?.name.clone();
-                return Ok(on_fleet(Known { index: self.index(&name)?, name }));
-            }
-            let old = choices.scan(from.as_ref(), report)?;
-            let known = series.iter().find(|known| known.index.build == old.id()).cloned();
-            anyhow::Ok(Base { known, local: Some((from.clone(), old)) })
         };
-        let bases = choices.from.iter();
-        bases.map(|from| base(from).with_context(|| format!("can't patch from {from}"))).collect()
+        if bases.is_empty() {
+            note!("No earlier build's name starts with {:?}, so there are no patches", stem(name));
+        }
+        self.mark_current(bases.iter_mut().flat_map(|base| &mut base.known))?;
+        if choices.from.is_empty() {
+            let mut rank = 0..;
+            bases.retain(|base| rank.next() < Some(NEWEST) || base.is_current());
+            bases.truncate(Index::MAX_EARLIER);
+        }
+        Ok(bases)
+    }
+
+    fn named(
+        &self,
+        from: &str,
+        earlier: &[Known],
+        choices: &FolderOptions,
+        report: Report,
+    ) -> Result<Base> {
+        if !Path::new(from).is_dir() {
+            let title = self.builds().find(|title| title.name.as_str() == from);
+            let title = title.context("it is neither a folder nor a live build")?;
+            return self.known(title).map(Base::on_fleet);
+        }
+        let old = choices.scan(from.as_ref(), report)?;
+        let known = earlier.iter().find(|known| known.index.build == old.id()).cloned();
+        Ok(Base { known, local: Some((from.into(), old)) })
+    }
+
+    /// The newest come first.
+    fn mark_current<'k>(&self, builds: impl Iterator<Item = &'k mut Known>) -> Result<()> {
+        let branches = self.client.branches()?;
+        for (rank, known) in builds.filter(|known| !known.is_held).enumerate() {
+            let names_it = |branch: &Branch| branch.current(self.now) == Some(&known.name);
+            known.is_current = rank == 0 || branches.values().any(names_it);
+        }
+        Ok(())
     }
 
     /// The base's files. Those of one from the fleet last until the next call.
@@ -105,10 +135,7 @@ impl<'a> Shelf<'a> {
     /// The builds whose names start like `name` and that came before it, the newest first.
     fn series_before(&self, name: &Name, own: Option<&Index>) -> Result<Vec<Known>> {
         let alike = self.builds().filter(|it| stem(&it.name) == stem(name) && it.name != *name);
-        let known = |title: &TitleStatus| {
-            Ok(Known { name: title.name.clone(), index: self.index(&title.name)? })
-        };
-        let mut series = alike.map(known).collect::<Result<Vec<_>>>()?;
+        let mut series = alike.map(|title| self.known(title)).collect::<Result<Vec<_>>>()?;
         series.retain(|known| own.is_none_or(|own| known.index.serial < own.serial));
         series.sort_by_key(|known| Reverse((known.index.serial, known.name.clone())));
         Ok(series)
@@ -129,6 +156,11 @@ impl<'a> Shelf<'a> {
         let owners: std::collections::HashSet<_> = parts.map(|part| part.name.whole()).collect();
         let live = self.titles.iter().filter(|title| !title.withdrawn && !title.lost);
         live.filter(move |title| owners.contains(title.name.as_str()))
+    }
+
+    fn known(&self, title: &TitleStatus) -> Result<Known> {
+        let (name, is_held) = (title.name.clone(), title.release_at > Some(self.now));
+        Ok(Known { index: self.index(&name)?, name, is_held, is_current: false })
     }
 
     fn index(&self, name: &Name) -> Result<Index> {
@@ -180,6 +212,16 @@ impl<'a> Shelf<'a> {
     }
 }
 
+impl Base {
+    fn on_fleet(known: Known) -> Self {
+        Self { known: Some(known), local: None }
+    }
+
+    fn is_current(&self) -> bool {
+        self.known.as_ref().is_some_and(|known| known.is_current)
+    }
+}
+
 impl fmt::Display for Base {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (&self.known, &self.local) {
@@ -189,7 +231,25 @@ impl fmt::Display for Base {
     }
 }
 
-/// A name without its version.
+/// Those of a series that have the same [`words`] as `name`, or all if none has. So `game-win64-2`
+/// follows `game-win64-1` and not `game-win32-2`, while `game-r2` still follows `game-r1`.
+fn closest(mut series: Vec<Known>, name: &Name) -> Vec<Known> {
+    let is_close = |known: &Known| words(&known.name) == words(name);
+    if series.iter().any(is_close) {
+        series.retain(is_close);
+    }
+    series
+}
+
+/// A name's words before its version, which is the first later one that starts like `1` or `v1`.
+fn words(name: &Name) -> Vec<&str> {
+    let is_version =
+        |word: &str| word.trim_start_matches('v').starts_with(|it: char| it.is_ascii_digit());
+    let mut words = name.as_str().split(['-', '_', '/', ' ']);
+    words.next().into_iter().chain(words.take_while(|word| !is_version(word))).collect()
+}
+
+/// A name up to its first digit.
 fn stem(name: &Name) -> &str {
     name.as_str().split(|letter: char| letter.is_ascii_digit()).next().unwrap_or_default()
 }

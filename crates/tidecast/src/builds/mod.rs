@@ -27,7 +27,7 @@ use crate::{FleetOption, note, stray_keys};
 #[command(next_help_heading = "For a folder")]
 pub struct FolderOptions {
     /// An earlier build to make a patch from, by its name or its folder. Give the newest first
-    /// [default: the last three whose names are the same as this one's up to the first digit]
+    /// [default: the last three of this name but for the version, and those that players are on]
     #[arg(long, value_name = "BUILD")]
     from: Vec<String>,
     /// Make only the full title
@@ -101,7 +101,7 @@ impl Publisher<'_> {
         };
         let build = self.read_folder(&client, choices, report)?;
         let (spool, _lock) = make_spool(&self.source.spool_folder()?)?;
-        let shelf = Shelf::new(self.fleet.open()?, &client, &titles, spool.path());
+        let shelf = Shelf::new(self.fleet.open()?, &client, (&titles, now), spool.path());
         let own = shelf.published(self.name, &build)?;
         ensure!(
             own.as_ref().is_none_or(|own| own.full.key.is_some() == choices.preload),
@@ -112,20 +112,18 @@ impl Publisher<'_> {
 
         let make = if choices.preload { Release::encrypted } else { Release::new };
         let mut release = make(self.name, &build, spool.path(), report)?;
-        let is_held =
-            |name: &Name| titles.iter().any(|it| it.name == *name && it.release_at > Some(now));
-        let (mut patches, mut rollback) = (Vec::new(), None);
+        let (mut patches, mut rollbacks) = (Vec::new(), Vec::new());
         for base in bases {
             let (from, known) = (base.to_string(), base.known.clone());
             let old = shelf.open(base, report).with_context(|| format!("can't get {from}"))?;
             match known {
                 // Neither its name nor its bytes may get out with this build.
-                Some(known) if is_held(&known.name) => release.come_after(&known.index),
+                Some(known) if known.is_held => release.come_after(&known.index),
                 Some(known) => {
                     release.follow(&known.index);
-                    if rollback.is_none() {
+                    if known.is_current {
                         let bytes = release.patch_back_to(&old, &known.name)?;
-                        rollback = Some(Download { build: from.clone(), bytes });
+                        rollbacks.push(Download { build: from.clone(), bytes });
                     }
                 }
                 None => {}
@@ -142,7 +140,7 @@ impl Publisher<'_> {
             files: build.files(),
             full_bytes: index.full.length,
             patches,
-            rollback,
+            rollbacks,
             published,
         })
     }

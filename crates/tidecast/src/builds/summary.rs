@@ -17,7 +17,7 @@ pub struct Summary {
     pub files: usize,
     pub full_bytes: u64,
     pub patches: Vec<Download>,
-    pub rollback: Option<Download>,
+    pub rollbacks: Vec<Download>,
     /// The index, unless this was a dry run.
     #[serde(flatten)]
     pub published: Option<Published>,
@@ -48,7 +48,7 @@ impl Summary {
         };
         line("install".into(), None);
         self.patches.iter().for_each(|it| line(format!("update from {}", it.build), it.bytes));
-        self.rollback.iter().for_each(|it| line(format!("go back to {}", it.build), it.bytes));
+        self.rollbacks.iter().for_each(|it| line(format!("go back to {}", it.build), it.bytes));
         Ok(say!("{}  {}", self.build, self.name)?)
     }
 }

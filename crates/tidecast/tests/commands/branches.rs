@@ -1,5 +1,6 @@
 //! Releases and rollbacks by moving a branch, and preloads.
 
+use std::fs;
 use std::time::UNIX_EPOCH;
 
 use tidecast_console::{Event, Options, Refusal};
@@ -8,7 +9,9 @@ use tidecast_fleet::HELD;
 use tidecast_trust::FleetDir;
 use tidecast_wire::catalogue::Move;
 
-use crate::builds::{assert_installed, damage, install, install_of, publish, titles};
+use crate::builds::{
+    assert_installed, bases, builds_in, damage, install, install_of, publish, publish_small, titles,
+};
 use crate::harness::{Workdir, wait_for};
 use crate::library::options_of;
 
@@ -74,6 +77,28 @@ fn a_branch_releases_and_rolls_back_and_its_token_covers_only_its_builds() {
     work.refuse("branch back --fleet fleet live", "no earlier build");
     work.run("branch remove --fleet fleet live");
     assert_eq!(work.run("branch list --fleet fleet --json"), "{}\n");
+}
+
+#[test]
+fn a_build_that_a_branch_names_has_patches_both_ways_however_many_came_since() {
+    let (work, _up) = Workdir::with_fleet();
+    for (version, branch) in [(1, "live"), (2, "beta"), (3, "beta")] {
+        publish_small(&work, &format!("game-{version}"), "--hold");
+        work.run(&format!("branch set --fleet fleet {branch} game-{version}"));
+    }
+    install(&work, "live");
+    for rejected in ["game-4", "game-5", "game-6"] {
+        publish_small(&work, rejected, "--hold");
+    }
+    let last = publish_small(&work, "game-7", "--hold");
+    assert_eq!(bases(&last), ["game-6", "game-5", "game-4", "game-3", "game-1"]);
+    assert_eq!(builds_in(&last["rollbacks"]), ["game-3", "game-1"]);
+    for (change, build) in [("set live game-7", "game-7"), ("back live", "game-1")] {
+        work.run(&format!("branch {change} --fleet fleet"));
+        wait_until_live(&work, build);
+        assert!(matches!(install(&work, "live"), (1, ..10_000)));
+        assert!(fs::read(work.path("game/main.pak")).unwrap().starts_with(build.as_bytes()));
+    }
 }
 
 #[test]

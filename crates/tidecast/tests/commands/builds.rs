@@ -37,8 +37,22 @@ pub fn assert_installed(work: &Workdir, version: usize) {
     work.tool("diff", &["-r", &format!("v{version}"), "game"]);
 }
 
-fn bases(summary: &Value) -> Vec<&str> {
-    summary["patches"].as_array().unwrap().iter().map(|it| it["build"].as_str().unwrap()).collect()
+pub fn bases(summary: &Value) -> Vec<&str> {
+    builds_in(&summary["patches"])
+}
+
+pub fn builds_in(downloads: &Value) -> Vec<&str> {
+    downloads.as_array().unwrap().iter().map(|it| it["build"].as_str().unwrap()).collect()
+}
+
+/// Publishes a short pack that starts with the build's name.
+pub fn publish_small(work: &Workdir, name: &str, options: &str) -> Value {
+    fs::create_dir_all(work.path("small")).unwrap();
+    work.write("pack", 200_000);
+    let pack = [name.into(), fs::read(work.path("pack")).unwrap()].concat();
+    fs::write(work.path("small/main.pak"), pack).unwrap();
+    let command = format!("publish --fleet fleet small --name {name} --json {options}");
+    serde_json::from_str(&work.run(&command)).unwrap()
 }
 
 pub fn install_of(options: Options) -> Install {
@@ -111,6 +125,18 @@ fn an_old_build_goes_through_others_if_its_token_allows() {
     assert_installed(&work, 3);
     assert_eq!(install(&work, "game-1").0, 0);
     assert_installed(&work, 1);
+}
+
+#[test]
+fn a_digit_in_a_name_does_not_mix_the_builds_of_two_platforms() {
+    let (work, _up) = Workdir::with_fleet();
+    for name in ["game-win64-1.0", "game-win32-1.0", "game-win32-1.1", "game-r1"] {
+        publish_small(&work, name, "");
+    }
+    let next = publish_small(&work, "game-win64-1.1", "--dry-run");
+    assert_eq!(bases(&next), ["game-win64-1.0"]);
+    assert_eq!(builds_in(&next["rollbacks"]), ["game-win64-1.0"]);
+    assert_eq!(bases(&publish_small(&work, "game-r2", "--dry-run")), ["game-r1"]);
 }
 
 #[test]
