@@ -47,6 +47,14 @@ pub enum Error {
         /// How much more must be free.
         needed: u64,
     },
+    /// The file system has no links, or forbids a name.
+    #[error("this disk can't hold {path:?}: {cause}")]
+    UnfitDisk {
+        /// The entry, from the top of the folder.
+        path: String,
+        /// The system's answer.
+        cause: io::Error,
+    },
     /// A file did not keep the bytes that it had a moment ago.
     #[error("{0:?} was changed by another program, or the disk is failing")]
     Changed(String),

@@ -10,5 +10,7 @@ mod entries;
 mod rules;
 
 pub use encoding::MAX_MANIFEST_BYTES;
-pub use entries::{BuildId, Entry, Kind, Manifest, PIECE, Piece, hash_piece, join, parent};
-pub use rules::{Draft, WORK, stays_inside};
+pub use entries::{
+    BuildId, Entry, Kind, Manifest, PIECE, Piece, hash_piece, join, name_of, parent,
+};
+pub use rules::{Draft, WORK, folded, stays_inside};

@@ -74,10 +74,9 @@ fn check_whole(manifest: &Manifest) -> Result<()> {
             return Err(Error::LinkLeadsOut { path: entry.path.into(), target: target.into() });
         }
     }
-    let key = |path| hash_piece(fold(path).as_bytes());
-    let mut folded = Vec::from_iter(manifest.entries().map(|it| (key(it.path), it.number as u32)));
-    folded.sort_unstable();
-    let Some(pair) = folded.windows(2).find(|pair| pair[0].0 == pair[1].0) else { return Ok(()) };
+    let mut keys = Vec::from_iter(manifest.entries().map(|it| (folded(it.path), it.number as u32)));
+    keys.sort_unstable();
+    let Some(pair) = keys.windows(2).find(|pair| pair[0].0 == pair[1].0) else { return Ok(()) };
     let [first, second] = [0, 1].map(|which| manifest.entry(pair[which].1 as usize).path);
     Err(forbidden(second, format!("it collides with {first:?} on a disk that ignores case")))
 }
@@ -98,7 +97,11 @@ fn is_folder(manifest: &Manifest, path: &str) -> bool {
     path.is_empty() || manifest.find(path).is_some_and(|entry| entry.kind.is_folder())
 }
 
-/// The same text for all paths that a disk may take for one, by case or by how accents are composed.
+/// The same key for all paths that a disk may take for one, by case or by how accents are composed.
+pub fn folded(path: &str) -> PieceHash {
+    hash_piece(fold(path).as_bytes())
+}
+
 fn fold(path: &str) -> String {
     if path.is_ascii() {
         return path.to_ascii_lowercase();

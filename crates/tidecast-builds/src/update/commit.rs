@@ -4,20 +4,20 @@
 
 use std::ops::Range;
 
+use super::pair::Pair;
 use super::source::{Source, Stage};
 use super::survey::{Place, Standing, Survey};
 use super::work::Work;
 use crate::disk::{Change, Disk, Stat, Walk};
 use crate::error::Result;
-use crate::manifest::{Entry, Kind, Manifest, PIECE};
+use crate::manifest::{Entry, Kind, PIECE};
 
 const OWNER_MAY_DO_ALL: u16 = 0o700;
 
 pub struct Commit<'a> {
     pub disk: &'a mut dyn Disk,
     pub source: &'a mut dyn Source,
-    pub base: &'a Manifest,
-    pub target: &'a Manifest,
+    pub pair: &'a Pair<'a>,
     pub survey: &'a Survey,
     pub work: &'a Work,
     /// How many bytes may be in two places at once, if the disk lets one be freed.
@@ -29,17 +29,17 @@ impl Commit<'_> {
     pub fn run(mut self) -> Result<()> {
         self.unlock_folders()?;
         let (mut stays, mut copied) = (vec![false; self.survey.standing.len()], Vec::new());
-        for file in self.survey.wrong(self.target) {
+        for file in self.survey.wrong(self.pair.target) {
             stays[file.number] = self.gather(file, &mut copied)?;
         }
         self.disk.sync()?;
         self.remove_dropped()?;
-        for entry in self.survey.wrong(self.target).filter(|entry| !stays[entry.number]) {
-            self.source.report(Stage::Finishing, 0, self.target.size())?;
+        for entry in self.survey.wrong(self.pair.target).filter(|entry| !stays[entry.number]) {
+            self.source.report(Stage::Finishing, 0, self.pair.target.size())?;
             self.put(entry)?;
         }
         // Backwards, since a folder's own mode may keep its owner out.
-        for entry in self.target.entries().rev() {
+        for entry in self.pair.target.entries().rev() {
             let is_right = matches!(self.survey.standing[entry.number], Standing::Right(_));
             if entry.kind.is_folder() || !is_right {
                 self.set_size_and_mode(entry)?;
@@ -49,7 +49,7 @@ impl Commit<'_> {
     }
 
     fn unlock_folders(&mut self) -> Result<()> {
-        for build in [self.base, self.target] {
+        for build in [self.pair.base, self.pair.target] {
             let mut walk = Walk::default();
             for folder in build.entries().filter(|entry| entry.kind.is_folder()) {
                 if let Some(Stat::Folder(mode)) = walk.stat(self.disk, folder)?
@@ -79,7 +79,7 @@ impl Commit<'_> {
         let batch = self.batch.filter(|_| !old.is_shared);
         let mut buffer = Vec::new();
         for piece in self.survey.pieces_at(file, place) {
-            self.source.report(Stage::Finishing, 0, self.target.size())?;
+            self.source.report(Stage::Finishing, 0, self.pair.target.size())?;
             buffer.resize(piece.len, 0);
             let _shows_when_read_back = self.disk.read(from, piece.offset, &mut buffer);
             self.disk.change(to, Change::Write(piece.offset, &buffer))?;
@@ -98,9 +98,9 @@ impl Commit<'_> {
     /// Removes what only the old build has. A folder stays if the player has something in it.
     fn remove_dropped(&mut self) -> Result<()> {
         let (mut walk, mut folders) = (Walk::default(), Vec::new());
-        for old in self.base.entries() {
+        for old in self.pair.base.entries() {
             let is_folder = old.kind.is_folder();
-            let new = self.target.find(old.path);
+            let new = self.pair.new_at(old.path);
             let is_dropped = new.is_none_or(|new| new.kind.is_folder() != is_folder);
             if !is_dropped && !is_folder {
                 continue;

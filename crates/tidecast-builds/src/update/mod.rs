@@ -2,6 +2,7 @@
 
 mod commit;
 mod obstacles;
+mod pair;
 mod reclaim;
 mod recognise;
 mod record;
@@ -254,7 +255,10 @@ impl<'a> Update<'a> {
     fn tidy_after(&mut self, error: &Error) -> Result<()> {
         let is_futile = match error {
             Error::Malformed(_) | Error::Forbidden { .. } | Error::LinkLeadsOut { .. } => true,
-            Error::InTheWay(_) | Error::InUse { .. } | Error::DiskFull { .. } => {
+            Error::InTheWay(_)
+            | Error::InUse { .. }
+            | Error::DiskFull { .. }
+            | Error::UnfitDisk { .. } => {
                 self.downloading <= WORTH_KEEPING && !self.work.is_preload(self.disk)?
             }
             _ => false,

@@ -1,10 +1,11 @@
 //! What must stop an update before it changes anything.
 
+use super::pair::Pair;
 use super::survey::{Checker, Standing, Survey};
-use super::work::JOURNAL;
-use crate::disk::{Change, Disk, Stat, Walk};
+use super::work::{JOURNAL, Work};
+use crate::disk::{Change, Disk, Stat, Walk, remove_all};
 use crate::error::{Error, Result};
-use crate::manifest::{Entry, Kind, Manifest, join};
+use crate::manifest::{Entry, Kind, Manifest, join, name_of};
 
 /// How much of a name leaves room for the suffix of a file that is set aside.
 const STEM_BYTES: usize = 230;
@@ -13,19 +14,22 @@ const STEM_BYTES: usize = 230;
 /// a file which can be [set aside](set_aside). Returns the entries that displace such files.
 pub fn check_paths<'a>(
     disk: &mut dyn Disk,
-    (base, target): (&Manifest, &'a Manifest),
+    pair: &Pair<'a>,
     survey: &Survey,
 ) -> Result<Vec<Entry<'a>>> {
+    let Pair { base, target, .. } = *pair;
     // Between two builds, a file that the base lacks may well be a build's.
     let can_tell = disk.stat(JOURNAL)?.is_none();
     let (mut walk, mut checker, mut displacing) =
         (Walk::default(), Checker::new(target), Vec::new());
     for entry in survey.wrong(target) {
+        let old = pair.old_at(entry.path);
+        let old_path = old.map_or(entry.path, |old| old.path);
         match (entry.kind.is_folder(), walk.stat(disk, entry)?) {
             (_, None) | (true, Some(Stat::Folder(_))) => {}
-            (true, Some(_)) => check_is_ours(disk, base, entry.path)?,
-            (false, Some(Stat::Folder(_))) => check_contents(disk, base, entry.path)?,
-            (false, Some(found)) if can_tell && base.find(entry.path).is_none() => {
+            (true, Some(_)) => check_is_ours(disk, base, old_path)?,
+            (false, Some(Stat::Folder(_))) => check_contents(disk, base, old_path)?,
+            (false, Some(found)) if can_tell && old.is_none() => {
                 let is_same = matches!((entry.kind, found), (Kind::File { size, .. }, Stat::File(it)) if it.size == size)
                     && entry.pieces().all(|piece| checker.is_in(disk, entry.path, piece));
                 displacing.extend((!is_same).then_some(entry));
@@ -36,15 +40,43 @@ pub fn check_paths<'a>(
     Ok(displacing)
 }
 
+/// Fails if the disk can't hold a new link or name, as exFAT can't. To find that out under a journal
+/// would leave the folder between two builds for good.
+pub fn check_disk_holds(
+    disk: &mut dyn Disk,
+    pair: &Pair,
+    survey: &Survey,
+    work: &Work,
+) -> Result<()> {
+    let is_link = |entry: &Entry| matches!(entry.kind, Kind::Link { .. });
+    let is_unusual = |entry: &Entry| {
+        let name = name_of(entry.path);
+        name.contains(|it: char| it < ' ' || r#""*:<>?\|"#.contains(it))
+            || name.ends_with(['.', ' '])
+    };
+    let (link, trials) = (survey.wrong(pair.target).find(is_link), work.trials());
+    let added = survey.wrong(pair.target).filter(is_unusual);
+    for entry in added.filter(|it| pair.old_at(it.path).is_none()).chain(link) {
+        work.make(disk)?;
+        remove_all(disk, &trials)?;
+        disk.change(&trials, Change::MakeFolder)?;
+        let change = if is_link(&entry) { Change::Link("trial") } else { Change::Resize(0) };
+        disk.change(&join(&trials, name_of(entry.path)), change).map_err(|error| match error {
+            Error::Disk { cause, .. } => Error::UnfitDisk { path: entry.path.into(), cause },
+            error => error,
+        })?;
+    }
+    Ok(())
+}
+
 /// Gives a player's file the first free name of the form `NAME.yours-1`.
-pub fn set_aside(disk: &mut dyn Disk, builds: (&Manifest, &Manifest), path: &str) -> Result<()> {
-    let name_at = path.rfind('/').map_or(0, |slash| slash + 1);
+pub fn set_aside(disk: &mut dyn Disk, pair: &Pair, path: &str) -> Result<()> {
+    let name_at = path.len() - name_of(path).len();
     let stem = &path[..path.floor_char_boundary(name_at + STEM_BYTES)];
     let mut number = 1;
     loop {
         let aside = format!("{stem}.yours-{number}");
-        if builds.0.find(&aside).or(builds.1.find(&aside)).is_none() && disk.stat(&aside)?.is_none()
-        {
+        if pair.old_at(&aside).or(pair.new_at(&aside)).is_none() && disk.stat(&aside)?.is_none() {
             return disk.change(path, Change::MoveTo(&aside));
         }
         number += 1;
@@ -52,14 +84,10 @@ pub fn set_aside(disk: &mut dyn Disk, builds: (&Manifest, &Manifest), path: &str
 }
 
 /// Fails if a file that is to be changed or removed is open, mapped or running.
-pub fn check_users(
-    disk: &mut dyn Disk,
-    (base, target): (&Manifest, &Manifest),
-    survey: &Survey,
-) -> Result<()> {
-    let changes = |path: &str| match target.find(path) {
+pub fn check_users(disk: &mut dyn Disk, pair: &Pair, survey: &Survey) -> Result<()> {
+    let changes = |path: &str| match pair.new_at(path) {
         Some(entry) => survey.standing[entry.number] == Standing::Wrong,
-        None => base.find(path).is_some_and(|entry| entry.kind.is_file()),
+        None => pair.old_at(path).is_some_and(|entry| entry.kind.is_file()),
     };
     match disk.users().into_iter().find(|user| changes(&user.path)) {
         Some(user) => Err(Error::InUse { path: user.path, program: user.program }),

@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use super::pair::Pair;
 use super::survey::{Place, Standing, Survey};
 use crate::disk::{Change, Disk, Stat, Walk};
 use crate::error::Result;
@@ -37,14 +38,10 @@ impl<'a> Reclaim<'a> {
         Self { base, grain, files: Vec::new(), last_use: Vec::new(), holes: 0, released: 0 }
     }
 
-    pub fn new(
-        disk: &mut dyn Disk,
-        (base, target): (&'a Manifest, &Manifest),
-        survey: &Survey,
-    ) -> Result<Self> {
-        let (mut this, mut walk) = (Self::nothing(base), Walk::default());
-        for old in base.entries() {
-            let new = target.find(old.path);
+    pub fn new(disk: &mut dyn Disk, pair: &Pair<'a>, survey: &Survey) -> Result<Self> {
+        let (mut this, mut walk) = (Self::nothing(pair.base), Walk::default());
+        for old in pair.base.entries() {
+            let new = pair.new_at(old.path);
             let stays = new.is_some_and(|new| survey.standing[new.number] != Standing::Wrong);
             if stays && !old.kind.is_folder() {
                 continue;

@@ -8,6 +8,7 @@
 
 use super::commit::Commit;
 use super::obstacles;
+use super::pair::Pair;
 use super::reclaim::{DISK_BLOCK, Reclaim};
 use super::record::Record;
 use super::schedule::{Demand, Schedule};
@@ -36,8 +37,7 @@ pub struct Step<'a> {
     pub disk: &'a mut dyn Disk,
     pub source: &'a mut dyn Source,
     pub survey: Survey,
-    base: &'a Manifest,
-    target: &'a Manifest,
+    pair: Pair<'a>,
     work: Work,
     /// The title that is downloaded whole.
     pub download: Option<Part>,
@@ -55,25 +55,27 @@ impl<'a> Step<'a> {
     ) -> Result<Self> {
         let presume = |piece: Piece, _| presume(piece);
         let mut survey = Survey::take(disk, (source, Stage::Checking), target, &presume)?;
-        for entry in obstacles::check_paths(disk, (base, target), &survey)? {
+        let pair = Pair::on(disk, base, target)?;
+        for entry in obstacles::check_paths(disk, &pair, &survey)? {
             entry.pieces().for_each(|piece| survey.places[piece.number] = Place::Missing);
         }
+        obstacles::check_disk_holds(disk, &pair, &survey, &work)?;
         survey.add_staged(disk, source, (target, &work))?;
-        Ok(Self { disk, source, survey, base, target, work, download: None, has_begun: false })
+        Ok(Self { disk, source, survey, pair, work, download: None, has_begun: false })
     }
 
     pub fn target(&self) -> &'a Manifest {
-        self.target
+        self.pair.target
     }
 
     pub fn table(&self, part: &Part, packed: &[u8]) -> Result<Table> {
-        Table::decode(packed, part.frames_at..part.length, self.base.size(), self.target)
+        Table::decode(packed, part.frames_at..part.length, self.pair.base.size(), self.pair.target)
     }
 
     /// Stages the missing pieces that a title gives. Those that come out wrong, as from a damaged
     /// base, stay missing.
     pub fn stage(&mut self, table: &Table, mut supply: Supply) -> Result<()> {
-        let needs = Needs::new(table, self.target, &self.survey);
+        let needs = Needs::new(table, self.pair.target, &self.survey);
         if needs.costs.is_empty() {
             return Ok(());
         }
@@ -86,7 +88,7 @@ impl<'a> Step<'a> {
             self.source.report(Stage::Applying, done, total)?;
             if schedule.frees[count] {
                 if Some(count) == first_free {
-                    supply.check(self.source, needs.frames().skip(count), self.target)?;
+                    supply.check(self.source, needs.frames().skip(count), self.pair.target)?;
                 }
                 self.begin()?;
                 reclaim.release(self.disk, count)?;
@@ -97,8 +99,8 @@ impl<'a> Step<'a> {
                 }
             }
             let packed = supply.next(self.disk, self.source, &self.work, &needs.places[count..])?;
-            let output = frame.recipe.follow(&packed, self.target, |offset, buffer| {
-                let _shows_in_the_hashes = read_stream(self.disk, self.base, offset, buffer);
+            let output = frame.recipe.follow(&packed, self.pair.target, |offset, buffer| {
+                let _shows_in_the_hashes = read_stream(self.disk, self.pair.base, offset, buffer);
             });
             match output {
                 Ok(output) => self.store(&frame.recipe, &output, &needs)?,
@@ -113,12 +115,13 @@ impl<'a> Step<'a> {
 
     fn store(&mut self, recipe: &Recipe, mut output: &[u8], needs: &Needs) -> Result<()> {
         for number in recipe.piece_numbers() {
-            let bytes = output.split_off(..self.target.piece(number).len).expect("it has them all");
+            let bytes =
+                output.split_off(..self.pair.target.piece(number).len).expect("it has them all");
             let wanting = Vec::from_iter(needs.missing_twins(number, &self.survey));
-            if wanting.is_empty() || hash_piece(bytes) != self.target.hashes()[number] {
+            if wanting.is_empty() || hash_piece(bytes) != self.pair.target.hashes()[number] {
                 continue;
             }
-            for piece in wanting.into_iter().map(|number| self.target.piece(number)) {
+            for piece in wanting.into_iter().map(|number| self.pair.target.piece(number)) {
                 let path = self.work.staged(piece.file);
                 self.disk.change(&path, Change::Write(piece.offset, bytes))?;
                 self.survey.places[piece.number] = Place::Staged;
@@ -131,8 +134,8 @@ impl<'a> Step<'a> {
     fn plan(&mut self, needs: &Needs, supply: &Supply) -> Result<(Reclaim<'a>, Schedule)> {
         let room = self.disk.room()?;
         let mut reclaim = match room.can_punch {
-            true => Reclaim::new(self.disk, (self.base, self.target), &self.survey)?,
-            false => Reclaim::nothing(self.base),
+            true => Reclaim::new(self.disk, &self.pair, &self.survey)?,
+            false => Reclaim::nothing(self.pair.base),
         };
         for (before, frame) in needs.frames().enumerate() {
             reclaim.keep(&frame.recipe, before + 1);
@@ -140,10 +143,10 @@ impl<'a> Step<'a> {
         let (costs, gains) = (needs.costs.clone(), reclaim.gains(needs.costs.len()));
         // An earlier run has used up some of the allowance, if it staged more than it freed.
         let staged: u64 =
-            self.target.files().map(|it| self.survey.bytes_at(it, Place::Staged)).sum();
+            self.pair.target.files().map(|it| self.survey.bytes_at(it, Place::Staged)).sum();
         let growth = (staged + costs.iter().sum::<u64>())
             .saturating_sub(reclaim.holes() + gains.iter().sum::<u64>());
-        let allowance = (growth + (self.target.size() / ALLOWANCE_SHARE).max(PIECE))
+        let allowance = (growth + (self.pair.target.size() / ALLOWANCE_SHARE).max(PIECE))
             .saturating_sub(staged.saturating_sub(reclaim.holes()));
 
         let mut demand = Demand { costs, gains, batch: self.batch() };
@@ -169,13 +172,13 @@ impl<'a> Step<'a> {
     }
 
     fn batch(&self) -> u64 {
-        (self.target.size() / BATCH_SHARE).max(PIECE / 4)
+        (self.pair.target.size() / BATCH_SHARE).max(PIECE / 4)
     }
 
     /// The room that is needed besides that of the staged pieces.
     fn room_to_commit(&self, can_punch: bool) -> u64 {
         let (mut folders, mut copied) = (0, 0);
-        for entry in self.survey.wrong(self.target) {
+        for entry in self.survey.wrong(self.pair.target) {
             let kept = self.survey.bytes_at(entry, Place::Installed);
             folders += u64::from(entry.kind.is_folder());
             copied += if can_punch { kept.min(entry.kind.size() - kept) } else { kept };
@@ -188,19 +191,18 @@ impl<'a> Step<'a> {
     /// Makes what is staged durable, and allows changes to the old build.
     fn begin(&mut self) -> Result<()> {
         if !std::mem::replace(&mut self.has_begun, true) {
-            let builds = (self.base, self.target);
-            let displacing = obstacles::check_paths(self.disk, builds, &self.survey)?;
-            obstacles::check_users(self.disk, builds, &self.survey)?;
+            let displacing = obstacles::check_paths(self.disk, &self.pair, &self.survey)?;
+            obstacles::check_users(self.disk, &self.pair, &self.survey)?;
             self.work.make(self.disk)?;
             for entry in &displacing {
-                obstacles::set_aside(self.disk, builds, entry.path)?;
+                obstacles::set_aside(self.disk, &self.pair, entry.path)?;
             }
             if !displacing.is_empty() {
                 // Under a journal, whatever has those names is taken for the build's.
                 self.disk.sync()?;
             }
             if self.disk.stat(JOURNAL)?.is_none() {
-                let journal = Record::encode(self.target, &[], self.download.as_ref());
+                let journal = Record::encode(self.pair.target, &[], self.download.as_ref());
                 let written = self.disk.change(JOURNAL, Change::Write(0, &journal));
                 written.inspect_err(|_| _ = remove_all(self.disk, JOURNAL))?;
             }
@@ -211,13 +213,13 @@ impl<'a> Step<'a> {
     /// Makes the folder the new build, but for any missing pieces.
     pub fn commit(&mut self) -> Result<()> {
         let is_right = self.survey.standing.iter().all(|it| matches!(it, Standing::Right(_)));
-        if is_right && self.base.entries().all(|old| self.target.find(old.path).is_some()) {
+        if is_right && self.pair.base.entries().all(|old| self.pair.new_at(old.path).is_some()) {
             return Ok(());
         }
         self.begin()?;
         let batch = self.disk.room()?.can_punch.then(|| self.batch());
-        let Self { disk, source, base, target, survey, work, .. } = self;
-        Commit { disk: *disk, source: *source, base, target, survey, work, batch }.run()
+        let Self { disk, source, pair, survey, work, .. } = self;
+        Commit { disk: *disk, source: *source, pair, survey, work, batch }.run()
     }
 
     /// Reads every file that has changed since the survey, and returns the first that is wrong.
@@ -226,7 +228,7 @@ impl<'a> Step<'a> {
             (self.survey.standing[piece.file.number] == Standing::Right(stamp)).then_some(true)
         };
         let progress = (self.source, Stage::Finishing);
-        let now = Survey::take(self.disk, progress, self.target, &is_as_it_was)?;
-        Ok(now.wrong(self.target).next().map(|entry| entry.path.into()))
+        let now = Survey::take(self.disk, progress, self.pair.target, &is_as_it_was)?;
+        Ok(now.wrong(self.pair.target).next().map(|entry| entry.path.into()))
     }
 }

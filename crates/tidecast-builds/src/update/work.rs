@@ -26,6 +26,11 @@ impl Work {
         format!("{}/{}", self.0, file.number)
     }
 
+    /// A folder in which to find out what the disk can hold.
+    pub fn trials(&self) -> String {
+        join(&self.0, "trials")
+    }
+
     pub fn download(&self, part: &Part) -> String {
         format!("{}/title-{:.ID_DIGITS$}", self.0, part.object.to_string())
     }

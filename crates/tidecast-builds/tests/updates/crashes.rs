@@ -24,7 +24,7 @@ fn studio(random: &mut StdRng) -> Studio {
 }
 
 /// Returns whether the update was cut short.
-fn crash(player: &mut Player, studio: &Studio, number: usize, random: &mut StdRng) -> bool {
+pub fn crash(player: &mut Player, studio: &Studio, number: usize, random: &mut StdRng) -> bool {
     player.fuse = Some(random.random_range(0..=player.clone().get(studio, number).operations));
     let is_killed = player.try_get(studio, number).is_err();
     assert!(!is_killed || player.fuse == Some(0));

@@ -3,6 +3,7 @@
 mod crashes;
 mod hostile;
 mod memory_disk;
+mod other_disks;
 mod patches;
 mod player;
 mod preloads;

@@ -21,6 +21,10 @@ pub struct MemoryDisk {
     edits: Vec<(usize, Edit)>,
     record: Vec<u8>,
     pub has_no_holes: bool,
+    /// It then keeps each name's first spelling.
+    pub ignores_case: bool,
+    /// It then has no links, and no `?` in a name.
+    pub is_like_fat: bool,
 }
 
 #[derive(Clone, Default)]
@@ -84,6 +88,16 @@ impl MemoryDisk {
         self.edits.push((inode, edit));
     }
 
+    /// The path as this disk spells it.
+    fn spell(&self, path: &str) -> String {
+        let mut known = self.now.names.keys().filter(|_| self.ignores_case);
+        match (known.find(|it| it.eq_ignore_ascii_case(path)), path.rsplit_once('/')) {
+            (Some(known), _) => known.clone(),
+            (None, Some((parent, name))) => format!("{}/{name}", self.spell(parent)),
+            (None, None) => path.into(),
+        }
+    }
+
     fn node(&self, path: &str) -> Option<&Node> {
         Some(&self.now.inodes[*self.now.names.get(path)?].0)
     }
@@ -115,7 +129,7 @@ impl State {
 
 impl Disk for MemoryDisk {
     fn stat(&mut self, path: &str) -> Result<Option<Stat>, Error> {
-        Ok(self.now.names.get(path).map(|inode| match &self.now.inodes[*inode] {
+        Ok(self.now.names.get(&self.spell(path)).map(|inode| match &self.now.inodes[*inode] {
             (Node::Folder(mode), _) => Stat::Folder(*mode),
             (Node::Link(target), _) => Stat::Link(target.clone()),
             (Node::File(mode, bytes), changes) => {
@@ -132,11 +146,13 @@ impl Disk for MemoryDisk {
     }
 
     fn list(&mut self, path: &str) -> Result<Vec<String>, Error> {
+        let path = self.spell(path);
         let split = self.now.names.keys().map(|it| it.rsplit_once('/').unwrap_or(("", it)));
         Ok(split.filter(|(parent, _)| *parent == path).map(|(_, name)| name.into()).collect())
     }
 
     fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<(), Error> {
+        let path = &self.spell(path);
         let bytes = if let Some(Node::File(_, bytes)) = self.node(path) { &bytes[..] } else { &[] };
         let rest = bytes.get(offset as usize..).unwrap_or_default();
         let length = rest.len().min(buffer.len());
@@ -148,6 +164,12 @@ impl Disk for MemoryDisk {
 
     fn change(&mut self, path: &str, change: Change) -> Result<(), Error> {
         let is_folder = |disk: &Self, path| matches!(disk.node(path), Some(Node::Folder(_)));
+        let made = if let Change::MoveTo(to) = change { to } else { path };
+        if self.is_like_fat && (made.contains('?') || matches!(change, Change::Link(_))) {
+            let cause = ErrorKind::InvalidInput.into();
+            return Err(Error::Disk { action: "make", path: made.into(), cause });
+        }
+        let path = &*self.spell(path);
         match change {
             Change::Write(at, bytes) => self.edit(path, Edit::Write(at as usize, bytes.into())),
             Change::Resize(size) => self.edit(path, Edit::Resize(size as usize)),
@@ -159,6 +181,7 @@ impl Disk for MemoryDisk {
             Change::MakeFolder => self.create(path, Node::Folder(0o700)),
             Change::Link(target) => self.create(path, Node::Link(target.into())),
             Change::MoveTo(to) => {
+                let to = &*self.spell(to);
                 assert!(!is_folder(self, path) && !is_folder(self, to), "{path} to {to}");
                 self.rename(Some(path), Some((to, self.now.names[path])));
             }

@@ -1,0 +1,67 @@
+//! Disks that ignore case, or can't hold all that a build may have.
+
+use rand::prelude::*;
+
+use crate::crashes::crash;
+use crate::player::Player;
+use crate::studio::Studio;
+use crate::tree::{MIB, Node, Tree};
+
+fn in_lower_case(tree: Tree) -> Tree {
+    Tree(tree.0.into_iter().map(|(path, node)| (path.to_lowercase(), node)).collect())
+}
+
+#[test]
+fn a_build_may_change_the_case_of_its_names_on_either_kind_of_disk() {
+    let old = Tree::of(&[
+        ("Data/Main.pak", 3 * MIB),
+        ("Data/same", MIB),
+        ("Readme", 9),
+        ("Maps/old", 9),
+        ("Help", 9),
+    ]);
+    let new = in_lower_case(old.clone()).edit("data/main.pak", |bytes| bytes.insert(MIB, 1));
+    let new = new.file("maps", "flat").file("help/index", "deep");
+    let (studio, random) = (Studio::publish(&[&old, &new], 1), &mut StdRng::seed_from_u64(0));
+    for ignores_case in [true, false] {
+        let mut player = <Player>::default();
+        player.disk.ignores_case = ignores_case;
+        player.get_exactly(&studio, 0);
+        let spell = |tree| if ignores_case { in_lower_case(tree) } else { tree };
+        for trial in 0..40 {
+            let wanted = 1 - trial % 2;
+            if trial > 1 {
+                crash(&mut player, &studio, wanted, random);
+            }
+            assert_eq!(player.get(&studio, wanted).fetched, 0, "trial {trial}");
+            let found = player.tree().without(".tidecast");
+            assert_eq!(spell(found), spell(studio.trees[wanted].clone()), "trial {trial}");
+        }
+    }
+}
+
+#[test]
+fn a_players_file_is_not_taken_for_the_builds_by_its_case() {
+    let old = Tree::of(&[("game", 90_000)]).file("Save", "template");
+    let new = old.clone().without("Save").file("save", "template 2");
+    let studio = Studio::publish(&[&old, &new], 1);
+    let mut player = Player::with(&studio, 0);
+    Tree::default().file("save", "level 9").write_to(&mut player.disk);
+    player.get(&studio, 1);
+    assert_eq!(player.tree(), new.file("save.yours-1", "level 9"));
+}
+
+#[test]
+fn what_the_disk_cannot_hold_stops_the_update_before_any_change() {
+    let old = Tree::of(&[("game", MIB)]);
+    for (path, node) in [("run", Node::Link("game".into())), ("why?", Node::Folder(0o755))] {
+        let new = old.clone().edit("game", |bytes| bytes.insert(0, 1)).with(path, node);
+        let (studio, mut player) = (Studio::publish(&[&old, &new], 1), <Player>::default());
+        player.disk.is_like_fat = true;
+        player.get_exactly(&studio, 0);
+        let error = player.try_get(&studio, 1).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("this disk can't hold {path:?}")), "{error}");
+        assert_eq!(player.tree(), old);
+        player.get_exactly(&studio, 0);
+    }
+}
