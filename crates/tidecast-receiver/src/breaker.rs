@@ -16,7 +16,7 @@ use std::time::Duration;
 use tidecast_wire::time::Time;
 
 use crate::stall::{SHORT_PATIENCE, STALL};
-use crate::tuning::{CLOCK_DRIFT, DOUBT, HEAVY_LOSS, LONG_QUEUE, SAMPLE};
+use crate::tuning::{CLOCK_DRIFT, DOUBT, FULL, HEAVY_LOSS, LONG_QUEUE, ROUND, SAMPLE};
 
 /// The path is judged at intervals of at least this long, in which a sample's packets were due.
 const INTERVAL: Duration = Duration::from_millis(400);
@@ -38,6 +38,8 @@ pub(crate) struct Breaker {
     /// [`STALL`] of milder ones, which outlasts a console's own overshoot and its slow leave. A
     /// trickle behind a queue is no outage, so that takes only two.
     heat: f64,
+    /// For how long a queue has lately overflowed, however slightly. Its own overshoot ends within a [`ROUND`].
+    spilled: Duration,
     /// Whether the edge says that a link is jammed.
     is_link_jammed: bool,
     /// Whether its last word was to hold off, which may come with no status.
@@ -201,6 +203,10 @@ impl Breaker {
             false if came == 0.0 && due > 0.0 => 0.0,
             false => -warmth.min(self.heat),
         };
+        self.spilled = match has_queue && came < FULL * (1.0 - self.own_loss) * due {
+            true => (self.spilled + length).min(STALL),
+            false => self.spilled.saturating_sub(length),
+        };
         let cut = (1.0 - HEAVY_LOSS) * came / length.as_secs_f64();
         self.heat = self.heat.min(1.0);
         let grace = if self.is_lower_effort { STALL / 2 } else { Duration::ZERO };
@@ -210,12 +216,14 @@ impl Breaker {
         let (is_unheard, is_mute) = (unanswered > INTERVAL / 2, unanswered > SHORT_PATIENCE);
         let trips = (self.heat == 1.0 && (is_mute || is_unheard && self.has_collapsed))
             || (self.is_link_jammed && self.heat > 0.0)
+            // A link drops few packets of its lowest layers, whose members would keep it full.
+            || (self.is_held_off && self.spilled > ROUND)
             || (is_overloaded && self.blames_link() && cut < least)
             || (is_overloaded && is_unheard && self.state != State::Closed);
         self.state = match self.state {
             _ if trips => {
                 tracing::debug!(came, due, has_queue, "the circuit breaker tripped");
-                self.heat = 0.0;
+                (self.heat, self.spilled) = Default::default();
                 if self.limit(least) == least && !self.blames_link() {
                     self.rest = DOUBT;
                 }
@@ -318,6 +326,18 @@ mod tests {
             breaker.hear_edge(is_link_jammed);
             play(&mut breaker, tenths, 0.2, |rate| rate / 2.0);
             assert!(breaker.is_open());
+        }
+    }
+
+    #[test]
+    fn a_slight_overflow_trips_it_only_if_that_has_lasted_and_it_is_told_to_hold_off() {
+        for (tenths, trips) in [(100, true), (20, false)] {
+            let mut breaker = calm();
+            play(&mut breaker, tenths, 0.2, |rate| 0.8 * rate);
+            assert!(!breaker.is_open());
+            breaker.blame_link();
+            play(&mut breaker, 4, 0.2, |rate| 0.8 * rate);
+            assert_eq!(breaker.is_open(), trips);
         }
     }
 

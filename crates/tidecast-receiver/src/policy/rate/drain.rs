@@ -279,7 +279,10 @@ impl RateController {
                 self.cut(still, Cause::Other, self.layers)
             }
             Outcome::Worse(still) => self.cut(still, Cause::Other, drain.before),
-            Outcome::Overflowing(still) => self.overflow(drain.before, still.carried),
+            // Its neighbours have cut too, so the later share may be of far fewer than all the layers.
+            Outcome::Overflowing(still) => {
+                self.overflow(drain.before, still.carried.min(drain.congestion.carried))
+            }
         }
     }
 }

@@ -55,6 +55,8 @@ impl Overflow {
             // BBR keeps a short queue overflowing too, but only a little.
             let is_mild = reading.loss < HEAVY_LOSS / 2.0;
             return Some(match reading.queue > 0.0 {
+                // Layers that have been closed bring nothing, and lose nothing.
+                false if is_no_better && reading.loss < LOSS => Outcome::Ended,
                 false if is_no_better => Outcome::Loss(reading.loss),
                 true if is_mild && self.lasted + ROUND > BASE_MEMORY => Outcome::Rival,
                 _ => Outcome::Lasts(reading.carried),
