@@ -9,7 +9,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use crate::ip::Datagram;
-use crate::membership::{Action, Record, decode_query, encode_report};
+use crate::membership::{
+    Action, FLOWS_PER_REPORT, Record, decode_query, decode_report, encode_report,
+};
 use crate::message::{Cookie, Endpoint, Message, Nonce};
 use crate::tunnel::Flow;
 
@@ -25,8 +27,8 @@ const REFRESH: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::fro
 const SLOW_LEAVE: Duration = Duration::from_secs(2);
 /// A flow that was left is forgotten once it has been quiet for this long.
 const QUIET: Duration = Duration::from_secs(5);
-/// So many flows fit a packet of 1,280 bytes, even if each has an IPv6 group of its own.
-const FLOWS_PER_UPDATE: usize = 32;
+/// News of housemates is repeated each second, and is believed until two repeats in a row are missing.
+const STALE_NEWS: Duration = Duration::from_millis(2500);
 
 /// Keeps a tunnel to one relay.
 ///
@@ -45,6 +47,8 @@ pub struct Gateway {
     flows: BTreeMap<Flow, Interest>,
     last_packet: Duration,
     ignores_leaves: bool,
+    /// The groups that earlier tunnels of its home hold, and when it was last told so.
+    housemates: (Vec<IpAddr>, Duration),
 }
 
 #[derive(Clone, Copy)]
@@ -87,6 +91,7 @@ impl Gateway {
             flows: BTreeMap::new(),
             last_packet: Duration::ZERO,
             ignores_leaves: false,
+            housemates: Default::default(),
         }
     }
 
@@ -98,6 +103,11 @@ impl Gateway {
     /// Whether the relay has gone on sending a flow long after it must have heard the leave.
     pub fn ignores_leaves(&self) -> bool {
         self.ignores_leaves
+    }
+
+    /// The groups that the relay says earlier tunnels of the same home hold.
+    pub fn housemates_groups(&self, now: Duration) -> &[IpAddr] {
+        if now < self.housemates.1 + STALE_NEWS { &self.housemates.0 } else { &[] }
     }
 
     /// Asks for a group from just these sources. With none, it leaves the group.
@@ -138,6 +148,10 @@ impl Gateway {
         let (asked, is_relay) = (self.question.map(|(nonce, _)| nonce), Some(from) == self.relay);
         match Message::decode(datagram).ok()? {
             Message::Data(packet) if is_relay => return self.hear_data(now, packet),
+            Message::Housemates(report) if is_relay => {
+                let records = decode_report(report).ok()?;
+                self.housemates = (records.iter().map(|it| it.group).collect(), now);
+            }
             Message::Advertisement(nonce, address)
                 if from == self.discovery && self.relay.is_none() && asked == Some(nonce) =>
             {
@@ -238,7 +252,7 @@ impl Gateway {
     fn report(&mut self, now: Duration) -> Option<Vec<u8>> {
         let mut records = Vec::<Record>::new();
         let due = self.flows.iter_mut().filter(|(_, it)| it.report_at.is_some_and(|at| at <= now));
-        for (&Flow { group, source }, interest) in due.take(FLOWS_PER_UPDATE) {
+        for (&Flow { group, source }, interest) in due.take(FLOWS_PER_REPORT) {
             if records.first().is_some_and(|first| first.group.is_ipv6() != group.is_ipv6()) {
                 break;
             }

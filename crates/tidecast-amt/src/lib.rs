@@ -8,6 +8,7 @@
 //! fixed moment, so that a router's build needs none of Tidecast's other crates.
 
 mod gateway;
+mod housemates;
 pub mod ip;
 pub mod membership;
 pub mod message;
@@ -22,6 +23,7 @@ mod tunnel;
 use std::net::IpAddr;
 
 pub use gateway::Gateway;
+pub use housemates::Housemates;
 pub use policy::{Policy, Rejection};
 pub use reader::Malformed;
 pub use relay::Relay;

@@ -12,6 +12,9 @@ struct Kind([(u8, u8); 2]);
 const QUERY: Kind = Kind([(0x11, 1), (130, 1)]);
 const REPORT: Kind = Kind([(0x22, 22), (143, 22)]);
 
+/// So many flows fit a packet of 1,280 bytes, even if each has an IPv6 group of its own.
+pub(crate) const FLOWS_PER_REPORT: usize = 32;
+
 /// What a report says of one group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {

@@ -79,6 +79,8 @@ pub enum Message<'a> {
     Data(&'a [u8]),
     /// A gateway ends the tunnel that it had at an earlier address.
     Teardown(Cookie, Endpoint),
+    /// A home's router says what its earlier tunnels hold, by an IP packet with a report. RFC 7450 has no such message.
+    Housemates(&'a [u8]),
 }
 
 impl<'a> Message<'a> {
@@ -106,6 +108,7 @@ impl<'a> Message<'a> {
             5 => Self::Update(cookie(reader)?, reader.0),
             6 => Self::Data(reader.0),
             7 => Self::Teardown(cookie(reader)?, Endpoint(reader.array()?)),
+            15 => Self::Housemates(reader.0),
             _ => return Err(Malformed),
         })
     }
@@ -127,6 +130,7 @@ impl<'a> Message<'a> {
             }
             Self::Update(cookie, packet) => put(&[&[5, 0], &cookie.mac, &cookie.nonce, packet]),
             Self::Data(packet) => put(&[&[6, 0], packet]),
+            Self::Housemates(packet) => put(&[&[15, 0], packet]),
             Self::Teardown(cookie, gateway) => {
                 put(&[&[7, 0], &cookie.mac, &cookie.nonce, &gateway.0])
             }

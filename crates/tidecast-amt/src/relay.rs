@@ -88,7 +88,10 @@ impl Relay {
                 self.check(now, old, cookie)?;
                 self.unsubscribe(old, |_, _| true);
             }
-            Message::Advertisement(..) | Message::Query { .. } | Message::Data(_) => {
+            Message::Advertisement(..)
+            | Message::Query { .. }
+            | Message::Data(_)
+            | Message::Housemates(_) => {
                 return Err(Rejection::Malformed);
             }
         }

@@ -6,7 +6,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use tidecast_amt::{Rejection, Relay, Tunnel};
+use tidecast_amt::{Housemates, Rejection, Relay, Tunnel};
 use tidecast_udp::{Reader, Run, Waker};
 
 use crate::interfaces::Interfaces;
@@ -24,6 +24,8 @@ pub(crate) struct Control<'a> {
     options: &'a Options,
     listener: &'a Listener,
     relay: Relay,
+    /// Only a repeater that serves its own subnets is taken to be a home's.
+    housemates: Option<Housemates>,
     interfaces: Option<Interfaces>,
     workers: Vec<Worker>,
     /// Gives each tunnel its worker.
@@ -41,7 +43,17 @@ impl<'a> Control<'a> {
         let mut secret = [0; 32];
         getrandom::fill(&mut secret)?;
         let (relay, hasher) = (Relay::new(options.policy(), secret), RandomState::new());
-        Ok(Self { options, listener, relay, interfaces: None, workers, hasher, metrics })
+        let housemates = options.serve.is_empty().then(Housemates::default);
+        Ok(Self {
+            options,
+            listener,
+            relay,
+            housemates,
+            interfaces: None,
+            workers,
+            hasher,
+            metrics,
+        })
     }
 
     pub fn run(mut self) -> anyhow::Result<Infallible> {
@@ -54,7 +66,8 @@ impl<'a> Control<'a> {
                 next_review.saturating_sub(started.elapsed()),
             )?;
             let now = started.elapsed();
-            if now >= next_review {
+            let is_review = now >= next_review;
+            if is_review {
                 next_review = now + REVIEW;
                 self.relay.expire(now);
                 self.follow_interfaces()?;
@@ -70,6 +83,11 @@ impl<'a> Control<'a> {
             while let Some((tunnel, change)) = self.relay.poll_change() {
                 let worker = self.hasher.hash_one(tunnel) as usize % self.workers.len();
                 self.workers[worker].order(Order::Change(tunnel, change))?;
+                self.housemates.iter_mut().for_each(|it| it.apply(tunnel, change));
+            }
+            for (tunnel, news) in self.housemates.iter_mut().flat_map(|it| it.take_news(is_review))
+            {
+                let _it_is_repeated = self.listener.send(tunnel, &news);
             }
             self.metrics.update(|all| {
                 (all.tunnels, all.flows) = (self.relay.tunnels(), self.relay.flows())

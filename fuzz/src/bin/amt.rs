@@ -103,7 +103,9 @@ fn round_trip(bytes: &[u8]) {
     assert_eq!(Message::decode(&again), Ok(message));
     match message {
         Message::Query { packet, .. } => _ = decode_query(packet),
-        Message::Update(_, packet) if let Ok(records) = decode_report(packet) => {
+        Message::Update(_, packet) | Message::Housemates(packet)
+            if let Ok(records) = decode_report(packet) =>
+        {
             assert_eq!(decode_report(&encode_report(packet[0] >> 4 == 6, &records)), Ok(records));
         }
         Message::Data(packet) if let Ok(datagram) = Datagram::decode(packet) => {

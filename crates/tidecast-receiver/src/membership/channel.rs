@@ -3,7 +3,7 @@
 #[cfg(feature = "summaries")]
 mod summary;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use tidecast_wire::catalogue::groups::layer_group;
@@ -12,6 +12,7 @@ use tidecast_wire::code::ReceivedRow;
 use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::{ChannelId, ChannelIndex, LayerIndex, layer_id, split_layer_id};
 use tidecast_wire::keys::ChannelKey;
+use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::pacer::time_to_send;
 use tidecast_wire::packet::{Opener, SkipNotice, channel_id_of, tagged_symbol};
@@ -304,6 +305,12 @@ impl Channel {
             packet_interval,
             next_group: (is_next_open && self.layers.len() > 1).then(|| layer_group(self.group, 1)),
         }
+    }
+
+    /// Its layers that are on any of these groups.
+    pub fn layers_on(&self, groups: &[IpAddr]) -> LayerSet {
+        let is_on = |layer: &LayerIndex| groups.contains(&layer_group(self.group, *layer).ip());
+        (0..self.layers.len() as LayerIndex).filter(is_on).fold(LayerSet::NONE, LayerSet::with)
     }
 
     /// How many of its layers have brought something since they were joined.

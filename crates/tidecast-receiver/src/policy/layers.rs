@@ -44,7 +44,10 @@ impl Menu {
 
     /// The same with only the `open` layers to choose from.
     pub fn only(self, open: LayerSet) -> Self {
-        Self { gaps: LayerSet::first(open.height()).without(open), ..self.first(open.height()) }
+        Self {
+            gaps: self.gaps | LayerSet::first(open.height()).without(open),
+            ..self.first(open.height())
+        }
     }
 
     pub fn open(&self) -> LayerSet {

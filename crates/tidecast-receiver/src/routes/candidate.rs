@@ -84,7 +84,10 @@ impl Candidate {
             Some(Stage::Delivering) => Stage::Passed,
             Some(Stage::Left { at, packets }) if target.shows_leave(packets) => {
                 let took = (now - at).saturating_sub(target.packet_interval * packets);
-                self.gateway.leaves_fast = Some(took < SILENCE);
+                // A home's router must then leave in its turn, and the line is loaded until that acts.
+                let is_above_line = matches!(self.route, Route::Provider(_));
+                self.gateway.leaves_fast =
+                    Some(took < SILENCE).filter(|fast| is_above_line || !fast);
                 Stage::Passed
             }
             Some(_) => return,

@@ -14,7 +14,7 @@ mod probe;
 mod tests;
 mod unicast;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -68,6 +68,16 @@ impl Routes {
 
     pub fn knows_repeater(&self) -> bool {
         self.tunnels().next().is_some()
+    }
+
+    /// The groups that earlier consoles of the home hold, if its router is the repeater in use.
+    pub fn housemates_groups(&self, now: Time) -> &[IpAddr] {
+        let is_home = matches!(self.current.route, Route::HomeRouter(_));
+        self.current
+            .tunnel
+            .as_ref()
+            .filter(|_| is_home)
+            .map_or(&[], |it| it.housemates_groups(now.0))
     }
 
     /// Takes in where repeaters may be: at the home's router, and where the edge says.

@@ -126,6 +126,7 @@ impl Transfer {
             lines_bps: self.lines,
             clears_in: if takes_layers { clears_in } else { Duration::ZERO },
             spare_unicast: self.status.spare_unicast
+                && !self.rate.follows_housemate()
                 && !self.breaker.blames_link()
                 && !self.links.is_full(),
         })

@@ -167,6 +167,7 @@ impl Transfer {
             now,
             menu: menu.only(self.status.open(channel.index)),
             link: self.links.word(now, menu, &self.status, channel.index),
+            housemates: channel.layers_on(self.routes.housemates_groups(now)),
             monitor: &mut self.monitor,
             gateway: &mut self.gateway,
             settled: channel.settled(|layer| held.contains(layer)),

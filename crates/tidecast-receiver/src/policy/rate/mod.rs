@@ -16,6 +16,7 @@ mod drain;
 mod follow;
 mod gauge;
 mod hidden_line;
+mod housemate;
 mod link;
 mod lull;
 mod overflow;
@@ -38,6 +39,7 @@ use self::climb::Climb;
 use self::drain::{Cause, Drain, Outcome};
 use self::gauge::Gauge;
 use self::hidden_line::Line;
+use self::housemate::Housemate;
 use self::link::LinkMemory;
 pub(crate) use self::link::LinkWord;
 use self::probing::Probing;
@@ -67,6 +69,7 @@ pub(crate) struct RateController {
     /// What its line carried before a link jammed, until it has measured that again.
     former_line_bps: f64,
     link: LinkMemory,
+    housemate: Housemate,
     /// What it was told at this turn.
     now: Time,
     menu: Menu,
@@ -95,6 +98,7 @@ impl RateController {
             probing: Probing::default(),
             former_line_bps: 0.0,
             link: LinkMemory::default(),
+            housemate: Housemate::default(),
             now,
             menu: Menu::default(),
             unicast_bytes: 0,
@@ -181,7 +185,7 @@ impl RateController {
 
     /// Whether the line is to be over full anyway, so that a join need not wait for a slow leave.
     pub fn may_overfill(&self) -> bool {
-        !self.state.is_at_rest() || self.has_line_to_spare()
+        !self.state.is_at_rest() || self.has_line_to_spare() || self.follows_housemate()
     }
 
     /// Whether unicast is to come beside the layers.
@@ -230,7 +234,7 @@ impl RateController {
         {
             self.enter(State::Silent, self.least_layers());
         }
-        if !self.follow_link(&mut conditions) {
+        if !self.follow_housemate(&conditions) && !self.follow_link(&mut conditions) {
             self.review(&mut conditions);
         }
         self.layers

@@ -8,7 +8,7 @@ use super::beliefs::Beliefs;
 use super::gauge::{Congestion, Gauge};
 use super::link::LinkWord;
 use crate::path::{Gateway, Monitor, Window};
-use crate::policy::layers::Menu;
+use crate::policy::layers::{LayerSet, Menu};
 use crate::tuning::*;
 
 /// What the controller is told at each turn.
@@ -16,6 +16,8 @@ pub(crate) struct Conditions<'a> {
     pub now: Time,
     pub menu: Menu,
     pub link: LinkWord,
+    /// The layers that earlier consoles of its home hold.
+    pub housemates: LayerSet,
     pub monitor: &'a mut Monitor,
     pub gateway: &'a mut Gateway,
     /// Since when the layers that it last chose have been on the line, if they are.
