@@ -132,11 +132,13 @@ impl Channel {
         Some(())
     }
 
-    /// Takes in a notice, and returns whether it is of a layer that flows, and is to be believed.
-    pub fn hear_notice(&mut self, arrived: Time, notice: SkipNotice) -> bool {
+    /// Takes in a notice, and returns since when its layer has flowed, if it is to be believed.
+    pub fn hear_notice(&mut self, arrived: Time, notice: SkipNotice) -> Option<Time> {
         let is_meant = |it: &Layer| it.id == ChannelId(notice.layer) && it.heard.is_some();
         let layer = self.layers.iter_mut().flatten().find(|it| is_meant(it));
-        layer.filter(|_| arrived >= self.wary_until).map(|it| it.has_skipped = true).is_some()
+        let layer = layer.filter(|_| arrived >= self.wary_until)?;
+        layer.has_skipped = true;
+        layer.heard.map(|(first, _)| first)
     }
 
     /// The console was not running for so long, which is no silence of its layers.

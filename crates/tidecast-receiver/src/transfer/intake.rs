@@ -35,8 +35,8 @@ impl Transfer {
     /// Takes in that a sender or a repeater has skipped packets.
     pub fn hear_notice(&mut self, at: Time, notice: SkipNotice) {
         let Some(channel) = self.membership.granted_mut() else { return };
-        if channel.hear_notice(at, notice) {
-            let pause = self.pauses.note_notice(at);
+        if let Some(flowing_since) = channel.hear_notice(at, notice) {
+            let pause = self.pauses.note_notice(at, flowing_since);
             let bits = channel.joined_bps() * (pause.end - pause.start).as_secs_f64();
             self.breaker.note_skipped(bits / self.layout.packet_bits() as f64);
             self.monitor.note_pause(pause);
