@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use tidecast_fabric::{DriveCounters, edge_address};
+use tidecast_fabric::{DriveCounters, LineCounters, edge_address};
 use tidecast_quic::PROBE;
 use tidecast_receiver::{Client, Config, Event, Failure, Output, Turn};
 use tidecast_trust::FLEET_SERVER_NAME;
@@ -40,6 +40,8 @@ pub(crate) struct Console {
     pub received: Duration,
     /// What its drive had served when it finished.
     pub drive: DriveCounters,
+    /// What its line had carried then.
+    pub line: LineCounters,
     pub refusals: usize,
     pub short_decodes: usize,
     pub spoiled_decodes: usize,
@@ -119,6 +121,7 @@ impl Console {
             disk: None,
             received: Duration::ZERO,
             drive: DriveCounters::default(),
+            line: LineCounters::default(),
             refusals: 0,
             short_decodes: 0,
             spoiled_decodes: 0,
@@ -330,6 +333,7 @@ impl Console {
             Output::Finished(Ok(_)) => {
                 checks.trace(now, format_args!("console {index}: {:.2?}", client.time_spent()));
                 checks.finished(index);
+                self.line = line.counters();
                 let arrived = START + around.scenario.customers[index].arrives;
                 let finished = self.disk.as_mut().map(|disk| disk.finish(now));
                 let (verified, drive) = finished.unwrap_or((now, self.drive));

@@ -53,6 +53,8 @@ pub struct Outcome {
     pub backbone: LineCounters,
     /// The same for each link of a tree.
     pub links: Vec<LinkCounters>,
+    /// What each console's line had carried when it finished.
+    pub own_lines: Vec<LineCounters>,
     /// What each console's drive had served when it finished.
     pub drives: Vec<DriveCounters>,
     /// The longest that any console went with no block and no refusal.
@@ -161,6 +163,7 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Outcome, Breach> {
         lines,
         backbone,
         links,
+        own_lines: world.consoles.iter().map(|console| console.line).collect(),
         drives: world.consoles.iter().map(|console| console.drive).collect(),
         longest_silence: world.around.checks.silence.longest,
         missed_a_key: (0..world.consoles.len())

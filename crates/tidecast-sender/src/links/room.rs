@@ -27,6 +27,9 @@ const MILD: f64 = 0.85;
 const YIELD: (f64, f64) = (0.95, 0.5);
 /// A cut overrides up to this many trials that other edges have taken in meanwhile.
 const CUT_SERIALS: u64 = 16;
+/// A load under this share of the map's rate hardly fills a link, so it takes this many branches to say that
+/// it has. Fewer may all have slow lines at once, and can relieve a link by themselves.
+const LIGHT: (f64, usize) = (0.01, 6);
 /// A reading within this share of the estimate changes nothing.
 const NOISE: f64 = 0.03;
 
@@ -112,6 +115,10 @@ impl Room {
     /// The link is full under this load.
     pub fn note_verdict(&mut self, now: Time, verdict: Verdict, load_bps: f64) {
         let (was_crowded, Verdict { share, least_bps, .. }) = (self.is_crowded(now), verdict);
+        let is_light = load_bps < LIGHT.0 * self.map_bps as f64;
+        if is_light && verdict.branches < LIGHT.1 && !was_crowded && !self.lower_effort {
+            return;
+        }
         let is_believed = self.believes(now, verdict);
         if is_believed || self.lower_effort {
             self.crowded_until = now + CROWDED;

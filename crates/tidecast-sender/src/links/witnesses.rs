@@ -70,6 +70,8 @@ pub(super) struct Verdict {
     pub is_firm: bool,
     /// Whether any sees one. Otherwise the link may lose as much at any load.
     pub has_queue: bool,
+    /// How many branches agree.
+    pub branches: usize,
 }
 
 impl Witnesses {
@@ -166,6 +168,7 @@ pub(super) fn verdict<'a>(
         least_bps,
         is_firm,
         has_queue: alike > 0,
+        branches: troubled.len(),
     })
 }
 

@@ -16,6 +16,7 @@ mod own_line;
 mod planted;
 mod poor_shares;
 mod queue;
+mod real_homes;
 mod real_length;
 mod rivals;
 mod seeds;
