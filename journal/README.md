@@ -92,6 +92,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [The repeater](repeater.md) | How can one small program copy multicast for a home, and for 10,000? |
 | [Routes](repeater-routes.md) | How does a console choose between multicast and repeaters? |
 | [Leaving multicast](leaving-multicast.md) | How does a console tell Wi-Fi that is bad at multicast from a busy line? |
+| [Steady homes](steady-homes.md) | Why did the tests of real homes fail by chance, and how do two consoles of a home share a title? |
 | [Wrong routes](wrong-routes.md) | Why did consoles on a busy machine leave routes that worked? |
 | [Stopped consoles](stopped-consoles.md) | Who leaves the groups of a console that can't? |
 | [HTTPS](https.md) | How does a home without UDP download, and which transport should a relay use? |

@@ -52,7 +52,9 @@ These are three runs each at 50 Mbit/s, of the test build of 5d73f91d. Six ran a
 | `last` | 1.208, 1.164, 1.160 |
 | `their-relay` | 1.213, 1.253, 1.148 |
 
-## Two consoles behind one router: still open
+## Two consoles behind one router
+
+[This has since been mended](steady-homes.md#two-consoles-behind-one-router).
 
 `two_consoles_share_one_line_through_their_routers_repeater` and its twin for IPv6 fail if one console starts 0.1 s or more after the other, as it can on a busy machine.
 The later one takes the first for a rival, and they settle on different layers. With a delay put in, 3 of 4 runs failed before any of these changes.
