@@ -11,7 +11,7 @@ from typing import NamedTuple
 ROOT = Path(__file__).parent.parent
 PAGE = ROOT / "docs/internals/messages.md"
 HEADING = "## Tables\n"
-FIRST = ["Request", "Notice", "Item"]
+FIRST = ["Request", "Notice"]
 DEFINITION = re.compile(
     r"((?:^///.*\n)*)#\[derive\([^)]*Encode[^)]*\)\]\n((?:#\[.*\n)*)(?:pub\S* )?(\w+) (\w+) \{\n((?:.*\n)*?)\}",
     re.M,
@@ -21,7 +21,6 @@ NAMES = {
     r"u\d+|usize|BlockIndex|ChannelIndex|LayerIndex|LinkIndex|EdgeId|Generation": "integer",
     r"bool": "boolean",
     r"LayerSet": "layers",
-    r"Histogram": "map of integers",
     r"String|Name": "text",
     r"ObjectId|ChannelId|RelayKey|Secret|GraceProof": "bytes",
     r"Duration|FleetTime|Time": "time",
@@ -46,7 +45,7 @@ def type_name(rust: str) -> str:
     rust = re.sub(r"\[(.*);.*\]", r"Vec<\1>", rust)
     rust = re.sub(r"BTreeMap<u\d+, u\d+>", "map of integers", rust)
     rust = re.sub(r"Range<\w+>", "range", rust)
-    rust = re.sub(r"Option<(.*)>", r"\1, optional", rust)
+    rust = re.sub(r"Option<(.*)>", r"\1?", rust)
     rust = re.sub(r"Vec<(.*)>", r"array of \1", rust).replace("(", "[").replace(")", "]")
     for pattern, name in NAMES.items():
         rust = re.sub(rf"\b({pattern})\b", name, rust)
@@ -56,7 +55,7 @@ def type_name(rust: str) -> str:
 def field(number: str, options: str, line: str) -> str:
     name, rust = line.split(": ", 1)
     held = "bytes" if "minicbor::bytes" in options else type_name(rust)
-    optional = ", optional" if re.search(r"\b(default|skip_if)\b", options) else ""
+    optional = "?" if re.search(r"\b(default|skip_if)\b", options) else ""
     return f"{number} `{name}`: {held}{optional}"
 
 
@@ -78,10 +77,8 @@ def table(heading: str, rows: list[Row]) -> str:
 
 
 def tables() -> str:
-    """The three kinds of message, and every type that they lead to."""
-    sources = (
-        path.read_text() for crate in ("wire", "sender") for path in ROOT.glob(f"crates/tidecast-{crate}/src/**/*.rs")
-    )
+    """The two kinds of message, and every type that they lead to."""
+    sources = (path.read_text() for path in ROOT.glob("crates/tidecast-wire/src/**/*.rs"))
     definitions = {found[3]: found for source in sources for found in DEFINITION.findall(source)}
     definitions["Layout"] = definitions.pop("LayoutFields")
     names, text = list(FIRST), HEADING
