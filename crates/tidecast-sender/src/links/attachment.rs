@@ -313,13 +313,15 @@ impl Attachment {
             part.link.relay_bps = lines_bps;
         }
         let copied_at = needs.relayed.map(|relayed| relayed.link).or(repeaters_link);
+        let mut is_news = true;
         for (depth, hop) in self.hops.iter_mut().enumerate() {
             if copied_at == Some(hop.link) {
                 (part.link, part.title.lines_bps, part.member.held) = (from_edge, lines_bps, held);
             }
             let mut state = self.table.state(hop.link);
             advice.is_witness |= depth == 0 && is_witness(needs.lot, state.outlook.members);
-            let is_news = needs
+            // Trouble that a lower link's verdict has explained is no evidence against those above.
+            is_news &= needs
                 .testified
                 .zip(needs.path.trouble())
                 .is_none_or(|(at, share)| state.outlook.judged.is_outdated_by(at, share));
@@ -396,6 +398,7 @@ impl Attachment {
                 } else {
                     wanted_bps
                 },
+                has_found_line: needs.path.has_found_line,
                 ignores_gaps: needs.ignores_gaps,
                 channel: channel.unwrap_or(0) as u8,
                 held: channel.map_or(LayerSet::NONE, |_| needs.path.held),

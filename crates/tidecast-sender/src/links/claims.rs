@@ -17,6 +17,14 @@ const URGENCY: (f64, f64) = (4.0, 0.25);
 /// No stretch counts as more, which bounds what a console gains by lying.
 const WORST_STRETCH: f64 = 3.0;
 
+/// The slowest and fastest lines on sale, and the fastest that a console has found below one link.
+#[derive(Clone, Copy)]
+pub(crate) struct Lines {
+    pub slowest_bps: f64,
+    pub fastest_bps: f64,
+    pub fastest_found_bps: Option<f64>,
+}
+
 /// One console's claim on a full link.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Claim {
@@ -27,16 +35,18 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
-    /// The claim of a console that has reported this, and has had `seen_bps` on one of these lines on sale.
+    /// The claim of a console that has reported this, and has had `seen_bps` on one of these lines.
     pub fn new(
         report: Option<&Measurements>,
         layout: &Layout,
         (seen_bps, has_ever_found): (u64, bool),
-        (slowest, fastest): (u64, u64),
+        lines: Lines,
     ) -> Self {
-        let (seen, slowest, fastest) = (seen_bps as f64, slowest as f64, fastest as f64);
+        let (seen, slowest, fastest) = (seen_bps as f64, lines.slowest_bps, lines.fastest_bps);
         // A console can't find its line until it is given that much, so an unknown one is guessed high.
-        let guess = (2.0 * seen).max(4.0 * (slowest * fastest).sqrt());
+        let usual = 4.0 * (slowest * fastest).sqrt();
+        let usual = lines.fastest_found_bps.map_or(usual, |it| usual.min(2.0 * it));
+        let guess = (2.0 * seen).max(usual);
         let guess = if has_ever_found { 1.3 * seen } else { guess };
         let line_bps = if report.is_some_and(|it| it.path.has_found_line) { seen } else { guess };
         let line_bps = line_bps.clamp(slowest, fastest);
@@ -76,6 +86,7 @@ pub(super) struct Member {
     pub claim: Claim,
     /// The most that it would take, however much were open.
     pub most_bps: u64,
+    pub has_found_line: bool,
     pub ignores_gaps: bool,
     pub channel: u8,
     pub held: LayerSet,
@@ -100,12 +111,17 @@ pub struct Claims {
     /// How many would join the layers of a gap.
     #[n(4)]
     pub(super) ignoring_gaps: u64,
+    /// The bucket of the fastest line that any has found, even if it has gone since.
+    #[n(5)]
+    pub(super) fastest_line: Option<u8>,
 }
 
 impl Claims {
     /// Counts a console if `by` is 1, and takes it back if it is -1.
     pub(super) fn change(&mut self, member: &Member, by: i64) {
         self.urgency.change(member.claim.line, by * i64::from(member.claim.urgency));
+        self.fastest_line =
+            self.fastest_line.max(member.has_found_line.then_some(member.claim.line));
         self.most_bps = self.most_bps.saturating_add_signed(by * member.most_bps as i64);
         self.ignoring_gaps =
             self.ignoring_gaps.saturating_add_signed(by * i64::from(member.ignores_gaps));
@@ -118,6 +134,7 @@ impl Claims {
         self.held.resize(channels, LayerSet::NONE);
         self.held.iter_mut().zip(&other.held).for_each(|(own, other)| *own = *own | *other);
         self.ignoring_gaps = self.ignoring_gaps.saturating_add(other.ignoring_gaps);
+        self.fastest_line = self.fastest_line.max(other.fastest_line);
         self.open = self.open | other.open;
     }
 

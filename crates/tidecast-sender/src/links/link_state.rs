@@ -31,6 +31,8 @@ use crate::census::Crowd;
 
 /// What an edge sends for a handshake, its test of the packet size, an offer and the first keys.
 const HANDSHAKE_BITS: u64 = 8 * 4000;
+/// The consoles of an edge that has died stay on their layers, and find another edge within this time.
+const ORPHANED: Duration = Duration::from_secs(9);
 
 #[derive(Default)]
 pub(super) struct LinkState {
@@ -341,7 +343,7 @@ impl LinkState {
         self.others.retain(|_, (heard, _)| is_fresh(heard));
         self.others_evidence.retain(|edge, _| self.others.contains_key(edge));
         self.titles.retain(|_, title| {
-            title.others.retain(|_, (heard, _)| is_fresh(heard));
+            title.others.retain(|_, (heard, _)| now - *heard < ORPHANED);
             title.has_consoles() || title.is_told || !title.others.is_empty()
         });
     }

@@ -78,6 +78,11 @@ impl LinkTitle {
         }
     }
 
+    pub fn fastest_line(&self) -> Option<u8> {
+        let others = self.others.values().map(|(_, (_, claims))| claims);
+        others.chain([&self.claims]).filter_map(|claims| claims.fastest_line).max()
+    }
+
     pub fn note_held(&mut self, now: Time, all: &Claims) {
         self.recent.retain(|(_, at)| now - *at < LINGERING * 3 / 2);
         match self.recent.last_mut() {

@@ -33,8 +33,8 @@ mod usage;
 mod witnesses;
 
 pub(crate) use attachment::{Attachment, Needs, Reception, Relayed};
-pub(crate) use claims::Claim;
 pub use claims::Claims;
+pub(crate) use claims::{Claim, Lines};
 pub use division::{Division, Opening, Supply, divide};
 pub(crate) use home::EdgeLoads;
 pub(crate) use jam::Branch;

@@ -95,3 +95,44 @@ fn choices(title: &Demand, weight: f64, may_leave_gaps: bool, room: f64) -> Vec<
     };
     cost.ladder().iter().filter(is_possible).map(choice).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use tidecast_wire::ids::ObjectId;
+    use tidecast_wire::layout::Layout;
+
+    use super::*;
+    use crate::links::claims::{Claim, Claims, Lines, Member};
+    use crate::links::extras::Extras;
+    use crate::links::title_cost::TitleCost;
+    use crate::links::usage::TitleUsage;
+
+    /// A title with eight layers that double, and a console on each of these lines.
+    fn demand(lines_bps: &[f64]) -> Demand {
+        let rates = (0..8).map(|layer| 88_500 << layer);
+        let cost = TitleCost::of_rates(0, rates, 8, Extras { parts: 0, sweeps: 0 }).into();
+        let (layout, mut claims) =
+            (Layout::new(ObjectId([1; 32]), 1 << 26, 14).unwrap(), Claims::default());
+        for &bps in lines_bps {
+            let lines = Lines { slowest_bps: bps, fastest_bps: bps, fastest_found_bps: None };
+            let claim = Claim::new(None, &layout, (0, false), lines);
+            claims.change(&Member { claim, ..Member::default() }, 1);
+        }
+        let usage = TitleUsage { crowd: lines_bps.len() as u32, wanted: 8, ..Default::default() };
+        Demand { cost, usage, claims }
+    }
+
+    #[test]
+    fn a_gap_does_not_starve_a_line_that_is_just_short_of_a_layer() {
+        let steps = || (40..230).map(|step| f64::from(step) * 1e5);
+        for (line_bps, room_bps) in steps().flat_map(|line| steps().map(move |room| (line, room))) {
+            let title = [demand(&[line_bps])];
+            let open = open_wanted(&title, true, &mut room_bps.clone())[0];
+            let taken_bps = title[0].cost.rate(title[0].cost.taken(open, line_bps));
+            assert!(
+                taken_bps > 0.45 * line_bps.min(room_bps),
+                "{taken_bps}: {line_bps}, {room_bps}"
+            );
+        }
+    }
+}

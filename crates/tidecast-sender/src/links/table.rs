@@ -10,6 +10,7 @@ use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 use tidecast_wire::relay::MAX_RELAY_TITLES;
 use tidecast_wire::time::Time;
 
+use super::claims::Lines;
 use super::division::Supply;
 use super::home::Homes;
 use super::link_state::LinkState;
@@ -96,6 +97,16 @@ impl LinkTable {
             *demand.entry(number & !ADDED_IPV6).or_default() += consoles;
         }
         demand.into_iter().rev().take(MAX_RELAY_TITLES).collect()
+    }
+
+    /// What is known of the lines below a link.
+    pub fn lines(&self, link: LinkIndex) -> Lines {
+        let on_sale = self.map.description();
+        Lines {
+            slowest_bps: on_sale.slowest_line_bps as f64,
+            fastest_bps: on_sale.fastest_line_bps as f64,
+            fastest_found_bps: self.state(link).fastest_line_bps(),
+        }
     }
 
     /// Whether the links to an address have room for a handshake.

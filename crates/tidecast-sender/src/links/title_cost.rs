@@ -108,8 +108,10 @@ impl Demand {
 fn ladder(cost: &TitleCost, layers: LayerIndex) -> Vec<Rung> {
     let rung = |layers: LayerSet| {
         let (rate_bps, bottom) = (cost.rate(layers), bucket(cost.layer_bps(0)));
-        let top = bucket(rate_bps).saturating_add(1);
-        let log_rate = |line| cost.rate(cost.taken(layers, rate(line))).max(1.0).ln() as f32;
+        let top = bucket(rate_bps).saturating_add(2);
+        let taken = |line_bps| cost.rate(cost.taken(layers, line_bps)).max(1.0).ln() as f32;
+        let log_rate =
+            |line| (taken(LINE_RANGE.0 * rate(line)) + taken(LINE_RANGE.1 * rate(line))) / 2.0;
         Rung { layers, rate_bps, top, log_rates: (bottom..=top).rev().map(log_rate).collect() }
     };
     (1..=layers).flat_map(|height| with_gaps(cost, height)).map(rung).collect()
@@ -125,5 +127,7 @@ fn with_gaps(cost: &TitleCost, height: LayerIndex) -> Vec<LayerSet> {
     sets
 }
 
+/// A line may be between these multiples of its bucket's rate. One just short of a layer loses much by a gap below that.
+const LINE_RANGE: (f64, f64) = (0.89, 1.05);
 /// So many of the largest layers that are smaller than the highest may be left out.
 const GAPS: usize = 2;

@@ -10,7 +10,7 @@ use tidecast_wire::message::{CALM_REPORTS, Measurements, PROMPT_REPORTS, Reporte
 use tidecast_wire::time::Time;
 
 use crate::base::tuning::{SMALL_FETCH_BLOCKS, SWEEP};
-use crate::links::{Claim, Reception};
+use crate::links::{Claim, Lines, Reception};
 
 /// A console that gets little multicast tries it again now and then, and is judged over this long.
 const MEMORY: Duration = Duration::from_secs(30);
@@ -160,13 +160,13 @@ impl Progress {
         }
     }
 
-    /// Its claim on a full link, where these are the slowest and the fastest line on sale.
-    pub fn claim(&self, layout: &Layout, lines_bps: (u64, u64)) -> Claim {
+    /// Its claim on a full link, if it has one of these lines.
+    pub fn claim(&self, layout: &Layout, lines: Lines) -> Claim {
         Claim::new(
             self.latest.as_ref(),
             layout,
             (self.line_bps().unwrap_or(0), self.has_ever_found_line),
-            lines_bps,
+            lines,
         )
     }
 

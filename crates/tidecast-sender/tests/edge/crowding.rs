@@ -138,6 +138,18 @@ fn three_full_nodes_of_four_do_not_cut_the_backbone() {
 }
 
 #[test]
+fn nodes_that_fill_one_after_another_do_not_cut_the_backbone() {
+    let mut fleet = fleet();
+    for node in 0..4 {
+        for console in node * HOMES..(node + 1) * HOMES {
+            report(&mut fleet, console, queue_if(true, 500), None);
+        }
+        fleet.run(1500);
+    }
+    assert_eq!(cut_links(&fleet), ["node-0", "node-1", "node-2", "node-3"]);
+}
+
+#[test]
 fn three_liars_of_eight_do_not_deepen_a_true_cut() {
     let mut fleet = fleet();
     testify(&mut fleet, 1, |console| queue_if(console < 3, 1));

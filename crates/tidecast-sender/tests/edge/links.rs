@@ -5,12 +5,13 @@ use std::sync::Arc;
 use tidecast_sender::SessionId;
 use tidecast_sender::census::{ByRoute, Crowd, Histogram};
 use tidecast_sender::links::LinkStatus;
+use tidecast_wire::crowding::PathReport;
 use tidecast_wire::message::{Measurements, Request};
 use tidecast_wire::network_map::{Description, Link, NetworkMap};
 
-use crate::LINE_BPS;
 use crate::fleet::Fleet;
 use crate::test_shard::{Told, console_address};
+use crate::{Edge, LAYERS, LINE_BPS, room_for};
 
 /// Consoles 0 to 3 are in the west, and 4 to 7 in the east.
 const WEST: SessionId = 0;
@@ -112,6 +113,56 @@ fn members_are_told_within_a_second_when_their_link_closes_layers_and_opens_them
         fleet.shards[0].transcript.statuses[&WEST].open_layers.clone()
     });
     assert_eq!(open_layers, [[2], [3]]);
+}
+
+/// Two titles, and a link in the west that carries all three layers of one and one of the other.
+fn fleet_of_two_titles() -> Fleet {
+    let mut fleet = Fleet::of((0..3).map(|me| Edge::numbered(me, 3, 2, room_for(16))), 0);
+    set_map(&mut fleet, 13 * LINE_BPS / 20);
+    fleet
+}
+
+fn join(fleet: &mut Fleet, title: usize, console: SessionId) {
+    let shard = &mut fleet.shards[console % 3];
+    shard.transcript.told.clear();
+    assert_eq!(shard.hello_for(title, console, &console.to_string()), Told::Offer);
+    shard.say(console, Request::Join(0));
+}
+
+/// Has these consoles, which know their lines, report for a second. Returns how many layers the first may join.
+fn open_after_a_second(fleet: &mut Fleet, consoles: &[SessionId]) -> usize {
+    let path = PathReport { has_found_line: true, ..PathReport::default() };
+    let (missing_blocks, layers, line_bps) = (64, 3, LINE_BPS);
+    let report = Measurements { missing_blocks, layers, line_bps, path, ..Default::default() };
+    for console in consoles {
+        fleet.shards[console % 3].say(*console, Request::Report(report));
+    }
+    fleet.run(1000);
+    let news = fleet.shards[consoles[0] % 3].transcript.statuses.get(&consoles[0]);
+    news.map_or(LAYERS.len(), |status| status.open(0).iter().count())
+}
+
+#[test]
+fn the_layers_of_a_dead_edges_consoles_count_until_those_have_had_time_to_move() {
+    let mut fleet = fleet_of_two_titles();
+    (0..2).for_each(|title| join(&mut fleet, title, WEST + title));
+    let shared = [(); 3].map(|()| open_after_a_second(&mut fleet, &[WEST, WEST + 1]));
+    assert_eq!(shared[2], 2);
+
+    fleet.stopped.insert(1);
+    let open = [(); 11].map(|()| open_after_a_second(&mut fleet, &[WEST]));
+    assert!(open[..8] == [2; 8] && open[10] == 3, "{open:?}");
+}
+
+#[test]
+fn a_newcomer_is_not_taken_for_far_faster_than_its_neighbours() {
+    let (mut fleet, neighbours) = (fleet_of_two_titles(), [WEST, WEST + 1, WEST + 2]);
+    neighbours.iter().for_each(|console| join(&mut fleet, 0, *console));
+    assert_eq!([(); 3].map(|()| open_after_a_second(&mut fleet, &neighbours))[2], 3);
+
+    join(&mut fleet, 1, WEST + 3);
+    let open = [(); 3].map(|()| open_after_a_second(&mut fleet, &neighbours));
+    assert!(open.iter().all(|layers| *layers >= 2), "{open:?}");
 }
 
 /// Four consoles in each region report for 6 s. Channels bring those in the west little.

@@ -8,6 +8,7 @@ use tidecast_wire::time::Time;
 
 use super::LinkState;
 use crate::base::tuning::CHANNEL_FILL;
+use crate::links::claims::rate;
 use crate::links::division::Division;
 use crate::links::link_title::LinkTitle;
 use crate::links::outlook::Outlook;
@@ -33,6 +34,11 @@ impl LinkState {
             let share = if carried < 1000 { f64::from(carried) / 1e3 } else { 1.01 / CHANNEL_FILL };
             self.room.raise(now, (offered_bps * share) as u64, met_link);
         }
+    }
+
+    /// The fastest line that a console below it has found.
+    pub fn fastest_line_bps(&self) -> Option<f64> {
+        self.titles.values().filter_map(LinkTitle::fastest_line).max().map(rate)
     }
 
     pub(super) fn demands(&self) -> Vec<Demand> {

@@ -80,10 +80,8 @@ impl Session {
     /// Takes in what a new report means for its links.
     pub(super) fn follow_report(&mut self, now: Time, path: PathReport) {
         self.progress.held = path.held & self.told_open();
-        let lines = self.attachment.table().map.description();
-        self.claim = self
-            .progress
-            .claim(&self.grants.title().layout, (lines.slowest_line_bps, lines.fastest_line_bps));
+        let lines = self.attachment.table().lines(self.attachment.link());
+        self.claim = self.progress.claim(&self.grants.title().layout, lines);
         if let Some(trial) = path.trial {
             self.attachment.update(now, self.needs(now));
             self.attachment.note_trial(now, trial);
