@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidecast_fabric::Change;
 use tidecast_sim::bench::{Size, play};
-use tidecast_sim::{Customer, Fault, Outcome, Scenario, Trouble, run};
+use tidecast_sim::{Customer, Fault, Mode, Outcome, Scenario, Trouble, run};
 use tidecast_wire::catalogue::Provider;
 
 fn invitations(outcome: &Outcome) -> u64 {
@@ -154,4 +154,26 @@ fn collapse_to(factor: f64) {
 fn a_jam_does_not_renew_itself_on_a_link_that_has_healed() {
     let case = "lab=extra/collapse-over-slow-lines".parse().unwrap();
     assert_eq!(play(&case, Size::USUAL, 0, false).breaches, []);
+}
+
+/// A known issue. A jam outlasts its last trip by 12 s, and consoles then start slowly.
+#[test]
+#[should_panic(expected = "to regain its rate")]
+fn a_crowd_regains_its_rate_within_5_s_of_a_links_collapse() {
+    let [at, lasts, until] = [15, 8, 55].map(Duration::from_secs);
+    let trouble = Trouble::Backbone(Change::Rate { factor: 0.003 });
+    let scenario = Scenario {
+        faults: vec![Fault { at, lasts, trouble }],
+        mode: Mode::Measured { until },
+        symmetric: true,
+        length: 60 << 20,
+        ..Scenario::steady(3, 30)
+    };
+    let intake = run(&scenario, false).unwrap().intake;
+    let bytes = |second: u64| -> u64 {
+        intake.iter().filter_map(|it| it.get(second as usize)).map(|it| it.channel_bytes).sum()
+    };
+    let (usual, healed) = (bytes(at.as_secs() - 1), (at + lasts).as_secs());
+    let took = (healed..until.as_secs()).position(|second| bytes(second) > usual * 4 / 5).unwrap();
+    assert!(took <= 5, "the crowd took {took} s to regain its rate");
 }
