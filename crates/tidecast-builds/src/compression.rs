@@ -23,14 +23,14 @@ pub fn compress(bytes: &[u8], context: &[u8], level: i32) -> Vec<u8> {
     packed
 }
 
-/// Fails unless the frame gives exactly `length` bytes, and never takes memory for more.
+/// Fails unless the frame fills `bytes` exactly.
 ///
 /// Frames have no checksum, so damage to the context spoils only the bytes that come from there.
-pub fn inflate(packed: &[u8], context: &[u8], length: usize) -> Result<Vec<u8>> {
-    let (mut bytes, mut decoder) = (Vec::with_capacity(length), DCtx::create());
+pub fn inflate(packed: &[u8], context: &[u8], bytes: &mut [u8]) -> Result<()> {
+    let (length, mut decoder) = (bytes.len(), DCtx::create());
     decoder.ref_prefix(context).expect("the decoder is new");
-    let fault = match decoder.decompress(&mut bytes, packed) {
-        Ok(found) if found == length => return Ok(bytes),
+    let fault = match decoder.decompress(bytes, packed) {
+        Ok(found) if found == length => return Ok(()),
         Ok(found) => format!("it has {found}"),
         Err(code) => zstd_safe::get_error_name(code).to_lowercase(),
     };
@@ -42,5 +42,6 @@ pub fn inflate_within(packed: &[u8], context: &[u8], limit: usize) -> Result<Vec
     let stated = zstd_safe::get_frame_content_size(packed).ok().flatten();
     let length = stated.ok_or_else(|| malformed("a frame does not state its size"))?;
     require(length <= limit as u64, "a frame states a size that is over the limit")?;
-    inflate(packed, context, length as usize)
+    let mut bytes = vec![0; length as usize];
+    inflate(packed, context, &mut bytes).map(|()| bytes)
 }

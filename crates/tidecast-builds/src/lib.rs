@@ -46,6 +46,6 @@ pub mod internals {
     pub use crate::compression::compress;
     pub use crate::disk::{Change, Disk, FileStat, Folder, Room, Stat, User};
     pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
-    pub use crate::pack::{Copy, Extent, Recipe, Table};
+    pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
     pub use crate::update::{Source, preload, update};
 }

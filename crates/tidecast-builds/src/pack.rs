@@ -46,6 +46,14 @@ pub struct Extent {
     pub len: u32,
 }
 
+/// The memory in which recipes are followed. It serves frame after frame, as new pages cost more
+/// than to inflate into them.
+#[derive(Default)]
+pub struct Buffers {
+    pub context: Vec<u8>,
+    literals: Vec<u8>,
+}
+
 pub struct Frame {
     pub recipe: Recipe,
     /// Its place in the title.
@@ -106,18 +114,21 @@ impl Recipe {
     }
 
     /// Makes the output. `read_old` fills a buffer from an offset in the old stream.
-    pub fn follow(
+    pub fn follow<'b>(
         &self,
         packed: &[u8],
         target: &Manifest,
+        buffers: &'b mut Buffers,
         mut read_old: impl FnMut(u64, &mut [u8]),
-    ) -> Result<Vec<u8>> {
-        let literals = self.literals(packed, target, &mut read_old)?;
+    ) -> Result<&'b [u8]> {
+        let literals = self.inflate(packed, target, buffers, &mut read_old)?;
+        let mut literals = &buffers.literals[..literals];
         if self.copies.is_empty() {
             return Ok(literals);
         }
-        let mut output = vec![0; self.output_len(target) as usize];
-        let (mut literals, mut rest) = (&literals[..], &mut output[..]);
+        // The context has served, so the output takes its place.
+        let output = first(&mut buffers.context, self.output_len(target));
+        let mut rest = &mut *output;
         for copy in &self.copies {
             let (fresh, copied, before);
             (fresh, literals) = literals.split_at(copy.after_literals as usize);
@@ -130,19 +141,26 @@ impl Recipe {
         Ok(output)
     }
 
-    /// Inflates the frame. Whether that succeeds does not depend on what `read_old` gives.
-    pub fn literals(
+    /// Inflates the frame, and returns its length. Whether that succeeds does not depend on what
+    /// `read_old` gives.
+    pub fn inflate(
         &self,
         packed: &[u8],
         target: &Manifest,
+        buffers: &mut Buffers,
         read_old: impl FnMut(u64, &mut [u8]),
-    ) -> Result<Vec<u8>> {
+    ) -> Result<usize> {
         let length = self.output_len(target) - total(self.copies.iter().map(|copy| copy.from.len));
-        inflate(packed, &self.read_context(read_old), length as usize)
+        let context = self.read_context(&mut buffers.context, read_old);
+        inflate(packed, context, first(&mut buffers.literals, length)).map(|()| length as usize)
     }
 
-    pub fn read_context(&self, mut read_old: impl FnMut(u64, &mut [u8])) -> Vec<u8> {
-        let (mut context, mut at) = (vec![0; self.context_len() as usize], 0);
+    pub fn read_context<'b>(
+        &self,
+        buffer: &'b mut Vec<u8>,
+        mut read_old: impl FnMut(u64, &mut [u8]),
+    ) -> &'b [u8] {
+        let (context, mut at) = (first(buffer, self.context_len()), 0);
         for extent in &self.context {
             read_old(extent.range().start, &mut context[at..][..extent.len as usize]);
             at += extent.len as usize;
@@ -204,6 +222,12 @@ impl Extent {
     pub fn range(self) -> Range<u64> {
         self.start as u64..self.start as u64 + u64::from(self.len)
     }
+}
+
+/// So many bytes of `buffer`, with whatever they last held.
+fn first(buffer: &mut Vec<u8>, length: u64) -> &mut [u8] {
+    buffer.resize(buffer.len().max(length as usize), 0);
+    &mut buffer[..length as usize]
 }
 
 fn total(lengths: impl Iterator<Item = u32>) -> u64 {

@@ -7,6 +7,8 @@ mod minio;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
 use std::{env, panic, thread};
 
@@ -29,6 +31,16 @@ pub fn with_private_mounts(test: impl FnOnce() + Send) {
         system("mount --make-rprivate /");
         test();
     });
+}
+
+/// Lets nothing more reach the ext4 file system that the test has mounted at `root`, until it is mounted again.
+pub fn cut_power(root: &Path) {
+    let device = |path: &Path| path.metadata().unwrap().dev();
+    assert_ne!(device(root), device(root.parent().unwrap()), "nothing is mounted there");
+    // This is EXT4_IOC_SHUTDOWN, with no flush.
+    let script = "import fcntl, os, struct, sys
+fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587d, struct.pack('I', 2))";
+    assert!(Command::new("python3").args(["-c", script]).arg(root).status().unwrap().success());
 }
 
 fn in_namespace(kind: CloneFlags, test: impl FnOnce() + Send) {

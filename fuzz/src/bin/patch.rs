@@ -55,7 +55,7 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
     for frame in table.frames() {
         let packed = &frames[frame.at.start as usize..frame.at.end as usize];
         let read_old = |at, bytes: &mut [u8]| assert!(at + bytes.len() as u64 <= old_size);
-        let _ = frame.recipe.follow(packed, &manifest, read_old);
+        let _ = frame.recipe.follow(packed, &manifest, &mut Default::default(), read_old);
     }
 });
 

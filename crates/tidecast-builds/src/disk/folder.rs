@@ -5,7 +5,6 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use cap_std::fs::{
     Dir, DirBuilder, DirBuilderExt, MetadataExt, OpenOptions, OpenOptionsExt, Permissions,
@@ -15,6 +14,7 @@ use rustix::fs::{FallocateFlags, OFlags};
 use twox_hash::XxHash3_64;
 
 use super::operations::{Change, Disk, FileStat, Room, Stat, User};
+use super::parents::Parents;
 use super::users;
 use crate::error::{Error, Result, cant};
 use crate::manifest::{WORK, parent};
@@ -28,7 +28,7 @@ const INNER_RECORD: &str = ".tidecast/installed";
 
 /// A folder on this machine.
 pub struct Folder {
-    dir: Arc<Dir>,
+    parents: Parents,
     path: PathBuf,
     open: Vec<OpenFile>,
     /// The paths that have changed since the last sync, or `None` if they are many or unknown.
@@ -47,8 +47,9 @@ impl Folder {
     pub fn open(path: &Path) -> Result<Self> {
         let open = || {
             let path = path.canonicalize()?;
-            let dir = Dir::open_ambient_dir(&path, cap_std::ambient_authority())?.into();
-            io::Result::Ok(Self { dir, path, open: Vec::new(), dirty: None, _lock: None })
+            let dir = Dir::open_ambient_dir(&path, cap_std::ambient_authority())?;
+            let parents = Parents::beneath(dir.into());
+            io::Result::Ok(Self { parents, path, open: Vec::new(), dirty: None, _lock: None })
         };
         open().map_err(cant("open the folder", path.display()))
     }
@@ -76,16 +77,17 @@ impl Folder {
 
     /// The same folder, for another thread to read.
     pub fn reader(&self) -> Self {
-        let (dir, path) = (self.dir.clone(), self.path.clone());
-        Self { dir, path, open: Vec::new(), dirty: None, _lock: None }
+        let (parents, path) = (Parents::beneath(self.parents.top().clone()), self.path.clone());
+        Self { parents, path, open: Vec::new(), dirty: None, _lock: None }
     }
 
-    fn open_file(&self, path: &str, to_write: bool) -> io::Result<File> {
+    fn open_file(&mut self, path: &str, to_write: bool) -> io::Result<File> {
         // Without NONBLOCK, a pipe in a file's place would hold this up for ever.
         let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
         let mut options = OpenOptions::new();
         options.read(true).write(to_write).create(to_write).mode(0o644).custom_flags(flags);
-        Ok(self.dir.open_with(or_top(path), &options)?.into_std())
+        let (dir, name) = self.parents.of(path)?;
+        Ok(dir.open_with(name, &options)?.into_std())
     }
 
     fn file(&mut self, path: &str, to_write: bool) -> io::Result<&File> {
@@ -109,11 +111,19 @@ impl Folder {
         Ok(&self.open[0].file)
     }
 
-    fn set_mode(&self, path: &str, mode: u16) -> io::Result<()> {
-        self.dir.set_permissions(path, Permissions::from_mode(mode.into()))
+    fn set_mode(&mut self, path: &str, mode: u16) -> io::Result<()> {
+        let (dir, name) = self.parents.of(path)?;
+        dir.set_permissions(name, Permissions::from_mode(mode.into()))
     }
 
     fn apply(&mut self, path: &str, change: Change) -> io::Result<()> {
+        let (dir, name) = self.parents.of(path)?;
+        if matches!(
+            change,
+            Change::MakeFolder | Change::Link(_) | Change::Remove | Change::RemoveIfEmpty
+        ) {
+            self.parents.forget();
+        }
         match change {
             Change::Write(offset, bytes) => self.file(path, true)?.write_all_at(bytes, offset),
             Change::Resize(size) => self.file(path, true)?.set_len(size),
@@ -126,15 +136,16 @@ impl Folder {
             Change::MoveTo(to) => {
                 self.open.clear();
                 self.note_change(to);
-                self.dir.rename(path, &self.dir, to)
+                let (to_dir, to_name) = self.parents.of(to)?;
+                dir.rename(name, &to_dir, to_name)
             }
-            Change::MakeFolder => self.dir.create_dir_with(path, DirBuilder::new().mode(0o700)),
-            Change::Link(target) => self.dir.symlink(target, path),
+            Change::MakeFolder => dir.create_dir_with(name, DirBuilder::new().mode(0o700)),
+            Change::Link(target) => dir.symlink(target, name),
             Change::Remove => {
                 self.open.clear();
-                self.dir.remove_file(path)
+                dir.remove_file(name)
             }
-            Change::RemoveIfEmpty => match self.dir.remove_dir(path) {
+            Change::RemoveIfEmpty => match dir.remove_dir(name) {
                 Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
                 outcome => outcome,
             },
@@ -156,7 +167,8 @@ impl Folder {
 
 impl Disk for Folder {
     fn stat(&mut self, path: &str) -> Result<Option<Stat>> {
-        let found = if_present(self.dir.symlink_metadata(or_top(path)));
+        let found =
+            if_present(self.parents.of(path).and_then(|(dir, name)| dir.symlink_metadata(name)));
         let Some(found) = found.map_err(cant("look at", path))? else { return Ok(None) };
         let mode = found.mode() as u16 & 0o777;
         Ok(Some(if found.is_dir() {
@@ -171,7 +183,7 @@ impl Disk for Folder {
                 stamp: XxHash3_64::oneshot(marks.map(u64::to_le_bytes).as_flattened()),
             })
         } else if found.is_symlink() {
-            let target = self.dir.read_link_contents(path).map_err(cant("read", path))?;
+            let target = self.parents.top().read_link_contents(path).map_err(cant("read", path))?;
             target.to_str().map_or(Stat::Special, |target| Stat::Link(target.into()))
         } else {
             Stat::Special
@@ -182,7 +194,7 @@ impl Disk for Folder {
         let names = |entries: cap_std::fs::ReadDir| {
             entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
         };
-        let names = if_present(self.dir.read_dir(or_top(path)).and_then(names));
+        let names = if_present(self.parents.top().read_dir(or_top(path)).and_then(names));
         Ok(names.map_err(cant("list", or_top(path)))?.unwrap_or_default())
     }
 
@@ -204,15 +216,16 @@ impl Disk for Folder {
     }
 
     fn sync(&mut self) -> Result<()> {
+        // So that what is read back after a commit is what the paths lead to then.
+        self.parents.forget();
+        let dirty = self.dirty.replace(BTreeSet::new());
         // A link, or a file that its mode keeps shut, can only be synced with everything else.
         let open = |path: &String| if_present(self.open_file(path, false)).ok();
-        let files: Option<Vec<_>> =
-            self.dirty.as_ref().and_then(|it| it.iter().map(open).collect());
+        let files: Option<Vec<_>> = dirty.and_then(|it| it.iter().map(open).collect());
         let synced = match files {
             Some(files) => files.iter().flatten().try_for_each(File::sync_all),
             None => self.open_file("", false).and_then(|top| Ok(rustix::fs::syncfs(top)?)),
         };
-        self.dirty = Some(BTreeSet::new());
         synced.map_err(cant("sync", self.path.display()))
     }
 
@@ -229,7 +242,8 @@ impl Disk for Folder {
     }
 
     fn record(&mut self) -> Result<Vec<u8>> {
-        let inner = if_present(self.dir.read(INNER_RECORD)).map_err(cant("read", INNER_RECORD))?;
+        let inner = if_present(self.parents.top().read(INNER_RECORD))
+            .map_err(cant("read", INNER_RECORD))?;
         let path = self.outer_record();
         let outer = || if_present(fs::read(&path)).map_err(cant("read", path.display()));
         inner.map_or_else(|| Ok(outer()?.unwrap_or_default()), Ok)

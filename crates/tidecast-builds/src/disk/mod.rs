@@ -2,6 +2,7 @@
 
 mod folder;
 mod operations;
+mod parents;
 pub mod users;
 
 pub use folder::Folder;

@@ -15,7 +15,10 @@ pub fn of(folder: &Path) -> Vec<User> {
         let Ok(id) = process.file_name().to_string_lossy().parse::<u32>() else { continue };
         let process = process.path();
         let mut add = |file: &Path, is_writing: &dyn Fn() -> bool| {
-            if let Some(path) = file.strip_prefix(folder).ok().and_then(Path::to_str) {
+            // A folder that is open, as in a file manager, can be replaced all the same.
+            if let Some(path) = file.strip_prefix(folder).ok().and_then(Path::to_str)
+                && !file.is_dir()
+            {
                 let name = fs::read_to_string(process.join("comm")).unwrap_or_default();
                 let program = format!("{} (process {id})", name.trim_end().escape_debug());
                 users.push(User { path: path.into(), program, is_writing: is_writing() });

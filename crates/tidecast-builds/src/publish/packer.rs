@@ -19,7 +19,7 @@ use crate::disk::{Disk, read_stream};
 use crate::error::{Error, Result, cant};
 use crate::index::Part;
 use crate::manifest::{Manifest, PIECE, Piece, hash_piece};
-use crate::pack::{MAX_FRAME_BYTES, Recipe, Table};
+use crate::pack::{Buffers, MAX_FRAME_BYTES, Recipe, Table};
 
 /// A repair fetches whole frames of the full title, so they are short.
 const FULL_FRAME_BYTES: u64 = 3 << 20;
@@ -139,8 +139,10 @@ fn make_frame(
                     failure = Err(error);
                 }
             };
-            let packed = compress(&literals, &recipe.read_context(&mut read_old), PATCH_LEVEL);
-            let again = recipe.follow(&packed, &new.manifest, read_old)?;
+            let mut buffers = Buffers::default();
+            let context = recipe.read_context(&mut buffers.context, &mut read_old);
+            let packed = compress(&literals, context, PATCH_LEVEL);
+            let again = recipe.follow(&packed, &new.manifest, &mut buffers, read_old)?;
             failure?;
             if again != bytes {
                 return Err(Error::Changed(old.folder.path().display().to_string()));

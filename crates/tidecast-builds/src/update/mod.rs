@@ -46,7 +46,7 @@ pub fn preload(disk: &mut dyn Disk, source: &mut dyn Source, preview: &Index) ->
     if update.id == preview.build {
         return Ok(());
     }
-    let part = update.route()?.pop().map_or_else(|| preview.full.clone(), |last| last.part);
+    let part = update.route().pop().map_or_else(|| preview.full.clone(), |last| last.part);
     let work = update.work;
     work.make_for_preload(disk)?;
     let outcome = source.start(&part, &work.download(&part)).and_then(|()| source.finish());
@@ -92,7 +92,7 @@ impl<'a> Update<'a> {
         if self.installed.entries().len() == 0 && self.has_anything()? {
             self.recognise()?;
         }
-        while let Some(patch) = self.route()?.into_iter().next() {
+        while let Some(patch) = self.route().into_iter().next() {
             match self.download(&patch.part, patch.to, true) {
                 Ok(next) => (verdict, applied) = (next, applied + 1),
                 // No journal is written until the download is whole, so another route is still open.
@@ -159,16 +159,15 @@ impl<'a> Update<'a> {
     }
 
     /// The cheapest patches, or none if the full title is cheaper.
-    fn route(&mut self) -> Result<Vec<Patch>> {
+    fn route(&mut self) -> Vec<Patch> {
         let route = cheapest_route(&self.patches, self.id, self.index.build).unwrap_or_default();
         if route.is_empty() {
-            return Ok(route);
+            return route;
         }
         // What the player has deleted must come from the full title in any case.
-        let present = recognise::bytes_present(self.disk, &self.installed)?;
-        let share = present as f64 / self.installed.size().max(1) as f64;
+        let share = recognise::share_present(self.disk, &self.installed);
         let cost: u64 = route.iter().map(|patch| patch.part.length).sum();
-        Ok(if (cost as f64) < share * self.index.full.length as f64 { route } else { Vec::new() })
+        if (cost as f64) < share * self.index.full.length as f64 { route } else { Vec::new() }
     }
 
     /// Downloads a whole title that gives the build `id`, and applies it as it arrives.

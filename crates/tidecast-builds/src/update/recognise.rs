@@ -1,12 +1,13 @@
 //! Tells which build is in a folder that has no record, as after a copy or an install from a disc.
 
 use super::survey::Checker;
-use crate::disk::{Disk, Stat, Walk};
-use crate::error::Result;
+use crate::disk::{Disk, Stat};
 use crate::manifest::Manifest;
 
 /// How many pieces are read for each build that it might be.
 const SAMPLES: usize = 64;
+/// How many evenly spaced bytes of a build are looked for.
+const PLACES: u64 = 1000;
 
 /// The share of a sample of `candidate`'s pieces that the folder has. Only pieces that `target`
 /// lacks are tried, since the others say nothing.
@@ -20,12 +21,13 @@ pub fn likeness(disk: &mut dyn Disk, candidate: &Manifest, target: &Manifest) ->
     found as f64 / tried.max(1) as f64
 }
 
-/// How many of a build's bytes the folder still has, going by the lengths of its files alone.
-pub fn bytes_present(disk: &mut dyn Disk, build: &Manifest) -> Result<u64> {
-    let mut walk = Walk::default();
-    let lengths = build.entries().map(|entry| match walk.stat(disk, entry)? {
-        Some(Stat::File(found)) => Ok(found.size.min(entry.kind.size())),
-        _ => Ok(0),
+/// About what share of a build's bytes the folder still has, going by the lengths of its files alone.
+pub fn share_present(disk: &mut dyn Disk, build: &Manifest) -> f64 {
+    let offsets = (0..build.size() as usize).step_by(build.size().div_ceil(PLACES).max(1) as usize);
+    let tried = offsets.len();
+    let found = offsets.map(|offset| offset as u64).filter(|offset| {
+        let file = build.file_at(*offset);
+        matches!(disk.stat(file.path), Ok(Some(Stat::File(found))) if file.start + found.size > *offset)
     });
-    lengths.sum()
+    found.count() as f64 / tried.max(1) as f64
 }

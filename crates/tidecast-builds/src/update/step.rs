@@ -20,7 +20,7 @@ use crate::disk::{Change, Disk, read_stream, remove_all};
 use crate::error::{Error, Result};
 use crate::index::Part;
 use crate::manifest::{Manifest, PIECE, Piece, hash_piece};
-use crate::pack::{Recipe, Table};
+use crate::pack::{Buffers, Recipe, Table};
 
 /// Besides its growth, an update takes one part in this many of the build before it frees old bytes.
 const ALLOWANCE_SHARE: u64 = 20;
@@ -83,12 +83,18 @@ impl<'a> Step<'a> {
         self.download = supply.download().cloned().or(self.download.take());
         let (mut reclaim, schedule) = self.plan(&needs, &supply)?;
         let (mut done, total) = (0, needs.costs.iter().sum());
+        let buffers = &mut Buffers::default();
         let first_free = schedule.frees.iter().position(|frees| *frees);
         for (count, frame) in needs.frames().enumerate() {
             self.source.report(Stage::Applying, done, total)?;
             if schedule.frees[count] {
                 if Some(count) == first_free {
-                    supply.check(self.source, needs.frames().skip(count), self.pair.target)?;
+                    supply.check(
+                        self.source,
+                        needs.frames().skip(count),
+                        self.pair.target,
+                        buffers,
+                    )?;
                 }
                 self.begin()?;
                 reclaim.release(self.disk, count)?;
@@ -99,11 +105,13 @@ impl<'a> Step<'a> {
                 }
             }
             let packed = supply.next(self.disk, self.source, &self.work, &needs.places[count..])?;
-            let output = frame.recipe.follow(&packed, self.pair.target, |offset, buffer| {
-                let _shows_in_the_hashes = read_stream(self.disk, self.pair.base, offset, buffer);
-            });
+            let output =
+                frame.recipe.follow(&packed, self.pair.target, buffers, |offset, buffer| {
+                    let _shows_in_the_hashes =
+                        read_stream(self.disk, self.pair.base, offset, buffer);
+                });
             match output {
-                Ok(output) => self.store(&frame.recipe, &output, &needs)?,
+                Ok(output) => self.store(&frame.recipe, output, &needs)?,
                 // It was checked before the journal was written, so the disk has damaged it since.
                 Err(_) if matches!(supply, Supply::Stored(_)) => {}
                 Err(error) => return Err(error),

@@ -11,7 +11,7 @@ use crate::disk::Disk;
 use crate::error::Result;
 use crate::index::Part;
 use crate::manifest::Manifest;
-use crate::pack::{Frame, Table};
+use crate::pack::{Buffers, Frame, Table};
 
 /// How many bytes of single frames are fetched into memory at once.
 const FETCH_BYTES: u64 = 32 << 20;
@@ -117,11 +117,15 @@ impl<'a> Supply<'a> {
         source: &mut dyn Source,
         mut frames: impl Iterator<Item = Frame>,
         target: &Manifest,
+        buffers: &mut Buffers,
     ) -> Result<()> {
         let Self::Arriving(part) = self else { return Ok(()) };
         source.finish()?;
         frames.try_for_each(|frame| {
-            frame.recipe.literals(&read(source, part, frame.at)?, target, |_, _| {}).map(drop)
+            frame
+                .recipe
+                .inflate(&read(source, part, frame.at)?, target, buffers, |_, _| {})
+                .map(drop)
         })
     }
 }

@@ -6,16 +6,23 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rand::prelude::*;
 use tempfile::TempDir;
-use tidecast_builds::internals::Folder;
+use tidecast_builds::internals::{Change, Disk, Folder};
 use tidecast_builds::{Build, Error, OutwardLinks};
-use tidecast_testing::{system, with_private_mounts};
+use tidecast_testing::{cut_power, system, with_private_mounts};
 
 use crate::player::Player;
 use crate::studio::{QUIET, Studio};
 use crate::tree::{MIB, Node, Tree};
+
+/// These tests take turns. A child that one is starting has the others' files open until it has `exec`ed.
+fn take_turn() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    TURN.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 /// A new process's view of the folder `game`.
 fn player(parent: impl AsRef<Path>) -> Player<Folder> {
@@ -35,6 +42,7 @@ fn shifted() -> Studio {
 
 #[test]
 fn every_kind_of_entry_can_become_every_other() {
+    let _turn = take_turn();
     let kinds = [
         Node::File(0o755, b"#!/bin/sh".into()),
         Node::File(0o444, Vec::new()),
@@ -51,12 +59,14 @@ fn every_kind_of_entry_can_become_every_other() {
         (old.file("a/b/c", "deep").file("d", "flat"), new.file("a", "flat").file("d/e/f", "deep"));
     let (studio, home) = (Studio::publish(&[&old, &new], 1), TempDir::new().unwrap());
     for number in [0, 1, 0] {
+        let _open_folder = File::open(home.path().join("game/a")).ok().filter(|_| number == 1);
         player(&home).get_exactly(&studio, number);
     }
 }
 
 #[test]
 fn an_update_needs_room_for_a_tenth_of_the_build_and_is_refused_with_much_less() {
+    let _turn = take_turn();
     let old = Tree::of(&[("main.pak", 48 * MIB)]);
     let mut assets = Vec::from_iter(old.bytes("main.pak").chunks(300_001));
     assets.shuffle(&mut StdRng::seed_from_u64(0));
@@ -86,7 +96,48 @@ fn an_update_needs_room_for_a_tenth_of_the_build_and_is_refused_with_much_less()
 }
 
 #[test]
+fn a_power_cut_on_ext4_costs_nothing_but_the_patch() {
+    let _turn = take_turn();
+    let (studio, home) = (shifted(), TempDir::new().unwrap());
+    let (image, root) = (home.path().join("image"), made(&home.path().join("root")));
+    let mount = || system(&format!("mount -o loop {} {}", image.display(), root.display()));
+    with_private_mounts(|| {
+        system(&format!("mkfs.ext4 -q -b 4096 {} 64M", image.display()));
+        mount();
+        player(&root).get_exactly(&studio, 0);
+        let operations = player(&root).get_exactly(&studio, 1).operations;
+        for fuse in (0..=operations).rev().step_by(3) {
+            player(&root).get_exactly(&studio, 0);
+            let outcome = Player { fuse: Some(fuse), ..player(&root) }.try_get(&studio, 1);
+            cut_power(&root);
+            system(&format!("umount {}", root.display()));
+            mount();
+            let found = player(&root).tree();
+            let has_journal = found.0.contains_key(".tidecast/journal");
+            let builds = &studio.trees[usize::from(outcome.is_ok())..];
+            let is_a_build = builds.contains(&found.without(".tidecast"));
+            assert!(is_a_build || has_journal && outcome.is_err(), "after {fuse} operations");
+            assert_eq!(player(&root).get_exactly(&studio, 1).fetched, 0, "after {fuse} operations");
+        }
+    });
+}
+
+#[test]
+fn a_link_that_has_become_a_folder_is_no_longer_followed() {
+    let _turn = take_turn();
+    let home = TempDir::new().unwrap();
+    let mut player = player(&home);
+    let kept = Tree::default().file("kept/file", "old");
+    kept.clone().with("data", Node::Link("kept".into())).write_to(&mut player.disk);
+    assert!(player.disk.stat("data/file").unwrap().is_some());
+    player.disk.change("data", Change::Remove).unwrap();
+    Tree::default().file("data/file", "new").write_to(&mut player.disk);
+    assert_eq!(player.tree(), kept.file("data/file", "new"));
+}
+
+#[test]
 fn a_file_in_use_stops_the_update_only_if_it_would_change() {
+    let _turn = take_turn();
     let (studio, home) = (shifted(), TempDir::new().unwrap());
     player(&home).get_exactly(&studio, 0);
     for (path, stays) in [("data/main.pak", 0), ("old/x", 0), ("same", 1)] {
@@ -102,6 +153,7 @@ fn a_file_in_use_stops_the_update_only_if_it_would_change() {
 
 #[test]
 fn two_updates_never_share_a_folder() {
+    let _turn = take_turn();
     let home = TempDir::new().unwrap();
     let _first = Folder::lock(home.path()).unwrap();
     assert!(matches!(Folder::lock(home.path()), Err(Error::Busy)));
@@ -109,6 +161,7 @@ fn two_updates_never_share_a_folder() {
 
 #[test]
 fn a_backup_made_of_hard_links_keeps_its_bytes() {
+    let _turn = take_turn();
     let (studio, home) = (shifted(), TempDir::new().unwrap());
     player(&home).get_exactly(&studio, 0);
     let backup = made(&home.path().join("backup"));
@@ -119,6 +172,7 @@ fn a_backup_made_of_hard_links_keeps_its_bytes() {
 
 #[test]
 fn nothing_is_changed_through_a_players_link() {
+    let _turn = take_turn();
     let (studio, home) = (shifted(), TempDir::new().unwrap());
     let outside = home.path().join("outside");
     player(&outside).get_exactly(&studio, 0);
@@ -139,6 +193,7 @@ fn nothing_is_changed_through_a_players_link() {
 
 #[test]
 fn a_user_who_is_not_root_updates_read_only_files_in_a_read_only_place() {
+    let _turn = take_turn();
     let lock = |tree: &Tree| {
         let mut tree = tree.clone();
         for node in tree.0.values_mut() {
@@ -166,6 +221,7 @@ fn a_user_who_is_not_root_updates_read_only_files_in_a_read_only_place() {
 
 #[test]
 fn a_publisher_is_told_what_no_console_would_take() {
+    let _turn = take_turn();
     let refusal = |make: &dyn Fn(&Path)| {
         let folder = TempDir::new().unwrap();
         make(folder.path());
