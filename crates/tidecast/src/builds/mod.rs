@@ -1,22 +1,23 @@
 //! `tidecast publish FOLDER`: makes a build's titles, and puts them on the fleet.
 
 mod earlier;
+mod spool;
 mod summary;
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use tempfile::TempDir;
 use tidecast_builds::{Build, Error, Index, OutwardLinks, Part, Release, Report, Task};
 use tidecast_edge::admin::{self, Client, PublishOptions, Published, TitleStatus};
 use tidecast_fleet::HELD;
 use tidecast_wire::ids::{Name, ObjectId};
 
 use self::earlier::Shelf;
+use self::spool::Spool;
 use self::summary::{Download, Summary};
 use crate::meter::Meter;
 use crate::output::counted;
@@ -100,7 +101,7 @@ impl Publisher<'_> {
             }
         };
         let build = self.read_folder(&client, choices, report)?;
-        let (spool, _lock) = make_spool(&self.source.spool_folder()?)?;
+        let spool = Spool::new(&self.source.spool_folder()?)?;
         let shelf = Shelf::new(self.fleet.open()?, &client, (&titles, now), spool.path());
         let own = shelf.published(self.name, &build)?;
         ensure!(
@@ -236,23 +237,6 @@ pub fn timed_titles(client: &Client, name: &Name) -> Result<Vec<TitleStatus>> {
 pub fn titles_of(client: &Client, name: &Name) -> Result<Vec<TitleStatus>> {
     let live = client.list()?.into_iter().filter(|title| !title.withdrawn);
     Ok(live.filter(|title| title.name.whole() == name.as_str()).collect())
-}
-
-/// Makes and locks a folder for one publish, and deletes those of publishes that were killed.
-fn make_spool(parent: &Path) -> Result<(TempDir, File)> {
-    const PREFIX: &str = ".tidecast-build-";
-    let lock = |path: &Path| File::open(path).and_then(|folder| folder.lock().map(|()| folder));
-    // Nobody may find the new folder before it is locked.
-    let _turn = lock(parent)?;
-    for entry in fs::read_dir(parent)?.flatten() {
-        let is_spool = entry.file_name().to_string_lossy().starts_with(PREFIX);
-        if is_spool && File::open(entry.path()).is_ok_and(|folder| folder.try_lock().is_ok()) {
-            let _costs_only_room = fs::remove_dir_all(entry.path());
-        }
-    }
-    let spool = TempDir::with_prefix_in(PREFIX, parent)?;
-    let lock = lock(spool.path())?;
-    Ok((spool, lock))
 }
 
 fn describe(task: Task) -> &'static str {

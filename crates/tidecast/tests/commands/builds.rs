@@ -164,6 +164,20 @@ fn a_dry_run_or_a_repeat_publishes_nothing_new() {
 }
 
 #[test]
+fn a_read_only_folder_is_not_left_in_the_spool() {
+    let (work, _up) = Workdir::with_fleet();
+    fs::create_dir_all(work.path("small/fixed")).unwrap();
+    work.write("small/fixed/file", 9);
+    work.tool("chmod", &["555", "small/fixed"]);
+    publish_small(&work, "game-1", "");
+    fs::create_dir(work.path("spool")).unwrap();
+    let like_any_user = ["--bounding-set=-dac_override", env!("CARGO_BIN_EXE_tidecast")];
+    let publish = "publish --fleet fleet small --name game-2 --spool spool".split(' ');
+    work.tool("setpriv", &Vec::from_iter(like_any_user.into_iter().chain(publish)));
+    assert_eq!(fs::read_dir(work.path("spool")).unwrap().count(), 0);
+}
+
+#[test]
 fn a_release_time_holds_for_every_title_of_a_build() {
     let (work, _up) = Workdir::with_fleet();
     publish(&work, 1, "");
