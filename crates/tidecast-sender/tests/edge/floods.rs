@@ -1,10 +1,12 @@
-//! The limit on messages, through a whole server and real QUIC.
+//! The limits on floods, through a whole server and real QUIC.
 
+use tempfile::TempDir;
 use tidecast_quic::{Arrival, ConnectionEvent, Endpoint};
 use tidecast_sender::{Host, Server, ServerConfig};
 use tidecast_trust::{EdgeConfig, EdgeSpec, FLEET_SERVER_NAME, FleetDir, FleetSpec};
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::key_pass;
 use tidecast_wire::message::{Message, Notice, Request, ToEdge};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::token::Claims;
@@ -24,11 +26,10 @@ impl Host for Trusting {
     }
 }
 
-#[test]
-fn a_flood_is_refused_before_a_hello_and_during_the_wait_for_a_release() {
-    let (folder, at) = (tempfile::tempdir().unwrap(), address(1));
+/// A fleet of one edge, and that edge's configuration.
+fn fleet_in(folder: &TempDir) -> (FleetDir, EdgeConfig) {
     let edges = vec![EdgeSpec {
-        console_address: at,
+        console_address: address(1),
         peer_address: address(2),
         metrics_listen: None,
         ipv6_address: None,
@@ -36,6 +37,37 @@ fn a_flood_is_refused_before_a_hello_and_during_the_wait_for_a_release() {
     let spec = FleetSpec { edges, network: Default::default(), provider: provider(1) };
     let fleet = FleetDir::create(folder.path().join("fleet"), &spec).unwrap();
     let config = EdgeConfig::load(fleet.edge_config_path(EdgeId(0))).unwrap();
+    (fleet, config)
+}
+
+/// Its address may be forged, so a longer answer would let anyone multiply a flood.
+#[test]
+fn a_datagram_that_starts_like_a_key_pass_gets_no_more_bytes_than_it_has() {
+    let (folder, mut edge) = (tempfile::tempdir().unwrap(), TestShard::new(room_for(10)).edge);
+    let tls = fleet_in(&folder).1.console_tls().unwrap();
+    let config = ServerConfig { tls, shard: 0, shards: 1, seed: [1; 32] };
+    let mut server = Server::new(edge.shared.clone(), config);
+    let mut datagram = b"\xc0\x1a\x1a\x1a\x1a\0\0k?".to_vec();
+    assert!(key_pass::is_request(&datagram));
+    let (mut buffer, mut answers) = (Vec::new(), 0);
+    while datagram.len() < 40 {
+        edge.tick();
+        server.handle_datagram(edge.now, address(9), &datagram, &mut Trusting);
+        server.handle_timeout(moment(edge.now, &edge.catalogue), &mut edge.store, &mut Trusting);
+        let mut answered = 0;
+        while server.poll_transmit(edge.now, &mut buffer).is_some() {
+            (answered, answers) = (answered + buffer.len(), answers + 1);
+        }
+        assert!(answered <= datagram.len(), "{answered} bytes for {}", datagram.len());
+        datagram.push(0);
+    }
+    assert_eq!(answers, (18..40).count(), "each that is as long as a probe is answered as one");
+}
+
+#[test]
+fn a_flood_is_refused_before_a_hello_and_during_the_wait_for_a_release() {
+    let (folder, at) = (tempfile::tempdir().unwrap(), address(1));
+    let (fleet, config) = fleet_in(&folder);
     for (says_hello, messages) in [(false, 100), (false, 60_000), (true, 100), (true, 60_000)] {
         let mut shard = TestShard::new(room_for(10));
         shard.title().release_at = Some(1000);

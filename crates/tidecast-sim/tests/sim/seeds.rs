@@ -119,6 +119,9 @@ fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
 /// would name an application that was told nothing first.
 #[test]
 fn heavy_loss_just_as_edges_die_silences_the_edges_but_not_the_library() {
+    // Which probes are lost is luck, so only the share of runs with a silence can be bounded.
+    let silent = sweep(Trial::Deaths, 0..30, 2, false).1;
+    assert!(silent.len() <= 3, "{silent:?}");
     assert_eq!(Trial::Recovery.run(2126, false).err(), None);
     let runs = [20, 72, 84, 93, 96].map(|seed| Trial::Deaths.run(seed, false).err());
     assert!(runs.iter().any(Option::is_some));
