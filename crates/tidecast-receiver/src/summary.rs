@@ -23,6 +23,8 @@ pub struct Summary {
     pub groups: Vec<GroupCount>,
     /// A real packet that was lately sent to one of those groups. Unless it opens, nothing counts.
     pub witness: Vec<u8>,
+    /// If the lab is late, the time from which it has yet to tell of packets. That is no silence.
+    pub unknown_from: Option<Time>,
 }
 
 /// The packets of some milliseconds, of which one at least arrived.

@@ -9,6 +9,8 @@ use crate::topology::DEFAULT_BUFFER;
 
 const MIN_PACKETS: usize = 16;
 const MAX_GRACE: Nanos = 2 * SECOND;
+/// After a longer hold-up, the wait behind the packets that it bunched is the host's doing too.
+const STALL: Nanos = SECOND / 50;
 /// Grace wears off at this fraction of elapsed time, so that a queue which never empties gets its own size back.
 const GRACE_DECAY: u64 = 64;
 /// Below this, a few packets would hold the wire for minutes after the rate came back.
@@ -119,7 +121,7 @@ impl Queue {
     /// Returns when the packet's last bit is on the wire, or `None` if the queue is full.
     #[inline]
     pub fn offer(&mut self, moment: Moment, bytes: u64) -> Option<Moment> {
-        let held_up = (moment.held_up + self.clock.saturating_sub(moment.at)).min(MAX_GRACE);
+        let held_up = moment.held_up + self.clock.saturating_sub(moment.at);
         let depth = self.bucket.map_or(0, |bucket| bucket.least_depth);
         if moment.at > self.clock {
             let worn = if moment.at >= self.busy_until + depth {
@@ -130,7 +132,7 @@ impl Queue {
             self.grace = self.grace.saturating_sub(worn);
             self.clock = moment.at;
         }
-        self.grace = self.grace.max(held_up);
+        self.grace = self.grace.max(held_up.min(MAX_GRACE));
         let horizon = self.clock + self.grace;
         let oldest = self.departures[(self.newest + 1 + self.waived) % MIN_PACKETS];
         let from = self.busy_until.max(self.clock.saturating_sub(depth));
@@ -153,6 +155,8 @@ impl Queue {
         });
         self.newest = (self.newest + 1) % MIN_PACKETS;
         self.departures[self.newest] = leaves;
-        Some(Moment { at: leaves, held_up })
+        let behind_bunch =
+            if self.grace > STALL { self.grace.min(from.saturating_sub(self.clock)) } else { 0 };
+        Some(Moment { at: leaves, held_up: held_up + behind_bunch })
     }
 }

@@ -11,14 +11,14 @@ use crate::Fabric;
 use crate::address::{Flow, edge_of};
 use crate::model::link_tree::Demand;
 use crate::model::{Moment, Nanos};
-use crate::summary::FlowTallies;
+use crate::summary::TallyReport;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Message {
     /// Packets that have crossed the shared links. `sequence` counts those sent before, either way.
     Down { sequence: u64, packets: Vec<Downstream> },
     /// The same in tallies.
-    Tallies { sequence: u64, flows: Vec<FlowTallies> },
+    Tallies { sequence: u64, report: TallyReport },
     /// Packets that have come up their lines, for an edge on the receiving host.
     Up { sequence: u64, packets: Vec<Upstream> },
     /// Lines on the sending host need these flows under these links, or no longer do.
@@ -75,7 +75,9 @@ impl Message {
                 packet.payload.len() <= MAX_PAYLOAD
                     && packet.arrivals.iter().all(|&(link, _)| is_link(link))
             }),
-            Self::Tallies { flows, .. } => flows.iter().all(|it| it.witness.len() <= MAX_PAYLOAD),
+            Self::Tallies { report, .. } => {
+                report.flows.iter().all(|it| it.witness.len() <= MAX_PAYLOAD)
+            }
             Self::Up { packets, .. } => packets.iter().all(|packet| {
                 packet.payload.len() <= MAX_PAYLOAD
                     && is_here(packet.edge)
@@ -106,8 +108,8 @@ impl Message {
             Self::Up { packets, .. } => {
                 packets.iter_mut().for_each(|packet| rebase(&mut packet.moment))
             }
-            Self::Tallies { flows, .. } => {
-                flows.iter_mut().for_each(|flow| flow.stamp = convert(flow.stamp))
+            Self::Tallies { report, .. } => {
+                report.flows.iter_mut().for_each(|flow| flow.stamp = convert(flow.stamp))
             }
             Self::Interest { .. } | Self::Alive { .. } | Self::Demand(_) => {}
         }

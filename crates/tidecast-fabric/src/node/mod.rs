@@ -298,7 +298,7 @@ impl Shared {
             let mut switch = self.lock();
             let readable = sockets.iter().enumerate().filter(|(index, _)| ready >> index & 1 == 1);
             let behind = readable.filter(|(_, socket)| switch.read(socket)).count() > 0;
-            let due = switch.finish_round(nanos_now());
+            let due = switch.finish_round(started, nanos_now());
             drop(switch);
             if stopping {
                 return;

@@ -10,7 +10,7 @@ use super::message::Upstream;
 use crate::address::{Flow, edge_of};
 use crate::model::Nanos;
 use crate::model::group_stats::GroupStats;
-use crate::summary::{FlowTallies, LineEvent, Mailbox, Membership, ToLines, ToSwitch};
+use crate::summary::{FlowTallies, LineEvent, Mailbox, Membership, TallyReport, ToLines, ToSwitch};
 use crate::{ChangeId, Fabric, Health, SummaryLines};
 
 /// A thread that leaves this much unread gets no more packets, and they count as unplanned drops.
@@ -66,11 +66,11 @@ impl Summarised {
         }
     }
 
-    pub fn take_tallies(&self, tallies: Vec<FlowTallies>, stats: &mut GroupStats) {
-        tallies.iter().for_each(|news| stats.packet(news.flow, news.stamp));
-        let size = (tallies.len(), tallies.iter().map(FlowTallies::size).sum());
-        let tallies = Arc::<[_]>::from(tallies);
-        self.mailboxes.iter().for_each(|it| post(it, size, ToLines::Tallies(tallies.clone())));
+    pub fn take_tallies(&self, host: usize, report: TallyReport, stats: &mut GroupStats) {
+        report.flows.iter().for_each(|news| stats.packet(news.flow, news.stamp));
+        let size = (report.flows.len(), report.flows.iter().map(FlowTallies::size).sum());
+        let report = Arc::new(report);
+        self.mailboxes.iter().for_each(|it| post(it, size, ToLines::Tallies(host, report.clone())));
     }
 
     pub fn tell(&self, line: usize, event: LineEvent) {

@@ -7,15 +7,19 @@ use rustc_hash::FxHashMap;
 
 use super::subscribers::Tree;
 use crate::address::Flow;
-use crate::model::Nanos;
-use crate::summary::{FlowTallies, SLICE, TALLY_ALLOWANCE, Tally};
+use crate::model::{Moment, Nanos, SECOND};
+use crate::summary::{FlowTallies, SLICE, TALLY_ALLOWANCE, Tally, TallyReport};
 
 const TALLIES_PER_FRAME: usize = 1500;
+/// A host is sent reports for this long after its last tally.
+const LINGER: Nanos = SECOND;
 
 #[derive(Default)]
 pub(super) struct Tallies {
     flows: FxHashMap<Flow, FlowCounter>,
-    /// When to pass on what has been tallied, if anything has.
+    /// The hosts that expect reports, each with when it last had a tally.
+    listeners: BTreeMap<usize, Nanos>,
+    /// When the next reports are due, if any are.
     pub due: Option<Nanos>,
 }
 
@@ -52,9 +56,9 @@ impl Tallies {
         counter
     }
 
-    /// What is due to be passed on, by host.
-    pub fn take_due(&mut self, now: Nanos) -> BTreeMap<usize, Vec<FlowTallies>> {
-        let mut by_host = BTreeMap::<_, Vec<_>>::new();
+    /// The reports that are due, by host. Every packet that was sent before `read_until` has been noted.
+    pub fn take_due(&mut self, now: Nanos, read_until: Nanos) -> BTreeMap<usize, TallyReport> {
+        let mut by_host = BTreeMap::<_, TallyReport>::new();
         if self.due.take_if(|due| *due <= now).is_none() {
             return by_host;
         }
@@ -67,19 +71,29 @@ impl Tallies {
                 let none = tallies.is_empty().then_some(&[][..]);
                 for tallies in tallies.chunks(TALLIES_PER_FRAME).chain(none).map(<[_]>::to_vec) {
                     let news = FlowTallies { flow, witness: witness.clone(), stamp, tallies };
-                    by_host.entry(host).or_default().push(news);
+                    by_host.entry(host).or_default().flows.push(news);
                 }
+                self.listeners.insert(host, read_until);
             }
             counter.tallies.clear();
         }
+        self.listeners.retain(|&host, &mut last| {
+            let goes_on = read_until < last + LINGER;
+            by_host.entry(host).or_default().open_slice =
+                goes_on.then_some((read_until + TALLY_ALLOWANCE) / SLICE);
+            goes_on
+        });
+        self.due = (!self.listeners.is_empty()).then(|| (now + 1).next_multiple_of(SLICE));
         by_host
     }
 }
 
 impl FlowCounter {
-    /// The packet reaches the lines under `link` at this time.
+    /// The packet reaches the lines under `link` at this moment. It counts as of when it would have, had
+    /// the host been on time.
     #[inline]
-    pub fn arrived(&mut self, link: u32, at: Nanos) {
+    pub fn arrived(&mut self, link: u32, Moment { at, held_up }: Moment) {
+        let at = at.saturating_sub(held_up);
         let (last, place) = &mut self.links[link as usize];
         let lost = (self.packets - std::mem::replace(last, self.packets) - 1) as u32;
         let (slice, delay) = ((at + TALLY_ALLOWANCE) / SLICE, at.saturating_sub(self.stamp));
@@ -93,5 +107,48 @@ impl FlowCounter {
                 self.tallies.push((link, Tally { slice, arrived: 1, lost, delay }));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+    use crate::Topology;
+    use crate::model::link_tree::LinkTree;
+    use crate::model::{Calendar, MILLISECOND};
+
+    /// The report on half a second of a channel. Unicast that was sent at this time crosses the link first.
+    fn report(unicast: Nanos) -> TallyReport {
+        let mut topology = Topology::simple(1, 50_000_000);
+        topology.links[0].rate_bps = 100_000_000;
+        let mut links = LinkTree::new(&topology, 0, 1, Calendar::default());
+        let (route, forms) = (links.route([0].into_iter()), vec![[false, true]]);
+        let tree = Tree { route, hosts: Vec::new(), tallied: vec![(1, 0)], forms };
+        let flow = Flow { group: Ipv4Addr::new(232, 0, 0, 1), source: Ipv4Addr::LOCALHOST };
+        let mut tallies = Tallies::default();
+        links.down(&tree.route, (0, Moment::on_time(unicast)), 100, false, |_, _| {});
+        for stamp in (1000..1500).map(|millis| millis * MILLISECOND) {
+            let counter = tallies.sent(flow, &tree, stamp, &[0; 1222]);
+            let reached = |link, moment| counter.arrived(link, moment);
+            links.down(&tree.route, (0, Moment::on_time(stamp)), 1222, true, reached);
+        }
+        let mut take = |now, read_until| tallies.take_due(now, read_until).remove(&1);
+        let report = take(4 * SECOND, 1500 * MILLISECOND).unwrap();
+        assert_eq!(take(5 * SECOND, 5 * SECOND).unwrap().open_slice, None);
+        assert!(take(6 * SECOND, 6 * SECOND).is_none());
+        report
+    }
+
+    #[test]
+    fn a_host_that_is_late_tallies_what_it_would_have_on_time_and_says_how_far_it_has_come() {
+        let [on_time, late] = [0, 4 * SECOND].map(report);
+        let counts = |report: &TallyReport| {
+            let tallies = report.flows[0].tallies.iter();
+            Vec::from_iter(tallies.map(|(_, it)| (it.slice, it.arrived, it.lost, it.delay)))
+        };
+        assert_eq!(counts(&late), counts(&on_time));
+        assert_eq!(late.open_slice, Some((1500 * MILLISECOND + TALLY_ALLOWANCE) / SLICE));
     }
 }

@@ -26,6 +26,8 @@ pub enum Arrived<'a> {
     Group(Ipv4Addr, PacketCount),
     /// The latest packet that the fabric kept of any of those groups.
     Witness(&'a [u8]),
+    /// The fabric is late, and will tell later of the multicast from this time on.
+    UnknownFrom(Time),
 }
 
 /// Some multicast packets, of which one at least arrived.

@@ -141,13 +141,16 @@ impl FluidDownlink {
         }
     }
 
-    /// Returns how long a unicast packet takes to the console from now, if it gets there.
-    pub fn carry(&mut self, payload: usize) -> Option<Nanos> {
+    /// Returns how long a unicast packet takes to the console from now, if it gets there. A queue
+    /// that is not up to date does not drain, so the packet then adds nothing to it.
+    pub fn carry(&mut self, payload: usize, is_up_to_date: bool) -> Option<Nanos> {
         let is_full = self.backlog > self.buffer || self.loss.random.random_bool(self.overflow);
         if !self.conditions.passes_unicast || is_full {
             return None;
         }
-        self.backlog += ip_bytes(payload) as f64 * self.nanos_per_byte();
+        if is_up_to_date {
+            self.backlog += ip_bytes(payload) as f64 * self.nanos_per_byte();
+        }
         if self.loss.of(1.0, &self.conditions) > self.loss.random.random() {
             return None;
         }

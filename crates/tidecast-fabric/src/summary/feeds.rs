@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::mail::ToSwitch;
-use super::tally::{FlowTallies, SLICE, Tally};
+use super::tally::{FlowTallies, SLICE, Tally, TallyReport};
 use crate::Health;
 use crate::address::Flow;
 use crate::model::Nanos;
@@ -19,6 +19,8 @@ const STOPPED: u64 = 8;
 pub(super) struct Feeds {
     pub all: Vec<Feed>,
     index: FxHashMap<(Flow, u32), usize>,
+    /// The hosts that send channels, each with the first slice that it has not completed.
+    open_slices: Vec<(usize, u64)>,
 }
 
 pub(super) struct Feed {
@@ -61,7 +63,27 @@ impl Feeds {
         }
     }
 
-    pub fn add(&mut self, news: &FlowTallies, now: Nanos, health: &mut Health) {
+    pub fn take_report(
+        &mut self,
+        host: usize,
+        report: &TallyReport,
+        now: Nanos,
+        health: &mut Health,
+    ) {
+        report.flows.iter().for_each(|news| self.add(news, now, health));
+        let place = self.open_slices.iter().position(|(known, _)| *known == host);
+        let before = place.map_or(0, |place| self.open_slices.swap_remove(place).1);
+        self.open_slices.extend(report.open_slice.map(|slice| (host, slice.max(before))));
+    }
+
+    /// How far lines may have come by `now`. They wait for a late host for as long as slices are kept.
+    pub fn known_until(&self, now: Nanos) -> Nanos {
+        let oldest = (now / SLICE).saturating_sub(SLICES_KEPT as u64);
+        let open = self.open_slices.iter().filter(|(_, slice)| *slice > oldest);
+        open.map(|(_, slice)| slice.saturating_mul(SLICE)).fold(now, Nanos::min)
+    }
+
+    fn add(&mut self, news: &FlowTallies, now: Nanos, health: &mut Health) {
         for (link, tally) in &news.tallies {
             let Some(&index) = self.index.get(&(news.flow, *link)) else { continue };
             let feed = &mut self.all[index];
@@ -83,7 +105,7 @@ impl Feeds {
 
     /// The links under which a fast flow has just stopped, though lines need it.
     pub fn take_stopped(&mut self, now: Nanos) -> Vec<u32> {
-        let mut links = Vec::new();
+        let (mut links, now) = (Vec::new(), self.known_until(now));
         for feed in &mut self.all {
             if feed.is_dense && feed.last_slice.saturating_add(STOPPED) < now / SLICE {
                 feed.is_dense = false;

@@ -8,6 +8,7 @@ use super::arrived::{Arrived, time};
 use super::downlink::{Carried, FluidDownlink, Slices};
 use super::feeds::Feeds;
 use super::mail::{Membership, ToSwitch};
+use super::tally::SLICE;
 use crate::address::Flow;
 use crate::change::Changes;
 use crate::frame::Join;
@@ -110,9 +111,9 @@ impl Home {
         shared: &mut Shared,
     ) -> Option<Nanos> {
         // One that is still on a link joins the queue as it is now, so that the line never runs ahead of its console.
-        self.advance(arrival.moment.at.min(now), shared);
+        let is_up_to_date = self.advance(arrival.moment.at.min(now), shared);
         let packet = &batch.packets[arrival.packet as usize];
-        let arrives = arrival.moment.at + self.downlink.carry(packet.len.into())?;
+        let arrives = arrival.moment.at + self.downlink.carry(packet.len.into(), is_up_to_date)?;
         let place = self.arriving.partition_point(|(earlier, ..)| *earlier <= arrives);
         (packet.to == self.address(&shared.fabric)).then(|| {
             self.arriving.insert(place, (arrives, Arc::clone(batch), arrival.packet));
@@ -123,7 +124,9 @@ impl Home {
     pub fn receive(&mut self, now: Nanos, shared: &mut Shared, mut each: impl FnMut(Arrived<'_>)) {
         shared.slices.append(&mut self.downlink.slices);
         let own = std::mem::replace(&mut self.downlink.slices, std::mem::take(&mut shared.slices));
-        self.advance(now, shared);
+        if !self.advance(now, shared) {
+            each(Arrived::UnknownFrom(time(shared.feeds.known_until(now))));
+        }
         while let Some((at, batch, packet)) = self.arriving.pop_front_if(|next| next.0 <= now) {
             let packet = &batch.packets[packet as usize];
             each(Arrived::Unicast(time(at), packet.from.into(), batch.payload(packet)));
@@ -136,9 +139,12 @@ impl Home {
         self.downlink.slices.append(&mut shared.slices);
     }
 
-    pub fn next_due(&self) -> Option<Nanos> {
+    pub fn next_due(&self, now: Nanos) -> Option<Nanos> {
+        // A timer that is overdue waits for tallies.
+        let timer =
+            self.gateway_timers.last().map(|&due| if due >= now { due } else { now + 5 * SLICE });
         let arrival = self.arriving.front().map(|(at, ..)| *at);
-        arrival.into_iter().chain(self.gateway_timers.last().copied()).min()
+        arrival.into_iter().chain(timer).min()
     }
 
     pub fn counters(&self) -> LineCounters {
@@ -147,13 +153,16 @@ impl Home {
         LineCounters { membership_changes: self.gateway.changes, ..counters }
     }
 
-    fn advance(&mut self, now: Nanos, shared: &mut Shared) {
-        while let Some(due) = self.gateway_timers.pop_if(|due| *due <= now) {
+    /// Returns whether it got as far as `now`, which it does unless tallies are late.
+    fn advance(&mut self, now: Nanos, shared: &mut Shared) -> bool {
+        let until = shared.feeds.known_until(now);
+        while let Some(due) = self.gateway_timers.pop_if(|due| *due <= until) {
             self.downlink.advance(due, &shared.feeds.all);
             self.gateway.advance(shared.fabric.topology.line(self.line).1, due);
             self.follow_gateway(shared);
         }
-        self.downlink.advance(now, &shared.feeds.all);
+        self.downlink.advance(until, &shared.feeds.all);
+        until == now
     }
 
     /// Tells the downlink and the switch of whatever has changed in what the gateway carries.

@@ -146,8 +146,8 @@ impl SummaryLines {
     }
 
     /// When to call [`Self::receive`] again for what is on its way already.
-    pub fn next_due(&self, place: usize) -> Option<Time> {
-        self.homes[place].as_ref()?.next_due().map(time)
+    pub fn next_due(&self, place: usize, now: Time) -> Option<Time> {
+        self.homes[place].as_ref()?.next_due(nanos(now.0)).map(time)
     }
 
     /// Counts a console's turn that came this late towards the node's [`Health`].
@@ -159,7 +159,7 @@ impl SummaryLines {
     fn take(&mut self, now: Nanos, letter: ToLines, wake: &mut impl FnMut(usize, Time)) {
         let Self { homes, changes, shared, health, .. } = self;
         match letter {
-            ToLines::Tallies(all) => all.iter().for_each(|it| shared.feeds.add(it, now, health)),
+            ToLines::Tallies(host, report) => shared.feeds.take_report(host, &report, now, health),
             ToLines::Unicast(batch, arrivals) => {
                 for (place, arrival) in arrivals {
                     if let Some(home) = &mut homes[place]

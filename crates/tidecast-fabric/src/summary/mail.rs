@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use super::tally::FlowTallies;
+use super::tally::TallyReport;
 use crate::address::Flow;
 use crate::node::batch::{Arrival, Batch};
 use crate::node::message::Upstream;
@@ -57,7 +57,8 @@ impl Mailbox {
 
 /// Lines are named by their places among those of one [`SummaryLines`].
 pub(crate) enum ToLines {
-    Tallies(Arc<[FlowTallies]>),
+    /// With the host that made it.
+    Tallies(usize, Arc<TallyReport>),
     Unicast(Arc<Batch>, Vec<(usize, Arrival)>),
     Event(usize, LineEvent),
     Undo(ChangeId),

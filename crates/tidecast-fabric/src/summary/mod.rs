@@ -17,7 +17,7 @@ mod tests;
 pub use self::arrived::{Arrived, PacketCount};
 pub use self::lines::SummaryLines;
 pub(crate) use self::mail::{LineEvent, Mailbox, Membership, ToLines, ToSwitch};
-pub(crate) use self::tally::{FlowTallies, SLICE, TALLY_ALLOWANCE, Tally};
+pub(crate) use self::tally::{FlowTallies, SLICE, TALLY_ALLOWANCE, Tally, TallyReport};
 use crate::LineKind;
 
 impl LineKind {

@@ -11,6 +11,15 @@ pub(crate) const SLICE: Nanos = 20 * MILLISECOND;
 /// Tallied multicast is given this much more delay, so that a slice is known before it begins.
 pub(crate) const TALLY_ALLOWANCE: Nanos = 3 * SLICE;
 
+/// What a host of edges passes on, once in each slice for as long as it sends channels.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct TallyReport {
+    pub flows: Vec<FlowTallies>,
+    /// The first slice to which that host may yet add, or `None` if it has no channel to send.
+    /// Lines wait there, so that they don't take a host that is late for a channel that has stopped.
+    pub open_slice: Option<u64>,
+}
+
 /// What one flow lately brought to the lines under some links.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct FlowTallies {

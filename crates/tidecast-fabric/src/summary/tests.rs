@@ -1,15 +1,19 @@
-//! The fluid downlink against the one that carries packets.
+//! The fluid downlink against the one that carries packets, and with tallies that are late.
 
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::time::Duration;
 
+use tidecast_net::Waker;
+
+use super::arrived::time;
 use super::downlink::{Carried, FluidDownlink};
 use super::feeds::Feeds;
 use super::*;
 use crate::address::Flow;
 use crate::model::line::Downlink;
 use crate::model::{Moment, SECOND};
-use crate::{Addressee, Health, Topology};
+use crate::{Addressee, Fabric, Health, Topology};
 
 const PAYLOAD: usize = 1222;
 /// A line of 50 Mbit/s carries this many such packets in a slice.
@@ -45,11 +49,12 @@ fn as_fluid(topology: &Topology, multicast: u32, unicast: u32) -> Outcome {
     let tally = |slice| (0, Tally { slice, arrived: multicast, lost: 0, delay: 0 });
     let tallies = (SECOND / SLICE..).take(SLICES as usize).map(tally).collect();
     let news = FlowTallies { flow, witness: vec![0; PAYLOAD].into(), stamp: 0, tallies };
-    feeds.add(&news, 0, &mut Health::default());
+    let report = TallyReport { flows: vec![news], open_slice: None };
+    feeds.take_report(0, &report, 0, &mut Health::default());
     let mut outcome = [0.0; 3];
     for number in 0..SLICES * u64::from(unicast) {
         line.advance(SECOND + number * SLICE / u64::from(unicast), &feeds.all);
-        outcome[1] += f64::from(line.carry(PAYLOAD).is_some());
+        outcome[1] += f64::from(line.carry(PAYLOAD, true).is_some());
     }
     line.advance(6 * SECOND, &feeds.all);
     let mut by_group = 0.0;
@@ -98,4 +103,42 @@ fn unicast_that_overfills_a_line_costs_both_itself_and_multicast() {
     for share in [multicast / sent, 4.0 * unicast / sent] {
         assert!((0.75..0.87).contains(&share), "{multicast} and {unicast}");
     }
+}
+
+/// What a line tells in 4 s of a channel that is sent in the 2 s from slice 100: the packets that
+/// came, and the longest that it was behind. The reports of these slices all come at their end.
+fn told(late: Range<u64>) -> (u32, Duration) {
+    let fabric = Fabric::on_one_host(Topology::simple(1, 50_000_000), ([127, 0, 0, 1], 0).into());
+    let (mailbox, switch) = (Mailbox::default(), Waker::new().unwrap());
+    let mut lines = SummaryLines::new(fabric.into(), vec![0], mailbox.clone(), switch);
+    let flow = Flow { group: Ipv4Addr::new(232, 0, 0, 1), source: Ipv4Addr::LOCALHOST };
+    lines.attach(0, time(0));
+    lines.set_sources(0, time(0), flow.group.into(), Some(&[flow.source.into()]));
+    let (mut unsent, mut packets, mut behind) = (Vec::new(), 0, Duration::ZERO);
+    for slice in 50..250 {
+        let (now, next) = (time(slice * SLICE), slice + 1);
+        if (100..200).contains(&next) {
+            let tallies = vec![(0, Tally { slice: next, arrived: FULL / 2, lost: 0, delay: 0 })];
+            let news = FlowTallies { flow, witness: vec![0; PAYLOAD].into(), stamp: 0, tallies };
+            let report =
+                TallyReport { flows: vec![news], open_slice: (next < 199).then_some(next + 1) };
+            unsent.push(ToLines::Tallies(0, report.into()));
+        }
+        if !late.contains(&slice) {
+            mailbox.lock().to_lines.append(&mut unsent);
+        }
+        lines.exchange(now, |_, _| {});
+        lines.receive(0, now, |arrived| match arrived {
+            Arrived::Slice { count, .. } => packets += count.received,
+            Arrived::UnknownFrom(from) => behind = behind.max(now - from),
+            _ => {}
+        });
+    }
+    (packets, behind)
+}
+
+#[test]
+fn a_line_waits_for_tallies_that_are_late_and_not_for_a_channel_that_has_stopped() {
+    assert_eq!(told(0..0), (100 * FULL / 2, Duration::ZERO));
+    assert_eq!(told(120..182), (100 * FULL / 2, Duration::from_millis(1200)));
 }

@@ -7,7 +7,9 @@ use crate::summary::Summary;
 
 impl DownloadState {
     pub(crate) fn hear_summary(&mut self, summary: &mut Summary) {
-        if let (Some(transfer), Some(last)) = (&mut self.transfer, summary.slices.last()) {
+        let Some(transfer) = &mut self.transfer else { return };
+        transfer.membership.read_delay.unread_from = summary.unknown_from;
+        if let Some(last) = summary.slices.last() {
             // A console that got the packets would have read the earlier ones long ago.
             self.batch_began = Some(last.during.start);
             let counted = transfer.hear_summary(summary, &mut self.outbox);

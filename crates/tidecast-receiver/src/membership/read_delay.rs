@@ -13,11 +13,13 @@ pub(crate) struct ReadDelay {
     pub latest: Time,
     /// How late packets have been handed over lately, with a margin.
     pub delay: Duration,
+    /// The time from which packets are known to be unread, if the caller has said so.
+    pub unread_from: Option<Time>,
 }
 
 impl ReadDelay {
     pub fn new() -> Self {
-        Self { latest: Time::default(), delay: *DELAY.end() / 2 }
+        Self { latest: Time::default(), delay: *DELAY.end() / 2, unread_from: None }
     }
 
     /// Notes that a batch was handed over `late` after its first packet came off the line.
@@ -29,6 +31,6 @@ impl ReadDelay {
 
     /// The time up to which every packet has been seen.
     pub fn heard_until(&self, now: Time) -> Time {
-        self.latest.max(now - self.delay)
+        self.latest.max((now - self.delay).min(self.unread_from.unwrap_or(now)))
     }
 }

@@ -40,15 +40,16 @@ impl Transfer {
     }
 
     pub fn next_summary(&mut self, now: Time) -> Option<Time> {
+        let known = self.membership.read_delay.unread_from.unwrap_or(now);
         // Unicast is about to be ordered by what the ledger says.
-        let is_fed = self.membership.granted().is_some_and(|it| it.silence(now) < SILENCE);
+        let is_fed = self.membership.granted().is_some_and(|it| it.silence(known) < SILENCE);
         if (self.is_by_unicast || !is_fed) && !self.ledger.uncounted.is_empty() {
             self.ledger.count_runs();
         }
         let (needed, channel) = (self.needed_from_channel()?, self.membership.granted()?);
         let is_calm = channel.delivering() > 0
             && self.monitor.last_queue < QUEUE.0
-            && channel.silence(now) < SILENCE / 4;
+            && channel.silence(known) < SILENCE / 4;
         let seconds_left = 8.0 * needed as f64 / channel.joined_bps().max(1.0);
         let pause = match self.rate.may_overfill() {
             true => SAMPLE.0,

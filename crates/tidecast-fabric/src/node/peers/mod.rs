@@ -19,7 +19,7 @@ use crate::address::Flow;
 use crate::model::link_tree::{Demand, SHARE_INTERVAL};
 use crate::model::timers::Every;
 use crate::model::{MILLISECOND, Nanos, SECOND};
-use crate::summary::{FlowTallies, SLICE};
+use crate::summary::{FlowTallies, SLICE, TallyReport};
 use crate::{Fabric, Health};
 
 /// A flow's packets are gathered this long before they are relayed.
@@ -115,13 +115,14 @@ impl Peers {
         });
         match &mut message {
             Message::Down { sequence, packets } => peer.count_received(*sequence, packets.len()),
-            Message::Tallies { sequence, flows } => {
+            Message::Tallies { sequence, report: TallyReport { flows, open_slice } } => {
                 peer.count_received(*sequence, flows.len());
                 if peer.offset.abs_diff(peer.slice_offset * SLICE as i64) > SLICE {
                     peer.slice_offset = (peer.offset + SLICE as i64 / 2).div_euclid(SLICE as i64);
                 }
-                for (_, tally) in flows.iter_mut().flat_map(|flow| &mut flow.tallies) {
-                    tally.slice = tally.slice.saturating_add_signed(peer.slice_offset);
+                let tallies = flows.iter_mut().flat_map(|flow| &mut flow.tallies);
+                for slice in tallies.map(|(_, tally)| &mut tally.slice).chain(open_slice) {
+                    *slice = slice.saturating_add_signed(peer.slice_offset);
                 }
             }
             Message::Up { sequence, packets } => peer.count_received(*sequence, packets.len()),
@@ -178,10 +179,14 @@ impl Peers {
         }
     }
 
-    pub fn send_tallies(&mut self, host: usize, flows: Vec<FlowTallies>) {
-        for flows in messages(flows, FlowTallies::size) {
-            let sequence = self.peers[host].count_sent(flows.len());
-            self.send(host, &Message::Tallies { sequence, flows });
+    pub fn send_tallies(&mut self, host: usize, TallyReport { flows, open_slice }: TallyReport) {
+        let mut parts = messages(flows, FlowTallies::size);
+        let last = TallyReport { flows: parts.pop().unwrap_or_default(), open_slice };
+        // Only the last part lets lines go on.
+        let parts = parts.into_iter().map(|flows| TallyReport { flows, open_slice: Some(0) });
+        for report in parts.chain([last]) {
+            let sequence = self.peers[host].count_sent(report.flows.len());
+            self.send(host, &Message::Tallies { sequence, report });
         }
     }
 

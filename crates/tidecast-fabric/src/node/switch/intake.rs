@@ -23,6 +23,7 @@ impl Switch {
     /// Reads a bounded number of frames, and returns whether more may be waiting.
     pub fn read(&mut self, socket: &UdpSocket) -> bool {
         let full = self.batch.bytes.len() + BYTES_PER_SOCKET;
+        let earlier = self.batch.packets.len();
         for _ in 0..FRAMES_PER_SOCKET {
             let (start, listed) = (self.batch.bytes.len(), self.batch.packets.len());
             self.batch.bytes.reserve(MAX_DATAGRAM);
@@ -40,6 +41,9 @@ impl Switch {
                 break;
             }
         }
+        let mut read = self.batch.packets[earlier..].iter();
+        let last = read.rfind(|it| it.origin == Origin::LocalEdge && it.to.ip().is_multicast());
+        self.unread_from = last.map(|it| it.stamp).into_iter().chain(self.unread_from).min();
         true
     }
 
@@ -163,8 +167,8 @@ impl Switch {
                     }
                 }
             }
-            Message::Tallies { flows, .. } => {
-                self.summarised.take_tallies(flows, &mut self.consoles.group_stats)
+            Message::Tallies { report, .. } => {
+                self.summarised.take_tallies(from, report, &mut self.consoles.group_stats)
             }
             Message::Up { packets, .. } => {
                 packets.into_iter().for_each(|packet| self.upstream.add(packet.moment.at, packet));

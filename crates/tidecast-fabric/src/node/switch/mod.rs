@@ -45,6 +45,8 @@ pub(super) struct Switch {
     pub consoles: Consoles,
     pub summarised: Summarised,
     tallies: Tallies,
+    /// Channel packets from this time on may be waiting on a socket that this round has not emptied.
+    unread_from: Option<Nanos>,
     pub peers: Peers,
     subscriptions: Subscriptions,
     /// The way down to each link's lines.
@@ -105,6 +107,7 @@ impl Switch {
             consoles,
             summarised: Summarised::default(),
             tallies: Tallies::default(),
+            unread_from: None,
             peers,
             subscriptions: Subscriptions::default(),
             upstream: Timers::default(),
@@ -116,8 +119,8 @@ impl Switch {
         }
     }
 
-    /// Finishes a round, and returns when the next is due even if nothing arrives.
-    pub fn finish_round(&mut self, now: Nanos) -> Nanos {
+    /// Finishes the round that `began` then, and returns when the next is due even if nothing arrives.
+    pub fn finish_round(&mut self, began: Nanos, now: Nanos) -> Nanos {
         while let Ok(session) = self.outputs.closed_sessions.try_recv() {
             self.consoles.detach(session, now);
         }
@@ -127,10 +130,11 @@ impl Switch {
         }
         self.spread_interest();
         self.route_down();
-        for (host, flows) in self.tallies.take_due(now) {
+        let read_until = self.unread_from.take().map_or(began, |from| from.min(began));
+        for (host, report) in self.tallies.take_due(now, read_until) {
             match host == self.host {
-                true => self.summarised.take_tallies(flows, &mut self.consoles.group_stats),
-                false => self.peers.send_tallies(host, flows),
+                true => self.summarised.take_tallies(host, report, &mut self.consoles.group_stats),
+                false => self.peers.send_tallies(host, report),
             }
         }
         self.route_up(now);
@@ -212,7 +216,7 @@ impl Switch {
                 self.batch.arrivals.push(Arrival { link, packet: index, moment });
             }
             if let Some(counter) = counter.as_mut().filter(|_| as_tallies) {
-                counter.arrived(link, moment.at);
+                counter.arrived(link, moment);
             }
         };
         self.link_tree.down(&tree.route, (entry, left), packet.len.into(), true, reached);

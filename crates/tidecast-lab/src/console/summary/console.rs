@@ -130,7 +130,7 @@ impl SummaryConsole {
         if decoded.is_none() {
             self.decodes.shrink_to_fit();
         }
-        let due = [decoded, lines.next_due(self.place)].into_iter().flatten();
+        let due = [decoded, lines.next_due(self.place, now)].into_iter().flatten();
         Some(due.fold(self.client.poll_summary(now), Time::min))
     }
 
@@ -149,6 +149,7 @@ impl SummaryConsole {
         summary.slices.clear();
         summary.groups.clear();
         summary.witness.clear();
+        summary.unknown_from = None;
         lines.receive(self.place, now, |arrived| match arrived {
             Arrived::Unicast(at, from, datagram) => self.client.handle_unicast(at, from, datagram),
             Arrived::Slice {
@@ -162,6 +163,7 @@ impl SummaryConsole {
                 summary.groups.push(GroupCount { group: group.into(), during, received, lost });
             }
             Arrived::Witness(packet) => summary.witness.extend_from_slice(packet),
+            Arrived::UnknownFrom(time) => summary.unknown_from = Some(time),
         });
         self.client.handle_summary(summary);
     }

@@ -103,7 +103,7 @@ mod tests {
             let groups =
                 vec![GroupCount { group: group.ip(), during: now..now, received: 9, lost: 1 }];
             let mut runs = Vec::new();
-            channel.hear_summary(&mut Summary { slices: Vec::new(), groups, witness }, &mut runs);
+            channel.hear_summary(&mut Summary { groups, witness, ..Summary::default() }, &mut runs);
             (channel.delivering(), runs.pop().map(|run| run.numbers))
         });
         assert_eq!(counted, [(0, None), (1, Some(40..50))]);

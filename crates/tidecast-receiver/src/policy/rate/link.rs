@@ -53,6 +53,8 @@ pub(super) struct LinkMemory {
     pub saved: Option<Saved>,
     /// When it was last calm, when it also lost little, and when it last lost no more than a link explains.
     calm_at: Time,
+    /// Whether it was at the last turn, which may be long ago.
+    was_calm: bool,
     pub clean_at: Time,
     explained_at: Time,
     /// Until when more than the line is known to carry may be on it.
@@ -91,6 +93,7 @@ impl RateController {
         let carried = latest
             .filter(|_| !is_calm && word.is_crowded)
             .map_or(1.0, |it| self.share_carried(&it));
+        let was_calm = std::mem::replace(&mut self.link.was_calm, is_calm);
         self.note_path(calm, carried > OWN_TROUBLE.0 * (1.0 - word.loss));
         self.link.testimony = word.is_witness.then(|| self.testify(conditions, is_calm)).flatten();
         let patience = if carried > 0.5 || word.lower_effort { PATIENCE.0 } else { PATIENCE.1 };
@@ -102,7 +105,7 @@ impl RateController {
             State::Steady | State::Follow(_) if self.link.is_suspected => true,
             State::Climb(_) if self.link.is_suspected && troubled < CLIMB_PATIENCE => true,
             // What it has waited out is no longer evidence.
-            State::Steady if word.is_crowded && is_calm && troubled > SILENCE => {
+            State::Steady if word.is_crowded && is_calm && !was_calm && troubled > SILENCE => {
                 self.enter(State::Steady, self.layers);
                 true
             }
