@@ -87,3 +87,26 @@ The simulation had charged a request one delay, however many calls it made, so i
 On real processes under downloads, with the archive 1 s away, three edges served 7.9 s after a power cut, and two of three after 9.3 s. Before, they took 20.9 and 20.7 s. At 300 ms they now take 3.0 and 6.0 s. Each is one run.
 
 The check was first skipped for any answer under 3 s old. A test then showed a voter writing into a foreign archive that had just been put in place. A near archive now gets every check, and a far one a check that is about three times as old as before.
+
+## A backlog at a cold start
+
+A `Start` follows every entry that the archive lacks, and each of those took a round trip. In the simulation, 200 bans and an archive 60 ms away kept the fleet down for 12.7 s. The options were argued, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| Write the `Start` first, or the backlog side by side | A power cut then leaves a gap that only the edges' disks can fill, and a wipe of those stops the fleet for good. Two writers could also each win some slots |
+| Put the `Start` in the archive's next slot, and propose the backlog's bans again | The founder can't tell a backlog from confirmed entries that a rolled-back archive has lost |
+| Each object repeats the rest of its group of 32, and they are written side by side | Safe, but only 16 times as fast, so a long backlog still misses 10 s |
+| **One object holds the backlog, under its first slot's name** | Chosen. One create still decides who has those slots |
+
+The other slots of a batch never get objects. That is safe because a writer must first find the entry before its own, and then sees the whole batch. A look at a slot answers with the batch's last entry, so a clone whose chain ends inside a batch
+finds that out at its next look at its own last entry. That takes up to 4 s, where a look at the next slot takes 1 s. A batch is written only after the last listed object, so it never covers one.
+
+The price is one more round trip in every later read of that archive, since a listing can't tell a batch from a gap. So only a cold start writes batches, and only of eight entries or more. A running leader still catches up an entry at a time.
+A damaged batch stops a cold start however old it is, with an error that names it. Deleting it has the fleet write those entries again.
+
+Seed 914033994 failed with the first form of this. The archive was rolled back, a cold start wrote a batch over the lost slots, and a put from before the rollback then landed on one of them. Without a batch that slot would have been taken.
+The archive so held two entries for it, and once the disks were wiped no edge could read it. A batch now counts, and any object among its slots is ignored. Its writer can't have won anything: had the batch been there, the writer would have seen it.
+Such a put can also hide a batch from a listing, so a reader fetches each object that is not followed by seven more, where it went by the next one alone.
+
+Simulated tests hold a start to 10 s with 200 bans at 60 ms and 1,000 at 300 ms. They also wipe every disk, move the archive, damage a batch, and restore an image from the middle of one. No batch has been timed on real processes.

@@ -90,10 +90,10 @@ The fifth asserts that a late forgery can still pass. Its seed no longer shows t
 
 ## A fresh sweep
 
-2b575f9c, which is not merged, writes a cold start's backlog as one object. Of its 100,000 seeds from 914000000, five failed. None lost a ban or a change. Four fail without it too.
+2b575f9c was the first form of the change that writes a cold start's backlog as one object. Of its 100,000 seeds from 914000000, five failed. None lost a ban or a change. Four fail without it too.
 
 | Seeds | What failed | Cause, and fix |
 |---|---|---|
 | 914030488, 914035120, 914059994 | A key was used too long after it was committed | [A wrong time spread](waking-with-stopped-clocks.md#three-ways-in-which-a-wrong-time-lasted), in three ways |
 | 914036243 | The healed fleet did not serve | Neither the moves nor the removal mattered. A group that had yet to serve gave a vote to a new edge, whose copy did not yet count toward seeding since it had never been current. The archive was then lost, and `seed-archive` needed that copy. A change of voters now waits until most of each set have copies that count. A script fails without this |
-| 914033994 | The fleet never served again | It passes without that change |
+| 914033994 | The fleet never served again | [A late put landed within a batch](history-in-an-archive.md#a-backlog-at-a-cold-start). A script fails without its fix |

@@ -25,7 +25,7 @@ fn no_key_is_used_for_too_long_after_machines_were_suspended() {
 
 #[test]
 fn every_healed_fleet_settles() {
-    play(&[990030463, 470014992, 470018113, 470025286]);
+    play(&[990030463, 470014992, 470018113, 470025286, 914033994]);
 }
 
 #[test]

@@ -2,6 +2,10 @@
 //!
 //! The store holds `log/SLOT` for each entry, `ids/ID` for each time that it was founded or seeded, and `epochs/N`
 //! for each key epoch. Entry 1 is written last, and never by an edge, so a store that lacks it counts as down.
+//!
+//! A cold start may write its backlog as a *batch*: one object, named for its first slot, that holds the next slots
+//! too. No one else can take those, since a writer creates an object only after it has seen all of the one before.
+//! Only a put from before a rollback of the archive can land among them, and the batch then counts.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +16,7 @@ use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tidecast_archive::{Created, Store};
 use tidecast_trust::ArchiveKey;
 
-use crate::history::chain::{BadEntry, Chain};
+use crate::history::chain::{BadEntry, Chain, page};
 use crate::history::entry::{ArchiveId, Entry, Place, entry_name};
 use crate::history::seal::{Flaw, Seal};
 
@@ -20,6 +24,11 @@ use crate::history::seal::{Flaw, Seal};
 const AT_ONCE: usize = 32;
 /// A reader checks so many of the last entries that it has already.
 const OVERLAP: u64 = 32;
+
+/// A shorter backlog is written an entry at a time, since a batch costs every later read a round trip.
+const LEAST_BATCH: usize = 8;
+/// A batch takes no entry that would make it larger than this.
+const BATCH_BYTES: usize = 4 << 20;
 
 /// The object that says where an archive has moved to.
 const MOVED: &str = "moved";
@@ -82,10 +91,12 @@ pub struct ArchiveRequest {
 pub enum Job {
     /// Reads what a chain with so many entries lacks, and checks its end.
     Read(u64),
-    /// Reads one slot.
+    /// Reads a slot that should be filled.
     Get(u64),
+    /// Reads the object that begins at a slot, which may well be empty.
+    Probe(u64),
     /// Creates entries in order if the archive has the entry `after`, and stops at one that it holds differently.
-    Write { after: Place, entries: Vec<(u64, Bytes)> },
+    Write { after: Place, entries: Vec<Bytes>, may_batch: bool },
     /// Claims an epoch's number for the secret with this hash.
     Mark(u64, u64),
 }
@@ -97,7 +108,7 @@ pub struct ArchiveReply(pub(crate) Found);
 #[derive(Clone, Debug)]
 pub enum Found {
     Tail(Tail),
-    /// What a slot holds: the one that was asked for, or the one at which a write stopped.
+    /// What a slot holds: the last of the object that was asked for, or the one at which a write stopped.
     Slot(u64, Option<Bytes>),
     /// The archive holds what was written.
     Same,
@@ -107,13 +118,14 @@ pub enum Found {
 
 /// Objects that have been read already, by name.
 type Fetched = BTreeMap<String, Bytes>;
+/// Entries by slot, in order.
+type Entries = Vec<(u64, Bytes)>;
 
 /// An archive's last entries.
 #[derive(Clone, Debug)]
 pub struct Tail {
     pub archive: ArchiveId,
-    /// By slot, in order.
-    pub entries: Vec<(u64, Bytes)>,
+    pub entries: Entries,
     /// How many slots from the first are filled, with no gap.
     pub unbroken: u64,
 }
@@ -148,7 +160,8 @@ impl Archive {
     pub async fn seed(&self, chain: &Chain, id: ArchiveId) -> Result<(), ArchiveError> {
         let mut held = self.slots().await?;
         held.retain(|slot| *slot <= chain.head().slot);
-        let entries = self.get_all(held.clone(), &Fetched::new()).await?;
+        let entries = self.get_all(held, &Fetched::new()).await?;
+        let held = Vec::from_iter(entries.iter().map(|(slot, _)| *slot));
         Tail { archive: id, entries, unbroken: 0 }.extend(&mut chain.clone())?;
         let write = async |slot| match self.claim(&entry_name(slot), chain.sealed(slot)).await? {
             None => Ok(()),
@@ -181,22 +194,29 @@ impl Archive {
             Some(_) => Ok(()),
             None => self.latest_id().await.and(Err(ArchiveError::Replaced)),
         };
-        let get = async |slot| {
-            try_join(is_meant(), self.store.get(&entry_name(slot)).err_into())
-                .await
-                .map(|both| both.1)
+        let last_of = |slot, ((), mut held): ((), Entries)| match held.pop() {
+            Some((last, sealed)) => Found::Slot(last, Some(sealed)),
+            None => Found::Slot(slot, None),
         };
         let found = match request.job {
             Job::Read(known) => match self.read(known, request.archive).await? {
                 tail if tail.archive < request.archive => return Err(ArchiveError::Replaced),
                 tail => Found::Tail(tail),
             },
-            Job::Get(slot) => Found::Slot(slot, get(slot).await?),
-            Job::Write { entries, .. } if request.is_checked => self.write(entries).await?,
-            Job::Write { after, entries } => match get(after.slot).await? {
-                Some(held) if Place::of(after.slot, &held) == after => self.write(entries).await?,
-                other => Found::Slot(after.slot, other),
-            },
+            Job::Get(slot) => last_of(slot, try_join(is_meant(), self.find(slot, |_| true)).await?),
+            Job::Probe(slot) => last_of(slot, try_join(is_meant(), self.object(slot)).await?),
+            Job::Write { after, entries, may_batch } => {
+                let mut held = Entries::new();
+                if !request.is_checked {
+                    let is_after = |sealed: &Bytes| Place::of(after.slot, sealed) == after;
+                    held = try_join(is_meant(), self.find(after.slot, is_after)).await?.1;
+                    let first = held.first().map(|(_, sealed)| sealed);
+                    if !first.is_some_and(is_after) {
+                        return Ok(ArchiveReply(Found::Slot(after.slot, first.cloned())));
+                    }
+                }
+                self.write(after.slot, &entries, held, may_batch).await?
+            }
             Job::Mark(epoch, hash) => {
                 if !request.is_checked {
                     is_meant().await?;
@@ -211,12 +231,12 @@ impl Archive {
         Ok(ArchiveReply(found))
     }
 
-    /// It takes one round trip if the archive has the `expected` ID, and at most one entry past the `known`.
+    /// It takes one round trip if the archive has the `expected` ID, no batch, and at most one entry past the `known`.
     async fn read(&self, known: u64, expected: ArchiveId) -> Result<Tail, ArchiveError> {
         let likely = (known.saturating_sub(OVERLAP) + 1..=known + 1).map(entry_name);
         let likely = self.prefetch([id_name(expected)].into_iter().chain(likely).collect());
         let moved = self.store.get(MOVED).err_into();
-        let (moved, id, mut slots, fetched) =
+        let (moved, id, slots, fetched) =
             try_join4(moved, self.latest_id(), self.slots(), likely).await?;
         if let Some(sealed) = moved {
             let unreadable = |flaw| ArchiveError::Store(format!("{MOVED} {flaw}"));
@@ -225,15 +245,13 @@ impl Archive {
                 .open(MOVED, &sealed)
                 .map_or_else(unreadable, ArchiveError::Moved));
         }
-        let unbroken = slots.iter().zip(1..).take_while(|(slot, n)| *slot == n).count() as u64;
         match slots.first() {
             None => return Err(ArchiveError::Empty),
             Some(1) => {}
             Some(_) => return Err(BadEntry { slot: 1, flaw: Flaw::Missing }.into()),
         }
-        slots.retain(|slot| *slot > known.min(unbroken).saturating_sub(OVERLAP));
-        let (entries, sealed) =
-            try_join(self.get_all(slots, &fetched), self.get(&id, &fetched)).await?;
+        let ((entries, unbroken), sealed) =
+            try_join(self.get_tail(&slots, known, &fetched), self.get(&id, &fetched)).await?;
         // An archive under another key is reported by an entry, and not by its ID.
         if let Some((slot, sealed)) = entries.first() {
             let opened = self.seal.open::<Entry>(&entry_name(*slot), sealed);
@@ -244,13 +262,89 @@ impl Archive {
         Ok(Tail { archive, entries, unbroken })
     }
 
-    async fn write(&self, entries: Vec<(u64, Bytes)>) -> Result<Found, ArchiveError> {
-        for (slot, sealed) in entries {
-            if let Some(other) = self.claim(&entry_name(slot), &sealed).await? {
-                return Ok(Found::Slot(slot, Some(other)));
+    /// The entries of a [`Tail`], and how many slots are filled with no gap.
+    async fn get_tail(
+        &self,
+        listed: &[u64],
+        known: u64,
+        fetched: &Fetched,
+    ) -> Result<(Entries, u64), ArchiveError> {
+        let (early, mut rest): (Vec<_>, _) = (listed.iter()).partition(|slot| {
+            **slot > known.saturating_sub(OVERLAP) || may_be_batch(listed, **slot)
+        });
+        let mut entries = self.get_all(early, fetched).await?;
+        let is_filled = |slot: &u64| {
+            rest.binary_search(slot).is_ok()
+                || entries.binary_search_by_key(slot, |it| it.0).is_ok()
+        };
+        let unbroken = (1..).take_while(is_filled).count() as u64;
+        let skipped = known.min(unbroken).saturating_sub(OVERLAP);
+        rest.retain(|slot| *slot > skipped);
+        entries.retain(|(slot, _)| *slot > skipped);
+        entries.extend(self.get_all(rest, fetched).await?);
+        entries.sort_by_key(|(slot, _)| *slot);
+        Ok((entries, unbroken))
+    }
+
+    /// Writes the `entries` that follow the slot `after`. The archive is known to have those that are `held`.
+    async fn write(
+        &self,
+        after: u64,
+        entries: &[Bytes],
+        mut held: Entries,
+        may_batch: bool,
+    ) -> Result<Found, ArchiveError> {
+        // A gap is filled an entry at a time, so that no batch reaches over a later object.
+        let batches_after = match may_batch && entries.len() > LEAST_BATCH {
+            true => self.slots().await?.pop().unwrap_or(u64::MAX),
+            false => u64::MAX,
+        };
+        let (mut next, mut rest) = (after + 1, entries);
+        loop {
+            for (slot, theirs) in held.into_iter().filter(|(slot, _)| *slot > after) {
+                if rest.split_off_first().is_some_and(|own| *own != theirs) {
+                    return Ok(Found::Slot(slot, Some(theirs)));
+                }
+                next = slot + 1;
             }
+            // The last entry is a `Start`, which every voter is about to ask for by its own name.
+            let Some((_, backlog)) = rest.split_last() else { return Ok(Found::Same) };
+            let batch = (next > batches_after).then(|| page(backlog.iter().cloned(), BATCH_BYTES));
+            let own = match batch.filter(|batch| batch.len() >= LEAST_BATCH) {
+                Some(batch) => self.seal.close(&batch_label(next), &batch, [0; 12]),
+                None => rest[0].clone(),
+            };
+            held = self.unpack(next, self.claim(&entry_name(next), &own).await?.unwrap_or(own));
         }
-        Ok(Found::Same)
+    }
+
+    /// The entries in the object that is named for a slot. A damaged batch passes for one damaged entry.
+    fn unpack(&self, slot: u64, object: Bytes) -> Entries {
+        let batch = self.seal.open(&batch_label(slot), &object);
+        (slot..).zip(batch.unwrap_or_else(|_| vec![object])).collect()
+    }
+
+    async fn object(&self, slot: u64) -> Result<Entries, ArchiveError> {
+        let object = self.store.get(&entry_name(slot)).await?;
+        Ok(object.map_or_else(Entries::new, |object| self.unpack(slot, object)))
+    }
+
+    /// A slot's entry and those that follow it in its batch, or nothing if it is empty. It looks for a batch only
+    /// if the slot's own object is not what was expected.
+    async fn find(
+        &self,
+        slot: u64,
+        is_expected: impl Fn(&Bytes) -> bool,
+    ) -> Result<Entries, ArchiveError> {
+        let own = self.object(slot).await?;
+        if own.first().is_some_and(|(_, sealed)| is_expected(sealed)) {
+            return Ok(own);
+        }
+        let listed = self.slots().await?;
+        let earlier = listed.iter().copied().filter(|it| *it < slot && may_be_batch(&listed, *it));
+        let mut batched = self.get_all(earlier.collect(), &Fetched::new()).await?;
+        batched.retain(|(other, _)| *other >= slot);
+        Ok(if batched.is_empty() { own } else { batched })
     }
 
     /// Creates an object, and returns what the store holds instead, if that differs.
@@ -280,17 +374,21 @@ impl Archive {
         }
     }
 
-    async fn get_all(
-        &self,
-        slots: Vec<u64>,
-        fetched: &Fetched,
-    ) -> Result<Vec<(u64, Bytes)>, ArchiveError> {
+    async fn get_all(&self, slots: Vec<u64>, fetched: &Fetched) -> Result<Entries, ArchiveError> {
         let get = async |slot| match self.get(&entry_name(slot), fetched).await? {
-            Some(sealed) => Ok((slot, sealed)),
+            Some(sealed) => Ok(self.unpack(slot, sealed)),
             None => Err(ArchiveError::from(BadEntry { slot, flaw: Flaw::Missing })),
         };
         let gets = Vec::from_iter(slots.into_iter().map(&get));
-        stream::iter(gets).buffered(AT_ONCE).try_collect().await
+        let objects: Vec<Entries> = stream::iter(gets).buffered(AT_ONCE).try_collect().await?;
+        let mut entries = Entries::new();
+        for object in objects {
+            // One that lies within a batch is a late put.
+            if object.first().map(|it| it.0) > entries.last().map(|it| it.0) {
+                entries.extend(object);
+            }
+        }
+        Ok(entries)
     }
 
     async fn latest_id(&self) -> Result<String, ArchiveError> {
@@ -300,4 +398,15 @@ impl Archive {
 
 fn id_name(id: ArchiveId) -> String {
     format!("ids/{:010}-{:08x}", id.generation, id.random)
+}
+
+/// What a batch is sealed under, so that it can't be taken for an entry.
+fn batch_label(first: u64) -> String {
+    format!("batch at {}", entry_name(first))
+}
+
+/// A batch's other slots are not listed, but for any late puts.
+fn may_be_batch(listed: &[u64], slot: u64) -> bool {
+    let (next, most) = (listed.partition_point(|it| *it <= slot), LEAST_BATCH - 1);
+    listed.get(next + most - 1) != Some(&(slot + most as u64))
 }

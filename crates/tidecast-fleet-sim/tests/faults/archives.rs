@@ -1,5 +1,6 @@
 //! Archives that are down, rolled back, damaged, lost or replaced.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidecast_fleet_sim::MemoryStore;
@@ -220,9 +221,7 @@ fn a_fleet_serves_8_s_after_a_power_cut_with_its_archive_1_s_away() {
     }
 }
 
-/// A known issue: each entry that the archive lacks takes a round trip, and the new group waits for them all.
 #[test]
-#[should_panic(expected = "the start took")]
 fn a_fleet_serves_10_s_after_a_power_cut_however_many_bans_its_archive_has_missed() {
     let mut fleet = fleet(3);
     fleet.set_archive_up(false);
@@ -234,6 +233,120 @@ fn a_fleet_serves_10_s_after_a_power_cut_however_many_bans_its_archive_has_misse
     fleet.start_all();
     assert!(fleet.run_until(s(60.0), Cluster::is_settled) && fleet.is_revoked(0, "thief-199"));
     assert!(fleet.now - began <= s(10.0), "the start took {:?}", fleet.now - began);
+}
+
+/// Puts the bans `thief-N` in force, each in an entry of its own.
+fn ban_each(fleet: &mut Cluster, numbers: Range<usize>) {
+    numbers.for_each(|number| _ = fleet.edit(0, revoke(&format!("thief-{number}"))).unwrap());
+}
+
+/// The pause keeps a last request of the leader's from writing the backlog.
+fn stop_before_archive_returns(fleet: &mut Cluster) {
+    fleet.stop_all();
+    fleet.run_for(s(1.0));
+    fleet.set_archive_up(true);
+}
+
+#[test]
+fn long_backlogs_delay_no_start_and_outlast_every_disk_and_a_move() {
+    let mut fleet = fleet(3);
+    fleet.archive_latency = s(0.3);
+    for numbers in [0..1000, 1000..1050] {
+        fleet.set_archive_up(false);
+        ban_each(&mut fleet, numbers);
+        stop_before_archive_returns(&mut fleet);
+        fleet.start_all();
+        fleet.settle();
+    }
+    fleet.run_for(s(30.0));
+    let objects = entries(&fleet);
+    fleet.holds_for(300.0, |it| it.status(0).archive_fault.is_none() && entries(it) == objects);
+    for moves in [false, true] {
+        assert!(!moves || fleet.seed_archive(&[0, 1, 2], None));
+        use_new_store(&mut fleet);
+        wipe_all(&mut fleet);
+        assert!(fleet.run_until(s(30.0), Cluster::is_settled));
+        assert!((0..3).all(|index| fleet.node(index).catalogue().revoked.len() == 1050));
+    }
+}
+
+#[test]
+fn an_image_from_the_middle_of_a_batch_confirms_nothing_in_its_slots() {
+    for start_follows in [false, true] {
+        let mut fleet = fleet(3);
+        fleet.set_archive_up(false);
+        ban_each(&mut fleet, 0..10);
+        let images = [0, 1, 2].map(|index| fleet.image(index));
+        ban_each(&mut fleet, 10..20);
+        stop_before_archive_returns(&mut fleet);
+        let before = entries(&fleet);
+        fleet.start_all();
+        assert!(fleet.run_until(s(10.0), |it| entries(it) > before));
+        assert_eq!(entries(&fleet), before + 2);
+        if !start_follows {
+            // As if the founder had died between its two writes.
+            fleet.store.contents().objects.pop_last();
+        }
+
+        fleet.set_archive_up(false);
+        (0..3).for_each(|index| fleet.restore(index, &images[index], false));
+        assert_eq!(fleet.edit(0, revoke("other")).unwrap().standing, Standing::InForce);
+        fleet.set_archive_up(true);
+        fleet.run_for(s(20.0));
+        wipe_all(&mut fleet);
+        fleet.keeps_out("thief-19");
+        fleet.keeps_out("other");
+    }
+}
+
+#[test]
+fn a_put_from_before_a_rollback_that_lands_within_a_batch_is_ignored() {
+    for (late, start_follows) in [(1, true), (5, true), (19, true), (19, false)] {
+        let mut fleet = fleet(3);
+        let disks = Vec::from_iter(fleet.machines.iter().map(|it| it.disk.clone()));
+        let count = entries(&fleet);
+        let before = fleet.store.contents().objects.clone();
+        (0..=late).for_each(|_| fleet.confirm(revoke("other")));
+        let mut objects = std::mem::replace(&mut fleet.store.contents().objects, before);
+        let put = objects.pop_last().unwrap();
+        (0..3).for_each(|index| fleet.restart_with(index, disks[index].clone()));
+        fleet.settle();
+
+        // The new `Start` is rolled back too, so the batch has it and 19 bans.
+        fleet.set_archive_up(false);
+        fleet.store.contents().objects.pop_last();
+        ban_each(&mut fleet, 0..19);
+        stop_before_archive_returns(&mut fleet);
+        fleet.start_all();
+        assert!(fleet.run_until(s(10.0), |it| entries(it) == count + 2));
+        if !start_follows {
+            fleet.store.contents().objects.pop_last();
+        }
+        assert!(fleet.store.contents().objects.insert(put.0, put.1).is_none());
+        wipe_all(&mut fleet);
+        fleet.keeps_out("thief-18");
+        fleet.holds_for(120.0, |it| it.status(0).archive_fault.is_none() && it.serves(0));
+        (0..3).for_each(|index| fleet.restart(index));
+        fleet.keeps_out("thief-18");
+    }
+}
+
+#[test]
+fn a_damaged_batch_is_named_and_is_filled_again_once_it_is_deleted() {
+    let mut fleet = fleet(3);
+    fleet.set_archive_up(false);
+    let name = format!("log/{:020}", entries(&fleet) + 1);
+    ban_each(&mut fleet, 0..20);
+    stop_before_archive_returns(&mut fleet);
+    fleet.start_all();
+    fleet.settle();
+    fleet.store.contents().objects.get_mut(&name).unwrap().truncate(1000);
+    let names_it = |it: &Cluster| it.status(0).archive_fault.is_some_and(|it| it.contains(&name));
+    assert!(fleet.run_until(s(30.0), names_it));
+    fleet.store.contents().objects.remove(&name);
+    fleet.run_for(s(10.0));
+    wipe_all(&mut fleet);
+    fleet.keeps_out("thief-19");
 }
 
 #[test]

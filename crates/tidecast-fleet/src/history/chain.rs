@@ -97,12 +97,7 @@ impl Chain {
 
     /// The next sealed entries after a slot: up to 1 MiB of them, or one that is larger. It is empty only at the end.
     pub fn page_after(&self, slot: u64) -> Vec<Bytes> {
-        let mut bytes = 0;
-        let fits = |sealed: &Bytes| {
-            bytes += sealed.len();
-            bytes <= PAGE_BYTES.max(sealed.len())
-        };
-        self.after(slot).take_while(fits).collect()
+        page(self.after(slot), PAGE_BYTES)
     }
 
     /// Its entry in a slot.
@@ -183,4 +178,14 @@ impl Chain {
             (*place, entry.expect("it opened when it was added").body)
         })
     }
+}
+
+/// The first of some entries, and as many more as fit in `most` bytes.
+pub fn page(entries: impl Iterator<Item = Bytes>, most: usize) -> Vec<Bytes> {
+    let mut bytes = 0;
+    let fits = |sealed: &Bytes| {
+        bytes += sealed.len();
+        bytes <= most.max(sealed.len())
+    };
+    entries.take_while(fits).collect()
 }

@@ -59,8 +59,8 @@ impl Node {
         if reaches < in_force {
             // An entry that was there before most voters had it, as a `Start` is, is only looked for again.
             let after = found.clamp(reaches, in_force);
-            let entries = (after + 1..=in_force).zip(self.chain.after(after)).collect();
-            let job = Job::Write { after: self.chain.place(after)?, entries };
+            let entries = self.chain.after(after).take((in_force - after) as usize).collect();
+            let job = Job::Write { after: self.chain.place(after)?, entries, may_batch: false };
             return Some((Purpose::Store(group, in_force), job));
         }
         let is_starting = !member.applied.serves
@@ -80,6 +80,7 @@ impl Node {
             6 => reaches - archiver.looks / 8 % reaches,
             _ => return None,
         };
-        Some((Purpose::Look { may_be_empty: slot > reaches }, Job::Get(slot)))
+        let job = if slot > reaches { Job::Probe(slot) } else { Job::Get(slot) };
+        Some((Purpose::Look { may_be_empty: slot > reaches }, job))
     }
 }

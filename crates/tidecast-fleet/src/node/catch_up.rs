@@ -79,7 +79,8 @@ impl Node {
         fork: BadEntry,
         host: &mut dyn Host,
     ) -> Result<(), BadEntry> {
-        let mut chain = self.chain.prefix(fork.slot - 1);
+        // An archive that was rolled back under a late put may contradict itself, past the chain's end.
+        let mut chain = self.chain.prefix(self.chain.head().slot.min(fork.slot - 1));
         let seen = chain.head();
         tail.extend(&mut chain)?;
         self.dissolve("the archive holds another history", host);

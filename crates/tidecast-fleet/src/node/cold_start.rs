@@ -141,8 +141,8 @@ impl Node {
         let start =
             self.start(pledges.into_iter().map(|(edge, (seat, _))| (edge, seat)).collect(), host);
         let start = self.chain.seal_next(Body::Start(start), host.random().random());
-        let entries = (unbroken + 1..).zip(self.chain.after(unbroken).chain([start.clone()]));
-        let job = Job::Write { after: self.chain.place(unbroken)?, entries: entries.collect() };
+        let entries = self.chain.after(unbroken).chain([start.clone()]).collect();
+        let job = Job::Write { after: self.chain.place(unbroken)?, entries, may_batch: true };
         Some((Purpose::Start(start), job))
     }
 

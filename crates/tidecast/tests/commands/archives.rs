@@ -79,6 +79,30 @@ fn while_the_archive_is_down_bans_hold_and_grants_wait_and_a_power_cut_loses_nei
 }
 
 #[test]
+fn a_backlog_is_archived_as_one_object_after_a_power_cut_and_outlasts_every_disk() {
+    in_private_network(|| {
+        let (work, server, edges) = fleet_with_server();
+        let titles = Vec::from_iter((0..10).map(|number| format!("title-{number}")));
+        titles.iter().for_each(|title| _ = work.publish(title, 1000));
+        let objects = || work.tool("find", &["fleet.archive", "-path", "*/log/0*"]).lines().count();
+        drop(server);
+        let before = objects();
+        for title in &titles {
+            leave_unconfirmed(&work, &format!("withdraw --fleet fleet {title}"), "in force");
+        }
+        drop(edges);
+        let _server = work.start(SERVE);
+        let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+        work.refuse(&get("title-9", "den"), "withdrawn");
+        drop(edges);
+        assert!(objects() < before + titles.len(), "{before} became {}", objects());
+        work.tool("sh", &["-c", "rm -r fleet/edge-*/data fleet/history"]);
+        let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+        titles.iter().for_each(|title| work.refuse(&get(title, "den"), "withdrawn"));
+    });
+}
+
+#[test]
 fn while_the_archive_is_down_edges_restart_one_at_a_time_and_drain_refuses_a_second() {
     in_private_network(|| {
         let (work, server, mut edges) = fleet_with_server();
