@@ -50,4 +50,18 @@ The test of an edge with 296 MiB once failed on a very busy machine, and its out
 and a slow disk adds more. Each reserved 2 MiB of stack, all of which such a limit counts. With 512 KiB for the runtime's and the disks' threads, the peak fell from 241 to 246 MiB to 178 to 183, in three runs each.
 
 That guess was probably wrong. One of about 30 other runs, on a busy machine, failed with the edge well under its limit. A `publish` gave up after 3 s, as 64 commands shook hands with one busy core.
-A command that has shaken hands with an edge now waits as long as it does for an election. We don't know whether that one got so far, and a handshake still has only 3 s.
+A command that has shaken hands with an edge now waits as long as it does for an election. We don't know whether that one got so far.
+
+## Busy or dead
+
+A command took 3 s of silence to mean that no edge ran. But a dead edge's host says so, with an ICMP error that quinn does not report. After 2 s of silence a command now sends one byte from a connected socket, and so is told.
+It gives up early only if every edge was refused in that way or failed the handshake. Otherwise it waits its 30 s.
+
+| Option | Why not |
+|---|---|
+| Always wait 30 s | The commonest mistake, a fleet that was not started, would take that long to show |
+| Count the edge's Retry packet as a sign of life | quinn does not show it, and an edge that gets no CPU for 3 s sends none |
+| Only wait longer | Each handshake was given up after 2 s, so an edge that always needs more was never reached. The second now gets 6 s, and the first question gets the handshake's time on top of its 3 s |
+
+The price is 30 s, where it was about 4, before `no edge answers` if the hosts are off or a firewall drops the packets. `status` still ends after 3 s.
+`store_and_admin/busy.rs` puts a queue before an edge, which holds back everything, only what follows the handshake, or each handshake's first packets. All three failed before.

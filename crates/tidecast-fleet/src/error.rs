@@ -39,6 +39,9 @@ pub enum Error {
     /// There is no working connection to an edge.
     #[error("edge {0} does not answer")]
     Unreachable(EdgeId),
+    /// The network has said that nothing listens at an edge's address, or that there is no way there.
+    #[error("edge {0} can't be reached: {1}")]
+    NotRunning(EdgeId, std::io::Error),
     /// The handshake found no version of the protocol that both ends speak.
     #[error("edge {0} runs another major version of Tidecast, so one of the two needs an upgrade")]
     Version(EdgeId),

@@ -36,7 +36,7 @@ pub use limits::MAX_REVOKED;
 pub use node::{Outcome, Position, Standing};
 pub use runtime::deadlines::with_deadlines;
 pub use status::FleetStatus;
-pub use transport::admin::{AdminConnection, admin_connect};
+pub use transport::admin::{AdminConnection, admin_connect, admin_connect_patiently};
 pub use transport::datagram::MAX_DATAGRAM;
 pub use transport::gatekeeper::HAS_EXPIRED;
 pub use transport::listener::Inbox;

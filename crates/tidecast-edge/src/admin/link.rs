@@ -9,7 +9,9 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use quinn::{RecvStream, SendStream};
 use serde::de::DeserializeOwned;
-use tidecast_fleet::{AdminConnection, HAS_EXPIRED, Service, admin_connect, rpc};
+use tidecast_fleet::{
+    AdminConnection, HAS_EXPIRED, Service, admin_connect, admin_connect_patiently, rpc,
+};
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -38,6 +40,11 @@ impl Link {
     pub async fn connect(fleet: &FleetDir, edge: EdgeId) -> Answer<Self> {
         within(EDGE_WAIT, async { admin_connect(fleet, edge).await.map(Self).map_err(failure) })
             .await
+    }
+
+    /// For a command that needs this edge, and so must outwait one that is busy.
+    pub async fn connect_patiently(fleet: &FleetDir, edge: EdgeId) -> Answer<Self> {
+        admin_connect_patiently(fleet, edge).await.map(Self).map_err(failure)
     }
 
     /// Sends a request, and leaves the stream open for whatever follows it.
@@ -93,19 +100,28 @@ pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<
 ) -> Result<T, Error> {
     let probe = |edge, pause| async move {
         sleep(pause).await;
-        let link = Link::connect(fleet, edge).await;
-        let is_alive = link.is_ok();
-        let ready = async {
-            let link = link?;
-            link.ask(&Request::Ready {}, EDGE_WAIT).await.map(|Done {}| link)
+        let began = Instant::now();
+        let link = admin_connect_patiently(fleet, edge).await;
+        // An edge that was slow to shake hands will be slow to answer.
+        let wait = EDGE_WAIT + began.elapsed();
+        let presence = match link {
+            Ok(_) => Presence::Alive,
+            Err(tidecast_fleet::Error::Unreachable(_)) => Presence::Unknown,
+            Err(_) => Presence::Absent,
         };
-        (edge, is_alive, ready.await)
+        let ready = async {
+            let link = link.map(Link).map_err(failure)?;
+            link.ask(&Request::Ready {}, wait).await.map(|Done {}| link)
+        };
+        (edge, presence, ready.await)
     };
     let mut probes: FuturesUnordered<_> =
         fleet.edges().iter().map(|edge| probe(edge.id, Duration::ZERO)).collect();
     let (started, mut last_heard, mut incompatible) = (Instant::now(), None, None);
-    let mut refusals = Refusals::of(fleet);
-    while let Some((edge, is_alive, ready)) = probes.next().await {
+    let (mut refusals, mut absent, mut silence) = (Refusals::of(fleet), BTreeSet::new(), None);
+    while let Ok(Some((edge, presence, ready))) =
+        timeout_at(started + FLEET_WAIT, probes.next()).await
+    {
         let outcome = match ready {
             Ok(link) => {
                 check().await?;
@@ -127,13 +143,20 @@ pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<
             // During an upgrade, another edge may know the call.
             Err(Failure::Incompatible(cause)) => {
                 incompatible = Some(Error::Incompatible(format!("edge {edge}: {cause}")));
+                absent.insert(edge);
                 continue;
             }
-            // An edge that has shaken hands is only busy, and is worth waiting for.
-            Err(Failure::Silent(cause)) if !is_alive => {
-                if last_heard.is_none() && started.elapsed() >= EDGE_WAIT {
-                    let unreachable = Error::Unreachable(format!("edge {edge}: {cause}"));
-                    return Err(incompatible.unwrap_or(unreachable));
+            Err(Failure::Silent(cause)) if presence != Presence::Alive => {
+                silence = Some(format!("edge {edge}: {cause}"));
+                _ = if presence == Presence::Absent {
+                    absent.insert(edge)
+                } else {
+                    absent.remove(&edge)
+                };
+                // Silence shows nothing, since an edge may be too busy even to shake hands.
+                let is_hopeless = last_heard.is_none() && absent.len() == fleet.edges().len();
+                if is_hopeless && started.elapsed() >= EDGE_WAIT {
+                    break;
                 }
             }
             Err(cause) => last_heard = Some(format!("edge {edge}: {cause}")),
@@ -143,8 +166,19 @@ pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<
         }
         probes.push(probe(edge, RETRY));
     }
-    let cause = last_heard.unwrap_or_default();
-    Err(incompatible.unwrap_or(Error::NoQuorum { waited: started.elapsed(), cause }))
+    Err(incompatible.unwrap_or(match last_heard {
+        Some(cause) => Error::NoQuorum { waited: started.elapsed(), cause },
+        None => Error::Unreachable(silence.unwrap_or_else(|| "none shook hands".into())),
+    }))
+}
+
+/// What an attempt to connect has shown of an edge.
+#[derive(Clone, Copy, PartialEq)]
+enum Presence {
+    Alive,
+    Unknown,
+    /// It is not running, or is not this fleet's.
+    Absent,
 }
 
 /// Asks every edge at once, dead ones again and again, and takes the first answer.
@@ -155,7 +189,8 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
 ) -> Result<T, Error> {
     let ask = |edge, pause| async move {
         sleep(pause).await;
-        let answer = async { Link::connect(fleet, edge).await?.ask(request, FLEET_WAIT).await };
+        let answer =
+            async { Link::connect_patiently(fleet, edge).await?.ask(request, FLEET_WAIT).await };
         (edge, answer.await)
     };
     let edges = fleet.edges().iter().filter(|edge| !except.contains(&edge.id));

@@ -109,7 +109,7 @@ impl<'a> Spread<'a> {
         edge: EdgeId,
         runs: Runs,
     ) -> Result<(), tidecast_store::Error> {
-        let Ok(link) = Link::connect(self.fleet, edge).await else { return Ok(()) };
+        let Ok(link) = Link::connect_patiently(self.fleet, edge).await else { return Ok(()) };
         let request = Request::Upload { layout: source.layout(), runs: runs.clone() };
         let Ok((mut send, mut receive)) = link.start(&request).await else { return Ok(()) };
         loop {
@@ -152,7 +152,7 @@ async fn keep_holding(
     let note = |copy| copies.send_modify(|copies| copies.note(edge, copy));
     loop {
         let followed: Answer<String> = async {
-            let link = Link::connect(&fleet, edge).await?;
+            let link = Link::connect_patiently(&fleet, edge).await?;
             let (_keep_open, mut receive) = link.start(&request).await?;
             loop {
                 match answer(&mut receive).await? {

@@ -1,5 +1,6 @@
 //! Real fleets, stores and admin servers in one process, over loopback.
 
+mod busy;
 mod filling;
 mod harness;
 mod mending;

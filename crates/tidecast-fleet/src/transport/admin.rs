@@ -1,15 +1,25 @@
 //! The operator's connection to an edge.
 
+use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::Duration;
 
 use quinn::{Connection, RecvStream, SendStream};
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
+use tokio::io::Interest;
+use tokio::net::UdpSocket;
+use tokio::time::{sleep, timeout};
 
 use super::gatekeeper::{peer_certificate, why_shut_out};
-use super::quic::{Dialer, Kind, bind};
+use super::quic::{Dialer, HANDSHAKE_TIMEOUT, Kind, bind};
 use super::service::{Service, open_stream};
 use crate::error::Error;
+
+/// How long a second handshake may take, after the first has timed out.
+const SLOW_HANDSHAKE: Duration = Duration::from_secs(6);
+/// How often a silent edge's host is asked whether anything has its port.
+const KNOCK_EVERY: Duration = Duration::from_millis(500);
 
 /// A connection to one edge with the operator's certificate. It closes with its last stream.
 #[derive(Clone, Debug)]
@@ -32,6 +42,23 @@ impl AdminConnection {
 /// It refuses an edge whose certificate the folder knows to be revoked. One that has expired will
 /// do, so that it can be renewed.
 pub async fn admin_connect(fleet: &FleetDir, edge: EdgeId) -> Result<AdminConnection, Error> {
+    connect(fleet, edge, false).await
+}
+
+/// The same, but it waits eight seconds for an edge that may only be busy, and then fails with
+/// [`Error::Unreachable`]. It does not wait for one whose host says that it is not running.
+pub async fn admin_connect_patiently(
+    fleet: &FleetDir,
+    edge: EdgeId,
+) -> Result<AdminConnection, Error> {
+    connect(fleet, edge, true).await
+}
+
+async fn connect(
+    fleet: &FleetDir,
+    edge: EdgeId,
+    is_patient: bool,
+) -> Result<AdminConnection, Error> {
     let (_, address) = fleet
         .admin_addresses()
         .into_iter()
@@ -47,9 +74,38 @@ pub async fn admin_connect(fleet: &FleetDir, edge: EdgeId) -> Result<AdminConnec
         address,
         is_back: Default::default(),
     };
-    let connection = dialer.dial_briefly().await?;
+    let connection = if is_patient {
+        dial_patiently(&dialer, any).await?
+    } else {
+        dialer.dial_briefly().await?
+    };
     match fleet.revocations()?.contains(&peer_certificate(&connection)?.serial) {
         true => Err(Error::ShutOut("its certificate is revoked".into())),
         false => Ok(AdminConnection(connection)),
     }
+}
+
+async fn dial_patiently(dialer: &Dialer, from: IpAddr) -> Result<Connection, Error> {
+    let is_refused = async {
+        sleep(HANDSHAKE_TIMEOUT).await;
+        loop {
+            if let Ok(Err(cause)) = timeout(KNOCK_EVERY, knock(from, dialer.address)).await {
+                return Error::NotRunning(dialer.edge, cause);
+            }
+        }
+    };
+    tokio::select! {
+        outcome = dialer.dial_with([HANDSHAKE_TIMEOUT, SLOW_HANDSHAKE]) => outcome,
+        error = is_refused => Err(error),
+        () = sleep(HANDSHAKE_TIMEOUT + SLOW_HANDSHAKE) => Err(Error::Unreachable(dialer.edge)),
+    }
+}
+
+/// Sends a byte, which an edge ignores. It ends only if the network refuses that, which quinn does not report.
+async fn knock(from: IpAddr, address: SocketAddr) -> io::Result<()> {
+    let socket = UdpSocket::bind((from, 0)).await?;
+    socket.connect(address).await?;
+    socket.send(&[0]).await?;
+    socket.ready(Interest::ERROR).await?;
+    socket.take_error()?.map_or(Ok(()), Err)
 }

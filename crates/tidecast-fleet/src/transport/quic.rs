@@ -138,6 +138,14 @@ impl Dialer {
     /// Patient handshakes get through to a slow edge, and quick ones find an edge as soon as it is back. The quick
     /// ones back off and stop, or a fleet that is short of CPU would spend the rest on them.
     pub async fn dial(&self) -> Result<Connection, Error> {
+        self.dial_with(std::iter::repeat(HANDSHAKE_TIMEOUT)).await
+    }
+
+    /// The same, with a patient handshake in each of these periods.
+    pub async fn dial_with(
+        &self,
+        patient: impl IntoIterator<Item = Duration>,
+    ) -> Result<Connection, Error> {
         let quick = async {
             let mut delay = REDIAL;
             loop {
@@ -149,7 +157,7 @@ impl Dialer {
             }
         };
         tokio::select! {
-            outcome = self.dial_for(std::iter::repeat(HANDSHAKE_TIMEOUT)) => outcome,
+            outcome = self.dial_for(patient) => outcome,
             outcome = quick => outcome,
         }
     }
