@@ -113,6 +113,8 @@ def check_download(download: Download, calls: list[Call], findings: Findings) ->
         findings.breach("hang-or-crash", str(download))
     elif download.status not in ("OK", "CANCELLED") and CAUSES.get(download.status) not in {ban.cause for ban in bans}:
         findings.breach("wrongly-refused", str(download))
+    elif download.status == "TOKEN_EXPIRED" and download.blocks:
+        findings.breach("wrongly-refused", f"{download} had begun, so it should have waited for a token")
     elif download.healed and not bans and download.status != "OK":
         findings.breach("not-recovered", str(download))
     # A banned download may wait for a new token, and is told nothing meanwhile.
@@ -148,6 +150,8 @@ def check_access(downloads: list[Download], requests: list[Request], calls: list
     outcomes = Counter(download.status for download in downloads)
     if unseen := sorted({"OK", *CAUSES} - set(outcomes)):
         findings.breach("void-run", f"no download ended with {unseen}")
+    if not any(it.blocks and it.end > it.expires + LOCKOUT_S + SLACK_S for it in downloads):
+        findings.breach("void-run", "no download that had begun outlasted its token's lockout")
     if not any(request.whole for request in requests):
         findings.breach("void-run", "the gateway served nothing")
     free = [it for it in downloads if not any(ban.asked < it.end for ban in bans_on(it, calls))]

@@ -124,6 +124,10 @@ class SdkDrill:
         self.fetch(rng, download, 10)
         self.fetch(rng, self.console("tiny"), 10, seconds=-2)
 
+    def latecomer(self, rng: random.Random) -> None:
+        """Begins with a token that has expired, and outlasts the library's 30 s wait for another."""
+        self.fetch(rng, self.console("tiny"), 50, seconds=-2)
+
     def expirer(self, rng: random.Random) -> None:
         self.fetch(rng, self.console("long"), 45, seconds=rng.randint(3, 6))
 
@@ -224,7 +228,7 @@ class SdkDrill:
         self.admin("status", "--wait", "60s")
         self.fleet.back_up(0)
         deadline = self.now() + seconds
-        actors = [self.saboteur, self.gateway_saboteur, self.certifier, self.chancer, self.renewer]
+        actors = [self.saboteur, self.gateway_saboteur, self.certifier, self.chancer, self.latecomer, self.renewer]
         actors += [self.customer, self.expirer, self.key_remover, self.revoker, self.browser] * 2
         with ThreadPoolExecutor(len(actors)) as pool:
             list(pool.map(repeat, itertools.count(), actors))

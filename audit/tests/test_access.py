@@ -17,11 +17,12 @@ CALLS = [
 ]
 GOOD = Download("patch", "player", end=25, status="OK", whole=True, blocks=[5, 24], refusals=[(10, 5)], healed=True)
 REVOKED = Download("patch", "thief", end=26, status="REVOKED", blocks=[25])
-EXPIRED = Download("patch", "player", expires=10, end=40, status="TOKEN_EXPIRED", blocks=[35])
+EXPIRED = Download("patch", "player", expires=10, end=40, status="CANCELLED", blocks=[35])
+LATE = Download("patch", "player", expires=-2, end=30, status="TOKEN_EXPIRED")
 KEYLESS = Download("patch", "player", "stolen", end=40, status="BAD_TOKEN", blocks=[36])
 CHANCER = Download("patch", "player", entitled=False, end=1, status="NOT_ENTITLED")
 PARDONED = Download("patch", "thief", start=80, end=81, status="OK", whole=True, blocks=[81], healed=True)
-DOWNLOADS = [GOOD, REVOKED, EXPIRED, KEYLESS, CHANCER, PARDONED]
+DOWNLOADS = [GOOD, REVOKED, EXPIRED, LATE, KEYLESS, CHANCER, PARDONED]
 SERVED = Request("patch", "", 0, status=200, whole=True, healed=True)
 REQUESTS = [SERVED, Request("patch", "", 0, status=200, cut_off=True)]
 
@@ -32,6 +33,7 @@ def test_a_clean_record_passes() -> None:
 
 def test_a_record_that_tries_too_little_is_void() -> None:
     assert set(check_access([GOOD], REQUESTS, CALLS).counts) == {"void-run"}
+    assert set(check_access([it for it in DOWNLOADS if it is not EXPIRED], REQUESTS, CALLS).counts) == {"void-run"}
     assert set(check_access(DOWNLOADS, [], CALLS).counts) == {"void-run"}
 
 
@@ -46,6 +48,7 @@ def test_a_record_that_tries_too_little_is_void() -> None:
         (replace(GOOD, status="HUNG"), "hang-or-crash"),
         (replace(GOOD, status="REVOKED"), "wrongly-refused"),
         (replace(GOOD, status="TOKEN_EXPIRED", expires=27), "wrongly-refused"),
+        (replace(EXPIRED, status="TOKEN_EXPIRED"), "wrongly-refused"),
         (replace(REVOKED, status="BAD_TOKEN"), "wrongly-refused"),
         (replace(PARDONED, status="REVOKED"), "wrongly-refused"),
         (replace(REVOKED, blocks=[26.1], end=27), "served-while-banned"),
