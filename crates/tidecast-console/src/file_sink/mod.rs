@@ -359,6 +359,7 @@ impl FileSink {
         (self.state, self.writer) = (State::Finished, None);
         self.remove_rows();
         self.record.0.remove();
+        let _a_power_cut_could_bring_them_back = self.destination.sync_folder();
         Ok(())
     }
 

@@ -269,6 +269,7 @@ impl Scratch for ScratchFile {
 
     fn finish(&self) {
         self.remove();
+        let _a_power_cut_could_bring_it_back = sync_folder_of(self.rows.file().path());
     }
 
     fn has_old_rows(&self) -> bool {

@@ -28,6 +28,22 @@ fn a_copy_that_was_found_to_be_right_is_there_afterwards() {
 }
 
 #[test]
+fn no_working_file_comes_back_once_a_download_has_ended() {
+    let title = Title::new(16 * SPAN);
+    with_private_mounts(|| {
+        let disk = Disk::new(64 << 20);
+        let names = || {
+            Vec::from_iter(fs::read_dir(disk.folder()).unwrap().flatten().map(|it| it.file_name()))
+        };
+        disk.cut_power(Run::in_folder(&title, &disk.folder()).finish());
+        assert_eq!(names(), ["game"]);
+        let own_sink = Memory::reading_back(&title, disk.folder().join("rows"));
+        disk.cut_power(Run::new(&title, own_sink).finish());
+        assert_eq!(names(), ["game"]);
+    });
+}
+
+#[test]
 fn the_rows_of_any_sink_are_synced_while_it_runs() {
     let title = Title::new(16 * SPAN);
     with_private_mounts(|| {
