@@ -79,7 +79,6 @@ impl Store {
         if let Some(object) = open.filter(|object| !object.has_failed()) {
             return Ok(object.lease());
         }
-        let unusable = |error| Problem::Local(format!("the store can't be used: {error}"));
         let room = self.room(&mut entries).map_err(unusable)?;
         let (folder, store) = (self.folder.join(&hash), Arc::downgrade(self));
         let is_whole = folder.join(FILE).metadata().is_ok_and(|it| it.len() == layout.length());
@@ -88,8 +87,9 @@ impl Store {
             return Err(Problem::TooLarge { needed: least, limit: self.limit });
         }
         let (most, earlier) = (room.most(&layout) + OVERHEAD_BYTES, entries.remove(&hash));
-        if let Err(problem) =
-            close_one(&mut entries).and_then(|()| self.make_room(&mut entries, least))
+        if let Err(problem) = close_one(&mut entries)
+            .and_then(|()| self.make_room(&mut entries, least))
+            .and_then(|()| self.make_folder(&mut entries, &hash, least))
         {
             entries.extend(earlier.map(|entry| (hash, entry)));
             return Err(problem);
@@ -106,14 +106,24 @@ impl Store {
         let entry = entries.entry(hash.clone()).or_insert(entry);
         let (names, its_name) = (names.clone(), name.clone());
         let download = move || names.download(&its_name, layout, multicast);
-        let make_room =
-            move |needed| store.upgrade().ok_or(Problem::Stopped)?.free_disk(&hash, needed);
-        let object = fs::create_dir_all(&folder)
-            .and_then(|()| {
-                Object::start((name, layout), folder, (download, metrics.clone()), make_room)
-            })
-            .map_err(unusable)?;
-        Ok(entry.open.insert(object).lease())
+        let make_room = move |needed| {
+            let store = store.upgrade().ok_or(Problem::Stopped)?;
+            store.free_disk(&mut lock(&store.entries), &hash, needed)
+        };
+        let object = Object::start((name, layout), folder, (download, metrics.clone()), make_room);
+        Ok(entry.open.insert(object.map_err(unusable)?).lease())
+    }
+
+    /// Makes the folder of an object that needs so many bytes. Even that takes a block of the disk.
+    fn make_folder(&self, entries: &mut Entries, hash: &str, needed: u64) -> Result<(), Problem> {
+        loop {
+            match fs::create_dir_all(self.folder.join(hash)).map_err(|it| (it.kind(), it)) {
+                Err((ErrorKind::StorageFull | ErrorKind::QuotaExceeded, _)) => {
+                    self.free_disk(entries, hash, needed)?
+                }
+                made => return made.map_err(|(_, error)| unusable(error)),
+            }
+        }
     }
 
     /// Measures the disk. A cleaner of caches may have deleted the store, which is then made again.
@@ -178,9 +188,8 @@ impl Store {
 
     /// Removes an object from a full disk, unless removing all that are unread would be too little for
     /// the one with the hash `own`.
-    fn free_disk(&self, own: &str, needed: u64) -> Result<(), Problem> {
-        let mut entries = lock(&self.entries);
-        let free_bytes = self.room(&mut entries).map_or(0, |room| room.free);
+    fn free_disk(&self, entries: &mut Entries, own: &str, needed: u64) -> Result<(), Problem> {
+        let free_bytes = self.room(entries).map_or(0, |room| room.free);
         let (mut unread_bytes, mut read_bytes) = (0, 0);
         for (hash, entry) in entries.iter().filter(|(hash, _)| *hash != own) {
             let sum = if entry.last_used().is_some() { &mut unread_bytes } else { &mut read_bytes };
@@ -189,7 +198,7 @@ impl Store {
         }
         let full = Problem::DiskFull { needed };
         match needed.saturating_sub(free_bytes.saturating_add(unread_bytes)) {
-            0 => self.evict(&mut entries).or(Err(full)),
+            0 => self.evict(entries).or(Err(full)),
             lacking if lacking <= read_bytes => Err(Problem::NoRoom),
             _ => Err(full),
         }
@@ -230,6 +239,10 @@ impl Entry {
         (self.used, self.bytes) = (self.last_used().unwrap_or(self.used), self.charge());
         self.open.take().inspect(|object| object.fail(Problem::Stopped));
     }
+}
+
+fn unusable(error: io::Error) -> Problem {
+    Problem::Local(format!("the store can't be used: {error}"))
 }
 
 fn least_used(

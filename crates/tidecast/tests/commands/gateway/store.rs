@@ -102,6 +102,35 @@ fn a_full_disk_is_cleared_only_for_a_title_that_then_fits() {
 }
 
 #[test]
+fn a_disk_with_no_block_for_a_folder_serves_ranges_and_is_cleared_for_a_title() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        let (old, new) = (work.publish("old", 4_000_000), work.publish("new", 2_000_000));
+        work.publish("huge", 8_000_000);
+        let [image, store] = ["image", "disk"].map(|name| work.path(name).display().to_string());
+        fs::create_dir(&store).unwrap();
+        system(&format!("mkfs.ext4 -q -m 0 -b 4096 {image} 24M"));
+        system(&format!("mount -o loop {image} {store}"));
+        std::os::unix::fs::symlink("disk/store", work.path("store")).unwrap();
+        fs::create_dir(work.path("disk/store")).unwrap();
+        let mut gateway = Gateway::start(&work, "");
+        gateway.fetch("old");
+        wait_for("it to be whole", || gateway.metric("downloads") == 0);
+        assert!(gateway.process.stop(Signal::TERM).success());
+        fill_disk(&work);
+        system(&format!("sync -f {store}"));
+        (0..).find(|nth| fs::create_dir(work.path(&format!("store/{nth}"))).is_err());
+
+        let gateway = Gateway::start(&work, "");
+        read_range(&gateway, "huge", 0..1000);
+        assert!(stored(&work, &old));
+        gateway.fetch("new");
+        assert!(stored(&work, &new) && !stored(&work, &old));
+        system(&format!("umount --lazy {store}"));
+    });
+}
+
+#[test]
 fn a_disk_that_fills_costs_no_whole_title_and_makes_room_for_a_running_download() {
     with_private_mounts(|| {
         let (work, _up) = Workdir::with_fleet();
