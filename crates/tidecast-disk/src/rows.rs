@@ -75,12 +75,14 @@ impl Rows {
         generation: Generation,
         bytes: u64,
     ) -> Duration {
-        if self.regions[generation as usize].since.is_none() {
+        let Region { len, written, since, .. } = self.regions[generation as usize];
+        let held = (len - written) as usize;
+        let since = since.filter(|_| !self.policy.renews(held, held + bytes as usize));
+        if since.is_none() {
             self.buffered.push_back((generation, now));
         }
         let region = self.change(generation, |region| {
-            region.len += bytes;
-            region.since.get_or_insert(now);
+            (region.len, region.since) = (len + bytes, since.or(Some(now)));
         });
         if self.policy.is_full((region.len - region.written) as usize) {
             now = self.write(volume, now, generation);
@@ -171,7 +173,11 @@ impl Rows {
         let start = self.format.region(generation).start;
         let pages = start + written - written % PAGE..start + len.next_multiple_of(PAGE);
         if !self.is_direct() {
-            return volume.write(now, self.file, pages);
+            let returns = volume.write(now, self.file, pages);
+            if self.policy.is_hurried((len - written) as usize) {
+                volume.begin_writing(returns, self.file);
+            }
+            return returns;
         }
         let ((writes, bytes), mut returns) = (&mut self.in_flight, now);
         writes.push_back((volume.write_direct(now, self.file, pages), len - written));

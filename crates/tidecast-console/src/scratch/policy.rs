@@ -36,11 +36,12 @@ impl WritePolicy {
         Self { is_slow: write_rate.is_some_and(|rate| rate < SLOW_DISK), extra_memory }
     }
 
-    /// The memory of all buffers together. Until the first decode, a fast disk's have the decoder's too.
+    /// The memory of all buffers together. Until the first decode, a fast disk's have the decoder's instead
+    /// of their own, since they are written while new ones fill. After it, rows usually come for one part.
     pub fn memory(&self, generations: usize, has_decoded: bool) -> usize {
-        let lent = if has_decoded { 0 } else { GENERATION };
-        let own = if self.is_slow { SLOW_MEMORY } else { FAST_MEMORY + lent };
-        own.saturating_add(self.extra_memory).max(2 * CHUNK * generations)
+        let own = if self.is_slow || !has_decoded { SLOW_MEMORY } else { FAST_MEMORY };
+        let filling = if has_decoded { generations / 2 } else { generations };
+        own.saturating_add(self.extra_memory).max(2 * CHUNK * filling)
     }
 
     /// Whether rows stay in memory while there is room, so that a decode may find them there.
@@ -56,6 +57,18 @@ impl WritePolicy {
     /// Whether a buffer is written for its age.
     pub fn is_overdue(&self, bytes: usize, age: Duration) -> bool {
         self.extra_memory == 0 && age >= PATIENCE && (!self.is_slow || bytes >= LARGE_WRITE)
+    }
+
+    /// Whether a buffer that has grown so counts as new. Otherwise one stray row from long ago would make the
+    /// generation that a sweep is bringing overdue, and the first to be written when memory is short.
+    pub fn renews(&self, bytes_before: usize, bytes: usize) -> bool {
+        self.is_slow && bytes_before < LARGE_WRITE && bytes >= LARGE_WRITE
+    }
+
+    /// Whether the disk is to begin on a write at once. Left in the page cache until the next sync, the rows of a
+    /// generation that a sweep did not complete would hold up the decode of the next.
+    pub fn is_hurried(&self, bytes: usize) -> bool {
+        self.is_slow && bytes >= GENERATION / 4
     }
 
     /// Whether to sync so many bytes in so many regions. Until then, the page cache merges a slow disk's writes.

@@ -322,13 +322,16 @@ impl RegionFile {
         let unreserved = std::mem::replace(&mut region.reserved, wanted).max(start)..wanted;
         region.touched = region.touched.max(tally.bytes.into());
         let mut buffer = regions.take_buffer(generation);
+        let is_hurried = regions.policy.is_hurried(buffer.len());
         let (mut regions, outcome) = self.while_busy(regions, generation, || {
             if !unreserved.is_empty() && self.coding.generations() > 1 {
                 let (offset, len) = (base + unreserved.start, unreserved.end - unreserved.start);
                 // The write that follows reports whatever matters, such as a full disk.
                 let _ = fallocate(self.file.file(), FallocateFlags::empty(), offset, len);
             }
-            self.write_pages(&mut buffer, base + start)
+            let written = self.write_pages(&mut buffer, base + start);
+            is_hurried.then(|| page_cache::start_writing(self.file.file()));
+            written
         });
         regions.pool.recycle(buffer);
         match outcome {

@@ -96,6 +96,7 @@ impl Regions {
 
     pub fn append(&mut self, header: &[u8], row: &ReceivedRow) {
         let region = &mut self.regions[row.generation as usize];
+        let bytes_before = region.buffer.len();
         for bytes in [&mem::take(&mut region.last_page), header, &row.bytes] {
             self.pool.append(&mut region.buffer, bytes);
         }
@@ -103,7 +104,8 @@ impl Regions {
         region.tally.count(row);
         let urgency = match region.urgency {
             _ if self.policy.is_full(region.buffer.len()) => Urgency::Full,
-            urgency => urgency.unwrap_or_else(|| Urgency::Since(Instant::now())),
+            Some(urgency) if !self.policy.renews(bytes_before, region.buffer.len()) => urgency,
+            _ => Urgency::Since(Instant::now()),
         };
         self.set_urgency(row.generation, Some(urgency));
     }

@@ -10,8 +10,11 @@ use super::region_file::RegionFile;
 
 /// How often rows that have waited are written, and those that were written are synced.
 pub const INTERVAL: Duration = Duration::from_secs(2);
-/// A direct write waits behind a decode's requests, so rows keep up only if several are under way.
-const WRITERS: usize = 4;
+/// A direct write waits behind a decode's 4 MiB of requests, so rows keep up only if about half as much
+/// of theirs is under way. A large title's writes have only 128 KiB each.
+const WRITERS: usize = 16;
+/// The usual stacks would take 34 MiB of a limit on addresses.
+const STACK: usize = 256 << 10;
 
 /// The threads end when this is dropped. Each also ends if it fails.
 pub struct Syncer {
@@ -51,7 +54,8 @@ impl Syncer {
         name: &str,
         run: impl FnOnce(&RegionFile) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        let (file, named) = (self.file.clone(), thread::Builder::new().name(name.into()));
+        let file = self.file.clone();
+        let named = thread::Builder::new().name(name.into()).stack_size(STACK);
         self.threads.push(named.spawn(move || run(&file)).map_err(crate::no_thread)?);
         Ok(())
     }

@@ -96,6 +96,25 @@ fn a_generation_that_comes_whole_is_never_written_to_a_slow_disk() {
 }
 
 #[test]
+fn stray_rows_make_way_for_a_generation_that_comes_whole_though_it_had_the_first_of_them() {
+    let folder = folder_on_disk();
+    let rows = open(&folder, SLOW);
+    rows.store.prepare_to_decode();
+    (0..2000).for_each(|generation| rows.store.keep(&row(&rows, generation, 0)).unwrap());
+    (1..3090).for_each(|nth| rows.store.keep(&row(&rows, 0, nth)).unwrap());
+    let regions = rows.store.regions();
+    assert!(regions[0].written.bytes == 0 && regions[1].written.bytes > 0);
+}
+
+#[test]
+fn the_rows_of_48_gb_get_no_more_memory_than_those_of_a_small_title() {
+    for (write_rate, has_decoded) in [(None, false), (None, true), (SLOW, true)] {
+        let memory = |generations| WritePolicy::new(write_rate, 0).memory(generations, has_decoded);
+        assert_eq!(memory(954), memory(1));
+    }
+}
+
+#[test]
 fn rows_that_fit_in_offered_memory_are_written_only_once_the_download_stands_still() {
     for write_rate in [SLOW, None] {
         let folder = folder_on_disk();

@@ -62,7 +62,12 @@ impl Transfer {
         // A change of channel would cut a measurement of the line short.
         let kept =
             self.choice.channel.filter(|it| self.rate.is_rising() && outlook.can_stay_on(*it));
-        self.choice.channel = kept.or_else(|| outlook.choose(self.choice.channel));
+        let chosen = kept.or_else(|| outlook.choose(self.choice.channel));
+        if std::mem::replace(&mut self.choice.channel, chosen) != chosen {
+            let (needed_rows, undecoded) = (self.ledger.needed_rows(), self.ledger.undecoded());
+            let decode_seconds = outlook.decode_seconds;
+            tracing::debug!(chosen, needed_rows, undecoded, decode_seconds, "changing channel");
+        }
 
         let has_choice = allowed.multicast
             && wanted.has_line()

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidecast_fabric::{Change, DriveKind, ScaledDrive};
+use tidecast_sim::bench::table::{Row, Table};
 use tidecast_sim::{Fault, Outcome, Scenario, Trouble, run};
 use tidecast_wire::catalogue::Provider;
 
@@ -74,4 +75,27 @@ fn a_fast_disk_leaves_the_relay_alone() {
     let mut scenario = with_relay(hard_disk(&[]));
     scenario.customers[0].drive.iter_mut().for_each(|it| it.spec = DriveKind::Sata.typical());
     assert!(play(&scenario).0.lines[0].unicast_bytes < LENGTH / 100);
+}
+
+/// One figure of the table, for a case on one seed.
+fn figure(case: &str, seed: u64, name: &str) -> f64 {
+    let row = Row { name: "test/row".into(), case: case.parse().unwrap(), seeds: 1 };
+    let summary = Table::play(&[row], seed, 1).rows.remove(0);
+    assert_eq!(summary.breaches, [""; 0]);
+    summary.figures[name]
+}
+
+/// Only the true scale shows this. The seed's drive is the slowest eMMC, and its first dwell leaves a generation short.
+#[test]
+fn one_generation_that_is_written_does_not_make_the_decodes_after_it_late() {
+    let written = figure("calm+line=300+disk=emmc+gb=1.1+scale=1", 2, "written");
+    assert!(written < 1.06, "{written}");
+}
+
+/// A known issue. Sweeps get a link's room before parts do, so this drive has to decode at the end.
+#[test]
+#[should_panic(expected = "SATA took")]
+fn sweeps_leave_a_fast_lines_sata_drive_its_parts() {
+    let stretch = figure("consoles=12+link=2400+disk=mixed+gb=6+scale=200", 0, "sata_p99");
+    assert!(stretch <= 1.35, "SATA took {stretch}");
 }
