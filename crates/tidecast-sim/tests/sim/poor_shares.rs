@@ -45,9 +45,7 @@ fn another_download_whose_queue_is_partly_hidden_is_not_taken_to_have_ended() {
     }
 }
 
-/// A known issue, which about one seed in ten shows.
 #[test]
-#[should_panic(expected = "too small a share")]
 fn another_download_on_a_short_queue_always_keeps_its_share() {
     let others = (6..40).map(|seed| (seed, 13_271_605));
     for (seed, rate_bps) in [(1, 17_654_321), (5, 13_271_605)].into_iter().chain(others) {

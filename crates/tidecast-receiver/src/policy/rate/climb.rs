@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use tidecast_wire::time::Time;
+
 use super::RateController;
 use super::drain::{Cause, Drain};
 use super::gauge::Congestion;
@@ -23,6 +25,28 @@ pub(super) struct Climb {
     pub origin_bps: f64,
     /// The share that this step aimed to add.
     pub step: f64,
+}
+
+/// When each step of the latest rise began, and its rate.
+#[derive(Default)]
+pub(super) struct Rise(Vec<(Time, f64)>);
+
+impl Rise {
+    pub fn add_step(&mut self, now: Time, rate_bps: f64) {
+        if self.0.last().is_none_or(|(_, last_bps)| rate_bps > *last_bps) {
+            self.0.push((now, rate_bps));
+        }
+    }
+
+    pub fn began(&self) -> Time {
+        self.passed(0.0)
+    }
+
+    /// When it first took more than this, or else when its last step began.
+    pub fn passed(&self, rate_bps: f64) -> Time {
+        let step = self.0.iter().find(|(_, bps)| *bps > rate_bps).or(self.0.last());
+        step.map(|(at, _)| *at).unwrap_or_default()
+    }
 }
 
 impl Climb {
@@ -86,13 +110,12 @@ impl RateController {
         let least_loss = (added * HEAVY_LOSS / 2.0).clamp(LOSS, HEAVY_LOSS / 2.0);
         let span = gauge.span(5);
         // Wi-Fi loses packets in spells, of which a few in a row would pass for a policer.
-        let has_spells = || {
-            view.samples.before(self.changed_before.max(self.rising_since)).whole_loss()
-                > LOSS / 4.0
+        let has_spells = |it: &Congestion| {
+            view.samples.before(self.rise.passed(it.carried_bps)).whole_loss() > LOSS / 4.0
         };
         // A moment's loss may also be a neighbour's doing, if it leaves less than the last step brought.
         let is_clear = |it: &Congestion| {
-            it.loss < LOSS || it.carried_bps > view.menu.rate(climb.previous) && !has_spells()
+            it.loss < LOSS || it.carried_bps > view.menu.rate(climb.previous) && !has_spells(it)
         };
         if let Some(congestion) = view.overfill().filter(is_clear) {
             return self.end_climb(climb, congestion, view, gateway);
@@ -100,7 +123,7 @@ impl RateController {
         // Under heavy loss a new layer may never be heard.
         let congestion = gauge.congestion(window, span, least_loss).filter(|it| {
             it.queue > 0.0
-                || !has_spells()
+                || !has_spells(it)
                 || gauge.congestion(window, STEADY_SPAN, least_loss).is_some()
         });
         if let Some(congestion) = congestion.filter(|it| view.is_settled || it.loss > HEAVY_LOSS) {
@@ -128,7 +151,8 @@ impl RateController {
         let slack = self.beliefs.bucket / FULL + 3.0 * self.gauge().threshold();
         // A line is likeliest to have its best rate, and to be overfilled by only what is past that.
         let past_best = self.rate() / self.beliefs.line_bps.max(1.0) - 1.0;
-        let added = if past_best > 0.0 { added.min(past_best.max(PROBE_STEP.1)) } else { added };
+        let least = if self.menu.leave_delay > 0.0 { LEAST_STEP } else { PROBE_STEP.1 };
+        let added = if past_best > 0.0 { added.min(past_best.max(least)) } else { added };
         let hold = Duration::from_secs_f64(
             slack * (1.0 + self.beliefs.others_bps / self.rate().max(1.0)) / added.max(LEAST_STEP),
         );
@@ -142,8 +166,22 @@ impl RateController {
         hold.max(Duration::from_secs_f64((STEP_SHARE * seconds_left).min(DEEPEST_BUCKET / 2.0)))
     }
 
-    /// Takes a step to these `layers`. Where they are far past the line's best, and leaves are fast, it swaps layers for a smaller one.
-    pub(super) fn take_step(&mut self, climb: Climb, layers: LayerSet) {
+    /// Takes a step to these `layers`, or a smaller one where they are far past the line's best.
+    /// That may take a swap of layers, if leaves are fast.
+    pub(super) fn take_step(&mut self, mut climb: Climb, mut layers: LayerSet) {
+        let best_bps = (1.0 + PROBE_STEP.1) * self.beliefs.line_bps;
+        if self.menu.leave_delay > 0.0
+            && self.rate() < FULL * self.beliefs.line_bps
+            && self.menu.rate(layers) > best_bps
+        {
+            let least_bps = (1.0 + LEAST_STEP) * self.rate().max(climb.origin_bps);
+            layers = self.menu.raise(self.layers, least_bps, best_bps).unwrap_or(layers);
+        }
+        // The line is likely to have no more than that, and a leap past it would last as long as its leave.
+        let passed = self.rate()..self.menu.rate(layers);
+        if self.menu.leave_delay > 0.0 && passed.contains(&(FULL * self.beliefs.line_bps)) {
+            climb.step = LEAST_STEP;
+        }
         let from_bps = self.rate().max(climb.origin_bps).max(self.beliefs.line_bps);
         let [least_bps, most_bps] = [(climb.step / 2.0).min(GENTLE_STEP / 2.0), GENTLE_STEP]
             .map(|step| (1.0 + step) * from_bps);
@@ -197,19 +235,17 @@ impl RateController {
             self.learn_leaves(gateway, Some(false));
         }
         if self.line_bps().is_none() {
-            // The step before may have been too much already.
-            let was_over = self.menu.rate(climb.previous) > congestion.carried_bps;
-            let loaded = if was_over { self.changed_before } else { self.changed };
-            let before = view.samples.before(loaded);
+            let before = view.samples.before(self.rise.passed(congestion.carried_bps));
             if let Some(search) = self.first_search(congestion, &before) {
-                return self.push(search, view);
+                return self.begin_search(search, view);
             }
         }
         // If the line has slowed meanwhile, what came before that was no bucket's.
         if congestion.carried_bps > FULL * climb.origin_bps {
             self.measure_bucket(congestion, view);
         }
-        let congestion = self.beliefs.allow_for_others(congestion, climb.origin_bps);
+        let fitted_bps = climb.origin_bps.max(self.menu.rate(climb.previous));
+        let congestion = self.beliefs.allow_for_others(congestion, fitted_bps);
         // What the line is known to carry can be no link's share.
         let is_link = self.beliefs.ceiling.is_some_and(|it| it.explains(self.layers, congestion))
             && (congestion.carried_bps / self.beliefs.line_bps - 1.0).abs() > LEAST_STEP;
@@ -235,6 +271,6 @@ impl RateController {
 
     /// Learns the depth of the line's token bucket from a rise that has met congestion.
     pub(super) fn measure_bucket(&mut self, end: Congestion, view: &View<'_>) {
-        self.beliefs.measure_bucket(end, &view.samples.since(self.rising_since), self.packet_bits);
+        self.beliefs.measure_bucket(end, &view.samples.since(self.rise.began()), self.packet_bits);
     }
 }

@@ -35,7 +35,7 @@ use tidecast_wire::time::Time;
 
 use self::beliefs::Beliefs;
 use self::capped::{Capped, Stage};
-use self::climb::Climb;
+use self::climb::{Climb, Rise};
 use self::drain::{Cause, Drain, Outcome};
 use self::gauge::Gauge;
 use self::hidden_line::Line;
@@ -55,10 +55,10 @@ use crate::tuning::*;
 pub(crate) struct RateController {
     state: State,
     layers: LayerSet,
-    /// When the state or the layers last changed, the time before, and when the latest rise began.
+    /// When the state or the layers last changed, and the time before.
     changed: Time,
     changed_before: Time,
-    rising_since: Time,
+    rise: Rise,
     /// The layers that it has lately left, and when they will be off the line.
     leaving: LayerSet,
     clear_at: Time,
@@ -86,7 +86,7 @@ impl RateController {
             layers: LayerSet::NONE,
             changed: now,
             changed_before: now,
-            rising_since: now,
+            rise: Rise::default(),
             leaving: LayerSet::NONE,
             clear_at: now,
             last_leave: None,
@@ -323,6 +323,9 @@ impl RateController {
     fn learn_leaves(&mut self, gateway: &mut Gateway, is_fast: Option<bool>) {
         is_fast.into_iter().for_each(|is_fast| gateway.left(is_fast));
         self.menu.leave_delay = gateway.leave_delay().as_secs_f64();
+        if is_fast == Some(true) {
+            self.clear_at = self.clear_at.min(self.now);
+        }
     }
 
     /// The congestion does not depend on the rate, so the console goes back to `rate_bps`.
@@ -416,8 +419,9 @@ impl RateController {
         }
         self.probing.count(now, self.layers.changes_to(layers));
         if !self.state.is_rising() {
-            self.rising_since = now;
+            self.rise = Rise::default();
         }
+        self.rise.add_step(now, self.menu.rate(layers));
         self.changed_before = std::mem::replace(&mut self.changed, now);
         (self.state, self.layers) = (state, layers);
         let Beliefs { available_bps, line_bps, own_loss, .. } = self.beliefs;

@@ -4,7 +4,8 @@
 //! delay. A search has just held that download back, so the queue empties once the console gives way.
 
 use super::RateController;
-use super::search::Search;
+use super::gauge::chance;
+use super::search::{Search, Start};
 use super::state::State;
 use super::view::View;
 use crate::path::Gateway;
@@ -30,7 +31,9 @@ impl RateController {
 
     pub(super) fn review_pause(&mut self, pause: Pause, view: &View<'_>, gateway: &mut Gateway) {
         let Pause { mut search, full, threshold } = pause;
-        let Some(latest) = view.window.last(SAMPLE.0) else { return };
+        let was_lossy = search.start.is_some_and(|start| start.loss > 0.0);
+        let span = SAMPLE.0 * if was_lossy { 4 } else { 1 };
+        let Some(latest) = view.window.last(span) else { return };
         let (least, most) = latest.queue_range();
         let fall = full - latest.base() - least;
         let has_emptied =
@@ -41,7 +44,6 @@ impl RateController {
             return;
         }
         self.learn_leaves(gateway, has_emptied.then_some(search.last.is_prompt(view.age)));
-        let was_lossy = search.start.is_some_and(|start| start.loss > 0.0);
         let has_queue = has_emptied || view.samples.queued(threshold) > 0.0;
         let is_busy = has_queue || was_lossy || view.gauge.is_lossy(&view.window, LOSS);
         // A policer adds no delay, and passes trains at the speed of the link before it. Had the
@@ -50,9 +52,11 @@ impl RateController {
         let has_gained = first_bps < FULL * search.most_bps;
         search.train_bps.take_if(|bps| !has_queue && !has_gained && *bps > 2.0 * search.most_bps);
         let hidden = search.start.map_or(0.0, |start| start.lateness - latest.base());
-        // Unless its own line made a queue, the loss may be a full link's.
-        if !has_emptied {
-            search.start.iter_mut().for_each(|start| start.loss = 0.0);
+        // The line's own loss is still there. Unless that line made a queue, it may be a full link's.
+        if let Some(Start { loss, .. }) = &mut search.start
+            && (!has_emptied || latest.whole_loss() < *loss - chance(*loss, &latest))
+        {
+            *loss = 0.0;
         }
         // The drain that may follow has no queue to empty, and no leave to time.
         (search.last.queue, search.last.carried) = (0.0, FULL);

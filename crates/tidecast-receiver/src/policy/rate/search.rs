@@ -36,6 +36,25 @@ pub(super) struct Start {
     pub carried_bps: Option<f64>,
     /// Whether nothing so far suggests another download.
     seems_alone: bool,
+    /// Whether it lost next to nothing, even by chance, until the line was full.
+    was_lossless: bool,
+}
+
+impl Search {
+    /// The line's whole rate. A policer is never `busy`, and passes trains at the speed of the link before it.
+    fn line_bps(&self, is_busy: bool) -> f64 {
+        let unlost = 1.0 - self.start.map_or(0.0, |start| start.loss);
+        match self.train_bps {
+            Some(bps) if is_busy && FULL * unlost * bps > self.last.carried_bps => bps,
+            Some(_) => self.last.carried_bps,
+            None => self.most_bps,
+        }
+    }
+
+    /// A line that was full can give more only at another download's cost.
+    fn is_alone(&self, line_bps: f64) -> bool {
+        self.start.is_some_and(|it| it.carried_bps.is_none_or(|bps| bps > FULL * line_bps))
+    }
 }
 
 impl RateController {
@@ -54,10 +73,23 @@ impl RateController {
             loss,
             carried_bps: Some(carried_bps),
             seems_alone,
+            was_lossless: before.whole_loss() < LOSS / 4.0,
         };
         let search =
             Search { last: first, most_bps: carried_bps, train_bps: None, start: Some(start) };
         (!is_plain).then_some(search)
+    }
+
+    /// Heavy loss on a path that had none is push enough, so only the pause is left to make.
+    pub(super) fn begin_search(&mut self, search: Search, view: &View<'_>) {
+        let Search { last, start, .. } = search;
+        let is_limit = last.queue == 0.0 && last.carried < 1.0 - HEAVY_LOSS;
+        match is_limit && start.is_some_and(|it| it.seems_alone && it.was_lossless) {
+            true => {
+                self.end_search(Search { train_bps: view.line_train_bps(last), ..search }, view)
+            }
+            false => self.push(search, view),
+        }
     }
 
     /// Takes a search's next step, or ends it if there is no more to take.
@@ -92,12 +124,7 @@ impl RateController {
         if !view.is_settled && reading.loss < HEAVY_LOSS {
             return;
         }
-        let is_busy =
-            reading.carried < FULL && (reading.queue > 0.0 || reading.loss > HEAVY_LOSS / 2.0);
-        // Far faster trains show only a wire's speed, on a line that hands packets over in batches.
-        let is_likely =
-            |bps: &f64| (LEAST_SHARE..1.0 / FULL).contains(&(reading.carried_bps / bps));
-        let train_bps = view.train_bps().filter(|bps| is_busy && is_likely(bps));
+        let train_bps = view.line_train_bps(reading);
         let most_bps = search.most_bps.max(reading.carried_bps);
         let mut search = Search { last: reading, most_bps, train_bps, ..search };
         if let Some(start) = &mut search.start {
@@ -128,7 +155,7 @@ impl RateController {
         match (has_gained, reading.carried > FULL) {
             (false, false) => self.end_search(search, view),
             // Any longer would trip the circuit breaker.
-            _ if reading.carried < MOSTLY && self.now - self.rising_since > ROUND => {
+            _ if reading.carried < MOSTLY && self.now - self.rise.began() > ROUND => {
                 self.end_search(search, view)
             }
             // With no more to take, it stays for as long as the other goes on giving way.
@@ -153,33 +180,28 @@ impl RateController {
         }
         // A policer adds no delay, forms no trains, and loses nothing until it is overfilled.
         let is_policed = search.train_bps.is_none()
-            && search.start.is_some_and(|start| start.loss == 0.0)
+            && search.start.is_some_and(|start| start.was_lossless)
             && view.window.usual_lateness() - view.window.base() < view.gauge.threshold() / 3.0;
         // Loss before the line was full may be the overflow of a queue that is partly hidden.
         let is_long =
             view.gauge.is_long(search.last) && search.start.is_none_or(|it| it.loss == 0.0);
-        match is_policed || is_long {
+        // It takes a whole line only once it has seen that empty, which also times its leaves.
+        let is_shared = is_long && !search.is_alone(search.line_bps(true));
+        match is_policed || is_shared {
             true => self.conclude(search, !is_policed, false),
             false => self.pause(search, view),
         }
     }
 
-    /// Shares the line or takes it all. A policer is never `busy`, and passes trains at the speed of the link before it.
+    /// Shares the line or takes it all.
     pub(super) fn conclude(&mut self, search: Search, is_busy: bool, was_queued: bool) {
-        let Search { mut last, most_bps, train_bps, start } = search;
-        let unlost = 1.0 - start.map_or(0.0, |start| start.loss);
-        let line_bps = match train_bps {
-            Some(bps) if is_busy && FULL * unlost * bps > last.carried_bps => bps,
-            Some(_) => last.carried_bps,
-            None => most_bps,
-        };
+        let (Search { mut last, train_bps, start, .. }, line_bps) =
+            (search, search.line_bps(is_busy));
         (self.beliefs.alone_bps, self.beliefs.is_alone_rough) = (line_bps, train_bps.is_none());
         self.beliefs.search.put_off(self.now, 2 * DOUBT);
-        // A line that was full can give more only at another download's cost.
-        let is_alone = |start: &Start| {
-            !was_queued && start.carried_bps.is_none_or(|bps| bps > FULL * line_bps)
+        let Some(start) = start.filter(|_| !was_queued && search.is_alone(line_bps)) else {
+            return self.share();
         };
-        let Some(start) = start.filter(is_alone) else { return self.share() };
         if start.loss > 0.0 {
             self.beliefs.accept_loss(self.now + 3 * DOUBT, start.loss);
             last.carried_bps /= 1.0 - start.loss;

@@ -41,6 +41,8 @@ impl RateController {
                 && (it.is_pinned() || is_new && it.queue() > FULL * longest)
         };
         if !is_calm && self.now >= self.link.unproven_until {
+            // Samples from the time of its own overload say nothing of a link.
+            let recent = recent.since(self.link.unproven_until - SILENCE);
             let overflow =
                 recent.last(OVERFLOW_SPAN).filter(|it| stands(it) && self.share_carried(it) < most);
             if let Some(it) = overflow.or_else(|| {

@@ -58,6 +58,16 @@ impl View<'_> {
         self.monitor.train_speed().map(|packets| packets * self.gauge.packet_bits)
     }
 
+    /// The same, if it may be the rate of a line that is as overfull as this.
+    pub fn line_train_bps(&self, reading: Congestion) -> Option<f64> {
+        let is_busy =
+            reading.carried < FULL && (reading.queue > 0.0 || reading.loss > HEAVY_LOSS / 2.0);
+        // Far faster trains show only a wire's speed, on a line that hands packets over in batches.
+        let is_likely =
+            |bps: &f64| (LEAST_SHARE..1.0 / FULL).contains(&(reading.carried_bps / bps));
+        self.train_bps().filter(|bps| is_busy && is_likely(bps))
+    }
+
     /// The congestion that the latest packets show, if it is too plain to wait for samples.
     pub fn overfill(&self) -> Option<Congestion> {
         self.gauge.overfill(self.monitor.backlog()?)
