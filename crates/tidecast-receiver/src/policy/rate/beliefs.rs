@@ -120,7 +120,10 @@ impl Beliefs {
                 samples.last(gauge.time_to_lose(self.own_loss).max(STEADY_SPAN / 2))
         {
             let loss = latest.loss();
-            self.own_loss = self.own_loss.min(loss + 2.0 * chance(loss, &latest));
+            let own_loss = self.own_loss.min(loss + 2.0 * chance(loss, &latest));
+            // What is no longer lost upstream now loads the line.
+            self.alone_bps *= (1.0 - self.own_loss) / (1.0 - own_loss);
+            self.own_loss = own_loss;
         }
     }
 

@@ -129,7 +129,8 @@ impl RateController {
         link.line.known = link.line.known.min(Line::Found);
         link.saved.iter_mut().for_each(|it| it.line = it.line.min(Line::Found));
         if *now - link.clean_at > RETRY {
-            let available_bps = beliefs.available_bps.max(beliefs.line_bps);
+            let available_bps =
+                (beliefs.available_bps * (1.0 - beliefs.own_loss)).max(beliefs.line_bps);
             let beliefs = Beliefs { available_bps, ..Beliefs::default() };
             link.saved = Some(Saved { at: *now, beliefs, line: Line::Unknown });
         }
