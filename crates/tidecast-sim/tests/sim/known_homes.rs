@@ -81,7 +81,6 @@ fn a_start_with_slow_leaves_gives_a_game_no_lag() {
 }
 
 #[test]
-#[should_panic(expected = "the video suffered")]
 fn a_console_takes_only_what_a_video_leaves() {
     let download = &figures("video+gb=0.2+scale=2").downloads[0];
     let video = download.video.unwrap();

@@ -43,6 +43,14 @@ pub(super) struct Beliefs {
     pub is_alone_rough: bool,
     /// How often in a row that download has seemed to pause, and had not.
     pub false_lulls: u32,
+    /// How often in a row its queue has gone as soon as the console gave way.
+    pub false_returns: u32,
+    /// Whether it has kept a queue up since its last pause, though the console had given way.
+    pub is_rival_seen: bool,
+    /// What was available before it seemed to begin, until it has been seen.
+    pub unshared_bps: f64,
+    /// When it last seemed to begin.
+    pub newcomer_at: Time,
     /// Cuts since the line was last calm for long, and when the last of them was.
     pub cuts: (u32, Time),
     /// Seconds of the line that its token bucket holds.
@@ -106,6 +114,14 @@ impl Beliefs {
         }
         self.others_bps = 0.0;
         reading
+    }
+
+    pub fn see_rival(&mut self) {
+        self.is_rival_seen = true;
+        // A download that has just begun seems to pause until it has gathered speed.
+        if self.unshared_bps > 0.0 {
+            (self.alone_bps, self.false_lulls) = (std::mem::take(&mut self.unshared_bps), 0);
+        }
     }
 
     pub fn accept_loss(&mut self, now: Time, loss: f64) {

@@ -162,6 +162,10 @@ impl Drain {
         } else if most.max(queue) - least.min(queue) < gauge.threshold() / 2.0 {
             // A link that overflows may drop only its higher layers.
             match self.cause {
+                // TCP with only a few packets in flight keeps a queue full, and loses little.
+                Cause::Other if view.menu.leave_delay == 0.0 && loss > LOSS / 8.0 => {
+                    Outcome::Overflowing(self.congestion)
+                }
                 _ if loss <= LOSS => Outcome::Delay(least),
                 Cause::Other => Outcome::Overflowing(self.congestion),
                 _ => Outcome::Overflowing(Congestion { queue: most, ..still }),
@@ -256,6 +260,12 @@ impl RateController {
                 if is_first {
                     self.beliefs.line_bps = self.beliefs.available_bps;
                 }
+            }
+            // Beside a flow that gives no way, TCP overflows the queue too, but only a little.
+            Outcome::Overflowing(still)
+                if !is_own && still.queue > 0.0 && still.loss < HEAVY_LOSS / 2.0 && leaves_fast =>
+            {
+                self.share()
             }
             // The first measurement may have been a little high, or a small flow may have begun.
             Outcome::Queued(still) if is_own || self.beliefs.cuts.0 < CUTS => {

@@ -37,7 +37,16 @@ impl RateController {
     }
 
     fn lull_patience(&self) -> Duration {
-        LULL.0 * 4_u32.pow(self.beliefs.false_lulls.min(4))
+        LULL.0 * (1 << self.beliefs.false_lulls.min(8))
+    }
+
+    /// After this long the other download has ended, or was never there.
+    fn longest_lull(&self) -> Duration {
+        match () {
+            () if self.beliefs.unshared_bps > 0.0 => STEADY_SPAN,
+            () if self.rate() < FULL * self.beliefs.line_bps => ROUND,
+            () => DOUBT / 2,
+        }
     }
 
     pub(super) fn review_lull(&mut self, view: &View<'_>) {
@@ -47,11 +56,18 @@ impl RateController {
         if is_queued || is_lossy {
             // A token bucket hides the other download's return for a while.
             let was_true = *age > LULL.1 + Duration::from_secs_f64(view.beliefs.bucket);
-            let was_busy = self.changed - self.changed_before > self.lull_patience() + LULL.1;
             let beliefs = &mut self.beliefs;
             beliefs.false_lulls = if was_true { 0 } else { beliefs.false_lulls + 1 };
             if !was_true {
                 return self.hold(State::Share, self.beliefs.available_bps);
+            }
+            let was_busy = std::mem::take(&mut beliefs.is_rival_seen);
+            beliefs.false_returns = if was_busy { 0 } else { beliefs.false_returns + 1 };
+            // The queue is the console's own, on a line that has a little less than it had.
+            if beliefs.false_returns >= CUTS {
+                (beliefs.false_returns, beliefs.cuts) = (0, (1, self.now));
+                beliefs.available_bps = view.rate_bps();
+                return self.settle(self.layers);
             }
             // The line has just carried its rate, which is all that a search could find.
             if was_busy {
@@ -59,9 +75,8 @@ impl RateController {
             }
             let most_bps = MOSTLY * beliefs.alone_bps;
             self.enter(State::Share, self.menu.fit(most_bps, self.layers, LULL_CHANGE_COST.1));
-        } else if *age > if self.rate() < FULL * view.beliefs.line_bps { ROUND } else { DOUBT / 2 }
-        {
-            self.beliefs.cuts.0 = 0;
+        } else if *age > self.longest_lull() {
+            (self.beliefs.cuts.0, self.beliefs.unshared_bps) = (0, 0.0);
             self.probing.next = self.now;
             self.hold(State::Steady, self.beliefs.alone_bps);
         }

@@ -22,20 +22,14 @@ impl RateController {
     pub(super) fn review_share(&mut self, view: &View<'_>, gateway: &mut Gateway) -> Option<f64> {
         let View { gauge, beliefs, clear, .. } = view;
         // What a search has just left would still overfill the line, if leaves were slow.
-        let would_overfill =
-            FULL * FULL * self.menu.rate(self.on_line(self.now)) > beliefs.alone_bps;
+        let doubt = if beliefs.is_alone_rough { FAIR_SHARE } else { FULL * FULL };
+        let would_overfill = doubt * self.menu.rate(self.on_line(self.now)) > beliefs.alone_bps;
         let is_carried = view
             .window
             .last(STEADY_SPAN / 3)
             .is_some_and(|it| gauge.read(&it).carried > 1.0 - LOSS);
-        if would_overfill
-            && is_carried
-            && !beliefs.is_alone_rough
-            && beliefs.alone_bps > 0.0
-            && view.age < STEADY_SPAN
-        {
+        if would_overfill && is_carried && beliefs.alone_bps > 0.0 && view.age < STEADY_SPAN {
             self.learn_leaves(gateway, Some(true));
-            self.clear_at = self.now;
         }
         // No other download takes so much, so the line has slowed.
         let overload = gauge
@@ -45,6 +39,14 @@ impl RateController {
             self.beliefs.cuts.0 = 0;
             self.cut(congestion, Cause::Other, self.layers);
             return None;
+        }
+        // By now, half of the line has had the time to empty the console's own queue.
+        let queue = view.monitor.queue();
+        if view.age > LULL.1
+            && queue > gauge.threshold()
+            && view.window.last(3 * SAMPLE.0).is_some_and(|it| it.growth() > -PROBE_STEP.1)
+        {
+            self.beliefs.see_rival();
         }
         if self.begin_lull(view) {
             return None;

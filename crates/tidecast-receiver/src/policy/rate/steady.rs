@@ -24,7 +24,7 @@ impl RateController {
             return;
         }
         if !is_calm {
-            return congestion.into_iter().for_each(|it| self.congested(it));
+            return congestion.into_iter().for_each(|it| self.congested(it, view));
         }
         let beliefs = &mut self.beliefs;
         beliefs.expire(now);
@@ -54,11 +54,28 @@ impl RateController {
         }
     }
 
-    fn congested(&mut self, congestion: Congestion) {
+    fn congested(&mut self, congestion: Congestion, view: &View<'_>) {
         // Cuts converge beside a small steady flow, and another download takes up each one.
         self.beliefs.cuts = (self.beliefs.cuts.0 + 1, self.now);
         let is_losing =
             self.beliefs.cuts.0 > CUTS && self.beliefs.available_bps < FULL * self.beliefs.line_bps;
+        // A queue that was soon long, though little is crowded out, is probably another download's.
+        // If the line has slowed after all, a lull follows at once, at its new rate.
+        let early = view.clear.before(view.monitor.last_arrival() - 3 * SILENCE / 2);
+        let is_newcomer = self.beliefs.available_bps > (1.0 - LEAST_STEP) * self.beliefs.line_bps
+            && self.beliefs.cuts.0 == 1
+            && self.menu.leave_delay == 0.0
+            && congestion.carried > 1.0 - PROBE_STEP.1
+            && congestion.queue.min(early.queue()) > 3.0 * view.gauge.threshold();
+        self.beliefs.unshared_bps = if is_newcomer { self.beliefs.available_bps } else { 0.0 };
+        if is_newcomer {
+            self.beliefs.alone_bps = (1.0 - MARGIN) * congestion.carried_bps;
+            // A video comes back within seconds, and may be gone again before it can be seen.
+            if self.now - std::mem::replace(&mut self.beliefs.newcomer_at, self.now) < DOUBT / 2 {
+                self.beliefs.see_rival();
+            }
+            return self.share();
+        }
         match is_losing && congestion.queue > 0.0 && congestion.loss < HEAVY_LOSS / 2.0 {
             true => self.share(),
             false => self.cut(congestion, Cause::Other, self.layers),
