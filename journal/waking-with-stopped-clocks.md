@@ -41,4 +41,21 @@ and that a second answer counted by when it came and not by when it was asked fo
 It costs two things. A leader whose clock jumps while it has a bare quorum now starts an era, where it took its follower's word. And if the leader dies within 0.45 s of its followers' first reading, they have a gap of about a second,
 since that is the very case of 914059994. Three older tests killed the leader as soon as the fleet was ready, and failed. An edge is now ready only once its time is confirmed, which is also what a rolling restart should wait for. Those tests are unchanged.
 
-One limit stays. An edge that wakes with every clock stopped trusts its time for up to 2 s. If within those it leads a quorum of edges that have no time, they take its own.
+## A leader among edges with no time
+
+Those fixes left one way open, which no seed could show. The simulation gave a machine a hardware clock whenever it woke among edges that had lost the time, and called that a stated limit, but the manual stated no such thing.
+If a whole fleet was paused for under 10 s and every clock showed it but the leader's, the others dropped their time and took the leader's, for good. A script showed it at once.
+
+A read is now answered only by a round in which a quorum had a time near the leader's. Otherwise the leader asks for the time, and starts an era after 1 s. That part of the simulation's excuse is gone, so the seeds are stricter.
+
+| Step | Result |
+|---|---|
+| Take the leader's word until a quorum has a new era's time | One of 20,000 seeds of clock faults failed: the leader's clocks stopped in the 50 ms before its follower's first read |
+| Count a time that came from one reading | Two misled edges and one whose clocks had stopped would bear each other out. Argued, and the script for 914059994 now plays it |
+| **Each follower counts from when it hears of an era** | Chosen. The era began no later, so that count is a floor, which shows a leader that is behind |
+
+A second edge then got its vote before its time was confirmed, which started an era in a healthy fleet. A vote now waits for that. The cost is an era, and so a short gap and new keys, whenever an edge that the quorum needs loses its time, as either edge of two does.
+
+The limit that stays is the manual's: voters that make a quorum and were all paused can bear each other out.
+
+To search faster, runs of 2 to 5 edges drew only stopped clocks, suspensions and three other faults. On the code before all these fixes, 2 of 10,000 such runs used a key too long, where 3 of 100,000 ordinary ones did.

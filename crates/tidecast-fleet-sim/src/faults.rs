@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidecast_fleet::Edit;
-use tidecast_fleet::node::{Call, Input, Node};
+use tidecast_fleet::node::{Call, Input};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -273,18 +273,13 @@ fn continue_without(victims: &[usize], until: Time, cluster: &mut Cluster) {
     }
 }
 
-/// Nothing can show a machine that all its clocks stopped if it makes a quorum with edges that were paused too, or
-/// have lost the time. The manual states that limit, so such a machine's hardware clock is made to show it.
+/// Nothing can show a machine that all its clocks stopped if it makes a quorum with edges that were paused too.
+/// The manual states that limit, so such a machine's hardware clock is made to show it.
 fn is_within_stated_limit(victim: usize, cluster: &Cluster) -> bool {
     let is_misled = |edge: EdgeId| {
-        let (index, machine) = (usize::from(edge.0), &cluster.machines[usize::from(edge.0)]);
-        let has_lost_time = |node: &Node| {
-            cluster.status(index).votes
-                && node.timing().at_least(machine.clock(cluster.now)).is_none()
-        };
+        let machine = &cluster.machines[usize::from(edge.0)];
         machine.paused_at.is_some()
             || machine.woke_at.is_some_and(|at| cluster.now - at < Duration::from_secs(25))
-            || machine.running().is_some_and(has_lost_time)
     };
     let process = cluster.machines[victim].process.as_ref();
     process.is_some_and(|it| it.node.chain().state().members.voters.is_quorum(is_misled))

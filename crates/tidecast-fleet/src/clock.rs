@@ -63,6 +63,9 @@ pub struct Clock {
     /// The era that the group has agreed on.
     era: Era,
     anchor: Option<Anchor>,
+    /// The last era that this edge has heard of, and a time that it has certainly reached, unless that was dropped.
+    witnessed: Era,
+    floor: Option<Anchor>,
     trusted_until: Time,
     /// When it took this time from a single reading, until something bears that out.
     unseasoned_since: Option<Time>,
@@ -163,11 +166,15 @@ impl Clock {
             return self.ahead.len() >= self.witnesses(now);
         }
         self.ahead.remove(&edge);
-        // One that is far behind has stood still itself, and knows nothing of this clock.
-        let is_level =
-            |(own, (_, time)): &(Anchor, _)| own.at(now) - *time < HEARD_WITHIN + MISSED_PAUSE;
-        self.agreed.extend(both.filter(is_level).map(|_| (edge, now)));
+        if theirs.is_some_and(|theirs| self.is_near(theirs, now)) {
+            self.agreed.insert(edge, now);
+        }
         false
+    }
+
+    /// Whether another edge's time can bear this clock out. One that is far behind has stood still itself.
+    pub fn is_near(&self, (era, time): (Era, FleetTime), now: Time) -> bool {
+        era == self.era && self.at(now).is_some_and(|own| own - time < HEARD_WITHIN + MISSED_PAUSE)
     }
 
     /// Whether an edge has just borne this clock out.
@@ -175,9 +182,9 @@ impl Clock {
         self.agreed.get(&edge).is_some_and(|at| now - *at < HEARD_WITHIN)
     }
 
-    /// Whether a reading comes from this edge's future.
-    pub fn is_behind(&self, reading: Reading, now: Time) -> bool {
-        reading.era == self.era && self.at(now).is_some_and(|own| reading.time > own + MISSED_PAUSE)
+    /// Whether another edge's time is in this edge's future.
+    pub fn is_behind(&self, (era, time): (Era, FleetTime), now: Time) -> bool {
+        era == self.era && self.at(now).is_some_and(|own| time > own + MISSED_PAUSE)
     }
 
     /// Makes a leader's anchor exact, since the others go by it. Otherwise its error would grow until it hid a pause.
@@ -195,7 +202,20 @@ impl Clock {
 
     /// Drops the anchor, and with it the lease, until another edge has told the time.
     pub fn void(&mut self) {
-        *self = Self { era: self.era, heard: std::mem::take(&mut self.heard), ..Self::default() };
+        let (era, witnessed, heard) = (self.era, self.witnessed, std::mem::take(&mut self.heard));
+        *self = Self { era, witnessed, heard, ..Self::default() };
+    }
+
+    /// Counts from when it first hears of an era, so that it can check the era's maker before it has the time.
+    pub fn witness(&mut self, era: Era, began: FleetTime, now: Time) {
+        if std::mem::replace(&mut self.witnessed, era) != era {
+            self.floor = Some(Anchor { era, local: now, fleet: began, error: Duration::ZERO });
+        }
+    }
+
+    /// That count, which may be far behind.
+    pub fn floor(&self, now: Time) -> Option<(Era, FleetTime)> {
+        self.floor.map(|floor| floor.at_least(now))
     }
 
     /// Follows the group into an era.

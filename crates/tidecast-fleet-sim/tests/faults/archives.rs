@@ -400,3 +400,14 @@ fn a_new_edge_gets_no_vote_until_its_copy_counts_toward_seeding() {
     use_new_store(&mut fleet);
     assert!(fleet.run_until(s(10.0), |it| it.is_settled() && it.status(new).votes));
 }
+
+#[test]
+fn a_new_edge_whose_disk_fails_serves_and_gets_no_vote() {
+    let mut fleet = fleet(1);
+    let new = fleet.add_machine();
+    fleet.machines[new].disk_fails = true;
+    fleet.start(new);
+    fleet.confirm(Edit::AddEdge(edge(new)));
+    fleet.holds_for(10.0, |it| it.status(0).voters == [EdgeId(0)]);
+    assert!(fleet.serves(new));
+}

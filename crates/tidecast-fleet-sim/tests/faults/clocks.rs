@@ -1,5 +1,7 @@
 //! Machines whose clocks stand still or jump, and machines that are rolled back with their memory.
 
+use tidecast_wire::time::FleetTime;
+
 use crate::support::*;
 
 fn agree(fleet: &Cluster, one: usize, other: usize) -> bool {
@@ -231,12 +233,18 @@ fn a_clone_that_is_displaced_while_its_start_waits_for_a_disk_never_serves() {
     assert!(!fleet.run_until(s(4.0), |it| it.serves(1) && it.status(1).group < it.status(0).group));
 }
 
+/// The time that an edge has, whether it trusts that or not.
+fn kept(fleet: &Cluster, index: usize) -> Option<FleetTime> {
+    let clock = fleet.machines[index].clock(fleet.now);
+    fleet.node(index).timing().at_least(clock).map(|(_, time)| time)
+}
+
 /// A check that no edge goes by a time which has fallen behind since now.
 fn keeps_up(fleet: &Cluster) -> impl Fn(&Cluster) -> bool + use<> {
     let time = |it: &Cluster, index: usize| {
         it.node(index).timing().fleet_time(it.machines[index].clock(it.now))
     };
-    let (began, before) = (fleet.now, time(fleet, 0).unwrap());
+    let (began, before) = (fleet.now, fleet.running().find_map(|it| kept(fleet, it)).unwrap());
     move |it| {
         let mut times = it.running().filter_map(|index| time(it, index));
         times.all(|time| time + s(0.5) > before + (it.now - began))
@@ -290,23 +298,26 @@ fn a_leader_takes_no_time_from_answers_that_lay_in_its_socket() {
     }
 }
 
+/// With three edges, the two with no time are not even misled. With five they are, by three that wake together.
 #[test]
 fn edges_that_read_one_wrong_time_do_not_bear_each_other_out() {
     let mut misled = 0;
-    for seed in 0..20 {
-        let mut fleet = fleet_of(seed, (0..3).map(edge));
+    for (seed, edges) in (0..40).zip([3, 5].into_iter().cycle()) {
+        let mut fleet = fleet_of(seed, (0..edges).map(edge));
         fleet.run_for(s(3.0));
-        let ([leader, others @ ..], keeps_up) = (fleet.roles::<3>(), keeps_up(&fleet));
-        (0..3).for_each(|index| fleet.pause(index));
+        let (mut all, keeps_up) = (Vec::from_iter(0..edges), keeps_up(&fleet));
+        all.sort_by_key(|index| Some(*index) != fleet.leader());
+        let (late, early) = all.split_at(edges - 2);
+        all.iter().for_each(|index| fleet.pause(*index));
         fleet.run_for(s(5.0));
-        others.into_iter().for_each(|index| fleet.resume_with_stopped_clock(index, true));
+        early.iter().for_each(|index| fleet.resume_with_stopped_clock(*index, true));
         fleet.run_for(s(0.5));
-        // It dies before it has looked at its other clocks.
-        fleet.resume_with_stopped_clock(leader, false);
+        // Up to two die before they have looked at their other clocks, and a third has none that shows it.
+        late.iter().for_each(|index| fleet.resume_with_stopped_clock(*index, false));
         fleet.run_for(s(0.1));
-        fleet.stop(leader);
+        late.iter().take(2).for_each(|index| fleet.stop(*index));
         misled +=
-            usize::from(others.iter().all(|it| fleet.machines[*it].lease(fleet.now).is_some()));
+            usize::from(early.iter().all(|it| fleet.machines[*it].lease(fleet.now).is_some()));
         fleet.run_for(s(1.9));
         fleet.holds_for(10.0, keeps_up);
         assert!(fleet.is_settled());
@@ -329,4 +340,50 @@ fn an_edge_that_wakes_from_a_longer_pause_does_not_bear_out_one_that_missed_its_
         fleet.resume_with_stopped_clock(suspended, true);
         fleet.holds_for(3.0, |it| it.machines[stale].lease(it.now).is_none());
     }
+}
+
+#[test]
+fn a_leader_whose_clocks_alone_hide_a_pause_of_the_whole_fleet_passes_no_time_on() {
+    for (seed, edges) in (0..30).zip([2, 3, 5].into_iter().cycle()) {
+        let mut fleet = fleet_of(seed, (0..edges).map(edge));
+        fleet.run_for(s(3.0) + s(0.01) * seed as u32);
+        let (leader, keeps_up) = (fleet.leader(), keeps_up(&fleet));
+        (0..edges).for_each(|index| fleet.pause(index));
+        fleet.run_for(s(8.0));
+        (0..edges).for_each(|it| fleet.resume_with_stopped_clock(it, Some(it) != leader));
+        fleet.run_for(s(2.0));
+        fleet.holds_for(10.0, keeps_up);
+        assert!(fleet.is_settled());
+    }
+}
+
+#[test]
+fn a_leader_whose_clocks_stop_as_it_begins_an_era_passes_no_time_on() {
+    for seed in 0..20 {
+        let mut fleet = fleet_of(seed, (0..2).map(edge));
+        fleet.run_for(s(3.0) + s(0.01) * seed as u32);
+        let [leader, _] = fleet.roles();
+        (0..2).for_each(|index| fleet.deliver(index, s(0.0), Input::ClockJumped(s(3.0))));
+        fleet.run_for(s(0.1));
+        assert!(fleet.run_until(s(1.0), |it| kept(it, leader).is_some()));
+        let keeps_up = keeps_up(&fleet);
+        fleet.pause(leader);
+        fleet.run_for(s(8.0));
+        fleet.resume_with_stopped_clock(leader, false);
+        fleet.run_for(s(2.0));
+        fleet.holds_for(10.0, keeps_up);
+        assert!(fleet.is_settled());
+    }
+}
+
+#[test]
+fn one_follower_that_loses_the_time_while_the_other_is_slow_starts_no_era() {
+    let mut fleet = fleet(3);
+    fleet.run_for(s(2.0));
+    let [leader, jumped, slow] = fleet.roles();
+    fleet.pause(slow);
+    fleet.deliver(jumped, s(0.0), Input::ClockJumped(s(3.0)));
+    fleet.run_for(s(0.8));
+    fleet.resume(slow);
+    fleet.holds_for(5.0, |it| it.serves(leader) && it.epoch(leader) == 1);
 }

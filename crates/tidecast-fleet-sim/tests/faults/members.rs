@@ -246,3 +246,17 @@ fn an_edge_whose_vote_waits_for_the_archive_stays_ready() {
     fleet.keeps_out("thief");
     assert!(fleet.status(9).votes);
 }
+
+#[test]
+fn a_second_edge_gets_its_vote_with_no_break_in_the_fleets_time() {
+    for seed in 0..40 {
+        let mut fleet = fleet_of(seed, (0..1).map(edge));
+        fleet.run_for(s(2.0));
+        let new = fleet.add_machine();
+        fleet.machines[new].distance = s(0.001) * seed as u32;
+        fleet.start(new);
+        fleet.confirm(Edit::AddEdge(edge(new)));
+        fleet.holds_for(5.0, |it| it.serves(0) && it.epoch(0) == 1);
+        assert!(fleet.status(new).votes);
+    }
+}

@@ -37,6 +37,8 @@ pub struct Agreed {
     /// Whether edges may become current. The first epoch begins at once, so it must be marked before they do.
     pub serves: bool,
     pub era: Era,
+    /// The time when that was proposed.
+    pub era_began: FleetTime,
     pub epochs: Vec<Epoch>,
     /// The chain's count of expulsions as of the last epoch, and the first epoch that had that count.
     #[serde(default)]

@@ -34,7 +34,7 @@ const LONGEST_LEASE: Duration = Duration::from_secs(25);
 const BANS_FIRST: Duration = Duration::from_millis(400);
 /// Any epoch waits up to this long while an edge that is up has some.
 const BANS_AT_MOST: Duration = Duration::from_secs(2);
-/// How long a leader that has lost the time waits for an edge that has told it once.
+/// How long a leader waits for an edge that has told it the time once, or for any if it has a time of its own.
 const SEARCH_AT_MOST: Duration = Duration::from_secs(1);
 
 impl Node {
@@ -78,6 +78,7 @@ impl Node {
             // Nothing bounds how long the clocks stood still, so time resumes after every committed epoch.
             next.era = Era(host.random().random());
             self.clock.propose(next.era, end, now);
+            next.era_began = end;
             next.stragglers_until = match last {
                 Some(_) => end + LONGEST_LEASE,
                 None if has_stragglers => end + (LONGEST_LEASE - STOPPED_AFTER),
@@ -106,7 +107,8 @@ impl Node {
         let (member, leader) = (self.member.as_ref()?, self.leader.as_mut()?);
         let own = self.clock.at(now);
         leader.timekeeping.is_unproven &= own.is_some() && !self.clock.is_proven(now);
-        if own.is_some() && !leader.timekeeping.is_unproven || member.applied.epochs.is_empty() {
+        let is_borne_out = !leader.timekeeping.is_unproven && leader.borne_out == leader.answered;
+        if own.is_some() && is_borne_out || member.applied.epochs.is_empty() {
             leader.timekeeping.search = None;
             return Some(own);
         }
@@ -131,12 +133,15 @@ impl Node {
             false => readings.get(&edge).filter(is_sure).is_some(),
         };
         if !member.applied.is_quorum(has_time) {
+            if own.is_some() && now - *began < SEARCH_AT_MOST {
+                return None;
+            }
             self.clock.void();
         } else if let Some(best) = best.filter(|best| Some(by_now(best)) > own) {
             self.clock.adjust(best);
         }
         self.clock.season();
-        leader.timekeeping.is_unproven = false;
+        (leader.timekeeping.is_unproven, leader.borne_out) = (false, leader.answered);
         Some(self.clock.at(now))
     }
 }

@@ -60,6 +60,8 @@ impl Node {
         if let Some(offer) = member.offered.take_if(is_reached) {
             member.accepted = offer;
         }
+        let Agreed { era, era_began, .. } = *member.accepted.agreed;
+        self.clock.witness(era, era_began, host.now());
         if member.offered.is_some() || member.announced.is_some() {
             self.fetch(source, host);
         }
@@ -117,12 +119,13 @@ impl Node {
         let Some(member) = &mut self.member else { return };
         let Member { term, incarnation, .. } = *member;
         let archive = self.saver.notes().archive;
-        let mut ack = Ack { term, round: 0, incarnation, holds, archive, time: None };
+        let mut ack = Ack { term, round: 0, incarnation, holds, archive, time: None, floor: None };
         if let Some(following) = member.following.as_mut().filter(|it| it.leader == to) {
             following.told = Some(holds);
             ack.round = following.round;
             let reading = self.clock.reading(following.heard, host.now());
             ack.time = reading.filter(|_| self.clock.is_seasoned());
+            ack.floor = self.clock.floor(host.now()).filter(|_| ack.time.is_none());
         }
         host.send(to, Message::Group(member.group, GroupMessage::Ack(ack)));
     }

@@ -55,8 +55,8 @@ impl Node {
         self.saver.hear_of(ack.archive);
         self.raise_term(ack.term);
         // So no quorum read passes on a time that has missed a pause.
-        if self.leader.is_some() && ack.time.is_some_and(|it| self.clock.is_behind(it, host.now()))
-        {
+        let time = ack.time.map(|it| (it.era, it.time)).or(ack.floor);
+        if self.leader.is_some() && time.is_some_and(|it| self.clock.is_behind(it, host.now())) {
             self.notice_pause(host.now());
         }
         let (Some(member), Some(leader)) = (&self.member, &mut self.leader) else { return };
@@ -77,6 +77,9 @@ impl Node {
         let Some(age) = leader.round.checked_sub(ack.round) else {
             return self.dissolve("its leader's memory was rolled back", host);
         };
+        if time.is_some_and(|it| self.clock.is_near(it, answered)) {
+            follower.bore_out = ack.round;
+        }
         let timed = ack.time.zip(leader.sent.get(age as usize));
         let timed = timed.map(|(reading, &asked)| TimedReading { asked, reading, answered });
         leader.timekeeping.hear(from, ack.round, timed);
@@ -130,8 +133,9 @@ impl Node {
         let (term, round, incarnation) = (member.term, leader.round, member.incarnation);
         let archive = self.saver.notes().archive;
         let own = leader.followers.entry(self.id).or_default();
-        own.ack = Some(Ack { term, round, incarnation, holds, archive, time: None });
+        own.ack = Some(Ack { term, round, incarnation, holds, archive, time: None, floor: None });
         own.heard = Some(now);
+        own.bore_out = self.clock.at(now).map_or(0, |_| round);
 
         let Proposal { agreed, entry } = &member.accepted;
         let answered =
@@ -139,6 +143,10 @@ impl Node {
         if answered > leader.answered {
             (leader.answered, leader.answered_at, self.led_at) = (answered, now, Some(now));
         }
+        let borne_out = agreed.quorum_value(|edge, seat| {
+            leader.seated(edge, seat).map_or(0, |_| leader.followers[&edge].bore_out)
+        });
+        leader.borne_out = leader.borne_out.max(borne_out);
         let awaits_entry = entry.is_some() && holds.head.slot + 1 == agreed.head.slot;
         if holds.head != agreed.head && !awaits_entry {
             leader.doubt("the history has an entry that the group lacks");
@@ -173,7 +181,7 @@ impl Node {
         while let (Some(member), Some(leader)) = (&self.member, &mut self.leader)
             && member.applied.version.term == member.term
             && !leader.timekeeping.is_unproven
-            && let Some(read) = leader.reads.pop_front_if(|read| read.round <= leader.answered)
+            && let Some(read) = leader.reads.pop_front_if(|read| read.round <= leader.borne_out)
         {
             let reading = self.clock.reading(read.arrived, host.now());
             let Some(reading) = reading.filter(|_| member.applied.serves) else { continue };

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidecast_wire::time::Time;
+use tidecast_wire::time::{FleetTime, Time};
 
 use super::agreed::{Agreed, Proposal, Version};
-use crate::clock::Reading;
+use crate::clock::{Era, Reading};
 use crate::history::chain::Summary;
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Incarnation, Place, Stamp};
@@ -85,6 +85,8 @@ pub struct Ack {
     pub holds: Holds,
     pub archive: ArchiveId,
     pub time: Option<Reading>,
+    /// What it has counted since it heard of the era, if it has no time to give.
+    pub floor: Option<(Era, FleetTime)>,
 }
 
 /// How far a member has got.

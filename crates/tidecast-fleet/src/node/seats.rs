@@ -59,8 +59,11 @@ impl Node {
             Body::Voters(Voters::of(voters.new.clone()))
         } else {
             let old = Some(&voters.new).filter(|_| !host.breaks(Rule::JointVoters));
-            // A lost archive is seeded from most of the new voters' copies, so those must count.
-            let is_fit = |edge| self.up_to_date(edge, now).is_some_and(|ack| ack.holds.vouches);
+            // A lost archive is seeded from most of the new voters' copies, so those must count. Reads need their times.
+            let is_fit = |edge| {
+                self.up_to_date(edge, now)
+                    .is_some_and(|ack| ack.holds.vouches && (ack.time.is_some() || edge == self.id))
+            };
             let joint = Voters { new: members.better_voters(is_fit, is_dead)?, old: old.cloned() };
             Body::Voters(Some(joint).filter(|joint| joint.is_quorum(is_fit))?)
         };

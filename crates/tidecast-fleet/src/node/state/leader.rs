@@ -23,6 +23,8 @@ pub struct Leader {
     pub round: u64,
     pub answered: u64,
     pub answered_at: Time,
+    /// The last that a quorum has answered with a time like its own. Edges with none can't show that it missed a pause.
+    pub borne_out: u64,
     /// When the latest rounds were sent, newest first.
     pub sent: VecDeque<Time>,
     pub has_news: bool,
@@ -40,6 +42,8 @@ pub struct Follower {
     pub heard: Option<Time>,
     pub offered: Option<(Version, Time)>,
     pub read_at: Option<Time>,
+    /// The last round that it answered with a time like the leader's.
+    pub bore_out: u64,
 }
 
 #[derive(Clone)]
