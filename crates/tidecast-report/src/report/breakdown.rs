@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
-use super::row::{Row, rank, to_micros};
+use super::row::{ConsoleKind, Row, rank, to_micros};
 use crate::record::Outcome;
 
 /// The console library's name for the time that is not above 1.
@@ -38,7 +38,10 @@ pub struct TimeAbove {
 
 impl Breakdown {
     pub(super) fn new(rows: &[Row]) -> Self {
-        let complete = rows.iter().filter(|row| row.outcome == Outcome::Complete);
+        // Only a sample of summary consoles say where their time went.
+        let is_sampled = |row: &Row| row.kind == ConsoleKind::Whole || !row.time_s.is_empty();
+        let complete =
+            rows.iter().filter(|row| row.outcome == Outcome::Complete && is_sampled(row));
         let mut sorted: Vec<_> = complete.filter_map(|row| Some((row.stretch?, row))).collect();
         sorted.sort_by(|a, b| a.0.total_cmp(&b.0));
         let count = sorted.len();

@@ -28,6 +28,12 @@ fn a_report_keeps_the_kinds_apart_and_compares_twins() {
 }
 
 #[test]
+fn the_breakdown_leaves_out_those_that_kept_no_account() {
+    let told = summarised(|rest| rest[80].time_spent = [("parity".to_owned(), 4.0)].into());
+    assert!(told.figures.breakdown.slowest.causes["parity"] > 0.1);
+}
+
+#[test]
 fn rounding_a_record_hides_no_breach() {
     let silent = summarised(|rest| rest[7].observations = blocks_at(&[1.0, 11.002, 12.0]));
     assert_caught(&silent, "promises.longest_silence_s");
