@@ -26,7 +26,7 @@ use crate::streams::Streams;
 use crate::tls;
 use crate::traffic::second_of;
 use crate::world::{START, Surroundings};
-use crate::{Breach, Firewall, Intake, Sabotage, Scenario, Trouble};
+use crate::{Breach, Cause, Firewall, Intake, Sabotage, Scenario, Trouble};
 
 pub(crate) struct Console {
     index: usize,
@@ -97,6 +97,9 @@ impl Restraints {
             Firewall::Channels => way != Way::Channel,
             Firewall::Outgoing => way != Way::Up,
             Firewall::Quic => datagram.len() == PROBE.len(),
+            Firewall::Handshakes => {
+                way != Way::Up || Cause::of_unicast(datagram) != Cause::Handshake
+            }
             Firewall::Large => datagram.len() <= 1000,
         })
     }

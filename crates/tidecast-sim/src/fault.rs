@@ -120,6 +120,8 @@ pub enum Firewall {
     All,
     /// All but probes and their answers.
     Quic,
+    /// Those that begin a connection.
+    Handshakes,
     /// Those of over 1,000 bytes.
     Large,
     /// Those of channels.

@@ -334,8 +334,9 @@ impl Connections {
         self.dialer.is_path_full =
             download.is_path_full() || self.current.as_ref().is_some_and(|it| it.is_queued(now));
         self.dialer.silence = now - download.last_news();
+        let is_late = !held && unanswered_since.is_some_and(|since| now - since >= SHORT_PATIENCE);
         if let Some((edge, request)) =
-            self.pass_holder.show(now, download.pass_request(), &mut self.dialer)
+            self.pass_holder.show(now, download.pass_request(), is_late, &mut self.dialer)
         {
             self.endpoint.send_bare(edge, request);
         }

@@ -1,8 +1,8 @@
 //! When a member shows its key pass, and to which edge.
 //!
 //! A whole crowd may lack a key at once, perhaps because the fleet has none. So for each key a
-//! console goes round the fleet only once, at gaps that fill the time that it has left. It does
-//! the same for each change of channel.
+//! console goes round the fleet only once, at gaps that fill the time that it has left. One that
+//! changes channel asks at that pace for as long as its last channel's keys would have lasted.
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -40,6 +40,8 @@ pub(super) struct PassHolder {
     next_try: Time,
     /// When it began to ask for another channel.
     joining_since: Option<Time>,
+    /// When the keys end of the channel that it is on, or was last on.
+    keys_end: Time,
     due: Option<Time>,
     /// The messages of an answer, until the download has them.
     answer: Option<Vec<u8>>,
@@ -59,6 +61,7 @@ impl PassHolder {
             next_edge,
             next_try,
             joining_since: None,
+            keys_end: Time::default(),
             due,
             answer,
         }
@@ -93,6 +96,7 @@ impl PassHolder {
         &mut self,
         now: Time,
         request: Option<(Ask, Option<Time>)>,
+        is_edge_late: bool,
         dialer: &mut Dialer,
     ) -> Option<(SocketAddr, Vec<u8>)> {
         self.due = None;
@@ -101,21 +105,23 @@ impl PassHolder {
         let (pass, (ask, keys_end)) = self.pass.as_ref().zip(request)?;
         let leads = if self.is_renewed && keys_end.is_some() { LATER_LEAD } else { FIRST_LEAD };
         let lead = leads.start + (leads.end - leads.start).mul_f64(self.turn);
-        let end = match keys_end {
-            Some(end) => end,
+        self.keys_end = keys_end.unwrap_or(self.keys_end);
+        let start = match keys_end {
+            Some(end) => end - lead,
             // An edge that answers decides on joins, and counts them on its links.
-            None if dialer.need().is_none() => return None,
+            None if dialer.need().is_none() && !is_edge_late => return None,
             None => {
                 self.next_try = joining_since.map_or(Time::default(), |_| self.next_try);
-                *self.joining_since.insert(joining_since.unwrap_or(now)) + lead
+                *self.joining_since.insert(joining_since.unwrap_or(now))
             }
         };
+        let end = keys_end.unwrap_or(self.keys_end.max(start + lead));
         if is_back {
             // The crowd has just sent its probes. Half of the time is kept for more tries.
             let rest = PATIENCE.mul_f64(0.5 + self.turn / 2.0).min((end - LAST_LEAD - now) / 2);
             self.next_try = self.next_try.max(now + rest);
         }
-        let (due, count) = (self.next_try.max(end - lead), dialer.edges().len());
+        let (due, count) = (self.next_try.max(start), dialer.edges().len());
         self.due = Some(due).filter(|due| *due < end - LAST_LEAD && count > 0);
         self.due.filter(|due| now >= *due)?;
         let is_first = self.next_try < due;

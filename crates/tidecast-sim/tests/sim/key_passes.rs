@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use tidecast_sim::{Breach, Disk, Fault, Mode, Outcome, Sabotage, Scenario, Trouble, run};
+use tidecast_fabric::Change;
+use tidecast_sim::{
+    Breach, Disk, Fault, Firewall, Intake, Mode, Outcome, Sabotage, Scenario, Trouble, in_parallel,
+    run,
+};
 
 const CONSOLES: usize = 12;
 
@@ -100,4 +104,45 @@ fn they_go_on_from_one_part_to_the_next() {
     assert!(speed(1.0) > 0.98);
     let speed = speed(20.0);
     assert!(speed > 0.98, "with parts, they kept {speed} of their speed");
+}
+
+/// The seconds until a console has nine tenths of a title of 45 s, in parts. Its handshakes get
+/// nowhere from second 7.
+fn seconds_in_parts(edge_dies: u64, more: Option<Fault>) -> usize {
+    let mode = Mode::Measured { until: Duration::from_secs(60) };
+    let (length, scale, decode_rate) = (100_000_000, 50.0, 5e6);
+    let mut it = Scenario { length, scale, decode_rate, mode, ..Scenario::steady(3, 1) };
+    (it.provider.slowest_line_bps, it.provider.fastest_line_bps) = (2_500_000, 20_000_000);
+    it.customers[0].rate_bps = 20_000_000;
+    let death = from(edge_dies, Trouble::KillEdges(vec![1], Disk::Kept));
+    it.faults = vec![from(7, Trouble::BlockUdp(0, Firewall::Handshakes)), death];
+    it.faults.extend(more);
+    let (outcome, mut bytes) = (run(&it, false).unwrap(), 0);
+    assert!(keys_by_pass(&outcome) > 0, "it was another edge's console");
+    let is_enough = |second: &Intake| {
+        bytes += second.needed_bytes;
+        bytes >= length / 10 * 9
+    };
+    outcome.intake[0].iter().position(is_enough).unwrap_or(usize::MAX)
+}
+
+/// The most seconds that a fault costs that console, when it begins around the end of a part.
+fn worst_delay(with_fault_at: fn(u64) -> usize) -> usize {
+    let took = in_parallel(&Vec::from_iter(22..29), 2, |&second| with_fault_at(second));
+    took.into_iter().max().unwrap().saturating_sub(seconds_in_parts(7, None))
+}
+
+#[test]
+fn one_whose_edge_dies_just_before_a_part_ends_idles_only_briefly() {
+    let delay = worst_delay(|second| seconds_in_parts(second, None));
+    assert!(delay <= 2, "{delay} s");
+}
+
+#[test]
+fn one_that_is_unheard_for_5_s_as_a_part_ends_joins_the_next_when_it_is_heard_again() {
+    let delay = worst_delay(|second| {
+        let outage = from(second, Trouble::Line(0, Change::BlockUnicast));
+        seconds_in_parts(7, Some(Fault { lasts: Duration::from_secs(5), ..outage }))
+    });
+    assert!(delay <= 7, "{delay} s");
 }
