@@ -55,8 +55,17 @@ Four pinned tests failed, and in none had a pass been at fault. Each was a fault
 A pass first named one channel, so its holder stalled at the end of a part. It now holds the open layers of every channel, and the request names one. A request with no epoch is a join, whose answer
 announces the channel and has every key that a session's would. Only joins have the padding for that.
 
-A console joins by pass only if it left its last channel by choice, and only while it is looking for another edge. Letting one whose keys had run out join so was set aside on paper: answers are not
+A console joins by pass only if it left its last channel by choice, and only while its edge is silent. Letting one whose keys had run out join so was set aside on paper: answers are not
 shaped to links, and after an outage 3,000 of them would be 12 Mbit on a link of 14.
+
+### A holder that idled between parts
+
+One real download had stood still at the end of a part. We could not bring that back: not in about 50 simulated runs with a dead edge, nor with three real consoles in a full fleet. Moving faults across the end of a part did find two ways to idle.
+
+| Fault | Before | Now |
+|---|---|---|
+| Its packets go unheard for 5 s from just before the change | It asked for 3.5 to 5 s, and then stayed off every channel until it had a connection | It asks until its last channel's keys would have ended |
+| Its edge dies up to 3 s before the change | It idled about 3 s, until it looked for another edge | It shows its pass once its edge is 0.7 s late, unless it was told to hold off. It idles under 2 s |
 
 ## What is left
 

@@ -86,3 +86,61 @@ and unicast fell from 12 Gbit/s to about 1.5. After the kills the channel carrie
    Stopping the fabric's process for a moment brings the rise back with 6,000 consoles on one machine.
 2. **Find why edges were full** when the mean was 83,000. Home edges are chosen by a hash, and 32 regions may be too few to spread evenly. In the eighth, edges that came back also stayed empty.
 3. **Give summaries more room.** 42,000 on eight such cores is too many once anything disturbs them. Have the records say when a host lagged.
+
+## The storm was the lab's
+
+The records of the whole show its start. At 98 s unicast rose, at 99 and 100 s the channel dipped, and at 100 s the crowd sent 994,000 packets in place of 140,000.
+The sender shared its host with another edge, and that host's one switch thread was 61% busy before. It fell up to 1.4 s behind in the run.
+
+We counted what consoles send, by kind, first in the simulation and then in the lab.
+
+| Fault, with 40 simulated consoles | Packets up in the worst 2 s, where a calm run has up to 30 |
+|---|---|
+| The sender is frozen for 150, 400 or 800 ms again and again, or once for 2 s | 35 to 38. A standby takes over, and only the sender's own consoles move |
+| Multicast is blocked for 0.3 or 0.8 s, or for 0.2 s in every 0.5 | 35 to 40 |
+| Multicast is blocked for 2 s | 607, as all turn to unicast after 1.6 s. That is meant, and edges ration it. It was not tried on a crowd |
+
+So a late sender was not the cause. In the lab, 2,000 summary consoles and three edges ran as four hosts on four cores. The sender's host had its fabric stopped for 0.3 s fifteen times, and then for 1.2 s three times.
+Each row is one run.
+
+| Build | Most packets in 4 s, over the usual | Longest wait | What consoles did |
+|---|---|---|---|
+| Before | 4.9 | 9.6 s | All drained. 205 breakers tripped, and the backbone was crowded until the run ended |
+| Lines wait for late tallies, which count as of when they were due | 1.8 | 2.0 s | Most still drained, and half took the queue for another download's |
+| And the wait behind a bunch is not counted either | 1.5 | 1.8 s | No more changed their rates than usual |
+
+The lab had three faults.
+
+- **A line that had passed a slice never saw its tallies.** Reports now say how far they are complete, lines wait there, and the console is told that this is no silence. A larger fixed allowance was set aside on paper, as it delays every new layer as much.
+- **A switch that was behind bunched packets.** It reads unicast from other sockets, so the links' clocks ran ahead of the channel. That looked just like a queue. Reading all sockets in time order was set aside on paper, since it makes all of that host's unicast late too.
+- **Below a crowded link, a summary console never probed again.** Its turns are 0.8 s apart, and rate control took any gap over 0.6 s for trouble that had just ended.
+
+The reaction of consoles and edges was right for what they were shown, but it loaded the switch further. In the eighth, even whole consoles left about an eighth of their time unused and made 400 to 1,200 joins and leaves.
+We put that down to the same cause, as the mended run below has neither. Stopping the host of summaries instead, for 0.3 s twenty times and 1.5 s four times, drew no more packets than usual.
+
+Summary consoles still hear no skip notices. When the sender was stopped for 60 ms twenty times, 5 of 2,000 tested their line for a cap.
+
+## Why two edges were full
+
+Our guess about home edges was wrong: with 32 regions every edge is a home of each. The edges that gained were 7, 15 and 23, and those shared hosts with 19, 3 and 11, which were killed.
+All hosts were short of CPU in the storm, so their edges refused newcomers, and only those three had any to spare. The limit of 130,000 then did its job. Nothing was changed.
+
+## Slow lines
+
+With the lab mended, 2,000 summary consoles of 25 to 150 Mbit/s played the morning to its end, through its three failures and the stalls above. It exited 0, with a median of 1.172, a p99 of 1.234 and 0.05% by unicast.
+
+| A console of 27 Mbit/s, whose bare bytes take 880 s | Seconds |
+|---|---|
+| The code's surplus rows for the whole title, of which it lacked a sixteenth | About 65 |
+| Duplicates | 60 |
+| Headers | 58 |
+| Unused line | 17 |
+
+The surplus is 0.4% of a whole download, and shows only because the scenario starts slow lines near their end. We left the scenario as it is.
+A larger top-up was set aside on paper. A block of this title is 1 MB, and each needy generation takes one. Going from 9 blocks to 40 would save about 11 s of duplicates, cost 9 s of the line, and pass the 0.1%.
+
+## The hosts for another attempt
+
+A summary console costs 125 to 160 µs a second in its first minute, with a flat profile, so a host of eight cores should have about 31,000.
+A switch spends about 0.25 of its core on each gigabit of channels through 32 regions. Channels go to edges 3, 15, 17, 16 and 2, so each edge should have a host of its own.
+The two hosts of whole consoles lost 0.07% of all packets, where 0.1% voids a run, and one is enough.
