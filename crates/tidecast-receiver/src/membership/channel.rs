@@ -23,6 +23,7 @@ use tidecast_wire::time::Time;
 
 use super::authenticator::Authenticator;
 use super::flow_queues::FlowQueues;
+use super::holes::Holes;
 use super::keyring::Epoch;
 use super::layer::Layer;
 use super::packet::{Packet, Verdict};
@@ -60,6 +61,7 @@ pub(crate) struct Channel {
     keys: Vec<(ChannelKey, Epoch)>,
     authenticator: Authenticator,
     queues: FlowQueues,
+    holes: Holes,
     layers: Vec<Option<Box<Layer>>>,
     /// Since when it has been on some layer with no packet, and when it last joined afresh for that.
     silent_since: Time,
@@ -91,6 +93,7 @@ impl Channel {
             authenticator: Authenticator::new(announce.channel, plan.layers.len()),
             layers: plan.layers.iter().map(|_| None).collect(),
             queues: FlowQueues::default(),
+            holes: Holes::default(),
             silent_since: Time::default(),
             renewed: Time::default(),
             wary_until: Time::default(),
@@ -114,16 +117,29 @@ impl Channel {
             layer.heard = Some((layer.heard.map_or(arrived, |(first, _)| first), arrived));
         }
         self.silent_since = self.silent_since.max(arrived);
-        if let Some(advance) = layer.opened.note(number).filter(|_| arrived >= self.wary_until) {
-            let has_skipped = advance > 0 && std::mem::take(&mut layer.has_skipped);
-            let advance = if has_skipped { 1 } else { advance };
+        let epochs = u32::try_from(layer.schedule.sequence(number)).ok()?;
+        let due = EPOCH_LENGTH * epochs + layer.schedule.due(number);
+        let quickest = || {
+            self.layers
+                .iter()
+                .flatten()
+                .filter(|it| it.left.is_none())
+                .map(|it| it.packet_interval)
+                .min()
+        };
+        self.holes.note(due, || quickest().unwrap_or_default());
+        let layer = self.layers[usize::from(index)].as_mut()?;
+        if let Some(mut advance) = layer.opened.note(number).filter(|_| arrived >= self.wary_until)
+        {
+            if advance > 0 && std::mem::take(&mut layer.has_skipped) {
+                advance -=
+                    self.holes.excuse(&mut layer.excused, layer.packet_interval).min(advance - 1);
+            }
             let own = arrival(&self.keys, layer, arrived, number, advance)?;
             let is_held = layer.left.is_none();
             listener(Heard::Arrival(if is_held { self.queues.note(index, own) } else { own }));
         }
         let (interval, place) = (layer.schedule.interval(number), layer.schedule.place(number));
-        let epochs = u32::try_from(layer.schedule.sequence(number)).ok()?;
-        let due = EPOCH_LENGTH * epochs + layer.schedule.due(number);
         let packet = Packet { arrived, layer: index, number, interval, due, tag: tagged.tag };
         self.authenticator.hold(packet, tagged.symbol);
         if let Some(key) = tesla::disclosed(&self.layout, place.column, tagged.symbol) {
@@ -410,6 +426,7 @@ impl Channel {
             heard: None,
             left: None,
             has_skipped: false,
+            excused: self.holes.total(),
             opened: Default::default(),
             authenticated,
             row,

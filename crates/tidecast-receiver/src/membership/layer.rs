@@ -27,6 +27,8 @@ pub(super) struct Layer {
     pub left: Option<Time>,
     /// Whether a notice says that the packets before its next were skipped.
     pub has_skipped: bool,
+    /// The channel's holes as of its join or its last notice.
+    pub excused: Duration,
     /// The numbers of the packets that opened, and of those that proved true.
     pub opened: Numbers,
     pub authenticated: Numbers,

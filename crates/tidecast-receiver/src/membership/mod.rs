@@ -3,6 +3,7 @@
 mod authenticator;
 mod channel;
 mod flow_queues;
+mod holes;
 mod keyring;
 mod layer;
 mod numbers;

@@ -36,10 +36,13 @@ impl Transfer {
     pub fn hear_notice(&mut self, at: Time, notice: SkipNotice) {
         let Some(channel) = self.membership.granted_mut() else { return };
         if let Some(flowing_since) = channel.hear_notice(at, notice) {
-            let pause = self.pauses.note_notice(at, flowing_since);
-            let bits = channel.joined_bps() * (pause.end - pause.start).as_secs_f64();
-            self.breaker.note_skipped(bits / self.layout.packet_bits() as f64);
-            self.monitor.note_pause(pause);
+            let packets_a_second = channel.joined_bps() / self.layout.packet_bits() as f64;
+            let pause = self.pauses.note_notice(at, flowing_since, packets_a_second);
+            if !pause.is_empty() {
+                self.breaker
+                    .note_skipped(packets_a_second * (pause.end - pause.start).as_secs_f64());
+                self.monitor.note_pause(pause);
+            }
             self.membership.read_delay.latest = at;
         }
     }
