@@ -27,6 +27,8 @@ The router's repeater tells each tunnel the groups of the *earlier* ones, so no 
 
 - **A slow leader.** The follower probes from the leader's layers after 2.8 s, unless it has seen the leader fill the line, and then after 30 s and ever more rarely. It follows again if the leader has three quarters of what it found.
   A first version probed after 1 s, and its probe fell in the leader's first drain. The price is up to 2.8 s at a capped leader's rate.
+  An independent test then capped the leader in mid-download, and the follower took 59 s for 35. It now also probes a second after the leader gives up a quarter of its rate on a calm line.
+- **A capped follower** takes those of the leader's layers that fit, if they come to nine tenths of its cap. Without that condition it took 1.65 times its time.
 - **A slow follower.** It stops following once it has lost a tenth of its packets in each of six seconds, which outlasts any overload of the leader's.
 
 | Copies sent for each packet on the line | Start 0.1 s apart | 0.3 s | 0.7 s |
@@ -54,4 +56,5 @@ On 24 seeds the lines then carried 1.216 to 1.242 copies, and 1.140 to 1.163 wit
 
 With all of that mended, at a load average of 100 to 200, the real lines still carried 1.17 to 1.36 copies with no dip and 1.31 to 1.51 with one. The edge could not send its layers on time, so first climbs went up to 194 Mbit/s on a line of 24.
 What a line carries in vain is line time, and measures the machine as much as the product. So the bounds of 1.25 and 1.3 are now the simulation's, on six seeds each.
-The tests on the kernel keep their bounds on unicast and their hashes, and allow two copies.
+The tests on the kernel keep their bounds on unicast and their hashes, and allow two copies. That is looser on the kernel, where the backbone's cut would now pass.
+With `QUIET_HOST` set they have their old bounds. Applying those whenever the edge reports no late packet was not chosen, since a late console or shaper wastes as much and reports nothing.

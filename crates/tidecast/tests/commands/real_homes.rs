@@ -2,7 +2,7 @@
 //! that take 2 s, a rate that changes, and someone else downloading. Bytes are judged, and never time.
 //!
 //! How much a line carries in vain depends on how promptly each process runs. So the simulation's tests of the same
-//! homes have the close bounds on that.
+//! homes have the close bounds on that. They apply here too if `QUIET_HOST` is set.
 
 use std::fs;
 use std::io::{self, Read};
@@ -28,7 +28,9 @@ const TCP_OVERHEAD: f64 = 1514.0 / 1448.0;
 
 #[test]
 fn shaped_lines_with_slow_leaves_are_served_by_multicast() {
-    Bridge::run("192.0.2.", "/24", |bridge| release(bridge, Trouble::None).assert_within(0.05));
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        release(bridge, Trouble::None).assert_within(0.05, 1.25)
+    });
 }
 
 #[test]
@@ -44,7 +46,7 @@ fn a_tcp_download_keeps_its_share_of_the_line() {
 
 #[test]
 fn lines_that_slow_and_recover_stay_on_multicast() {
-    Bridge::run("192.0.2.", "/24", |bridge| release(bridge, Trouble::Dip).assert_within(0.01));
+    Bridge::run("192.0.2.", "/24", |bridge| release(bridge, Trouble::Dip).assert_within(0.01, 1.3));
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -64,10 +66,11 @@ struct Outcome {
 }
 
 impl Outcome {
-    fn assert_within(&self, most_unicast: f64) {
+    fn assert_within(&self, most_unicast: f64, most_copies: f64) {
+        let most_copies = std::env::var_os("QUIET_HOST").map_or(2.0, |_| most_copies);
         assert!(self.unicast < most_unicast, "{} of the bytes went by unicast", self.unicast);
         for home in &self.homes {
-            assert!(home.carried < 2.0, "the line carried {} copies", home.carried);
+            assert!(home.carried < most_copies, "the line carried {} copies", home.carried);
         }
     }
 }

@@ -29,6 +29,8 @@ pub(super) struct Housemate {
     since: Option<Time>,
     /// When it next tries for more than the leader takes.
     trial: Doubt,
+    /// The most that it has held since it last met congestion.
+    calm_bps: f64,
     /// Until when it does not follow, after it has failed to keep up.
     shunned: Doubt,
 }
@@ -69,13 +71,18 @@ impl RateController {
             gauge.congestion(&samples, gauge.span(3), HEAVY_LOSS / 2.0).is_some()
                 || samples.covers(STEADY_SPAN) && gauge.queued(&samples) > 1.0 - MOSTLY
         };
+        let is_calm = samples.last(gauge.span(3)).is_some_and(|it| gauge.is_calm(&it));
+        self.housemate.calm_bps = if is_calm { self.housemate.calm_bps.max(rate_bps) } else { 0.0 };
+        // The line gave the leader no reason to take so much less.
+        let has_slowed =
+            rate_bps < NEAR * self.housemate.calm_bps && now - self.changed > STEADY_SPAN;
         if (0..OVERLOAD).all(was_lossy) {
             self.housemate.shunned.put_off(now, 2 * DOUBT);
             (self.housemate.since, self.beliefs.line_bps) = (None, 0.0);
         } else if self.housemate.trial.is_untested() && has_met_limit() {
             // The leader has filled what they share, which is all that a trial could show.
             self.housemate.trial.put_off(now, 2 * DOUBT);
-        } else if now >= self.housemate.trial.at {
+        } else if has_slowed || now >= self.housemate.trial.at && !was_lossy(0) {
             self.try_for_more();
         }
         true
@@ -95,7 +102,9 @@ impl RateController {
             true => theirs,
             false => self.menu.only(theirs).settle(self.menu.limit_bps, self.layers & theirs),
         });
-        layers.filter(|it| !it.is_empty() && self.menu.allows(*it))
+        // Under a cap, a few of those layers may fit it too badly.
+        let least_bps = FULL * self.menu.rate(theirs).min(self.menu.limit_bps);
+        layers.filter(|it| self.menu.rate(*it) > least_bps && self.menu.allows(*it))
     }
 
     fn is_far_below_any_line(&self, rate_bps: f64) -> bool {
@@ -104,12 +113,82 @@ impl RateController {
 
     fn try_for_more(&mut self) {
         self.housemate.trial.put_off(self.now, 2 * DOUBT);
-        self.housemate.since = None;
+        (self.housemate.since, self.housemate.calm_bps) = (None, 0.0);
         if self.is_far_below_any_line(self.rate()) {
             self.beliefs = Beliefs { available_bps: self.slowest_line_bps, ..Beliefs::default() };
             self.restart(self.least_layers());
         } else {
             self.probe();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::path::{Arrival, Gateway, Monitor};
+    use crate::policy::layers::Menu;
+
+    const PACKET_BITS: f64 = 1e4;
+    const TURN: Duration = Duration::from_millis(20);
+
+    /// The Mbit/s held after each second, on a path that carries so many, beside a leader that holds 48
+    /// until it is capped at 16.
+    fn follow(path_mbit: f64, capped_at: u32, seconds: u32) -> Vec<f64> {
+        let menu = Menu::new(&[1e6, 2e6, 4e6, 8e6, 16e6, 32e6, 64e6, 128e6, 256e6], 9, 8);
+        let (mut now, mut monitor) = (Time(100 * STEADY_SPAN), Monitor::default());
+        let mut rate = RateController::new(now, 25e6, PACKET_BITS);
+        let mut gateway = Gateway::default();
+        let mut turn = |second| {
+            let sent = (rate.rate() * TURN.as_secs_f64() / PACKET_BITS) as u32;
+            let came = sent.min((1e6 * path_mbit * TURN.as_secs_f64() / PACKET_BITS) as u32);
+            for nth in 0..came {
+                let advance = (sent * (nth + 1) / came - sent * nth / came).into();
+                monitor.note(Arrival { at: now + TURN * nth / came, lateness: 0.0, advance });
+            }
+            now += TURN;
+            rate.decide(Conditions {
+                now,
+                menu,
+                link: Default::default(),
+                housemates: LayerSet::NONE.with(4).with(if second < capped_at { 5 } else { 4 }),
+                monitor: &mut monitor,
+                gateway: &mut gateway,
+                settled: Some(Time::default()),
+                missing_bytes: 1 << 32,
+                silence: Duration::ZERO,
+                unicast_bytes: 0,
+                spare_unicast: false,
+            });
+            rate.rate() / 1e6
+        };
+        (0..seconds).map(|second| (0..50).fold(0.0, |_, _| turn(second))).collect()
+    }
+
+    #[test]
+    fn a_follower_keeps_to_a_leader_that_fills_the_line() {
+        let held = follow(50.0, 120, 120);
+        assert!(held.iter().filter(|it| **it == 48.0).count() > 110, "{held:?}");
+    }
+
+    #[test]
+    fn a_follower_outgrows_a_slow_leader() {
+        let held = follow(300.0, 30, 30);
+        assert!(held[9..].iter().all(|it| *it > 250.0), "{held:?}");
+    }
+
+    #[test]
+    fn a_follower_soon_gets_its_rate_back_when_its_leader_is_capped() {
+        let held = follow(50.0, 10, 30);
+        assert!(held[15..].iter().all(|it| *it > 45.0), "{held:?}");
+    }
+
+    #[test]
+    fn a_follower_whose_own_path_is_slower_seldom_overfills_it() {
+        let held = follow(20.0, 300, 300);
+        assert!(held[9..30].iter().all(|it| (15.0..24.0).contains(it)), "{held:?}");
+        assert!(held.iter().filter(|it| **it > 30.0).count() < 30, "{held:?}");
     }
 }
