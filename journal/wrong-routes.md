@@ -70,3 +70,27 @@ Those commits hold three small changes that deserve a trial alone. A console joi
 And a probe shows only that a router's tunnel obeys a leave at once, while the line above it may take 2 s.
 
 The lab's homes that took 3 to 17% by unicast behind a router's repeater were not run again, so it is not known whether these causes explain them.
+
+## Notices that hid congestion
+
+An independent test forged 50 notices a second on each layer. A line of 4 Mbit/s then dropped 17% of its packets where it had dropped none, and a policer 24% for 5%. An edge that is always a little late sends as many true ones.
+
+| What a notice excuses | Dropped behind a queue | Behind a policer |
+|---|---|---|
+| Any gap in its layer's numbers, and the longest silence just before it | 17% | 24% |
+| Only numbers from a stretch of the schedule that no layer brought | 17% | 28% |
+| **Also only a silence of 8 ms and four packets' time** | 0.1% | 8.7%, and 8.3% with no forger |
+
+Each is one run. We had guessed that the numbers were the whole cause. But the usual 3 ms between two packets also counted as a pause, which made the line seem a sixth faster. The second rule was not tried alone.
+A home that lost 97% of its multicast was unfinished after 100 s beside the forger, and now takes 52 s, as it does without one.
+
+## Trickles that were never left
+
+The same tester limited some homes' multicast to between 8 and 400 kbit/s, behind a queue, on lines of 4 Mbit/s that need 24 s for the title.
+
+| Case | Cause | Now | Seconds, in one run |
+|---|---|---|---|
+| The limit begins in mid-download | Unicast had to beat the layers' best of the last ten minutes | That best is forgotten after 15 s under a fifth of the slowest line, if the edge has unicast to spare | 35 to 47 |
+| The link has a lower-effort class | No trial of unicast was allowed there | One is allowed after 5 s, if the layers are starved and the edge does not call the link crowded | 29 to 32 |
+
+Before, those homes were unfinished after 80 s. A lone console on a starved class now takes unicast as any download would, since the edge needs three homes to see that.

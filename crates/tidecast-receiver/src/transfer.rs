@@ -188,6 +188,7 @@ impl Transfer {
         // Where packets are handed over seldom, a look between two batches would learn nothing.
         let delay = self.membership.read_delay.delay;
         let look = if delay > SILENCE / 2 { delay } else { SILENCE / 4 };
+        let look = if self.next_turn <= now { Duration::ZERO } else { look };
         self.next_look = self.membership.granted().map(|_| now + look);
         let retry = Some(self.membership.refused_until).filter(|until| *until > now);
         [self.next_look, retry, self.membership.deadline(), self.fetches.sources.deadline(now)]

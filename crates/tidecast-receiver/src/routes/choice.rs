@@ -49,6 +49,8 @@ pub(crate) struct Reception {
     pub spare_unicast: bool,
     /// Whether channels have a lower-effort class. Unicast can then beat them at the neighbours' cost.
     pub is_lower_effort: bool,
+    /// Whether the edge says that one of its links has lately been full.
+    pub is_crowded: bool,
     /// Whether blocks that the application wants first are taking a part of the line.
     pub has_wanted_blocks: bool,
 }

@@ -39,6 +39,8 @@ pub(crate) struct Routes {
     meter: Meter,
     /// The most that layers have lately brought, and when they last came near that.
     best: (f64, Time),
+    /// When they last brought more than a trickle, or a link may have kept them from that.
+    worked: Time,
     /// From when unicast has had the line to itself, and has not brought enough.
     unicast_due: Time,
     rng: StdRng,
@@ -53,6 +55,7 @@ impl Routes {
             incumbent: None,
             meter: Meter::default(),
             best: Default::default(),
+            worked: Time::default(),
             unicast_due: Time::default(),
             rng: StdRng::seed_from_u64(seed),
         }

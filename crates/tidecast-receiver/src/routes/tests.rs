@@ -32,6 +32,9 @@ struct Home {
     mbit: [u64; 3],
     needed_bits: f64,
     capacity_bps: f64,
+    queue: Duration,
+    is_lower_effort: bool,
+    is_crowded: bool,
     /// Whether each repeater ignores leaves, the groups that it sends, and the messages that it got.
     ignores_leaves: [bool; 2],
     groups: [BTreeSet<IpAddr>; 2],
@@ -62,6 +65,9 @@ impl Home {
             mbit,
             needed_bits: 1e12,
             capacity_bps: 0.0,
+            queue: Duration::ZERO,
+            is_lower_effort: false,
+            is_crowded: false,
             ignores_leaves: [false; 2],
             groups: Default::default(),
             messages: [0; 2],
@@ -101,7 +107,7 @@ impl Home {
             capacity_bps: self.capacity_bps,
             measured_bps: 0.0,
             flowing_bps: 1e6,
-            queue: Duration::ZERO,
+            queue: self.queue,
             lines_bps: (25e6, 1e9),
             bits: self.bits,
             needed_bits: self.needed_bits,
@@ -109,7 +115,8 @@ impl Home {
             most_bps: 1e9,
             clears_in: Duration::ZERO,
             spare_unicast: true,
-            is_lower_effort: false,
+            is_lower_effort: self.is_lower_effort,
+            is_crowded: self.is_crowded,
             has_wanted_blocks: false,
         };
         self.routes.offer(Some(REPEATERS[0]), &REPEATERS[1..]);
@@ -223,6 +230,22 @@ fn multicast_that_lost_only_to_a_dip_of_the_line_is_taken_again() {
     assert_eq!(home.run(3), [PROVIDER]);
     home.mbit[0] = 100;
     assert_eq!(home.run(600), [Route::Native]);
+}
+
+#[test]
+fn multicast_that_falls_to_a_trickle_is_tried_against_unicast_but_not_in_a_dip() {
+    let mut home = Home { queue: 5 * STEP, ..Home::new([100, 0, 0]) };
+    home.run(10);
+    home.mbit[0] = 2;
+    assert_eq!((home.run(14), home.run(3)[0]), (vec![], Route::Unicast));
+}
+
+#[test]
+fn a_trickle_in_a_lower_effort_class_is_tried_against_unicast_unless_the_link_is_crowded() {
+    let home = || Home { queue: 5 * STEP, is_lower_effort: true, ..Home::new([2, 0, 0]) };
+    assert_eq!(Home { is_crowded: true, ..home() }.run(60), []);
+    let mut home = home();
+    assert_eq!((home.run(4), home.run(3)[0]), (vec![], Route::Unicast));
 }
 
 #[test]

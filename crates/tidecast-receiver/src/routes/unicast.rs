@@ -59,7 +59,14 @@ impl Routes {
         let now = reception.now;
         let Some(bps) = self.meter.glance_bps.filter(|_| self.takes_layers()) else { return };
         let bps = bps.max(reception.measured_bps);
-        if bps >= self.best.0 || now - self.best.1 > MEMORY {
+        if bps > LEAST_SHARE * reception.lines_bps.0 || !reception.spare_unicast {
+            self.worked = now;
+        }
+        // No line stays at a trickle for so long, so multicast alone may have fallen to one.
+        if bps >= self.best.0
+            || now - self.best.1 > MEMORY
+            || now - self.worked.max(self.best.1) > DOUBT
+        {
             self.best = (bps.max(self.meter.span_bps), now);
         } else if bps >= FULL * self.best.0 {
             self.best.1 = now;
@@ -110,8 +117,12 @@ impl Routes {
     fn unicast_deserves_trial(&mut self, reception: &Reception) -> bool {
         let best_bps = self.best.0;
         let share = match best_bps / reception.lines_bps.0 {
+            // The edge needs some seconds to say whether it is the class that is starved.
+            _ if reception.is_lower_effort && STEADY_SPAN * (self.meter.spans as u32) < RETRY => {
+                0.0
+            }
             ..STARVED => 0.5,
-            _ if self.current.route != Route::Native => 0.0,
+            _ if self.current.route != Route::Native || reception.is_lower_effort => 0.0,
             ..AS_SOLD => 2.0 * TRIAL_SHARE,
             _ if STEADY_SPAN * self.meter.spans as u32 > DOUBT => BLIND_SHARE,
             _ => 0.0,
@@ -157,7 +168,7 @@ impl Routes {
         let most_bps = WIFI_MULTICAST_BPS.min(low_bps).min(FULL * reception.most_bps);
         (self.meter.met_queue.is_some() || self.meter.choked_to.is_some())
             && self.best.0 < most_bps
-            && !reception.is_lower_effort
+            && !(reception.is_lower_effort && reception.is_crowded)
     }
 
     /// On unicast: says if that has failed its trial, or has stopped paying since.

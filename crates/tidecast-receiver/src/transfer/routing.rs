@@ -33,6 +33,10 @@ impl Transfer {
         let (Switch::Failover(route) | Switch::Trial(route) | Switch::Back(route, _)) = switch;
         self.routes.switch(now, route, &mut self.gateway, outbox);
         self.monitor.forget();
+        // No packet will prompt the turn that joins layers through a repeater.
+        if route.repeater().is_some() {
+            self.hurry();
+        }
         // Unicast that has stood in goes on until packets come. Otherwise the route is measured afresh.
         if !self.rate.is_silent() || !self.routes.takes_layers() {
             self.rate = RateController::new(now, self.lines.0, self.layout.packet_bits() as f64);
@@ -122,6 +126,7 @@ impl Transfer {
             poor_bps: (1.0 - CAP_TEST) * line_bps,
             most_bps,
             is_lower_effort: self.status.advice.lower_effort,
+            is_crowded: self.status.advice.is_crowded,
             has_wanted_blocks: !self.is_by_unicast && self.fetches.on_order() > 0,
             lines_bps: self.lines,
             clears_in: if takes_layers { clears_in } else { Duration::ZERO },
