@@ -56,6 +56,14 @@ These runs shared their cores with other work, and had no run with glibc beside 
 | Of 1,000 | 20.4, 18.1, 15.6 |
 | Stretch through the router at 250 Mbit/s | 1.162, 1.266, 1.460 |
 
+It was the machine. Three builds were later run in turn, three times each, while other work shared their cores. The benchmark counts all that runs on the repeater's core, so each build's runs differ more than the builds do.
+
+| Build | 25 Mbit/s | 100 | 1,000 |
+|---|---|---|---|
+| Before skip notices | 7.7, 7.8, 6.0 | 22.1, 26.8, 16.4 | 23.9, 22.2, 21.8 |
+| With them | 8.5, 10.0, 6.1 | 18.6, 21.8, 17.5 | 28.1, 25.1, 23.3 |
+| The same, with musl | 8.7, 6.0, 8.4 | 29.8, 16.3, 24.9 | 27.7, 21.9, 24.5 |
+
 ## Other implementations
 
 GrumpyOldTroll/amt worked in both directions at the first try, through NAT, over IPv4. Its gateway warns of the address that follows the query in our Membership Query, which RFC 7450 allows, and carries on.
