@@ -43,6 +43,11 @@ Consoles on native multicast have nobody to tell them, and are as before.
 A probe shows that a repeater obeys a leave at once. But a router's repeater must then leave upstream, which takes 2 s on this line. The console believed in fast leaves, judged its first drain just as the queue began to fall,
 and cut to 11 Mbit/s of 16. That is under what any line carries, so it then took 3.5 MB of 20 by unicast. Such a probe now shows nothing of leaves. Of 70 downloads since, one took any unicast.
 
+## One cut made a route poor
+
+With some fifty tests at once on three cores, `native_multicast_that_works_is_kept` failed once in four runs. A stall had cost the console a cut from 14 to 10 Mbit/s, just under what counts as poor.
+It tried the provider's repeater 3 s later, a second before its own next probe. A route that has lately been good, and still brings half of the poor rate, now has 10 s to recover.
+
 ## Three homes cut a backbone
 
 We guessed that `lines_that_slow_and_recover_stay_on_multicast` failed from load alone. The same homes in the simulation carried over its 1.3 copies on about two seeds in three, and up to 1.57.

@@ -133,7 +133,10 @@ impl Routes {
         if (self.current.route, other.route) == (Route::Unicast, Route::Native) {
             return self.deserves_retrial(reception, bps);
         }
-        let is_poor = bps < reception.poor_bps;
+        // One stall can cost a good route a cut, which rate control's next probe takes back.
+        let may_recover = 2.0 * bps > reception.poor_bps
+            && self.meter.last_good.is_some_and(|at| reception.now - at < 2 * RETRY);
+        let is_poor = bps < reception.poor_bps && !may_recover;
         let cost = (STEADY_SPAN + reception.clears_in).as_secs_f64();
         let is_worth = match is_poor {
             true => reception.needed_bits > 2.0 * cost * bps,

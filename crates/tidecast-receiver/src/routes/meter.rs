@@ -31,6 +31,8 @@ pub(super) struct Meter {
     /// What came in the last span, and the highest [`Self::rate_bps`] so far.
     pub span_bps: f64,
     pub peak_bps: f64,
+    /// When a span last ended that was not poor.
+    pub last_good: Option<Time>,
     /// How many spans have ended.
     pub spans: usize,
     /// When the route first brought anything. Spans and glances count from then.
@@ -72,6 +74,9 @@ impl Meter {
             self.span_bps = (bits - bits_then) as f64 / (clock - began).as_secs_f64();
             self.latest_bps[self.spans % SPANS] =
                 self.span_bps.max(std::mem::take(&mut self.capacity_bps));
+            if self.latest_bps[self.spans % SPANS] >= reception.poor_bps {
+                self.last_good = Some(reception.now);
+            }
             (self.began, self.spans) = (Some((clock, bits)), self.spans + 1);
             self.peak_bps = self.peak_bps.max(self.rate_bps().unwrap_or(0.0));
         }

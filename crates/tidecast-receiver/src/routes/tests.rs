@@ -223,6 +223,14 @@ fn a_route_is_not_poor_while_layers_that_were_left_crowd_it() {
 }
 
 #[test]
+fn a_good_route_that_becomes_a_little_poor_has_time_to_recover() {
+    let mut home = Home { needed_bits: 4e8, ..Home::new([24, 0, 24]) };
+    home.run(3);
+    home.mbit[0] = 15;
+    assert_eq!((home.run(9), home.run(3)), (vec![], vec![PROVIDER]));
+}
+
+#[test]
 fn multicast_that_lost_only_to_a_dip_of_the_line_is_taken_again() {
     let mut home = Home::new([100, 0, 100]);
     home.run(10);

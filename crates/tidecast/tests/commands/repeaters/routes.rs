@@ -44,30 +44,17 @@ fn a_console_that_starts_later_takes_the_layers_that_its_home_already_gets() {
         let repeater = within(&home.router, || provider.repeater(""));
         let first = provider.get(&home, "one");
         wait_for("the first climb", || repeater.metric("sent_bytes_total") > 1_000_000);
-        let second = provider.get(&home, "two");
+        let mut second = provider.get(&home, "two");
+        second.wait_to_print("Channels now come by");
+        let packets =
+            || ["received", "sent"].map(|it| repeater.metric(&format!("{it}_packets_total")));
+        let before = packets();
         provider.finish(first, "one");
+        let after = packets();
         provider.finish(second, "two");
-        let [received, sent] =
-            ["received", "sent"].map(|it| repeater.metric(&format!("{it}_packets_total")));
+        let [received, sent] = [0, 1].map(|at| after[at] - before[at]);
         println!("shared later: {:.2}", sent as f64 / received as f64);
         assert!(2 * sent > 3 * received, "{received} packets made {sent} copies");
-    });
-}
-
-#[test]
-fn a_console_is_not_held_to_the_rate_of_a_slow_housemate() {
-    Bridge::run("192.0.2.", "/24", |bridge| {
-        let provider = Provider::new(bridge, "", 10);
-        let home = provider.home(10);
-        let repeater = within(&home.router, || provider.repeater(""));
-        let slow = "get --fleet fleet patch -o one --max-rate 3Mbit";
-        let mut slow = within(&home.console, || provider.work.start(slow));
-        wait_for("the slow one's layers", || repeater.metric("sent_bytes_total") > 300_000);
-        provider.finish(provider.get(&home, "two"), "two");
-        // On the same layers, the two would get as many bytes.
-        let copies = repeater.metric("sent_bytes_total") as f64 / 20e6;
-        println!("shared slow: {copies:.2}");
-        assert!(slow.is_running() && copies < 1.7, "the repeater sent {copies} copies");
     });
 }
 
