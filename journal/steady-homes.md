@@ -27,7 +27,9 @@ The router's repeater tells each tunnel the groups of the *earlier* ones, so no 
 
 - **A slow leader.** The follower probes from the leader's layers after 2.8 s, unless it has seen the leader fill the line, and then after 30 s and ever more rarely. It follows again if the leader has three quarters of what it found.
   A first version probed after 1 s, and its probe fell in the leader's first drain. The price is up to 2.8 s at a capped leader's rate.
-  An independent test then capped the leader in mid-download, and the follower took 59 s for 35. It now also probes a second after the leader gives up a quarter of its rate on a calm line.
+  An independent test then capped the leader in mid-download, and the follower took 59 s for 35. It now also probes 2.8 s after the leader gives up a quarter of its rate on a calm line.
+- **A leader that swaps all its layers** holds none while its leaves act, and so loses its place. Its follower then probed, the two overfilled the line, and both fell to a sixth of it for 7 s.
+  The repeater now tells a tunnel that has just emptied what the others hold, so the two change roles at once.
 - **A capped follower** takes those of the leader's layers that fit, if they come to nine tenths of its cap. Without that condition it took 1.65 times its time.
 - **A slow follower.** It stops following once it has lost a tenth of its packets in each of six seconds, which outlasts any overload of the leader's.
 

@@ -20,6 +20,7 @@ pub struct Housemates {
 
 struct Housemate {
     tunnel: Tunnel,
+    is_ipv6: bool,
     held: BTreeSet<Flow>,
     told: Vec<Flow>,
 }
@@ -32,7 +33,13 @@ impl Housemates {
             (Some(it), Change::Subscribe(flow)) => _ = it.held.insert(flow),
             (Some(it), Change::Unsubscribe(flow)) => _ = it.held.remove(&flow),
             (None, Change::Subscribe(flow)) if has_room => {
-                self.tunnels.push(Housemate { tunnel, held: [flow].into(), told: Vec::new() })
+                let is_ipv6 = flow.group.is_ipv6();
+                self.tunnels.push(Housemate {
+                    tunnel,
+                    is_ipv6,
+                    held: [flow].into(),
+                    told: Vec::new(),
+                })
             }
             (None, _) => {}
         }
@@ -41,11 +48,11 @@ impl Housemates {
     /// A datagram for each tunnel whose earlier housemates have changed groups. Ask for a `repeat`
     /// about once a second, since a gateway soon forgets what it was told.
     pub fn take_news(&mut self, repeat: bool) -> Vec<(Tunnel, Vec<u8>)> {
-        // A tunnel that has only swapped all its flows keeps its place.
-        self.tunnels.retain(|it| !it.held.is_empty());
+        // One that has left everything may be about to join other groups, so it is told once more, as the last.
+        self.tunnels.sort_by_key(|it| it.held.is_empty());
         let (mut earlier, mut news) = (BTreeSet::<Flow>::new(), Vec::new());
-        for Housemate { tunnel, held, told } in &mut self.tunnels {
-            let is_ipv6 = held.iter().any(|flow| flow.group.is_ipv6());
+        for Housemate { tunnel, is_ipv6, held, told } in &mut self.tunnels {
+            let is_ipv6 = *is_ipv6;
             let of_family = earlier.iter().filter(|flow| flow.group.is_ipv6() == is_ipv6);
             let mut flows = Vec::from_iter(of_family.copied());
             flows.dedup_by_key(|flow| flow.group);
@@ -56,6 +63,7 @@ impl Housemates {
             *told = flows;
             earlier.extend(&*held);
         }
+        self.tunnels.retain(|it| !it.held.is_empty());
         news
     }
 }

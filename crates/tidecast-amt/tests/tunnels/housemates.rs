@@ -33,7 +33,7 @@ fn each_tunnel_is_told_the_earlier_ones_groups_when_they_change() {
     assert_eq!(change(9, Change::Subscribe, 5), []);
     assert_eq!(change(2, Change::Subscribe, 0), [(2, vec![group(5)])]);
     assert_eq!(change(2, Change::Subscribe, 5), []);
-    assert_eq!(change(9, Change::Unsubscribe, 5), [(2, vec![])]);
+    assert_eq!(change(9, Change::Unsubscribe, 5), [(2, vec![]), (9, vec![group(0), group(5)])]);
     assert_eq!(change(9, Change::Subscribe, 1), [(9, vec![group(0), group(5)])]);
 }
 

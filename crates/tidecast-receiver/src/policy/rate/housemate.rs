@@ -73,9 +73,8 @@ impl RateController {
         };
         let is_calm = samples.last(gauge.span(3)).is_some_and(|it| gauge.is_calm(&it));
         self.housemate.calm_bps = if is_calm { self.housemate.calm_bps.max(rate_bps) } else { 0.0 };
-        // The line gave the leader no reason to take so much less.
-        let has_slowed =
-            rate_bps < NEAR * self.housemate.calm_bps && now - self.changed > STEADY_SPAN;
+        // The line gave the leader no reason to take so much less, and it is not just waiting for a leave.
+        let has_slowed = rate_bps < NEAR * self.housemate.calm_bps && now - self.changed > ROUND;
         if (0..OVERLOAD).all(was_lossy) {
             self.housemate.shunned.put_off(now, 2 * DOUBT);
             (self.housemate.since, self.beliefs.line_bps) = (None, 0.0);
@@ -94,10 +93,11 @@ impl RateController {
         let is_near = || {
             !self.state.is_rising() && self.menu.rate(theirs) >= NEAR * self.beliefs.available_bps
         };
-        let may_follow = theirs.height() > PROBED
+        let may_begin = || theirs.height() > PROBED && (is_new || is_near());
+        let may_follow = !theirs.is_empty()
             && !self.takes_unicast()
             && self.now >= self.housemate.shunned.at
-            && (self.follows_housemate() || is_new || is_near());
+            && (self.follows_housemate() || may_begin());
         let layers = may_follow.then(|| match self.menu.allows(theirs) {
             true => theirs,
             false => self.menu.only(theirs).settle(self.menu.limit_bps, self.layers & theirs),
@@ -182,7 +182,7 @@ mod tests {
     #[test]
     fn a_follower_soon_gets_its_rate_back_when_its_leader_is_capped() {
         let held = follow(50.0, 10, 30);
-        assert!(held[15..].iter().all(|it| *it > 45.0), "{held:?}");
+        assert!(held[17..].iter().all(|it| *it > 45.0), "{held:?}");
     }
 
     #[test]
