@@ -73,6 +73,14 @@ impl Bridge {
         }
     }
 
+    /// Has a port stop a group as soon as its host leaves that. It may be called from any host.
+    pub fn obey_leaves_at_once(&self, port: u8) {
+        let own = NetworkNamespace::current();
+        self.namespace.enter();
+        system(&format!("bridge link set dev port{port} fastleave on"));
+        own.enter();
+    }
+
     /// Makes a host on the hub, and runs `start` there.
     pub fn on_new_host<T>(&self, host: u8, start: impl FnOnce() -> T) -> T {
         self.on_new_port(HUB, host, None, start)

@@ -128,6 +128,8 @@ fn a_relay_resumes_heals_keeps_to_its_size_and_follows_the_map() {
         let host = RELAYS[0];
         let hash = work.publish("old", OBJECT as usize);
         let (_relay, before_restart) = bridge.on_new_host(host, || {
+            // Otherwise up to 2 s of channel would count, which came while no relay ran.
+            bridge.obey_leaves_at_once(host);
             let mut first = start_relay(&work, host);
             let written = || rows_written(&work.path("relay-5/data"));
             wait_for("part of a fill", || written() > OBJECT / 2);

@@ -59,6 +59,23 @@ fn a_console_that_starts_later_takes_the_layers_that_its_home_already_gets() {
 }
 
 #[test]
+fn a_console_is_not_held_to_the_rate_of_a_slow_housemate() {
+    Bridge::run("192.0.2.", "/24", |bridge| {
+        let provider = Provider::new(bridge, "", 10);
+        let home = provider.home(10);
+        let repeater = within(&home.router, || provider.repeater(""));
+        let slow = "get --fleet fleet patch -o one --max-rate 3Mbit";
+        let mut slow = within(&home.console, || provider.work.start(slow));
+        wait_for("the slow one's layers", || repeater.metric("sent_bytes_total") > 300_000);
+        provider.finish(provider.get(&home, "two"), "two");
+        // On the same layers, the two would get as many bytes.
+        let copies = repeater.metric("sent_bytes_total") as f64 / 20e6;
+        println!("shared slow: {copies:.2}");
+        assert!(slow.is_running() && copies < 1.7, "the repeater sent {copies} copies");
+    });
+}
+
+#[test]
 fn a_console_below_a_link_with_no_multicast_outlives_the_repeaters_that_the_map_names() {
     Bridge::run("192.0.2.", "/24", |bridge| {
         let town = "[[link]]\nname = 'town'\nparent = 'backbone'\nrate = '1Gbit'\nmulticast = false\nprefixes = ['192.0.2.10/32']";
