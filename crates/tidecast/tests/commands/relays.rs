@@ -67,11 +67,11 @@ fn a_relay_serves_as_it_fills_and_takes_each_block_once() {
         let hash = work.publish("patch", size as usize);
         let _relay = bridge.on_new_host(RELAYS[0], || start_relay(&work, RELAYS[0]));
         wait_for("a fill", || state(&work, 0)["state"]["filling"][0].is_number());
-        let consoles = [11, 12, 13].map(|host| {
+        let mut consoles = [11, 12, 13].map(|host| {
             let get = format!("get --fleet fleet patch --console {host} -o {host} --unicast-only");
             (host, bridge.on_new_host(host, || work.start(&get)))
         });
-        for (host, mut console) in consoles {
+        for (host, console) in &mut consoles {
             console.succeed();
             assert_eq!(work.hash(&host.to_string()), hash);
         }
