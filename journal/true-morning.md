@@ -144,3 +144,9 @@ A larger top-up was set aside on paper. A block of this title is 1 MB, and each 
 A summary console costs 125 to 160 µs a second in its first minute, with a flat profile, so a host of eight cores should have about 31,000.
 A switch spends about 0.25 of its core on each gigabit of channels through 32 regions. Channels go to edges 3, 15, 17, 16 and 2, so each edge should have a host of its own.
 The two hosts of whole consoles lost 0.07% of all packets, where 0.1% voids a run, and one is enough.
+
+## The question for a second eighth
+
+The mended lab has carried only 2,000 consoles, on loopback, with stalls that we made. The storm began with a real host of edges falling behind, which one machine does not reproduce.
+**Does a crowd stay calm through the three failures when each edge has a real host, and a host of summaries has 31,000?** Nine minutes of an eighth tell that, for about a tenth of the whole's cost:
+six hosts of edges with four cores, one of whole consoles and eight of summaries.
