@@ -6,13 +6,14 @@ use std::thread;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
-use tidecast_wire::code::{FIRST_CODED_ROW, ROW_BYTES};
+use tidecast_wire::code::{FIRST_CODED_ROW, MAX_ROWS, ROW_BYTES};
 use tidecast_wire::pages::{HUGE_PAGE, Pages};
 
 use super::policy::WritePolicy;
 use super::rows::Rows;
 use super::scan::PIECE;
 use super::syncer::Syncer;
+use crate::backlog::Backlog;
 use crate::work_file::WorkFile;
 use crate::{Generation, Layout, ObjectId, ReceivedRow, folder_on_disk, lock};
 
@@ -112,6 +113,20 @@ fn the_rows_of_48_gb_get_no_more_memory_than_those_of_a_small_title() {
         let memory = |generations| WritePolicy::new(write_rate, 0).memory(generations, has_decoded);
         assert_eq!(memory(954), memory(1));
     }
+}
+
+/// A known issue. It counts only rows, and so leaves out some 40 MiB of program, packets and buffers.
+#[test]
+#[should_panic(expected = "rows alone take")]
+fn a_slow_disk_that_falls_behind_stays_within_128_mib() {
+    let (mut backlog, mut waiting) = (Backlog::default(), 0);
+    while !backlog.is_paused() {
+        backlog.queued(ROW_BYTES);
+        waiting += ROW_BYTES;
+    }
+    let decoding = MAX_ROWS as usize * ROW_BYTES;
+    let mib = (waiting + WritePolicy::new(SLOW, 0).memory(954, true) + decoding) >> 20;
+    assert!(mib <= 128, "rows alone take {mib} MiB");
 }
 
 #[test]

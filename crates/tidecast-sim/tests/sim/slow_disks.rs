@@ -99,3 +99,11 @@ fn sweeps_leave_a_fast_lines_sata_drive_its_parts() {
     let stretch = figure("consoles=12+link=2400+disk=mixed+gb=6+scale=200", 0, "sata_p99");
     assert!(stretch <= 1.35, "SATA took {stretch}");
 }
+
+/// A known issue, for which `scenarios/extra/sweeps.toml` misses the same bound. This drive allows 1.8.
+#[test]
+#[should_panic(expected = "eMMC took")]
+fn the_slowest_emmc_takes_a_short_title_nearly_as_fast_as_it_can() {
+    let stretch = figure("calm+line=300+disk=emmc+gb=1.1+scale=1", 2, "p99");
+    assert!(stretch <= 1.9, "eMMC took {stretch}");
+}
