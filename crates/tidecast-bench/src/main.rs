@@ -12,6 +12,7 @@ mod results;
 mod schedule;
 mod table;
 
+use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -39,6 +40,9 @@ struct Arguments {
     /// How often to measure each
     #[arg(long, default_value_t = 1)]
     runs: u64,
+    /// How many measurements may share a core. More than one suits only slow lines
+    #[arg(long, default_value = "1")]
+    per_core: NonZeroUsize,
     /// The title's size in every home, such as 48GB [default: each row's own]
     #[arg(long)]
     size: Option<Size>,
@@ -71,9 +75,9 @@ fn main() -> Result<()> {
     // Shared, so that a disk which is unmounted here also leaves the other consoles' namespaces.
     let sh = Shell::new()?;
     cmd!(sh, "mount --make-shared -t tmpfs none /mnt").read()?;
-    let Arguments { clients, runs, seed, json, .. } = arguments;
+    let Arguments { clients, runs, per_core, seed, json, .. } = arguments;
     let [homes, crowds] =
-        Schedule { builds, clients, runs, seed, folder: "/mnt".into() }.run(&table)?;
+        Schedule { builds, clients, runs, per_core, seed, folder: "/mnt".into() }.run(&table)?;
 
     for (heading, measurements) in [("Home", &homes), ("Crowd", &crowds)] {
         if !measurements.is_empty() {

@@ -56,6 +56,12 @@ impl Cores {
         reserved
     }
 
+    /// Lets each core be leased so many times at once.
+    pub fn share(&mut self, times: usize) {
+        let free = self.free.get_mut().unwrap();
+        *free = free.repeat(times);
+    }
+
     /// Waits for that many, or for all if there are fewer.
     pub fn lease(&self, wanted: usize) -> Lease<'_> {
         let wanted = wanted.min(self.count);

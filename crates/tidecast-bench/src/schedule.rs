@@ -1,6 +1,7 @@
 //! Runs as many measurements at once as there are cores for, each on its own.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::thread::{self, Scope, ScopedJoinHandle};
 
@@ -19,6 +20,7 @@ pub struct Schedule {
     pub builds: Vec<PathBuf>,
     pub clients: Vec<Client>,
     pub runs: u64,
+    pub per_core: NonZeroUsize,
     pub seed: Option<u64>,
     pub folder: PathBuf,
 }
@@ -35,6 +37,7 @@ impl Schedule {
     pub fn run(&self, table: &Table) -> Result<[Vec<Measurement>; 2]> {
         let mut cores = Cores::of_this_process()?;
         let servers = if table.homes.is_empty() { Vec::new() } else { cores.reserve(6) };
+        cores.share(self.per_core.get());
         thread::scope(|scope| {
             let homes = scope.spawn(|| self.homes(&table.homes, &servers, &cores));
             let mut crowds = Vec::new();
@@ -134,7 +137,7 @@ impl Schedule {
                 .and_then(|()| measure(TempDir::new_in(&self.folder)?.path(), &lease.cores))
                 .map_err(|error| format!("{error:#}"));
             match &outcome {
-                Ok(figures) => eprintln!("{row}, {program}: {:.2}", figures[0].1),
+                Ok(figures) => eprintln!("{row}, {program}: {figures:.2?}"),
                 Err(error) => eprintln!("{row}, {program}: {error}"),
             }
             Measurement { row: row.into(), program, outcome }
