@@ -150,3 +150,22 @@ The two hosts of whole consoles lost 0.07% of all packets, where 0.1% voids a ru
 The mended lab has carried only 2,000 consoles, on loopback, with stalls that we made. The storm began with a real host of edges falling behind, which one machine does not reproduce.
 **Does a crowd stay calm through the three failures when each edge has a real host, and a host of summaries has 31,000?** Nine minutes of an eighth tell that, for about a tenth of the whole's cost:
 six hosts of edges with four cores, one of whole consoles and eight of summaries.
+
+It did. This was 79c70f97, for 18 core-hours, and it was stopped at 540 s. No promise broke, though hypervisors stole up to 60% of a host over 10 s, and over 10% on all nine hosts of consoles.
+
+| Measure | Result |
+|---|---|
+| A console's packets upstream | 0.21 a second |
+| Longest silence, and lockout | 6.7 s, 16.1 s |
+| Lost their channel for want of a key | 2, where 83,428 lost their edge |
+| Longest wait for a block, among refusals | 44.9 s. In a sample of 12,520, five waited over 8 s. It was not traced |
+| The furthest that a host fell behind | 1.4 s |
+| A host of summaries | About 45% busy, and up to 82% after the kills |
+| A host of one edge with 42,000 consoles | About 33% of four cores, 70% with a channel, and up to 90% after the kills |
+
+The twins' figures read 0.000, since both of each pair were unfinished. That says nothing about calibration.
+
+## The question for a second whole
+
+The first question for the whole is still open, as its run was void: **do 24 real edges take 2,000,000 consoles through the three failures, and now to the end of their downloads?**
+The second eighth's loads ask for 24 hosts of edges with six cores, one of whole consoles and 64 of summaries. If the hosts' load has not settled by nine minutes, the run is stopped there.
