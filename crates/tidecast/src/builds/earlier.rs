@@ -83,7 +83,10 @@ impl<'a> Shelf<'a> {
             }
         };
         if bases.is_empty() {
-            note!("No earlier build's name starts with {:?}, so there are no patches", stem(name));
+            note!(
+                "No earlier build's name starts with {:?}, so there are no patches. --from names a build or a branch",
+                stem(name)
+            );
         }
         self.mark_current(bases.iter_mut().flat_map(|base| &mut base.known))?;
         if choices.from.is_empty() {
@@ -102,8 +105,12 @@ impl<'a> Shelf<'a> {
         report: Report,
     ) -> Result<Base> {
         if !Path::new(from).is_dir() {
-            let title = self.builds().find(|title| title.name.as_str() == from);
-            let title = title.context("it is neither a folder nor a live build")?;
+            let branches = self.client.branches()?;
+            let branch = branches.iter().find(|(name, _)| name.as_str() == from);
+            let name = branch.and_then(|(_, it)| it.current(self.now)).map_or(from, Name::as_str);
+            let title = self.builds().find(|title| title.name.as_str() == name);
+            let title = title
+                .context("it is neither a folder nor a live build, nor a branch that names one")?;
             return self.known(title).map(Base::on_fleet);
         }
         let old = choices.scan(from.as_ref(), report)?;

@@ -27,7 +27,7 @@ use crate::{FleetOption, note, stray_keys};
 #[derive(Args)]
 #[command(next_help_heading = "For a folder")]
 pub struct FolderOptions {
-    /// An earlier build to make a patch from, by its name or its folder. Give the newest first
+    /// An earlier build to make a patch from, by its name, branch or folder. Give the newest first
     /// [default: the last three of this name but for the version, and those that players are on]
     #[arg(long, value_name = "BUILD")]
     from: Vec<String>,

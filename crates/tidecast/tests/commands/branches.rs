@@ -102,6 +102,17 @@ fn a_build_that_a_branch_names_has_patches_both_ways_however_many_came_since() {
 }
 
 #[test]
+fn builds_that_are_named_by_commit_are_patched_from_their_branch() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "game-a1b2c3", "--hold");
+    work.run("branch set --fleet fleet live game-a1b2c3");
+    wait_until_live(&work, "game-a1b2c3");
+    let next = publish_small(&work, "game-fe9d8c", "--hold --from live");
+    assert_eq!(bases(&next), ["game-a1b2c3"]);
+    assert_eq!(builds_in(&next["rollbacks"]), ["game-a1b2c3"]);
+}
+
+#[test]
 fn a_preload_opens_when_its_branch_moves_and_not_if_that_is_called_off() {
     let (work, _up) = Workdir::with_fleet();
     let held = |name: &str| {
