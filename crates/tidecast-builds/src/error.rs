@@ -38,6 +38,9 @@ pub enum Error {
         /// The name and number of the process.
         program: String,
     },
+    /// A folder that must change is another user's, as after an update by root.
+    #[error("can't write in {0:?}, which belongs to another user")]
+    Barred(String),
     /// Another update has the folder.
     #[error("another program is updating the folder")]
     Busy,

@@ -7,10 +7,11 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use cap_std::fs::{
-    Dir, DirBuilder, DirBuilderExt, MetadataExt, OpenOptions, OpenOptionsExt, Permissions,
-    PermissionsExt,
+    Dir, DirBuilder, DirBuilderExt, Metadata, MetadataExt, OpenOptions, OpenOptionsExt,
+    Permissions, PermissionsExt,
 };
-use rustix::fs::{FallocateFlags, OFlags};
+use rustix::fs::{Access, AtFlags, FallocateFlags, OFlags};
+use rustix::io::Errno;
 use twox_hash::XxHash3_64;
 
 use super::operations::{Change, Disk, FileStat, Room, Stat, User};
@@ -30,6 +31,7 @@ const INNER_RECORD: &str = ".tidecast/installed";
 pub struct Folder {
     parents: Parents,
     path: PathBuf,
+    user: u32,
     open: Vec<OpenFile>,
     /// The paths that have changed since the last sync, or `None` if they are many or unknown.
     dirty: Option<BTreeSet<String>>,
@@ -49,7 +51,8 @@ impl Folder {
             let path = path.canonicalize()?;
             let dir = Dir::open_ambient_dir(&path, cap_std::ambient_authority())?;
             let parents = Parents::beneath(dir.into());
-            io::Result::Ok(Self { parents, path, open: Vec::new(), dirty: None, _lock: None })
+            let user = rustix::process::geteuid().as_raw();
+            io::Result::Ok(Self { parents, path, user, open: Vec::new(), dirty: None, _lock: None })
         };
         open().map_err(cant("open the folder", path.display()))
     }
@@ -78,7 +81,7 @@ impl Folder {
     /// The same folder, for another thread to read.
     pub fn reader(&self) -> Self {
         let (parents, path) = (Parents::beneath(self.parents.top().clone()), self.path.clone());
-        Self { parents, path, open: Vec::new(), dirty: None, _lock: None }
+        Self { parents, path, user: self.user, open: Vec::new(), dirty: None, _lock: None }
     }
 
     fn open_file(&mut self, path: &str, to_write: bool) -> io::Result<File> {
@@ -109,6 +112,15 @@ impl Folder {
         self.open.truncate(OPEN_FILES - 1);
         self.open.insert(0, open);
         Ok(&self.open[0].file)
+    }
+
+    /// An owner may, whatever the mode, since it can change that.
+    fn may_write(&mut self, path: &str, found: &Metadata) -> bool {
+        found.uid() == self.user
+            || self.parents.of(path).is_ok_and(|(dir, name)| {
+                rustix::fs::accessat(&dir, name, Access::WRITE_OK, AtFlags::EACCESS)
+                    != Err(Errno::ACCESS)
+            })
     }
 
     fn set_mode(&mut self, path: &str, mode: u16) -> io::Result<()> {
@@ -179,7 +191,7 @@ impl Disk for Folder {
                 mode,
                 size: found.len(),
                 allocated: found.blocks() * 512,
-                is_shared: found.nlink() > 1,
+                is_shared: found.nlink() > 1 || !self.may_write(path, &found),
                 stamp: XxHash3_64::oneshot(marks.map(u64::to_le_bytes).as_flattened()),
             })
         } else if found.is_symlink() {
@@ -188,6 +200,11 @@ impl Disk for Folder {
         } else {
             Stat::Special
         }))
+    }
+
+    fn is_barred(&mut self, path: &str) -> bool {
+        let found = self.parents.of(path).and_then(|(dir, name)| dir.symlink_metadata(name));
+        found.is_ok_and(|found| found.is_dir() && !self.may_write(path, &found))
     }
 
     fn list(&mut self, path: &str) -> Result<Vec<String>> {

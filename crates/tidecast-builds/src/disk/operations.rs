@@ -10,6 +10,8 @@ use crate::manifest::{Entry, Manifest, join, parent};
 pub trait Disk {
     /// What is at `path`, if anything.
     fn stat(&mut self, path: &str) -> Result<Option<Stat>>;
+    /// Whether `path` is a folder in which only another user may write.
+    fn is_barred(&mut self, path: &str) -> bool;
     /// The names in a folder, or none if it is not there.
     fn list(&mut self, path: &str) -> Result<Vec<String>>;
     /// Fills all of `buffer`. If it fails, the bytes that it could not read are left as they were.
@@ -73,7 +75,7 @@ pub struct FileStat {
     pub size: u64,
     /// The room that it takes.
     pub allocated: u64,
-    /// Whether it has another name, under which its bytes must stay as they are.
+    /// Whether it can only be replaced, as it has another name or only another user may write it.
     pub is_shared: bool,
     /// Changes whenever the file does.
     pub stamp: u64,

@@ -13,4 +13,4 @@ pub use encoding::MAX_MANIFEST_BYTES;
 pub use entries::{
     BuildId, Entry, Kind, Manifest, PIECE, Piece, hash_piece, join, name_of, parent,
 };
-pub use rules::{Draft, WORK, folded, stays_inside};
+pub use rules::{Draft, OWNER_MAY_ENTER, WORK, folded, stays_inside};

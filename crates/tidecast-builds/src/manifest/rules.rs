@@ -8,6 +8,10 @@ use crate::error::{Error, Result};
 /// The folder, at the top of an install, in which an update keeps its own files.
 pub const WORK: &str = ".tidecast";
 
+/// Without these rights, only root could check an install.
+pub const OWNER_MAY_ENTER: u16 = 0o500;
+const OWNER_MAY_READ: u16 = 0o400;
+
 const MAX_ENTRIES: usize = 2_000_000;
 const MAX_BYTES: u64 = 1 << 40;
 /// Of all paths and targets together.
@@ -55,6 +59,12 @@ fn check_next(before: &Manifest, path: &str, kind: Kind, hashes: usize) -> Resul
         _ if kind.size().div_ceil(PIECE) != hashes as u64 => "its hashes don't match its size",
         Kind::Folder { mode } | Kind::File { mode, .. } if mode > 0o777 => {
             "a mode may only give the rights to read, write and run"
+        }
+        Kind::Folder { mode } if mode & OWNER_MAY_ENTER != OWNER_MAY_ENTER => {
+            "a folder's mode must let its owner list and enter it"
+        }
+        Kind::File { mode, .. } if mode & OWNER_MAY_READ == 0 => {
+            "a file's mode must let its owner read it"
         }
         Kind::Link { target }
             if target.is_empty() || target.len() > MAX_PATH || target.contains('\0') =>

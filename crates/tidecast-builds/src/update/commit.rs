@@ -10,7 +10,7 @@ use super::survey::{Place, Standing, Survey};
 use super::work::Work;
 use crate::disk::{Change, Disk, Stat, Walk};
 use crate::error::Result;
-use crate::manifest::{Entry, Kind, PIECE};
+use crate::manifest::{Entry, Kind, Manifest, PIECE};
 
 const OWNER_MAY_DO_ALL: u16 = 0o700;
 
@@ -27,7 +27,7 @@ pub struct Commit<'a> {
 impl Commit<'_> {
     /// Every staged piece must be durable.
     pub fn run(mut self) -> Result<()> {
-        self.unlock_folders()?;
+        unlock_folders(self.disk, [self.pair.base, self.pair.target], OWNER_MAY_DO_ALL)?;
         let (mut stays, mut copied) = (vec![false; self.survey.standing.len()], Vec::new());
         for file in self.survey.wrong(self.pair.target) {
             stays[file.number] = self.gather(file, &mut copied)?;
@@ -46,20 +46,6 @@ impl Commit<'_> {
             }
         }
         self.disk.sync()
-    }
-
-    fn unlock_folders(&mut self) -> Result<()> {
-        for build in [self.pair.base, self.pair.target] {
-            let mut walk = Walk::default();
-            for folder in build.entries().filter(|entry| entry.kind.is_folder()) {
-                if let Some(Stat::Folder(mode)) = walk.stat(self.disk, folder)?
-                    && mode & OWNER_MAY_DO_ALL != OWNER_MAY_DO_ALL
-                {
-                    self.disk.change(folder.path, Change::SetMode(mode | OWNER_MAY_DO_ALL))?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Brings a file's pieces together in the old file or the staged one, whichever has more of them.
@@ -149,4 +135,19 @@ impl Commit<'_> {
         };
         if is_set { Ok(()) } else { self.disk.change(entry.path, Change::SetMode(mode)) }
     }
+}
+
+/// Gives the owner these `rights` in the folders of both builds.
+pub fn unlock_folders(disk: &mut dyn Disk, builds: [&Manifest; 2], rights: u16) -> Result<()> {
+    for build in builds {
+        let mut walk = Walk::default();
+        for folder in build.entries().filter(|entry| entry.kind.is_folder()) {
+            if let Some(Stat::Folder(mode)) = walk.stat(disk, folder)?
+                && mode & rights != rights
+            {
+                disk.change(folder.path, Change::SetMode(mode | rights))?;
+            }
+        }
+    }
+    Ok(())
 }

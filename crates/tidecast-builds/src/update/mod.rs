@@ -256,6 +256,7 @@ impl<'a> Update<'a> {
             Error::Malformed(_) | Error::Forbidden { .. } | Error::LinkLeadsOut { .. } => true,
             Error::InTheWay(_)
             | Error::InUse { .. }
+            | Error::Barred(_)
             | Error::DiskFull { .. }
             | Error::UnfitDisk { .. } => {
                 self.downloading <= WORTH_KEEPING && !self.work.is_preload(self.disk)?

@@ -1,11 +1,13 @@
 //! What must stop an update before it changes anything.
 
+use std::collections::BTreeSet;
+
 use super::pair::Pair;
 use super::survey::{Checker, Standing, Survey};
 use super::work::{JOURNAL, Work};
 use crate::disk::{Change, Disk, Stat, Walk, remove_all};
 use crate::error::{Error, Result};
-use crate::manifest::{Entry, Kind, Manifest, join, name_of};
+use crate::manifest::{Entry, Kind, Manifest, join, name_of, parent};
 
 /// How much of a name leaves room for the suffix of a file that is set aside.
 const STEM_BYTES: usize = 230;
@@ -91,6 +93,22 @@ pub fn check_users(disk: &mut dyn Disk, pair: &Pair, survey: &Survey) -> Result<
     };
     match disk.users().into_iter().find(|user| changes(&user.path)) {
         Some(user) => Err(Error::InUse { path: user.path, program: user.program }),
+        None => Ok(()),
+    }
+}
+
+/// Fails if a folder that must change is another user's, as after an update by root.
+pub fn check_rights(disk: &mut dyn Disk, pair: &Pair, survey: &Survey) -> Result<()> {
+    let changed = pair.target.entries().filter_map(|new| match survey.standing[new.number] {
+        Standing::Wrong => Some(parent(new.path)),
+        Standing::WrongMode if new.kind.is_folder() => Some(new.path),
+        _ => None,
+    });
+    let dropped = pair.base.entries().filter(|old| pair.new_at(old.path).is_none());
+    let mut seen = BTreeSet::new();
+    let mut folders = changed.chain(dropped.map(|old| parent(old.path)));
+    match folders.find(|folder| seen.insert(*folder) && disk.is_barred(folder)) {
+        Some(folder) => Err(Error::Barred(folder.into())),
         None => Ok(()),
     }
 }

@@ -3,10 +3,11 @@
 //! Invariants:
 //! - A piece counts as present only by its hash, so no note of progress has to survive a crash.
 //! - Nothing outside the work folder changes until the download is whole and checked, no file that
-//!   will change is in use, and the journal is durable. Only a player's files are renamed before the journal.
+//!   will change is in use, and the journal is durable. Before that, only a player's files are renamed,
+//!   and folders that their owner can't enter are opened.
 //! - Bytes are freed only once every piece that is made from them is durable.
 
-use super::commit::Commit;
+use super::commit::{Commit, unlock_folders};
 use super::obstacles;
 use super::pair::Pair;
 use super::reclaim::{DISK_BLOCK, Reclaim};
@@ -16,10 +17,10 @@ use super::source::{Source, Stage};
 use super::supply::{Needs, Supply};
 use super::survey::{Place, Standing, Survey};
 use super::work::{JOURNAL, Work};
-use crate::disk::{Change, Disk, read_stream, remove_all};
+use crate::disk::{Change, Disk, Stat, read_stream, remove_all};
 use crate::error::{Error, Result};
 use crate::index::Part;
-use crate::manifest::{Manifest, PIECE, Piece, hash_piece};
+use crate::manifest::{Manifest, OWNER_MAY_ENTER, PIECE, Piece, hash_piece};
 use crate::pack::{Buffers, Recipe, Table};
 
 /// Besides its growth, an update takes one part in this many of the build before it frees old bytes.
@@ -53,6 +54,7 @@ impl<'a> Step<'a> {
         work: Work,
         presume: &dyn Fn(Piece) -> Option<bool>,
     ) -> Result<Self> {
+        unlock_folders(disk, [base, target], OWNER_MAY_ENTER)?;
         let presume = |piece: Piece, _| presume(piece);
         let mut survey = Survey::take(disk, (source, Stage::Checking), target, &presume)?;
         let pair = Pair::on(disk, base, target)?;
@@ -162,7 +164,7 @@ impl<'a> Step<'a> {
             let applied = demand.gains[1..].iter_mut().zip(&needs.places);
             applied.for_each(|(gain, frame)| *gain += frame.end - frame.start);
         }
-        let reserve = self.room_to_commit(room.can_punch);
+        let reserve = self.room_to_commit(room.can_punch)?;
         if let Supply::Arriving(part) = supply {
             let schedule = demand.schedule(allowance);
             if schedule.peak + reserve + 2 * part.length + DOWNLOAD_SCRATCH <= room.free {
@@ -184,22 +186,28 @@ impl<'a> Step<'a> {
     }
 
     /// The room that is needed besides that of the staged pieces.
-    fn room_to_commit(&self, can_punch: bool) -> u64 {
-        let (mut folders, mut copied) = (0, 0);
+    fn room_to_commit(&mut self, can_punch: bool) -> Result<u64> {
+        let (mut folders, mut moved, mut copied) = (0, 0, 0);
         for entry in self.survey.wrong(self.pair.target) {
             let kept = self.survey.bytes_at(entry, Place::Installed);
             folders += u64::from(entry.kind.is_folder());
-            copied += if can_punch { kept.min(entry.kind.size() - kept) } else { kept };
+            let is_shared = kept > 0
+                && matches!(self.disk.stat(entry.path)?, Some(Stat::File(old)) if old.is_shared);
+            match can_punch && !is_shared {
+                true => moved += kept.min(entry.kind.size() - kept),
+                false => copied += kept,
+            }
         }
-        let copied = if can_punch { copied.min(self.batch().max(PIECE)) } else { copied };
+        copied += moved.min(self.batch().max(PIECE));
         let items = (self.survey.standing.len() + self.survey.places.len()) as u64;
-        copied + TITLE_BLOCK + (folders + 16) * DISK_BLOCK + items * BOOKKEEPING
+        Ok(copied + TITLE_BLOCK + (folders + 16) * DISK_BLOCK + items * BOOKKEEPING)
     }
 
     /// Makes what is staged durable, and allows changes to the old build.
     fn begin(&mut self) -> Result<()> {
         if !std::mem::replace(&mut self.has_begun, true) {
             let displacing = obstacles::check_paths(self.disk, &self.pair, &self.survey)?;
+            obstacles::check_rights(self.disk, &self.pair, &self.survey)?;
             obstacles::check_users(self.disk, &self.pair, &self.survey)?;
             self.work.make(self.disk)?;
             for entry in &displacing {

@@ -49,7 +49,8 @@ impl Survey {
                     Standing::Right(0)
                 }
                 (Kind::File { mode, size }, Some(Stat::File(found))) => {
-                    let mut is_right = size == found.size;
+                    let mut is_right =
+                        size == found.size && (mode == found.mode || !found.is_shared);
                     for piece in entry.pieces().take_while(|piece| piece.end() <= found.size) {
                         source.report(stage, entry.start + piece.offset, build.size())?;
                         let known = presume(piece, found.stamp);

@@ -50,7 +50,7 @@ fn refusal(manifest: &[u8], packed_manifest: &[u8], frames: Vec<(Recipe, Vec<u8>
 #[test]
 fn a_manifest_that_breaks_a_rule_is_refused() {
     let long = "x".repeat(256);
-    let cases: [(&[(&str, Kind)], &str); 20] = [
+    let cases: [(&[(&str, Kind)], &str); 22] = [
         (&[("../escape", EMPTY)], "may not leave the folder"),
         (&[("/escape", EMPTY)], "must be relative"),
         (&[("a", FOLDER), ("a/../../escape", EMPTY)], "may not leave the folder"),
@@ -72,6 +72,8 @@ fn a_manifest_that_breaks_a_rule_is_refused() {
         (&[("e\u{301}", EMPTY), ("É", EMPTY)], "ignores case"),
         (&[("k", EMPTY), ("\u{212a}", EMPTY)], "ignores case"),
         (&[("a", Kind::File { mode: 0o4755, size: 0 })], "a mode may only"),
+        (&[("a", Kind::File { mode: 0o200, size: 0 })], "must let its owner"),
+        (&[("a", Kind::Folder { mode: 0o644 })], "must let its owner"),
         (&[("a", Kind::File { mode: 0o644, size: 1 })], "hashes don't match"),
         (&[("a", Kind::File { mode: 0o644, size: u64::MAX })], "1 TiB"),
     ];

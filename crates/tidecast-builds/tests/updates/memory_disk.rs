@@ -145,6 +145,10 @@ impl Disk for MemoryDisk {
         }))
     }
 
+    fn is_barred(&mut self, _: &str) -> bool {
+        false
+    }
+
     fn list(&mut self, path: &str) -> Result<Vec<String>, Error> {
         let path = self.spell(path);
         let split = self.now.names.keys().map(|it| it.rsplit_once('/').unwrap_or(("", it)));

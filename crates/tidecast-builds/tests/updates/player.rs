@@ -112,6 +112,10 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
         self.0.borrow_mut().disk.stat(path)
     }
 
+    fn is_barred(&mut self, path: &str) -> bool {
+        self.0.borrow_mut().disk.is_barred(path)
+    }
+
     fn list(&mut self, path: &str) -> Result<Vec<String>, Error> {
         self.0.borrow_mut().disk.list(path)
     }

@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{chown, symlink};
 use std::path::Path;
 use std::process::Command;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -171,6 +171,36 @@ fn a_backup_made_of_hard_links_keeps_its_bytes() {
 }
 
 #[test]
+fn a_hard_link_keeps_its_mode() {
+    let _turn = take_turn();
+    let old = Tree::default().file("a", "same").file("b", "same");
+    let new = old.clone().with("b", Node::File(0o755, "same".into()));
+    let (studio, home) = (Studio::publish(&[&old, &new], 1), TempDir::new().unwrap());
+    player(&home).get_exactly(&studio, 0);
+    system(&format!("ln -f {0}/game/a {0}/game/b", home.path().display()));
+    player(&home).get_exactly(&studio, 1);
+}
+
+#[test]
+fn with_no_room_to_copy_a_hard_linked_pack_the_old_build_stays() {
+    let _turn = take_turn();
+    let old = Tree::of(&[("main.pak", 16 * MIB)]);
+    let new = old.clone().edit("main.pak", |bytes| bytes[0] ^= 1);
+    let (studio, home) = (Studio::publish(&[&old, &new], 1), TempDir::new().unwrap());
+    with_private_mounts(|| {
+        system(&format!("mount -t tmpfs -o size=24m tmpfs {}", home.path().display()));
+        player(&home).get_exactly(&studio, 0);
+        fs::hard_link(home.path().join("game/main.pak"), home.path().join("backup")).unwrap();
+        let outcome = player(&home).try_get(&studio, 1);
+        let Err(Error::DiskFull { needed }) = outcome else { panic!("{outcome:?}") };
+        assert_eq!(player(&home).tree(), old);
+        let size = 24 * MIB as u64 + needed;
+        system(&format!("mount -o remount,size={size} {}", home.path().display()));
+        player(&home).get_exactly(&studio, 1);
+    });
+}
+
+#[test]
 fn nothing_is_changed_through_a_players_link() {
     let _turn = take_turn();
     let (studio, home) = (shifted(), TempDir::new().unwrap());
@@ -209,13 +239,74 @@ fn a_user_who_is_not_root_updates_read_only_files_in_a_read_only_place() {
         let studio = Studio::publish(&[&lock(&trees[0]), &lock(&trees[1])], 1);
         let game = made(&home.path().join("game"));
         system(&format!("chmod 755 {}", home.path().display()));
-        std::os::unix::fs::chown(&game, Some(65534), None).unwrap();
-        rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534)).unwrap();
+        chown(&game, Some(65534), None).unwrap();
+        become_nobody();
         player(&home).get(&studio, 0);
         let costs = player(&home).get(&studio, 1);
         assert_eq!((costs.downloaded(), costs.fetched), (studio.patch_bytes(0, 1), 0));
         assert_eq!(player(&home).tree().without(".tidecast"), studio.trees[1]);
         assert!(game.join(".tidecast/installed").is_file());
+    });
+}
+
+/// An install that belongs to a user who is not root.
+fn home_of_nobody(studio: &Studio) -> TempDir {
+    let home = TempDir::new().unwrap();
+    player(&home).get_exactly(studio, 0);
+    system(&format!("chown -R 65534 {}", home.path().display()));
+    home
+}
+
+fn become_nobody() {
+    rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534)).unwrap();
+}
+
+#[test]
+fn files_that_root_has_left_are_replaced() {
+    let _turn = take_turn();
+    let studio = shifted();
+    with_private_mounts(|| {
+        let home = home_of_nobody(&studio);
+        for path in ["data/main.pak", "hotfixed", "old/x"] {
+            chown(home.path().join("game").join(path), Some(0), None).unwrap();
+        }
+        become_nobody();
+        assert_eq!(player(&home).get_exactly(&studio, 1).fetched, 0);
+    });
+}
+
+#[test]
+fn a_folder_that_root_has_left_stops_the_update_before_any_change() {
+    let _turn = take_turn();
+    let studio = shifted();
+    with_private_mounts(|| {
+        for folder in ["data", "old"] {
+            let home = home_of_nobody(&studio);
+            chown(home.path().join("game").join(folder), Some(0), None).unwrap();
+            with_private_mounts(|| {
+                become_nobody();
+                let error = player(&home).try_get(&studio, 1).unwrap_err().to_string();
+                assert!(error.starts_with(&format!("can't write in {folder:?}")), "{error}");
+            });
+            assert_eq!(player(&home).tree(), studio.trees[0]);
+        }
+    });
+}
+
+#[test]
+fn a_player_who_has_shut_every_folder_can_repair_and_update() {
+    let _turn = take_turn();
+    let studio = shifted();
+    with_private_mounts(|| {
+        let home = home_of_nobody(&studio);
+        for number in [0, 1] {
+            let game = home.path().join("game");
+            system(&format!("chmod -R 644 {0}/data {0}/old", game.display()));
+            with_private_mounts(|| {
+                become_nobody();
+                assert_eq!(player(&home).get_exactly(&studio, number).fetched, 0);
+            });
+        }
     });
 }
 

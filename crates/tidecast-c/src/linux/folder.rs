@@ -87,7 +87,7 @@ impl From<Error> for Failure {
             Error::InTheWay(_) => Status::InTheWay,
             Error::InUse { .. } | Error::Busy => Status::InUse,
             Error::DiskFull { .. } => Status::DiskFull,
-            Error::Changed(_) | Error::UnfitDisk { .. } => Status::Storage,
+            Error::Barred(_) | Error::Changed(_) | Error::UnfitDisk { .. } => Status::Storage,
             Error::Disk { ref cause, .. } => Status::of_storage(cause),
         };
         status.because(error)
