@@ -1,6 +1,7 @@
 //! Network namespaces around snooping bridges that have no link out.
 
 use std::cell::RefCell;
+use std::sync::{Condvar, Mutex};
 
 use rustix::process::setpriority_process;
 use serde_json::Value;
@@ -28,9 +29,42 @@ pub struct Bridge {
     prefix: &'static str,
 }
 
+/// How many tests have a turn, and whether they are those that run apart.
+static TURNS: (Mutex<(usize, bool)>, Condvar) = (Mutex::new((0, false)), Condvar::new());
+
+struct Turn;
+
+impl Turn {
+    fn take(is_apart: bool) -> Self {
+        let is_taken = |&mut (count, kind): &mut _| count > 0 && kind != is_apart;
+        let mut turns = TURNS.1.wait_while(TURNS.0.lock().unwrap(), is_taken).unwrap();
+        *turns = (turns.0 + 1, is_apart);
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        TURNS.0.lock().unwrap().0 -= 1;
+        TURNS.1.notify_all();
+    }
+}
+
 impl Bridge {
     /// Runs `test` on a thread in the bridge's namespace, from which the operator reaches every host.
     pub fn run(network: &'static str, prefix: &'static str, test: fn(&Self)) {
+        let _turn = Turn::take(false);
+        Self::run_now(network, prefix, test);
+    }
+
+    /// The same, while no test of [`Self::run`] competes at its priority. It is for the few whose
+    /// bytes depend on how promptly each host and line runs.
+    pub fn run_apart(network: &'static str, prefix: &'static str, test: fn(&Self)) {
+        let _turn = Turn::take(true);
+        Self::run_now(network, prefix, test);
+    }
+
+    fn run_now(network: &'static str, prefix: &'static str, test: fn(&Self)) {
         in_private_network(|| {
             // Without the right to this, a busy machine can fail the test but can't pass it.
             setpriority_process(None, NICENESS).ok();

@@ -1,8 +1,5 @@
 //! Homes as providers sell them, on the kernel's multicast: a token bucket far below the fastest line on sale, leaves
 //! that take 2 s, a rate that changes, and someone else downloading. Bytes are judged, and never time.
-//!
-//! How much a line carries in vain depends on how promptly each process runs. So the simulation's tests of the same
-//! homes have the close bounds on that. They apply here too if `QUIET_HOST` is set.
 
 use std::fs;
 use std::io::{self, Read};
@@ -28,14 +25,14 @@ const TCP_OVERHEAD: f64 = 1514.0 / 1448.0;
 
 #[test]
 fn shaped_lines_with_slow_leaves_are_served_by_multicast() {
-    Bridge::run("192.0.2.", "/24", |bridge| {
+    Bridge::run_apart("192.0.2.", "/24", |bridge| {
         release(bridge, Trouble::None).assert_within(0.05, 1.25)
     });
 }
 
 #[test]
 fn a_tcp_download_keeps_its_share_of_the_line() {
-    Bridge::run("192.0.2.", "/24", |bridge| {
+    Bridge::run_apart("192.0.2.", "/24", |bridge| {
         let Outcome { unicast, homes } = release(bridge, Trouble::Rivals);
         assert!(unicast < 0.1, "{unicast} of the bytes went by unicast");
         let mut shares = Vec::from_iter(homes.iter().map(|home| home.rival));
@@ -46,7 +43,9 @@ fn a_tcp_download_keeps_its_share_of_the_line() {
 
 #[test]
 fn lines_that_slow_and_recover_stay_on_multicast() {
-    Bridge::run("192.0.2.", "/24", |bridge| release(bridge, Trouble::Dip).assert_within(0.01, 1.3));
+    Bridge::run_apart("192.0.2.", "/24", |bridge| {
+        release(bridge, Trouble::Dip).assert_within(0.01, 1.3)
+    });
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -67,7 +66,6 @@ struct Outcome {
 
 impl Outcome {
     fn assert_within(&self, most_unicast: f64, most_copies: f64) {
-        let most_copies = std::env::var_os("QUIET_HOST").map_or(2.0, |_| most_copies);
         assert!(self.unicast < most_unicast, "{} of the bytes went by unicast", self.unicast);
         for home in &self.homes {
             assert!(home.carried < most_copies, "the line carried {} copies", home.carried);
