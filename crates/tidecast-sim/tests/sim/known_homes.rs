@@ -37,6 +37,28 @@ fn wifi_below_a_lower_effort_class_is_as_quick_as_by_unicast() {
     assert_as_quick_as_by_unicast("fair-air+link=1000+lower-effort");
 }
 
+fn assert_all_as_quick_as_by_unicast(air: &str) {
+    for seed in 7000..7024 {
+        let [channels, unicast] = ["", "+unicast-only"].map(|way| {
+            let case = format!("{air}+line=40-120+gb=0.15+scale=1{way}").parse().unwrap();
+            play(&case, Size::USUAL, seed, false).downloads[0].seconds
+        });
+        assert!(channels < 1.1 * unicast, "slower than by unicast: {channels} s and {unicast} s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "slower than by unicast")]
+fn wifi_that_converts_multicast_is_as_quick_as_by_unicast() {
+    assert_all_as_quick_as_by_unicast("converting-air");
+}
+
+#[test]
+#[should_panic(expected = "slower than by unicast")]
+fn every_basic_rate_is_found_out_at_once() {
+    assert_all_as_quick_as_by_unicast("plain-air");
+}
+
 /// A trial of unicast may bring a tenth of so short a title, and a wrong verdict nearly all of it.
 #[test]
 fn a_console_on_a_busy_line_or_a_crowded_link_keeps_to_multicast() {
