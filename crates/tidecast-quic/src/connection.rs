@@ -138,12 +138,6 @@ impl Connection {
         std::mem::take(&mut self.acknowledged)
     }
 
-    /// The share of the packets that it has sent which are known to be lost.
-    pub fn loss(&self) -> f32 {
-        let path = self.quic.stats().path;
-        path.lost_packets as f32 / path.sent_packets.max(1) as f32
-    }
-
     /// How many frames it has sent that the peer must acknowledge, retransmissions included.
     pub fn requests_sent(&self) -> u64 {
         let sent = self.quic.stats().frame_tx;

@@ -211,7 +211,6 @@ impl Connections {
         let fault = read_events(now, connection, download);
         if connection.take_acknowledged() {
             self.retries.answered();
-            self.retries.connection_loss = connection.loss();
             download.note_acknowledged();
             *has_lost_tunnel = false;
             if let Some(sources) = download.sources() {
@@ -332,7 +331,6 @@ impl Connections {
         };
         download.note_wait(now, wait);
         self.dialer.persists = !self.is_served && self.retries.doubts_line(now);
-        self.dialer.loss = self.retries.line_loss();
         self.dialer.is_path_full =
             download.is_path_full() || self.current.as_ref().is_some_and(|it| it.is_queued(now));
         self.dialer.silence = now - download.last_news();

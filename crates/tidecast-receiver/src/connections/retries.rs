@@ -49,8 +49,6 @@ pub struct Retries {
     held_turn: (Time, bool),
     /// The share lost, lately and at its fading peak, and the counts of packets and losses so far.
     loss: ((f32, f32), (u64, u64)),
-    /// The share that the last connection lost, which is all that a home without multicast knows.
-    pub connection_loss: f32,
     /// Whether the line is doubted only for want of evidence. A silence that outlasts the reserve is
     /// an outage, and ends that.
     is_untried: bool,
@@ -77,7 +75,6 @@ impl Retries {
             paced_until: now,
             held_turn: (now, false),
             loss: Default::default(),
-            connection_loss: 0.0,
             is_untried: true,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -216,12 +213,6 @@ impl Retries {
         }
         (peak >= DOUBTFUL_LOSS || self.is_untried || packets == 0 || now < self.reached_until)
             && now >= self.blamed_until.max(self.held_until)
-    }
-
-    /// The share of packets that the line has been seen to lose.
-    pub fn line_loss(&self) -> f32 {
-        let ((_, peak), _) = self.loss;
-        peak.max(self.connection_loss)
     }
 
     pub fn spend_reserve(&mut self) {

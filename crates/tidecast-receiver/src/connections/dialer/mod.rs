@@ -31,10 +31,6 @@ pub(super) const OVERLOADED_GRACE: Duration = Duration::from_millis(2500);
 /// A download fails if one search rejects every edge within this long.
 const REJECTION: Duration = Duration::from_secs(60);
 const MAX_EDGES: usize = 256;
-/// The most that a live connection loses, by promise 3.
-const LIVE_LOSS: f32 = 0.2;
-/// The chance that loss hides an edge for two rounds, which is all the time that promise 3 leaves.
-const MISS: f32 = 1e-4;
 
 /// Why a console wants a new connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,8 +82,6 @@ pub struct Dialer {
     probes_pass: bool,
     /// Whether the line may be what loses the probes, so that a few would not be enough.
     pub persists: bool,
-    /// The share of packets that the line has been seen to lose.
-    pub loss: f32,
     /// Whether the way to the fleet is overfull. Another edge would then be no better.
     pub is_path_full: bool,
     /// How long the application has had neither a block nor a refusal.
@@ -109,7 +103,6 @@ struct Edge {
 
 struct Search {
     need: Need,
-    began: Time,
     probes: u32,
     next_probe: Time,
     /// The gap before that.
@@ -143,7 +136,6 @@ impl Dialer {
             last_full: None,
             probes_pass,
             persists: false,
-            loss: 0.0,
             is_path_full: false,
             silence: Duration::ZERO,
             rng,
@@ -193,7 +185,6 @@ impl Dialer {
         let start = self.resting_until.max(now + spread.mul_f32(self.rng.random()));
         self.search = need.map(|need| Search {
             need,
-            began: now,
             probes: 0,
             next_probe: start,
             gap: Duration::ZERO,
@@ -229,7 +220,6 @@ impl Dialer {
             (edge.dialled, edge.answered) = (Some(now), None);
             return Some(Call::Handshake(edge.address));
         }
-        let gap_through_loss = self.gap_through_loss().unwrap_or(ROUND);
         let search = self.search.as_mut().filter(|search| now >= search.next_probe)?;
         let count = self.edges.len();
         let until_hurry = LONGEST_SILENCE.saturating_sub(self.silence + QUEUE_HURRY);
@@ -257,7 +247,6 @@ impl Dialer {
             _ if is_late => longest.min(ROUND / 2 / count.max(3) as u32),
             _ => longest.min(doubled(search.probes)).min(ROUND / count.max(3) as u32),
         };
-        let gap = gap.min(gap_through_loss);
         search.next_probe = now + gap.mul_f32(self.rng.random_range(0.8..1.2));
         (search.probes, search.gap) = (search.probes + 1, gap);
         if repeated != Some(index) {
@@ -273,16 +262,6 @@ impl Dialer {
         self.search
             .as_ref()
             .is_some_and(|it| it.last_answer.is_none() && it.probes as usize > count.max(3))
-    }
-
-    /// The gap with which each edge is asked often enough for the line's loss, since only one may
-    /// be running. The shortest takes a fifth of the slowest live connection.
-    fn gap_through_loss(&self) -> Option<Duration> {
-        (self.persists && !self.is_path_full && !self.is_queueing).then(|| {
-            let unanswered = 1.0 - (1.0 - self.loss.min(LIVE_LOSS)).powi(2);
-            let tries = MISS.log(unanswered.max(MISS));
-            (2 * ROUND).div_f32(tries * self.edges.len().max(1) as f32).max(HURRIED_GAP / 2)
-        })
     }
 
     /// In an outage, gives the next probe's turn to a key pass. Every edge answers a pass, if only
@@ -353,9 +332,7 @@ impl Dialer {
             }
         }
         let edge = &mut self.edges[index];
-        // The handshake of an earlier search has ended.
-        let is_being_dialled =
-            edge.dialled.is_some_and(|at| at >= search.began && now - at < 4 * FIRST_GAP);
+        let is_being_dialled = edge.dialled.is_some_and(|at| now - at < 4 * FIRST_GAP);
         if !is_being_dialled {
             edge.answered.get_or_insert(now + grace);
             if overloaded {
