@@ -13,3 +13,5 @@
 **Test.** `tests/known-issues/clients/ipv6-url-fails-through-proxy.py`.
 
 **A third look.** reqwest and hyper-util still have no newer release. A connector layer can't read or change the address, so the only way left is to make the tunnel here, hand it to reqwest over a local socket, and follow redirects by hand. That was not tried.
+
+**What changed.** `publish` now fails at the first try, and says to use a host name or to download the file. It used to try for a minute, and then gave only reqwest's words.

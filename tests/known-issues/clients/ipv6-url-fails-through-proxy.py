@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """`publish` obeys HTTPS_PROXY (docs/operators/titles.md), here for a URL whose host is an IPv6 address.
 
-Expected: it is published, as curl fetches it through the same proxy. Got: "Invalid Server Name", on every try.
+Expected: it is published, as curl fetches it through the same proxy. Got: the advice to use a host name.
 CONTROL=1: the same URL with no proxy.
 """
 

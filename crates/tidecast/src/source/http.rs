@@ -358,11 +358,17 @@ fn unanswered(error: reqwest::Error) -> Failure {
     }
     let error = Error::from(error.without_url());
     // The TLS library's error is wrapped where it can't be told by its type.
-    match error.root_cause().to_string().contains("certificate") {
-        true => {
+    match error.root_cause().to_string().as_str() {
+        cause if cause.contains("certificate") => {
             error.context("the server is not trusted (--ca-file names a private authority)").into()
         }
-        false => Failure::Passing(error, Duration::ZERO),
+        // Behind a proxy, reqwest gives TLS an IPv6 address with its brackets.
+        "Invalid Server Name" => anyhow!(
+            "through a proxy, a URL's host must be a valid name or an IPv4 address: \
+             use one of those, or download the file and publish that"
+        )
+        .into(),
+        _ => Failure::Passing(error, Duration::ZERO),
     }
 }
 
