@@ -156,7 +156,6 @@ def fleet(edges=3, dual=False, slowest="25Mbit", fastest="100Mbit", options="", 
     LINES[:] = slowest, fastest
     for e in range(edges):
         host(f"edge{e}", e + 1, ipv6=dual)
-        # Each edge's witness file is beside its config, in a folder of its own.
         sh(f"cp -r fleet/edge-{e} edge{e}; sed -i '1i threads = 2' edge{e}/edge.toml")
         if setting:
             sh(f"sed -i '1i {setting}' edge{e}/edge.toml")

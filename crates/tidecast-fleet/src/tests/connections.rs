@@ -1,6 +1,7 @@
 //! Datagrams, bulk streams and who may send them.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tidecast_trust::Role;
@@ -53,6 +54,21 @@ async fn bulk_streams_follow_a_peer_through_a_restart() {
         cluster.run([1]).await;
         cluster.settle().await;
     }
+}
+
+#[tokio::test]
+async fn redialling_backs_off_from_an_edge_that_never_answers() {
+    let mut cluster = Cluster::prepare(2);
+    let mute = tokio::net::UdpSocket::bind(cluster.configs[&1].peer_listen).await.unwrap();
+    let began = Instant::now();
+    cluster.run([0]).await;
+    // A handshake's repeats have its first connection ID.
+    let (mut handshakes, mut packet) = (BTreeSet::new(), [0; 2000]);
+    while handshakes.len() < 8 {
+        mute.recv(&mut packet).await.unwrap();
+        handshakes.insert(packet[6..26].to_vec());
+    }
+    assert!(began.elapsed() > Duration::from_secs(5), "{:?}", began.elapsed());
 }
 
 #[tokio::test]
