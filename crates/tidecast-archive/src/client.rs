@@ -45,9 +45,10 @@ impl Client {
     }
 
     async fn ask<T: DeserializeOwned>(&self, call: &Call) -> io::Result<Result<T, String>> {
-        // The server may have restarted since this connection was used.
+        // The server may have restarted since this connection was used, or the certificate that opened
+        // it may have been replaced.
         if let Some(kept) = self.take_idle()
-            && let Ok(reply) = self.exchange(kept, call).await
+            && let Ok(reply @ Ok(_)) = self.exchange(kept, call).await
         {
             return Ok(reply);
         }
@@ -71,10 +72,12 @@ impl Client {
         &self,
         mut connection: Connection,
         call: &Call,
-    ) -> io::Result<T> {
+    ) -> io::Result<Result<T, String>> {
         send(&mut connection, call).await?;
-        let reply = receive(&mut connection).await?;
-        self.idle.lock().unwrap().push((connection, Instant::now()));
+        let reply: Result<T, String> = receive(&mut connection).await?;
+        if reply.is_ok() {
+            self.idle.lock().unwrap().push((connection, Instant::now()));
+        }
         Ok(reply)
     }
 }

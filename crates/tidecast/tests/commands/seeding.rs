@@ -134,6 +134,25 @@ fn an_archive_moves_to_a_server_and_the_edges_then_refuse_the_old_one() {
 }
 
 #[test]
+fn a_server_goes_on_confirming_changes_when_every_certificate_is_replaced() {
+    in_private_network(|| {
+        let (work, up) = Workdir::with_fleet();
+        work.run("init-archive --fleet fleet 127.0.0.9:4437 --out server");
+        let mut server = work.start("archive --config server/archive.toml");
+        server.wait_to_print("serving the archive");
+        work.run("seed-archive --fleet fleet --archive tidecast://127.0.0.9:4437");
+        kill_edges(&up);
+        let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+        work.run("status --fleet fleet --wait 60s");
+        work.run("certificate renew --fleet fleet");
+        work.run("certificate revoke --fleet fleet --superseded");
+        recall(&work);
+        drop(edges);
+        wipe_and_check(&work);
+    });
+}
+
+#[test]
 fn a_fleet_that_is_restored_from_before_a_move_does_not_start_from_the_old_archive() {
     let (work, up) = Workdir::with_fleet();
     kill_edges(&up);
