@@ -220,6 +220,31 @@ fn a_time_that_was_read_as_the_leader_woke_lasts_under_2_s_and_is_not_passed_on(
 }
 
 #[test]
+fn an_edge_that_starts_as_the_others_are_rolled_back_admits_for_2_s_at_most() {
+    let misled = (0..40).filter(|seed| {
+        let mut fleet = fleet_of(*seed, (0..3).map(edge));
+        let [leader, follower, late] = fleet.roles();
+        fleet.stop(late);
+        fleet.run_for(s(3.0 + 0.013 * *seed as f64));
+        let images = [leader, follower].map(|index| (index, fleet.image(index)));
+        fleet.confirm(revoke("thief"));
+        fleet.run_for(s(20.0));
+        for (index, image) in images {
+            fleet.restore(index, &image, false);
+            fleet.deliver(index, s(0.1), Input::ClockJumped(s(20.0)));
+        }
+        fleet.set_archive_up(false);
+        fleet.start(late);
+        fleet.run_for(s(1.0));
+        let is_misled = fleet.machines[late].is_current(fleet.now);
+        fleet.run_for(s(1.0));
+        assert!(!fleet.machines[late].is_current(fleet.now), "seed {seed}");
+        is_misled
+    });
+    assert!(misled.count() > 5);
+}
+
+#[test]
 fn a_clone_that_is_displaced_while_its_start_waits_for_a_disk_never_serves() {
     let mut fleet = fleet(1);
     fleet.clone_fleet();

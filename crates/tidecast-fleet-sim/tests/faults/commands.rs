@@ -116,6 +116,8 @@ fn an_edge_that_a_cold_start_left_behind_has_stopped_when_the_first_ban_returns(
     let admits_thief = |broken| {
         let mut fleet = fleet(3);
         fleet.broken = broken;
+        // An edge's first reads keep it current for less than the full 2 s.
+        fleet.run_for(s(1.0));
         fleet.isolate(&[2]);
         fleet.machines[2].reaches_archive = false;
         (0..2).for_each(|index| fleet.restart(index));

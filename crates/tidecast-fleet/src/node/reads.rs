@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
-use super::host::{Host, Rule};
+use super::host::{Host, Rule, within};
 use super::message::{GroupMessage, ReadReply};
 use super::state::Node;
 use super::state::member::Reads;
@@ -76,8 +76,12 @@ impl Node {
         let (reads, applied) = (&mut member.reads, &member.applied);
         while let Some(read) = reads.unapplied.pop_front_if(|it| it.index <= applied.version.index)
         {
-            // The 2 s count from when the leader woke, if it had yet to notice a pause.
-            let doubt = if reads.has_caught_up { Duration::ZERO } else { NOTICE_JUMP };
+            if !within(reads.current_at, CURRENT_FOR, read.asked) {
+                reads.current_since = read.asked;
+            }
+            // The 2 s count from when the leader woke, if it has yet to notice a pause.
+            let is_early = read.asked < reads.current_since + NOTICE_JUMP;
+            let doubt = if is_early { NOTICE_JUMP } else { Duration::ZERO };
             reads.current_at = reads.current_at.max(Some(read.asked - doubt));
             self.clock.trust_until(read.asked + (CURRENT_FOR - NOTICE_JUMP));
             if !std::mem::replace(&mut reads.has_caught_up, true) {
