@@ -47,7 +47,14 @@ impl Limits {
         );
         let is_keeper =
             |edge: EdgeId| keepers.iter().any(|(it, _)| cluster.machines[*it].edge == edge);
+        // Edges that don't know that they have lost their votes would start from an old archive.
+        let follows_former_voters = |index: usize| {
+            let node = cluster.node_from_disk(index);
+            node.chain().head().slot > 0
+                && node.chain().state().members.voters.is_quorum(|edge| !is_keeper(edge))
+        };
         !keepers.is_empty()
+            && !(0..cluster.machines.len()).any(follows_former_voters)
             && keepers
                 .iter()
                 .all(|(_, node)| node.chain().state().members.voters.is_quorum(is_keeper))
