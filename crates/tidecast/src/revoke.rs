@@ -53,6 +53,7 @@ impl Consoles {
         if !self.literal {
             check_platforms(&client, &consoles).context("Nothing was revoked")?;
         }
+        warn_of_parts(&consoles);
         let unsure =
             "the fleet did not confirm it. Some may be revoked, and it is safe to run this again";
         let Outcome { standing, position } = client.begin_revoking(&consoles).context(unsure)?;
@@ -108,11 +109,21 @@ fn let_in(client: &Client, mut others: BTreeSet<ConsoleId>) -> Result<usize> {
         );
         note!("Warning: {others}");
     }
+    warn_of_parts(&revoked);
     client.unrevoke(&revoked).with_context(|| match revoked.len() {
         ..=BATCH => "the fleet did not confirm it",
         _ => "the fleet did not confirm it all. Some may be back in",
     })?;
     Ok(revoked.len())
+}
+
+/// This is said beforehand, since a command that is killed can say nothing.
+fn warn_of_parts(consoles: &[ConsoleId]) {
+    if let parts @ 2.. = consoles.len().div_ceil(BATCH) {
+        note!(
+            "The list goes in {parts} parts. If this is interrupted, only some are done: run it again"
+        );
+    }
 }
 
 /// A platform lists its players by their bare subjects, and revoking those locks none of them out.

@@ -4,7 +4,7 @@ use std::process::Command;
 use rustix::process::{Signal, kill_process};
 use tidecast_trust::EdgeConfig;
 
-use crate::harness::{Running, Workdir};
+use crate::harness::{Running, Workdir, wait_for};
 
 #[test]
 fn a_list_is_revoked_from_a_file_and_listed_and_undone() {
@@ -29,6 +29,27 @@ fn a_list_is_revoked_from_a_file_and_listed_and_undone() {
     work.refuse(&get("console-000000"), "revoked");
     assert_eq!(work.run("unrevoke --fleet fleet --file list"), "Let 110000 consoles back in\n");
     assert_eq!(work.run("revocations --fleet fleet --json"), "[]\n");
+}
+
+#[test]
+fn a_long_list_that_is_killed_has_said_to_run_it_again_which_finishes_it() {
+    let (work, _up) = Workdir::with_fleet();
+    let consoles: Vec<_> = (0..300_000).map(|number| format!("console-{number:06}")).collect();
+    fs::write(work.path("list"), consoles.join("\n")).unwrap();
+    let history = || fs::metadata(work.path("fleet/edge-0/data/history")).unwrap().len();
+    let revoked = || work.run("revocations --fleet fleet").lines().count();
+    for (verb, left) in [("revoke", consoles.len()), ("unrevoke", 0)] {
+        let (command, before) = (format!("{verb} --fleet fleet --file list"), history());
+        let mut killed = work.start(&command);
+        wait_for("a part of the list", || history() > before + 100_000);
+        killed.stop(Signal::KILL);
+        assert!(killed.printed().contains("run it again"), "{}", killed.printed());
+        // On a busy machine, the kill may have come too late.
+        if revoked() != left {
+            work.run(&command);
+        }
+        assert_eq!(revoked(), left);
+    }
 }
 
 #[test]
