@@ -34,3 +34,9 @@ None of these choices rests on a timing: the leader makes a call or two a second
 - Only named admins' folders followed changes of edges. A fleet's folder from a backup would have needed mending by hand, so every folder follows.
 - I relied on the edges to refuse an archive that they had left. A second reader restored the machines and the folder from before a move, and the fleet started from the old archive with four bans lost. The old place now gets an object that names the new one.
 - Seeding took the folder's later entries for a tail that had lost its slots, and overwrote the last copy of four bans. The same reader found that. It now refuses, and a copy that the operator gives up is kept aside.
+
+## A renewed certificate
+
+Following the manual with a server found this. After `certificate renew`, `certificate revoke --superseded` exited 3, and the server refused the leader as revoked.
+A leader looks at the archive twice a second, so it never gave up the connection that its old certificate had opened. That certificate's expiry would have done the same, two years later.
+The tests of certificates had all used a folder. A connection whose call fails is now dropped, and the call is made again on a new one.

@@ -47,3 +47,24 @@ Eight homes of 10 Mbit/s, each beside an upload that kept a queue of 2 s full, g
 With four homes at a time on 64 kbit/s and queues of 0.1 to 1 s, 12 homes without a relay were silent for 8.9 s at most. Of 12 with one, one had 10.3 s.
 
 The smaller first windows cost a fast home two or three round trips at the start of a tunnel, or of a visit to a relay over HTTPS. That is reasoned, and was not measured.
+
+## Probing faster for a lone edge
+
+This was tried later, in TRIAL, and taken out. A console asked each edge often enough that its measured loss would hide that edge once in 10,000 searches.
+In the simulation, every edge died under 40 consoles, and some returned after 30 s. Each figure is the longest silence in ten seeds.
+
+| Edges that return | Consoles | No loss | 3% | 15% | 19% | Packets a second at 15% |
+|---|---|---|---|---|---|---|
+| 1 of 24 | Members | 5.2 s | 8.4 s | 19.0 s | 19.0 s | 7.1 |
+| | The same, probing faster | 5.2 s | 8.3 s | 18.0 s | 14.0 s | 20.9 |
+| | On unicast | 5.6 s | 11.3 s | 19.2 s | 19.2 s | 7.1 |
+| | The same, probing faster | 5.6 s | 11.7 s | 16.1 s | 18.1 s | 19.5 |
+| | Newcomers, either way | 6.0 s | 14.9 s | 17.5 s | 19.0 s | 6.4 |
+| 1 of 3 | Newcomers | 6.0 s | 8.7 s | 15.6 s | 19.0 s | 1.3 |
+| 5 of 24 | The worst of the three kinds | 5.3 s | 5.6 s | 7.1 s | 7.5 s | 7.1 |
+
+The other edges returned 20 s later, which caps these figures. We had guessed that the first search was the whole problem. But a console that is refused searches again, and a newcomer has measured no loss.
+Going as fast in every search still left members at 13.4 s with 15% loss, and consoles on unicast at 15.2 s.
+
+So it tripled the load on a fleet that is coming back, and did not keep the promise. To keep it, every console would have to ask every edge about once a second, with no evidence of loss.
+All that it would gain is a refusal, since one edge of several has no majority. The known issue stays.
