@@ -80,6 +80,10 @@ impl Menu {
         self.rate(from.without(to)) / self.rate(from).max(1.0) * self.leave_delay
     }
 
+    pub fn has_gaps(&self) -> bool {
+        self.open() != LayerSet::first(self.open().height())
+    }
+
     /// Whether any layer is within the limit.
     pub fn has_any(&self) -> bool {
         self.layers > 0 && self.rates[0] <= self.limit_bps

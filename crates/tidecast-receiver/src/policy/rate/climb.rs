@@ -70,6 +70,8 @@ impl Climb {
             .then(|| raise(step.min(GENTLE_STEP) / 2.0))
             .flatten()
             .filter(|it| menu.rate(*it) < origin_bps * (1.0 + 3.0 * step))
+            // Where a link leaves a gap in the layers, only a step across it gains much.
+            .or_else(|| raise(GENTLE_STEP / 2.0).filter(|_| step >= DOUBLING && menu.has_gaps()))
             .or_else(|| raise(LEAST_STEP))?;
         Some((Self { origin: held, origin_bps, previous: held, step }, layers))
     }
@@ -246,8 +248,9 @@ impl RateController {
         }
         let fitted_bps = climb.origin_bps.max(self.menu.rate(climb.previous));
         let congestion = self.beliefs.allow_for_others(congestion, fitted_bps);
-        // What the line is known to carry can be no link's share.
-        let is_link = self.beliefs.ceiling.is_some_and(|it| it.explains(self.layers, congestion))
+        // What the line is known to carry can be no link's share, and edges look after a crowded link.
+        let is_link = !self.link.is_crowded
+            && self.beliefs.ceiling.is_some_and(|it| it.explains(self.layers, congestion))
             && (congestion.carried_bps / self.beliefs.line_bps - 1.0).abs() > LEAST_STEP;
         let (layers, available_bps) = match climb.gained_nothing(congestion) {
             true => (climb.origin, climb.origin_bps),

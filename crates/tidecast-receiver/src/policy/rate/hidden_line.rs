@@ -12,8 +12,14 @@ use super::view::Conditions;
 use crate::policy::layers::LayerSet;
 use crate::tuning::*;
 
-/// Below a crowded link, a limit that has been met only once is probed again this soon.
-const SECOND_LOOK: Duration = Duration::from_secs(4);
+/// Below a crowded link, a console that has yet to meet its line's limit probes this often.
+const FIRST_LOOK: Duration = Duration::from_secs(4);
+/// Below a crowded or short link, a limit that has been met only once is probed again this soon.
+/// The wait doubles with each rise that gains little, up to so many times.
+const SECOND_LOOK: (Duration, u32) = (Duration::from_secs(3), 4);
+/// That probe takes at least and about so many times the limit. A full link takes the same share of
+/// any rate, so only the line can keep such a leap from gaining.
+const LEAP: (f64, f64) = (1.2, 1.6);
 
 /// How well the console knows the limit of its own line.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +44,10 @@ pub(super) struct HiddenLine {
     has_more: bool,
     /// What was available before the present rise.
     rose_from_bps: Option<f64>,
+    /// What its last step took, and when it may look again at a limit that it has not confirmed.
+    rose_to_bps: f64,
+    next_look: Time,
+    vain_rises: u32,
     /// When the next probe was due, as of the last turn.
     next_probe: Time,
     /// On a full link: when it may next step up, and the share that got through before its last step.
@@ -77,11 +87,12 @@ impl RateController {
                 self.probing.next = line.next_probe;
             }
         }
-        if word.is_crowded && line.known != Line::Confirmed {
-            self.probing.next = self.probing.next.min(self.now + SECOND_LOOK);
+        if word.is_crowded && line.known == Line::Unknown {
+            self.probing.next = self.probing.next.min(self.now + FIRST_LOOK);
         }
         line.next_probe = self.probing.next;
         if self.state.is_rising() {
+            line.rose_to_bps = self.menu.rate(self.layers);
             line.rose_from_bps.get_or_insert(self.beliefs.available_bps.min(self.beliefs.line_bps));
         } else if let Some(from_bps) = line.rose_from_bps.take() {
             self.end_rise(from_bps, word.is_crowded);
@@ -90,6 +101,9 @@ impl RateController {
 
     fn end_rise(&mut self, from_bps: f64, is_crowded: bool) {
         let gain = self.beliefs.available_bps / from_bps.max(1.0) - 1.0;
+        let HiddenLine { vain_rises, next_look, .. } = &mut self.link.line;
+        *vain_rises = if gain < PROBE_STEP.1 { SECOND_LOOK.1.min(*vain_rises + 1) } else { 0 };
+        *next_look = self.now + SECOND_LOOK.0 * (1 << *vain_rises);
         // A line seldom falls just as it is probed.
         if is_crowded && gain < -PROBE_STEP.0 && matches!(self.state, State::Drain(_)) {
             return self.beliefs.available_bps = from_bps;
@@ -98,8 +112,12 @@ impl RateController {
         if was_stopped {
             self.link.line.found_bps = self.beliefs.line_bps;
         }
+        // A link's queue would stop a small step just as the line does.
+        let is_telling = !is_crowded || self.link.line.rose_to_bps > LEAP.0 * from_bps;
         self.link.line.known = match self.link.line.known {
-            Line::Found if was_stopped && gain.abs() < PROBE_STEP.0 => Line::Confirmed,
+            Line::Found if was_stopped && is_telling && gain.abs() < PROBE_STEP.0 => {
+                Line::Confirmed
+            }
             known @ (Line::Found | Line::Confirmed) if gain < PROBE_STEP.0 => known,
             _ if was_stopped => Line::Found,
             _ => Line::Unknown,
@@ -115,20 +133,38 @@ impl RateController {
                 self.beliefs.carried(self.now, self.rate().max(self.beliefs.available_bps));
                 self.settle(self.layers);
             }
-            State::Steady
-                if std::mem::take(&mut self.link.line.has_more) && !self.has_found_line() =>
-            {
-                let (origin, origin_bps, layers) =
-                    (self.fit(), self.beliefs.available_bps, self.leap(2.0));
-                if self.menu.rate(layers) < (1.0 + LEAST_STEP) * origin_bps {
-                    return false;
-                }
+            State::Steady => {
+                let Some(layers) = self.look_for_line(is_calm) else { return false };
+                let (origin, origin_bps) = (self.fit(), self.beliefs.available_bps);
                 let climb = Climb { origin, origin_bps, previous: origin, ..Climb::start() };
                 self.enter(State::Climb(climb), layers);
             }
             _ => return false,
         }
         true
+    }
+
+    /// The layers for a leap past what its line is known to carry, if one is due.
+    fn look_for_line(&mut self, is_calm: bool) -> Option<LayerSet> {
+        let (from_bps, line) = (self.beliefs.available_bps, &mut self.link.line);
+        // After a jam it may be back at the rate that it had before.
+        let is_doubtful = (self.link.is_crowded || line.is_held_back)
+            && (self.former_line_bps == 0.0 || from_bps < FULL * self.former_line_bps);
+        let is_due = is_doubtful && is_calm && self.now >= line.next_look;
+        if is_due {
+            line.next_look = self.now + STEADY_SPAN;
+        }
+        match (std::mem::take(&mut line.has_more), line.known) {
+            (true, Line::Unknown) => {
+                let least_bps = (1.0 + LEAST_STEP) * from_bps;
+                let layers = Some(self.leap(2.0)).filter(|it| self.menu.rate(*it) >= least_bps);
+                layers.or_else(|| self.menu.raise(self.fit(), LEAP.0 * from_bps, 0.0))
+            }
+            (_, Line::Found) if is_due => {
+                self.menu.raise(self.fit(), LEAP.0 * from_bps, LEAP.1 * from_bps)
+            }
+            _ => None,
+        }
     }
 
     /// Climbs by what arrives, since a full link's queue hides the line's own. A link takes the same

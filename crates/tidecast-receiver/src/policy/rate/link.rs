@@ -62,6 +62,7 @@ pub(super) struct LinkMemory {
     pub is_crowded: bool,
     is_sitting_out: bool,
     sat_out_at: Time,
+    touched_at: Time,
     /// Whether the present congestion may yet prove to be a link's.
     pub is_suspected: bool,
     testimony: Option<Testimony>,
@@ -173,6 +174,12 @@ impl RateController {
     fn sit_out(&mut self, conditions: &Conditions<'_>) -> bool {
         let (now, saved_at) = (self.now, self.link.saved.map(|it| it.at));
         let is_untouched = self.link.clean_at == now && saved_at == Some(now);
+        // A queue may show only at a higher rate, and a console must not go to and fro between the two.
+        if !is_untouched {
+            self.link.touched_at = now;
+        }
+        let is_untouched =
+            is_untouched && (!self.link.is_sitting_out || now - self.link.touched_at > STEADY_SPAN);
         let sits_out = conditions.link.is_full
             && now - self.link.explained_at < OWN_TROUBLE.1
             && !is_untouched

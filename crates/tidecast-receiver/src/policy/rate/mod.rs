@@ -28,6 +28,8 @@ mod share;
 mod state;
 mod steady;
 mod testimony;
+#[cfg(test)]
+mod tests;
 mod trial;
 mod view;
 

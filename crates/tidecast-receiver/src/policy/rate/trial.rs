@@ -84,9 +84,9 @@ impl RateController {
     }
 
     fn wants_more(&self) -> bool {
-        let most_bps = self.menu.most_bps();
+        // Layers above a gap may be too large for its line, so it goes by what it holds.
         self.state == State::Steady
-            && (!self.has_found_line() || FULL * self.beliefs.available_bps > most_bps)
+            && (!self.has_found_line() || FULL * self.beliefs.available_bps > self.rate())
     }
 
     fn step_up(&mut self, origin: LayerSet, menu: Option<Menu>) -> Option<Stage> {

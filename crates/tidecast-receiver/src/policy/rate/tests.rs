@@ -1,0 +1,164 @@
+//! The controller on a fluid model of one line, below a link whose troubles are scripted.
+
+use std::time::Duration;
+
+use super::*;
+use crate::path::{Arrival, Monitor};
+
+const TURN: Duration = Duration::from_millis(10);
+const PACKET_BITS: f64 = 11e3;
+/// The seconds of queue that the line holds.
+const BUFFER: f64 = 0.05;
+
+/// The share that a link lets through, and its seconds of queue.
+type LinkState = (f64, f64);
+const CALM: LinkState = (1.0, 0.0);
+
+struct Home {
+    controller: RateController,
+    menu: Menu,
+    line_bps: f64,
+    monitor: Monitor,
+    gateway: Gateway,
+    now: Time,
+    changed: Time,
+    changes: u32,
+    /// The line's seconds of queue, and the parts of a packet that have yet to come and to be missed.
+    queue: f64,
+    coming: f64,
+    lost: f64,
+}
+
+impl Home {
+    /// Its layers double from 50 kbit/s, and add up to 25 Mbit/s.
+    fn new(line_bps: f64) -> Self {
+        let rates = [1, 2, 4, 8, 16, 32, 64, 128, 128, 128].map(|it| 5e4 * f64::from(it));
+        let (mut menu, now) = (Menu::new(&rates, 10, usize::MAX), Time(Duration::from_secs(1000)));
+        (menu.least_bps, menu.limit_bps) = (1e5, f64::MAX);
+        let (monitor, gateway, changes, queue, coming, lost) = Default::default();
+        let controller = RateController::new(now, 1e6, PACKET_BITS);
+        Self {
+            controller,
+            menu,
+            line_bps,
+            monitor,
+            gateway,
+            now,
+            changed: now,
+            changes,
+            queue,
+            coming,
+            lost,
+        }
+    }
+
+    fn word(&self) -> LinkWord {
+        LinkWord { open_bps: self.menu.most_bps(), is_crowded: true, ..LinkWord::default() }
+    }
+
+    /// Plays so many seconds, in which `link` says how the link fares at each time.
+    fn play(&mut self, seconds: f64, word: LinkWord, link: impl Fn(f64) -> LinkState) {
+        for _ in 0..(seconds / TURN.as_secs_f64()) as u32 {
+            self.deliver(link(self.now.0.as_secs_f64()));
+            self.decide(word);
+        }
+    }
+
+    fn deliver(&mut self, (share, link_queue): LinkState) {
+        let (turn, before) = (TURN.as_secs_f64(), self.queue);
+        let sent = self.controller.rate() * turn;
+        let backlog = before * self.line_bps + share * sent;
+        let came = backlog.min(self.line_bps * turn);
+        self.queue = ((backlog - came) / self.line_bps).min(BUFFER);
+        self.lost += (sent - came - (self.queue - before) * self.line_bps).max(0.0) / PACKET_BITS;
+        self.coming += came / PACKET_BITS;
+        while self.coming >= 1.0 {
+            self.coming -= 1.0;
+            let at = self.now + TURN.mul_f64((1.0 - self.coming * PACKET_BITS / came).max(0.0));
+            let advance = 1 + self.lost as u64;
+            self.lost = self.lost.fract();
+            self.monitor.note(Arrival { at, lateness: link_queue + self.queue, advance });
+        }
+        self.now += TURN;
+    }
+
+    fn decide(&mut self, link: LinkWord) {
+        let held = self.controller.layers();
+        let layers = self.controller.decide(Conditions {
+            now: self.now,
+            menu: self.menu,
+            link,
+            housemates: LayerSet::NONE,
+            settled: Some(self.changed),
+            missing_bytes: 1 << 32,
+            silence: self.now - self.monitor.last_arrival().max(self.changed),
+            unicast_bytes: 0,
+            spare_unicast: false,
+            monitor: &mut self.monitor,
+            gateway: &mut self.gateway,
+        });
+        if layers != held {
+            (self.changed, self.changes) = (self.now, self.changes + 1);
+        }
+    }
+}
+
+/// Its first climb ends early, and then a neighbour's trial comes before any small step can be judged.
+#[test]
+fn a_crowded_links_queue_is_not_long_taken_for_the_lines_limit() {
+    for (period, leave_delay) in [(1.2, 0.0), (1.2, 2.0), (1.5, 0.0), (2.0, 2.0)] {
+        let mut home = Home::new(2.3e6);
+        home.menu.leave_delay = leave_delay;
+        while !(home.controller.is_steady() && home.controller.has_found_line()) {
+            home.play(0.1, home.word(), |_| CALM);
+        }
+        home.line_bps = 14e6;
+        home.play(10.0, home.word(), |at| if at % period < 0.6 { (0.9, 0.06) } else { CALM });
+        let bps = home.controller.available_bps();
+        assert!(bps > 13e6, "{bps} bit/s with a trial every {period} s");
+    }
+}
+
+/// A slower console's packets are too far apart to tell so short a queue from none.
+#[test]
+fn a_queue_that_shows_only_at_a_higher_rate_does_not_make_a_console_go_to_and_fro() {
+    for queue in [0.008, 0.015, 0.025] {
+        let mut home = Home::new(14e6);
+        home.play(0.2, home.word(), |_| CALM);
+        home.play(5.0, LinkWord { is_full: true, loss: 0.02, ..home.word() }, |_| (0.98, queue));
+        assert!(home.changes < 25, "{} changes of layers behind {queue} s", home.changes);
+    }
+}
+
+#[test]
+fn a_first_climb_steps_across_a_gap_in_the_open_layers() {
+    let mut home = Home::new(14e6);
+    home.menu = home.menu.only(LayerSet::first(4).with(7));
+    home.play(1.5, home.word(), |_| CALM);
+    assert!(home.controller.layers().contains(7), "{} bit/s", home.controller.rate());
+}
+
+#[test]
+fn a_console_that_only_a_gap_holds_back_makes_trials() {
+    let mut home = Home::new(5.5e6);
+    home.play(20.0, home.word(), |_| CALM);
+    let all = home.menu;
+    home.menu = all.only(LayerSet::first(6).with(7).with(8));
+    let word = LinkWord { is_short: true, on_trial: Some(all), is_trial_due: true, ..home.word() };
+    home.play(3.0, word, |_| CALM);
+    assert!(home.controller.last_trial().is_some(), "it holds {}", home.controller.rate());
+}
+
+/// Its first overshoot met a link's trouble too, so it took that layer for more than the link carries.
+#[test]
+fn a_ceiling_does_not_hide_the_line_below_a_crowded_link() {
+    let mut home = Home::new(6.4e6);
+    home.play(20.0, home.word(), |_| CALM);
+    home.line_bps = 10e6;
+    home.controller.beliefs.ceiling =
+        Some(ceiling::Ceiling { layers: 7, set: home.now, carried: Some(0.79) });
+    home.menu.leave_delay = 2.0;
+    home.controller.probing.next = home.now;
+    home.play(12.0, home.word(), |_| CALM);
+    assert!(home.controller.available_bps() > 9.5e6, "{}", home.controller.available_bps());
+}
