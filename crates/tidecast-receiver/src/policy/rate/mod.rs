@@ -290,7 +290,10 @@ impl RateController {
             State::Follow(follow) => self.review_follow(follow, &view),
             State::Share => {
                 let path_delay = self.review_share(&view, conditions.gateway);
-                conditions.monitor.raise_base(path_delay.unwrap_or_default());
+                // A witness that took a crowded link's queue for its path would call that link calm.
+                if !self.link.is_crowded {
+                    conditions.monitor.raise_base(path_delay.unwrap_or_default());
+                }
             }
             State::Lull => self.review_lull(&view),
             State::Overflow(overflow) => self.review_overflow(overflow, &view),

@@ -51,6 +51,11 @@ impl RateController {
                 return trouble(self.share_carried(&it), it.usual_lateness() - it.base());
             }
         }
+        // Its own overload is over within a round, and it may take a crowded link for another download.
+        let is_full = |it: &Window<'_>| conditions.link.is_crowded && it.is_pinned() && stands(it);
+        if let Some(it) = recent.last(ROUND).filter(is_full).and_then(|it| it.last(STEADY_SPAN)) {
+            return trouble(self.share_carried(&it), it.usual_lateness() - it.base());
+        }
         // A queue that has been full since the first packet does not show, and its loss may pass for the line's.
         if is_calm && self.beliefs.own_loss < LOSS && !lower_effort {
             return Some(Testimony::Calm);

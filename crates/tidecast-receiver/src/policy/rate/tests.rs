@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidecast_wire::crowding::Testimony;
+
 use super::*;
 use crate::path::{Arrival, Monitor};
 
@@ -161,4 +163,21 @@ fn a_ceiling_does_not_hide_the_line_below_a_crowded_link() {
     home.controller.probing.next = home.now;
     home.play(12.0, home.word(), |_| CALM);
     assert!(home.controller.available_bps() > 9.5e6, "{}", home.controller.available_bps());
+}
+
+/// Such a queue also looks like another download's, and in time like a longer path.
+#[test]
+fn a_witness_keeps_telling_of_a_crowded_link_that_is_a_little_over_full() {
+    for share in [0.97, 0.998] {
+        let mut home = Home::new(14e6);
+        let word = LinkWord { is_witness: true, ..home.word() };
+        home.play(20.0, word, |_| CALM);
+        home.play(4.0, word, |_| (share, 0.045));
+        let mut is_told = || {
+            home.play(1.0, word, |_| (share, 0.045));
+            matches!(home.controller.testimony(), Some(Testimony::Trouble { queue_ms: 1.., .. }))
+        };
+        let seconds = (0..60).filter(|_| is_told()).count();
+        assert!(seconds > 50, "it told of the queue in {seconds} s of 60, with {share} carried");
+    }
 }
