@@ -21,6 +21,9 @@ const GROWTH: Duration = Duration::from_secs(2);
 /// A lower-effort class is left full while over this share gets through, and word of that lasts this long.
 const LOWER_EFFORT_MILD: f64 = 0.9;
 const LOWER_EFFORT_FULL: Duration = Duration::from_secs(16);
+/// Neighbours' bursts starve such a class at any load, and its overflow harms nobody. So cuts leave
+/// it this share of the map's rate, to fill the lulls.
+const LOWER_EFFORT_FLOOR: f64 = 0.15;
 /// Neighbours who take up whatever is left to them cause no more loss than leaves this share.
 const MILD: f64 = 0.85;
 /// To them it gives way by the first share at a time, and in all to the second.
@@ -132,8 +135,8 @@ impl Room {
         let (room_bps, last) = (self.bps(now) as f64, self.last());
         let read_bps = (share * load_bps).max(least_bps.min(load_bps));
         let (rate_bps, floor_bps) = if self.lower_effort {
-            // Neighbours' bursts starve the class for a moment, and an overflow there harms nobody.
-            (((1.0 + NOISE) * read_bps).max(load_bps / 3.0), 0.0)
+            let floor_bps = (load_bps / 3.0).max(LOWER_EFFORT_FLOOR * self.map_bps as f64);
+            (((1.0 + NOISE) * read_bps).max(floor_bps), floor_bps)
         } else if share > MILD {
             let floor_bps = if was_crowded { last.floor_bps as f64 } else { YIELD.1 * load_bps };
             (read_bps.min(YIELD.0 * load_bps).max(floor_bps), floor_bps)
@@ -247,5 +250,37 @@ impl Room {
             self.judged = Judged { until: self.cut_until, share: f64::from(carried) / 1e3 };
             self.full_until = self.full_until.max(at + self.spell());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A lower-effort link's room after so many verdicts, where `share` of each load gets through.
+    fn room_after(verdicts: u32, share: impl Fn(f64) -> f64) -> f64 {
+        let (mut room, mut now) = (Room::new(1_000_000_000, true), Time::default() + CROWDED);
+        for _ in 0..verdicts {
+            now += SETTLING;
+            let load_bps = room.bps(now) as f64;
+            let share = share(load_bps);
+            let verdict =
+                Verdict { share, least_bps: 0.0, is_firm: true, has_queue: true, branches: 8 };
+            room.note_verdict(now, verdict, load_bps);
+            room.confirm(now);
+        }
+        room.bps(now) as f64
+    }
+
+    #[test]
+    fn bursts_that_take_half_of_any_load_do_not_cut_a_lower_effort_class_to_nothing() {
+        let bps = room_after(10, |_| 0.5);
+        assert!(bps > 140e6, "{bps}");
+    }
+
+    #[test]
+    fn a_lower_effort_class_that_stays_narrow_is_cut_to_its_room() {
+        let bps = room_after(3, |load_bps| 200e6 / load_bps);
+        assert!((200e6..220e6).contains(&bps), "{bps}");
     }
 }
