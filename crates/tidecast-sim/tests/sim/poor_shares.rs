@@ -71,13 +71,33 @@ fn a_line_with_no_bucket_and_no_queue_is_mostly_used() {
 }
 
 #[test]
-#[should_panic(expected = "it kept")]
 fn another_download_behind_a_policer_keeps_its_share() {
     let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
     let (_, share) =
         stretch_and_rival(LineKind { bucket, buffer: ms(0), rival, ..LineKind::default() });
     assert!(share > 0.0);
     assert!(share > 0.3, "it kept {share}");
+}
+
+#[test]
+fn another_download_keeps_its_share_of_a_queue_that_is_too_short_to_show() {
+    for (seed, buffer) in (0..8).zip([5, 10].into_iter().cycle()) {
+        let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
+        let line =
+            LineKind { bucket, buffer: ms(buffer), delay: ms(10), rival, ..LineKind::default() };
+        let share = download(seed, 16_000_000 + 1_000_000 * seed, line).1.rival_share;
+        assert!(share > 0.3, "it kept {share}, in seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it kept")]
+fn a_download_that_starts_later_behind_a_policer_gets_its_share() {
+    let case = "policed+cubic+line=100-300+gb=3+scale=20".parse().unwrap();
+    for seed in 0..4 {
+        let percent = play(&case, Size::USUAL, seed, false).downloads[0].rival_percent;
+        assert!(percent.is_none_or(|it| it > 30.0), "it kept {percent:?}, in seed {seed}");
+    }
 }
 
 #[test]

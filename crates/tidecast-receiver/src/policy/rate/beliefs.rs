@@ -51,6 +51,8 @@ pub(super) struct Beliefs {
     pub unshared_bps: f64,
     /// When it last seemed to begin.
     pub newcomer_at: Time,
+    /// Until when loss behind a policer is put down to one, as there was some before the line was full.
+    pub rival_suspected_until: Time,
     /// Cuts since the line was last calm for long, and when the last of them was.
     pub cuts: (u32, Time),
     /// Seconds of the line that its token bucket holds.

@@ -3,10 +3,13 @@
 //! A video fetches a segment every few seconds, and leaves the line idle in between. A queue that has
 //! gone may also be a TCP download's that has only backed off. That one is back at once, and the
 //! console then waits longer before it next believes in a pause.
+//!
+//! Behind a policer no queue shows a pause, so the console tries the whole line every few seconds.
 
 use std::time::Duration;
 
 use super::RateController;
+use super::gauge::chance;
 use super::state::State;
 use super::view::View;
 use crate::policy::layers::LayerSet;
@@ -19,7 +22,11 @@ impl RateController {
         let is_calm = clear.last(self.lull_patience()).is_some_and(|it| gauge.is_calm(&it));
         // After a slow leave, the other download would wait seconds for its share.
         let is_cheap = self.menu.leave_delay == 0.0 && self.probing.can_pay(self.now);
-        if !is_calm || !is_cheap || view.monitor.last_queue > gauge.threshold() {
+        let is_due = match view.is_policed() {
+            true => view.age > RETRY * (1 << self.beliefs.false_lulls.min(2)),
+            false => is_calm && is_cheap && view.monitor.last_queue <= gauge.threshold(),
+        };
+        if !is_due {
             return false;
         }
         let layers = self.lull_layers();
@@ -50,6 +57,9 @@ impl RateController {
     }
 
     pub(super) fn review_lull(&mut self, view: &View<'_>) {
+        if view.is_policed() {
+            return self.review_policed_lull(view);
+        }
         let View { gauge, window, age, .. } = view;
         let is_queued = view.monitor.backlog().is_some_and(|it| it.length >= 2 * SAMPLE.0);
         let is_lossy = gauge.congestion(window, 2 * LULL.0, 2.0 * LOSS).is_some();
@@ -76,9 +86,28 @@ impl RateController {
             let most_bps = MOSTLY * beliefs.alone_bps;
             self.enter(State::Share, self.menu.fit(most_bps, self.layers, LULL_CHANGE_COST.1));
         } else if *age > self.longest_lull() {
-            (self.beliefs.cuts.0, self.beliefs.unshared_bps) = (0, 0.0);
-            self.probing.next = self.now;
-            self.hold(State::Steady, self.beliefs.alone_bps);
+            self.end_sharing();
         }
+    }
+
+    /// The other download is still there if the whole line loses more than half of it did.
+    fn review_policed_lull(&mut self, view: &View<'_>) {
+        let shared = view.samples.before(self.changed).last(ROUND);
+        let tried = view.samples.since(self.changed);
+        let (shared_loss, loss) = (shared.map_or(0.0, |it| it.whole_loss()), tried.whole_loss());
+        // BBR ignores loss, and so causes much of it at any rate.
+        let most = (1.5 * shared_loss + LOSS / 4.0).min(view.gauge.own_loss + HEAVY_LOSS / 3.0);
+        if loss > most + chance(loss, &tried) {
+            self.beliefs.false_lulls += 1;
+            self.hold(State::Share, self.beliefs.available_bps);
+        } else if view.is_settled && view.heard > 2 * STEADY_SPAN {
+            self.end_sharing();
+        }
+    }
+
+    fn end_sharing(&mut self) {
+        (self.beliefs.cuts.0, self.beliefs.unshared_bps) = (0, 0.0);
+        self.probing.next = self.now;
+        self.hold(State::Steady, self.beliefs.alone_bps);
     }
 }

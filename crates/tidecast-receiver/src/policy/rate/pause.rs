@@ -48,10 +48,15 @@ impl RateController {
         let is_busy = has_queue || was_lossy || view.gauge.is_lossy(&view.window, LOSS);
         // A policer adds no delay, and passes trains at the speed of the link before it. Had the
         // line been that fast, the search would have won more of it.
-        let first_bps = search.start.and_then(|start| start.carried_bps).unwrap_or_default();
-        let has_gained = first_bps < FULL * search.most_bps;
-        search.train_bps.take_if(|bps| !has_queue && !has_gained && *bps > 2.0 * search.most_bps);
+        search.train_bps.take_if(|bps| !has_queue && *bps > 2.0 * search.most_bps);
         let hidden = search.start.map_or(0.0, |start| start.lateness - latest.base());
+        self.beliefs.is_policed = fall < 2.0 * threshold;
+        // A policer that lost packets before the console had filled it, and loses few now, has another flow.
+        let idle_loss = view.window.last(STEADY_SPAN).unwrap_or(latest).whole_loss();
+        let was_busy = match has_queue {
+            true => has_emptied && hidden > threshold.min(fall / 3.0),
+            false => search.start.is_some_and(|start| idle_loss < start.loss / 4.0),
+        };
         // The line's own loss is still there. Unless that line made a queue, it may be a full link's.
         if let Some(Start { loss, .. }) = &mut search.start
             && (!has_emptied || latest.whole_loss() < *loss - chance(*loss, &latest))
@@ -60,6 +65,6 @@ impl RateController {
         }
         // The drain that may follow has no queue to empty, and no leave to time.
         (search.last.queue, search.last.carried) = (0.0, FULL);
-        self.conclude(search, is_busy, has_emptied && hidden > threshold.min(fall / 3.0));
+        self.conclude(search, is_busy, was_busy);
     }
 }

@@ -194,14 +194,17 @@ impl RateController {
     }
 
     /// Shares the line or takes it all.
-    pub(super) fn conclude(&mut self, search: Search, is_busy: bool, was_queued: bool) {
+    pub(super) fn conclude(&mut self, search: Search, is_busy: bool, was_busy: bool) {
         let (Search { mut last, train_bps, start, .. }, line_bps) =
             (search, search.line_bps(is_busy));
         (self.beliefs.alone_bps, self.beliefs.is_alone_rough) = (line_bps, train_bps.is_none());
         self.beliefs.search.put_off(self.now, 2 * DOUBT);
-        let Some(start) = start.filter(|_| !was_queued && search.is_alone(line_bps)) else {
+        let Some(start) = start.filter(|_| !was_busy && search.is_alone(line_bps)) else {
             return self.share();
         };
+        if !start.was_lossless {
+            self.beliefs.rival_suspected_until = self.now + DOUBT;
+        }
         if start.loss > 0.0 {
             self.beliefs.accept_loss(self.now + 3 * DOUBT, start.loss);
             last.carried_bps /= 1.0 - start.loss;

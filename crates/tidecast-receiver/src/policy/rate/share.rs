@@ -78,7 +78,7 @@ impl RateController {
         let is_overflowing =
             looked(reading.carried < HEAVY_LOSS).is_some_and(|it| gauge.is_overflowing(&it));
         let is_far = |bps: f64| (bps / beliefs.available_bps - 1.0).abs() > 1.0 - FULL;
-        if is_idle {
+        if is_idle && !view.is_policed() {
             self.beliefs.cuts = (0, self.now);
             match Climb::begin(&self.menu, self.layers, DOUBLING / 2.0, self.rate()) {
                 Some((climb, layers)) => self.take_step(climb, layers),

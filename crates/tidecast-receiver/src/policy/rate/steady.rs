@@ -5,6 +5,7 @@ use super::drain::Cause;
 use super::gauge::Congestion;
 use super::probing::Probing;
 use super::view::View;
+use crate::path::Window;
 use crate::tuning::*;
 
 impl RateController {
@@ -22,6 +23,17 @@ impl RateController {
             && self.test_for_cap(gauge.read(&latest), self.layers, spare_unicast)
         {
             return;
+        }
+        // A policer loses nothing under its rate, unless another download keeps trying for more.
+        let keeps_losing =
+            |it: Window<'_>| it.halves().iter().all(|it| gauge.is_lossy(it, LOSS / 4.0));
+        if now < self.beliefs.rival_suspected_until
+            && view.is_policed()
+            && clear.last(STEADY_SPAN).is_some_and(keeps_losing)
+        {
+            self.beliefs.rival_suspected_until = now;
+            self.beliefs.alone_bps = self.beliefs.available_bps.max(self.beliefs.line_bps);
+            return self.share();
         }
         if !is_calm {
             return congestion.into_iter().for_each(|it| self.congested(it, view));

@@ -91,6 +91,11 @@ impl View<'_> {
         is_shared.then(|| self.train_bps())?
     }
 
+    /// Whether its line has too little queue for another download to show in. That shows only as loss.
+    pub fn is_policed(&self) -> bool {
+        self.beliefs.is_policed && self.samples.queued(2.0 * self.gauge.threshold()) < LOSS
+    }
+
     pub fn rate_bps(&self) -> f64 {
         self.gauge.rate_bps
     }
