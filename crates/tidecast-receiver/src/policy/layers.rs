@@ -121,6 +121,11 @@ impl Menu {
         std::iter::successors(Some(first), more).last().unwrap_or(first)
     }
 
+    /// The most of `held` that fits within `rate_bps`.
+    pub fn within(&self, held: LayerSet, rate_bps: f64) -> LayerSet {
+        self.only(held & self.open()).fit(rate_bps, held, 0.0)
+    }
+
     /// `held` and one more layer, so as to bring over `least_bps`, and as nearly `aim_bps` as fits
     /// that. If the gateway is full, the smallest layer makes room.
     pub fn raise(&self, held: LayerSet, least_bps: f64, aim_bps: f64) -> Option<LayerSet> {

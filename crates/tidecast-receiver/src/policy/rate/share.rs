@@ -15,7 +15,13 @@ impl RateController {
         // A search would make things worse if this proves to be a link, and is seldom urgent.
         search.at = if fair_bps > 0.0 { search.at.max(self.now + DOUBT) } else { self.now };
         self.beliefs.ceiling = None;
-        self.hold(State::Share, if fair_bps > 0.0 { fair_bps } else { self.rate() });
+        self.beliefs.available_bps = if fair_bps > 0.0 { fair_bps } else { self.rate() };
+        // A join would wait out the leaves of a search, which could then not be timed.
+        let kept = self.menu.within(self.layers, MOSTLY * self.beliefs.alone_bps);
+        let keeps = matches!(self.state, State::Search(_))
+            && self.menu.leave_delay > 0.0
+            && self.menu.rate(kept) > FULL * FULL * fair_bps;
+        self.enter(State::Share, if keeps { kept } else { self.fit() });
     }
 
     /// Returns any seconds of what seemed the other's queue that are the path's own delay.
