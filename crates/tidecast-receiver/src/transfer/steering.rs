@@ -185,8 +185,10 @@ impl Transfer {
             .for_each(|it| it.hold(now, wanted, limits, outbox));
     }
 
-    /// How long a leave takes, if it has been seen to be slow.
+    /// How long a leave takes, if it has been seen to be slow. A gateway with few groups is
+    /// presumed slow, as it drops a join that comes too soon.
     pub(super) fn known_leave_delay(&self) -> Duration {
-        self.gateway.leaves_fast.map_or(Duration::ZERO, |_| self.gateway.leave_delay())
+        let is_known = self.gateway.leaves_fast.is_some() || self.gateway.is_small();
+        if is_known { self.gateway.leave_delay() } else { Duration::ZERO }
     }
 }
