@@ -152,12 +152,14 @@ impl RateController {
         }
     }
 
-    /// What a rise has just found that the line carries, or 0.
+    /// What a rise has just found that the line carries for all its flows, or 0.
     pub fn measured_bps(&self) -> f64 {
         match self.state {
             State::Retreat(_) | State::Drain(Drain { cause: Cause::Rise, .. }) => {
                 self.beliefs.available_bps.min(self.beliefs.line_bps)
             }
+            State::Pause(pause) => pause.search.train_bps.unwrap_or_default(),
+            State::Share => self.beliefs.alone_bps,
             _ => 0.0,
         }
     }

@@ -13,7 +13,7 @@ use crate::tuning::*;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Pause {
-    search: Search,
+    pub search: Search,
     /// The lateness of packets while the search kept the queue full.
     full: f64,
     /// The delay that was a queue at the search's rate.
