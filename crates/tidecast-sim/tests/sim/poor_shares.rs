@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidecast_fabric::{LineCounters, LineKind, Rival};
-use tidecast_sim::bench::{Size, play};
+use tidecast_sim::bench::{Download, Size, play};
 use tidecast_sim::{Mode, Scenario, run};
 
 const fn ms(millis: u64) -> Duration {
@@ -87,6 +87,44 @@ fn another_download_keeps_its_share_of_a_queue_that_is_too_short_to_show() {
             LineKind { bucket, buffer: ms(buffer), delay: ms(10), rival, ..LineKind::default() };
         let share = download(seed, 16_000_000 + 1_000_000 * seed, line).1.rival_share;
         assert!(share > 0.3, "it kept {share}, in seed {seed}");
+    }
+}
+
+fn played(case: &str, seed: u64) -> Download {
+    play(&case.parse().unwrap(), Size::USUAL, seed, false).downloads.remove(0)
+}
+
+/// In these seeds BBR's queue does not show while the console first climbs.
+#[test]
+fn what_bbr_leaves_of_a_line_is_not_long_taken_for_all_of_it() {
+    for seed in [2, 501, 509] {
+        let stretch = played("bbr+stays+line=50-200+gb=0.6+scale=4", seed).line_stretch;
+        assert!(stretch < 3.5, "{stretch}, in seed {seed}");
+    }
+}
+
+#[test]
+fn the_slowest_line_is_not_taken_for_wifi_when_it_is_shared() {
+    let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
+    let [buffer, delay, leave_delay] = [20, 10, 20].map(ms);
+    let line = LineKind { bucket, buffer, delay, leave_delay, rival, ..LineKind::default() };
+    for seed in 0..6 {
+        let share = download(seed, 8_000_000, line.clone()).1.rival_share;
+        assert!(share > 0.25, "it kept {share}, in seed {seed}");
+    }
+}
+
+#[test]
+fn a_console_that_starts_during_a_videos_segment_uses_its_pauses() {
+    let download = played("video+line=60-200+gb=0.8+scale=4", 752);
+    assert!(download.line_stretch < 1.7, "{download:?}");
+}
+
+#[test]
+fn a_gateway_of_four_groups_drops_no_joins_at_a_change_of_part() {
+    for seed in [500, 502, 505, 510] {
+        let download = played("old+gb=24+scale=40", seed);
+        assert!(download.unicast_percent < 0.1 && download.line_stretch < 1.22, "{download:?}");
     }
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Beliefs {
     /// The most that has been carried lately, or 0, and when that last was.
     pub line_bps: f64,
     pub line_seen: Time,
+    /// Until when the first climb may prove to have met only what another download left.
+    pub line_doubted_until: Time,
     /// What steady flows, which give way to nobody, take of the line.
     pub others_bps: f64,
     /// What the line carries with no other download on it, or 0, and when to search for that again.

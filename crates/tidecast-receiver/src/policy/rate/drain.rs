@@ -194,6 +194,7 @@ impl RateController {
         self.beliefs.available_bps = congestion.carried_bps * (1.0 - MARGIN);
         let is_first = self.line_bps().is_none();
         if is_first {
+            self.beliefs.line_doubted_until = self.now + BASE_MEMORY;
             self.beliefs.carried(self.now, self.beliefs.available_bps);
         }
         Drain { is_first, ..Drain::new(congestion, cause, before, self.fit()) }

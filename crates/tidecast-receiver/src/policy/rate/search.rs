@@ -92,6 +92,12 @@ impl RateController {
         }
     }
 
+    /// Begins a later search. That may end early by chance, so it lowers the last result only a little.
+    pub(super) fn search_again(&mut self, last: Congestion, view: &View<'_>) {
+        let most_bps = FULL * self.beliefs.alone_bps;
+        self.push(Search { last, most_bps, train_bps: None, start: None }, view);
+    }
+
     /// Takes a search's next step, or ends it if there is no more to take.
     pub(super) fn push(&mut self, search: Search, view: &View<'_>) {
         // So much loss is push enough, and more would silence a TCP download for many seconds.

@@ -3,7 +3,6 @@
 use super::RateController;
 use super::climb::Climb;
 use super::drain::Cause;
-use super::search::Search;
 use super::state::State;
 use super::view::View;
 use crate::path::Gateway;
@@ -59,11 +58,7 @@ impl RateController {
         }
         if self.now >= beliefs.search.at {
             let last = gauge.read(&view.window.last(STEADY_SPAN / 2)?);
-            // A search may end early by chance, so it lowers the last result only a little.
-            self.push(
-                Search { last, most_bps: FULL * beliefs.alone_bps, train_bps: None, start: None },
-                view,
-            );
+            self.search_again(last, view);
             return None;
         }
         // BBR lets its queue empty every 10 s, so a long look tells it from a queue that is never seen or never falls.

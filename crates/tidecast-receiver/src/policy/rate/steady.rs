@@ -67,6 +67,16 @@ impl RateController {
     }
 
     fn congested(&mut self, congestion: Congestion, view: &View<'_>) {
+        // BBR's queue may have hidden from the first climb. It shows within 10 s, at first crowds
+        // nothing out, and comes back after a cut.
+        let is_doubted =
+            self.beliefs.search.is_untested() && self.now < self.beliefs.line_doubted_until;
+        if is_doubted && self.beliefs.cuts.0 > 0 && view.gauge.is_long(congestion) {
+            return self.search_again(congestion, view);
+        }
+        if congestion.carried < 1.0 - LOSS / 2.0 {
+            self.beliefs.line_doubted_until = self.now;
+        }
         // Cuts converge beside a small steady flow, and another download takes up each one.
         self.beliefs.cuts = (self.beliefs.cuts.0 + 1, self.now);
         let is_losing =
