@@ -48,6 +48,10 @@ pub fn measure(
     sh.set_var("TOKEN", folder.join("token"));
     sh.set_var("TITLE", home.size.0.to_string());
 
+    if let Some(tcp) = &home.tcp {
+        provider.server.enter();
+        cmd!(sh, "ip route add {address} dev eth0 congctl {tcp}").read()?;
+    }
     if home.stock_buffer {
         let (source, library) = (include_str!("stock_buffer.c"), folder.join("stock_buffer.so"));
         cmd!(sh, "cc -shared -fPIC -x c - -o {library}").stdin(source).read()?;

@@ -29,6 +29,8 @@ pub struct Home {
     /// Without this the line is the kernel's token bucket, which has no delay and keeps up with any rate.
     pub emulate: Option<Emulation>,
     pub beside: Option<Neighbour>,
+    /// nginx's congestion control, if it is not to be the machine's.
+    pub tcp: Option<String>,
     /// Whether sockets get only Linux's stock receive buffer, and packets arrive one by one.
     #[serde(default)]
     pub stock_buffer: bool,
