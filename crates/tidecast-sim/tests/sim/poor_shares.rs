@@ -104,6 +104,23 @@ fn what_bbr_leaves_of_a_line_is_not_long_taken_for_all_of_it() {
 }
 
 #[test]
+fn another_download_keeps_its_share_of_a_line_that_carries_every_layer() {
+    for seed in 0..12 {
+        let download = played("cubic+stays+line=98+fastest=100+queue=20+gb=0.3+scale=4", seed);
+        assert!(download.rival_percent > Some(35.0), "{download:?}, in seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it kept")]
+fn a_download_that_came_first_behind_a_policer_always_keeps_its_share() {
+    for seed in 0..12 {
+        let percent = played("cubic+stays+policed+line=50-200+gb=0.3+scale=4", seed).rival_percent;
+        assert!(percent > Some(30.0), "it kept {percent:?}, in seed {seed}");
+    }
+}
+
+#[test]
 fn the_slowest_line_is_not_taken_for_wifi_when_it_is_shared() {
     let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
     let [buffer, delay, leave_delay] = [20, 10, 20].map(ms);

@@ -131,6 +131,14 @@ impl RateController {
         if let Some(congestion) = congestion.filter(|it| view.is_settled || it.loss > HEAVY_LOSS) {
             return self.end_climb(climb, congestion, view, gateway);
         }
+        // The fastest lines can't be overfilled, so a queue that TCP keeps full shows only as light loss.
+        if self.line_bps().is_none()
+            && !self.link.is_crowded
+            && let Some(long) = window.last(3 * STEADY_SPAN / 2)
+            && gauge.is_lossy(&long, LOSS / 2.0)
+        {
+            return self.end_climb(climb, gauge.read(&long), view, gateway);
+        }
         let is_suspect = window.queue() > gauge.threshold()
             || view.monitor.last_queue > 2.0 * gauge.threshold()
             || view

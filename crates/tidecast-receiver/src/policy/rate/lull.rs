@@ -67,7 +67,9 @@ impl RateController {
             // A token bucket hides the other download's return for a while.
             let was_true = *age > LULL.1 + Duration::from_secs_f64(view.beliefs.bucket);
             let beliefs = &mut self.beliefs;
-            beliefs.false_lulls = if was_true { 0 } else { beliefs.false_lulls + 1 };
+            // A download that a search has found may be too weak by now to come back at once.
+            let has_paused = was_true && (beliefs.is_rival_seen || beliefs.search.is_untested());
+            beliefs.false_lulls = if has_paused { 0 } else { beliefs.false_lulls + 1 };
             if !was_true {
                 return self.hold(State::Share, self.beliefs.available_bps);
             }
