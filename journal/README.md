@@ -29,6 +29,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Parts](parts.md) | How does decoding overlap receiving, without slowing neighbours? |
 | [Sweeps](sweeps.md) | How does a slow disk write each byte once? |
 | [The paces of sweeps](paces-of-sweeps.md) | How many sweeps does a title have, how fast, and when does a console board one? |
+| [Disks against their targets](disk-tables.md) | Which targets for disks, CPU and memory hold, and what forbids the others? |
 | [Senders of a title](senders-of-a-title.md) | Which edge sends a channel, and how do members find it? |
 | [Sender fitness](sender-fitness.md) | When should a live edge give up its channels? |
 

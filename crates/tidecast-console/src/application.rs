@@ -3,8 +3,10 @@
 //! Either may wait for a disk, so they run on the thread that called the download, and the network
 //! runs on another, which never waits for them.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::time::Instant;
 use std::{io, mem, panic, thread};
 
 use tidecast_wire::code::{Decoded, HashList};
@@ -37,7 +39,12 @@ pub(crate) enum Done {
         takes_more: bool,
     },
     Searched(Inventory),
-    Decoded(Generation, Decoded),
+    Decoded {
+        generation: Generation,
+        outcome: Decoded,
+        /// If the disk has proved faster than it seemed.
+        disk_rate: Option<u64>,
+    },
     Told,
     /// The application takes nothing more, and knows why.
     Halted,
@@ -62,6 +69,8 @@ pub(crate) struct Application<'a> {
     wake: Wake,
     storage: Option<Storage>,
     failure: Option<SinkError>,
+    /// When each decode that has yet to end was ordered.
+    decodes: VecDeque<Instant>,
 }
 
 impl<'a> Application<'a> {
@@ -73,7 +82,8 @@ impl<'a> Application<'a> {
     ) -> Self {
         let network = control.clone();
         let wake = Arc::new(move || network.wake());
-        Self { sink, events, settings, control, wake, storage: None, failure: None }
+        let (storage, failure, decodes) = Default::default();
+        Self { sink, events, settings, control, wake, storage, failure, decodes }
     }
 
     /// Runs `network` on another thread, and does its jobs until it has ended and none is left.
@@ -130,7 +140,10 @@ impl<'a> Application<'a> {
                 .keep(&row)
                 .map(|()| Some(Done::Kept { row, takes_more: storage.takes_rows() })),
             (Job::Learn(hashes), Some(storage)) => storage.learn_hashes(hashes).map(|()| None),
-            (Job::Decode(generation), Some(storage)) => storage.decode(generation).map(|()| None),
+            (Job::Decode(generation), Some(storage)) => {
+                self.decodes.push_back(Instant::now());
+                storage.decode(generation).map(|()| None)
+            }
         };
         outcome.unwrap_or_else(|error| Some(self.halt(error)))
     }
@@ -145,7 +158,12 @@ impl<'a> Application<'a> {
     fn poll_storage(&mut self) -> Option<Option<Done>> {
         Some(match self.storage.as_mut()?.poll(self.sink).transpose()? {
             Ok(Finding::Step) => None,
-            Ok(Finding::Decoded(generation, outcome)) => Some(Done::Decoded(generation, outcome)),
+            Ok(Finding::Decoded(generation, outcome)) => {
+                let (storage, ordered) = (self.storage.as_mut()?, self.decodes.pop_front());
+                let written = ordered.filter(|_| outcome == Decoded::Proven);
+                let disk_rate = written.and_then(|at| storage.review_disk(at.elapsed()));
+                Some(Done::Decoded { generation, outcome, disk_rate })
+            }
             Ok(Finding::Searched) => Some(Done::Searched(self.storage.as_ref()?.inventory())),
             Err(error) => Some(self.halt(error)),
         })

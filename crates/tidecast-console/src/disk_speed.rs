@@ -5,7 +5,7 @@
 use std::fs::File;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tidecast_receiver::DiskSpeed;
 use tidecast_wire::pages::Pages;
@@ -25,6 +25,22 @@ pub fn speed_of(write_rate: u64) -> DiskSpeed {
     DiskSpeed { write_rate, read_rate, is_slow: write_rate < SLOW_DISK }
 }
 
+/// Says when to time a slow disk again, as it may only have been busy the first time.
+#[derive(Default)]
+pub struct Doubt {
+    quick_decodes: u32,
+}
+
+impl Doubt {
+    /// Notes a decode. One that is too quick for a slow disk proves nothing, since a cache or
+    /// another disk may have taken its blocks. So the answer is yes ever more seldom.
+    pub fn is_raised_by(&mut self, bytes: u64, took: Duration) -> bool {
+        let is_quick = bytes as f64 > took.as_secs_f64() * SLOW_DISK as f64;
+        self.quick_decodes += u32::from(is_quick);
+        is_quick && self.quick_decodes.is_power_of_two()
+    }
+}
+
 /// The bytes a second of a synced write to the disk under `folder`, if it takes direct I/O.
 pub fn write_rate(folder: &Path) -> Option<u64> {
     let flags = libc::O_TMPFILE | libc::O_DIRECT;
@@ -42,4 +58,13 @@ pub fn write_rate(folder: &Path) -> Option<u64> {
         slow @ ..SLOW_DISK => probe(PROBE as u64).max(Some(slow)),
         fast => Some(fast),
     }
+}
+
+#[test]
+fn only_quick_decodes_have_a_disk_timed_again_and_ever_more_seldom() {
+    let timings = |millis| {
+        let (mut doubt, took) = (Doubt::default(), Duration::from_millis(millis));
+        Vec::from_iter((1..20).filter(|_| doubt.is_raised_by(50_000_000, took)))
+    };
+    assert_eq!([timings(100), timings(500)], [vec![1, 2, 4, 8, 16], vec![]]);
 }

@@ -461,7 +461,10 @@ impl<'a> Driver<'a> {
                 self.backlog.written(now(), row.bytes.capacity());
                 self.client.recycle_row(row);
             }
-            Done::Decoded(generation, outcome) => {
+            Done::Decoded { generation, outcome, disk_rate } => {
+                if let Some(write_rate) = disk_rate {
+                    self.client.set_disk_speed(speed_of(write_rate));
+                }
                 self.decodes -= 1;
                 self.client.decoded(now(), generation, outcome);
             }

@@ -8,11 +8,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use tidecast_receiver::Holdings;
 use tidecast_wire::code::{Coding, Decoded, HashList, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 
+use crate::disk_speed::{Doubt, SLOW_DISK};
 use crate::room::{is_disk_full, is_out_of_room};
 use crate::scratch::temporary;
 use crate::worker::{Inputs, Order, Task, Wake, Worker, Yield};
@@ -59,6 +61,8 @@ pub struct Storage {
     scratch: Option<Arc<dyn Scratch>>,
     takes_rows: bool,
     disk_rate: Option<u64>,
+    doubt: Doubt,
+    extra_memory: usize,
     /// The bytes of blocks that may still be copied to the scratch space before any row has come.
     early_copies: u64,
     has_rows: bool,
@@ -145,6 +149,8 @@ impl Storage {
             scratch,
             takes_rows,
             disk_rate,
+            doubt: Doubt::default(),
+            extra_memory: settings.extra_memory,
             early_copies: layout.length() / 8,
             has_rows,
             blocks: sink.block_reader(),
@@ -216,6 +222,17 @@ impl Storage {
 
     pub fn decode(&mut self, generation: Generation) -> Result<(), SinkError> {
         self.start_decode(Order { generation, is_for_search: false })
+    }
+
+    /// Times a slow disk again if a decode `took` too little for one, and returns any higher rate.
+    pub fn review_disk(&mut self, took: Duration) -> Option<u64> {
+        let slow = self.disk_rate.filter(|rate| *rate < SLOW_DISK && self.takes_rows)?;
+        let bytes = u64::from(self.coding.rows(0)) * ROW_BYTES as u64;
+        let scratch = self.scratch.as_ref().filter(|_| self.doubt.is_raised_by(bytes, took))?;
+        let disk_rate = scratch.prepare(self.missing_bytes.load(Relaxed), self.extra_memory);
+        tracing::debug!(disk_rate, "timed the disk again");
+        self.disk_rate = self.disk_rate.max(disk_rate);
+        disk_rate.filter(|rate| *rate > slow)
     }
 
     /// Does one step of what the worker has left for the sink's thread.

@@ -1,5 +1,7 @@
 //! Coded rows on their way to a file, through crashes, rot and other versions. No fleet takes part.
 
+#[path = "storage/busy_disk.rs"]
+mod busy_disk;
 #[path = "storage/disk.rs"]
 mod disk;
 #[path = "storage/harness.rs"]

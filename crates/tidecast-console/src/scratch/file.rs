@@ -35,6 +35,8 @@ pub struct ScratchFile {
     released: Mutex<VecDeque<Generation>>,
     /// From the first row on.
     syncer: Mutex<Option<Syncer>>,
+    /// The best of its disk's timings.
+    write_rate: Mutex<Option<u64>>,
     layout: Layout,
     can_punch: bool,
     /// Whether it has run out of room, after which it takes no row.
@@ -61,6 +63,7 @@ impl ScratchFile {
             rows,
             released: Mutex::default(),
             syncer: Mutex::default(),
+            write_rate: Mutex::default(),
             layout: *layout,
             can_punch,
             is_full,
@@ -221,11 +224,15 @@ impl Scratch for ScratchFile {
     }
 
     fn prepare(&self, missing_bytes: u64, extra_memory: usize) -> Option<u64> {
-        let path = std::path::absolute(self.rows.file().path()).ok();
-        let path = path.filter(|_| missing_bytes >= WORTH_PROBING);
-        let rate = path.and_then(|path| disk_speed::write_rate(path.parent()?));
-        self.rows.store.regions().policy = WritePolicy::new(rate, extra_memory);
-        rate
+        let (file, mut rate) = (self.rows.file(), lock(&self.write_rate));
+        // A later timing must not take the last room from writes that are under way.
+        let has_room = rate.is_none() || file.free_bytes().is_ok_and(|it| it >= WORTH_PROBING);
+        let path = std::path::absolute(file.path()).ok();
+        let path = path.filter(|_| missing_bytes >= WORTH_PROBING && has_room);
+        *rate = path.and_then(|path| disk_speed::write_rate(path.parent()?)).max(*rate);
+        self.rows.store.regions().policy = WritePolicy::new(*rate, extra_memory);
+        lock(&self.syncer).iter_mut().for_each(Syncer::start_writers);
+        *rate
     }
 
     fn keep(&self, row: &ReceivedRow) -> io::Result<()> {

@@ -62,7 +62,8 @@ pub trait Scratch: Send + Sync {
     }
 
     /// Says that rows for so many bytes may come, and how much more memory than usual the application
-    /// offers. Returns the bytes a second that its disk writes, if it can tell.
+    /// offers. Returns the bytes a second that its disk writes, if it can tell. It is asked again if
+    /// decodes are too quick for its answer.
     fn prepare(&self, missing_bytes: u64, extra_memory: usize) -> Option<u64> {
         let _ = (missing_bytes, extra_memory);
         None

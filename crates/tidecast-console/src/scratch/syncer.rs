@@ -33,14 +33,19 @@ impl Syncer {
             }
             Ok(())
         })?;
-        if syncer.file.writes_directly() {
-            syncer.file.employ_writers(true);
+        syncer.start_writers();
+        Ok(syncer)
+    }
+
+    /// Does nothing unless rows now pass by the page cache, and have no writers yet.
+    pub fn start_writers(&mut self) {
+        if self.file.writes_directly() && self.threads.len() == 1 {
+            self.file.employ_writers(true);
             for _ in 0..WRITERS {
                 let _leaves_it_to_the_others =
-                    syncer.spawn("write rows", RegionFile::write_until_dismissed);
+                    self.spawn("write rows", RegionFile::write_until_dismissed);
             }
         }
-        Ok(syncer)
     }
 
     /// Why a thread has ended, if one has.
