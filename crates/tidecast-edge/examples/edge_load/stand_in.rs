@@ -191,7 +191,8 @@ impl StandIn {
             (*repeat, *credit) =
                 (now + HANDSHAKE.0.max(now - self.began), credit.saturating_sub(1));
         }
-        self.retries.sent(now, self.is_member());
+        self.retries.is_served = self.is_member();
+        self.retries.sent(now);
     }
 
     fn is_member(&self) -> bool {

@@ -61,8 +61,6 @@ pub(crate) struct Connections {
     /// When the edge will have been silent for too long.
     patience_ends: Option<Time>,
     last_turn: Time,
-    /// Whether channels were bringing blocks at the last turn.
-    is_served: bool,
     /// Any edge that has said since then that it has no room, and how much of the console's rest it
     /// named, if the console rests.
     turned_away: Option<(SocketAddr, Option<Duration>)>,
@@ -120,7 +118,6 @@ impl Connections {
             current,
             moving,
             patience_ends,
-            is_served: false,
             turned_away: None,
             // On a jammed link a whole crowd waits so long, and must not open its tunnels together.
             narrow_after: HOPELESS.mul_f64(1.0 + seed as f64 / u64::MAX as f64),
@@ -272,7 +269,8 @@ impl Connections {
         self.retries.note_channels(download.channel_packets());
         self.line_delay = download.line().map_or(Duration::ZERO, handshake_delay);
         let pressed = download.is_pressed(now);
-        self.is_served = download.is_served_by_channels(now);
+        let is_served = download.is_served_by_channels(now);
+        self.retries.is_served = is_served;
         let is_feeding = download.is_feeding_consoles();
         if is_feeding
             && self.retries.unanswered_since().is_none()
@@ -286,9 +284,9 @@ impl Connections {
             _ if is_feeding => RELAYS_PATIENCE.1,
             true => SHORT_PATIENCE,
             // Soon after its edge was congested, a console that channels serve puts silence down to that.
-            false if self.is_served && self.retries.was_held_within(now, 2 * DOUBT) => 2 * DOUBT,
+            false if is_served && self.retries.was_held_within(now, 2 * DOUBT) => 2 * DOUBT,
             // That outlasts the time that a congested edge takes to say so.
-            false if self.is_served => STALL,
+            false if is_served => STALL,
             false => PATIENCE,
         };
         let held = self.retries.is_held(now);
@@ -330,7 +328,7 @@ impl Connections {
             _ => self.dialer.finding(now),
         };
         download.note_wait(now, wait);
-        self.dialer.persists = !self.is_served && self.retries.doubts_line(now);
+        self.dialer.persists = !is_served && self.retries.doubts_line(now);
         self.dialer.is_path_full =
             download.is_path_full() || self.current.as_ref().is_some_and(|it| it.is_queued(now));
         self.dialer.silence = now - download.last_news();
@@ -368,7 +366,7 @@ impl Connections {
             if std::mem::replace(&mut current.requests, requests) < requests {
                 self.retries.await_answer(now);
             }
-            self.retries.sent(now, self.is_served);
+            self.retries.sent(now);
             return Some(transmit);
         }
         for attempt in &mut self.attempts {
@@ -495,7 +493,7 @@ impl Connections {
                     self.close_current(now);
                     self.dialer.set_need(now, None);
                     // The edge is within reach, so if it now hears nothing, the line is at fault.
-                    if !self.is_served {
+                    if !self.retries.is_served {
                         self.retries.reached(now);
                     }
                     download.connected_to(now, edge);

@@ -5,7 +5,7 @@
 //! the fleet down. So a console backs off, and tries sooner only on evidence:
 //!
 //! - Each call or packet of data from the edge earns one in return, so the edge sets that load.
-//! - A line that is not known to be clean has a reserve, which answers refill.
+//! - A line that may be losing packets has a reserve, which answers refill.
 //! - An edge that says it is overloaded suspends both, for the time that it names.
 
 use std::ops::Range;
@@ -52,6 +52,8 @@ pub struct Retries {
     /// Whether the line is doubted only for want of evidence. A silence that outlasts the reserve is
     /// an outage, and ends that.
     is_untried: bool,
+    /// Whether channels are bringing blocks. They would show any loss, and leave the console time.
+    pub is_served: bool,
     rng: SmallRng,
 }
 
@@ -76,6 +78,7 @@ impl Retries {
             held_turn: (now, false),
             loss: Default::default(),
             is_untried: true,
+            is_served: false,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -178,11 +181,11 @@ impl Retries {
     }
 
     /// The connection sent a packet. A message and one repeat go at once, unless the console
-    /// `is_served` with blocks. One that holds off then sends no more than it would with no trouble.
-    pub fn sent(&mut self, now: Time, is_served: bool) {
+    /// is served. One that holds off then sends no more than it would with no trouble.
+    pub fn sent(&mut self, now: Time) {
         let jitter = self.rng.random_range(0.7..1.3);
         if !std::mem::take(&mut self.held_turn.1) {
-            let gap = if is_served { STALL } else { PATIENCE };
+            let gap = if self.is_served { STALL } else { PATIENCE };
             self.held_turn.0 = now + gap.mul_f32(jitter);
         }
         let Some(mut unanswered) = self.unanswered.take() else { return };
@@ -192,7 +195,7 @@ impl Retries {
             }
             if std::mem::replace(&mut unanswered.has_sent, true) {
                 unanswered.next = now + PATIENCE.mul_f32(jitter);
-            } else if is_served {
+            } else if self.is_served {
                 // An edge that is merely late would get a whole crowd's repeats, and stay late.
                 unanswered.next = now + PATIENCE.mul_f32(jitter) / 4;
             }
@@ -211,7 +214,8 @@ impl Retries {
         if let Some(start) = self.new_since.filter(|_| packets == 0) {
             return NEWCOMER_HURRIES.contains(&(now - start));
         }
-        (peak >= DOUBTFUL_LOSS || self.is_untried || packets == 0 || now < self.reached_until)
+        let is_unknown = packets == 0 || (self.is_untried && !self.is_served);
+        (peak >= DOUBTFUL_LOSS || is_unknown || now < self.reached_until)
             && now >= self.blamed_until.max(self.held_until)
     }
 
@@ -235,7 +239,7 @@ mod tests {
             let now = Time(Duration::from_millis(10 * step));
             each_step(&mut retries, now);
             if retries.blocked_until(now).is_none() {
-                retries.sent(now, false);
+                retries.sent(now);
                 sent[step as usize / 1000] += 1;
             }
         }
@@ -255,15 +259,18 @@ mod tests {
     #[test]
     fn a_console_that_is_served_repeats_nothing_to_an_edge_that_is_only_late() {
         let late = Time(Duration::from_millis(300));
-        let repeats = |(lost, is_served)| {
-            let mut retries = Retries::new(Time::default(), 1);
-            retries.note_channels((20_000, 0));
-            retries.note_channels((21_000, lost));
+        let repeats = |packets, (lost, is_served)| {
+            let mut retries = Retries { is_served, ..Retries::new(Time::default(), 1) };
+            retries.note_channels((packets, 0));
+            retries.note_channels((packets + 1000, lost));
             retries.await_answer(Time::default());
-            retries.sent(Time::default(), is_served);
+            retries.sent(Time::default());
             retries.blocked_until(late).is_none()
         };
-        assert_eq!([(1, true), (1, false), (300, true)].map(repeats), [false, true, true]);
+        for packets in [0, 20_000] {
+            let repeats = [(1, true), (1, false), (300, true)].map(|line| repeats(packets, line));
+            assert_eq!(repeats, [false, true, true], "after {packets} packets");
+        }
     }
 
     #[test]
