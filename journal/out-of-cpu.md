@@ -31,7 +31,7 @@ The machine's own host took 0.1 to 0.45 of the core, differently in each run, so
 | A full edge says when to ask again (cfc0f9b) | 296 s | 290 | 0 | 81 s | Newcomers that had never heard an edge sent 150 packets each |
 | They hurry only at the last (e4b9f97) | 842 s | 3,400, then 1,100 | 17,730 | 12.3 s | Each edge refused 1,400 handshakes a second: a turn was 30 s away, and a console dialled unasked after 20 s |
 | They wait for their turn (4f3ff19) | 869 s | 4,100, then 1,400 | 22,074 | 12.1 s | The core stayed full while the edges emptied. See below |
-| A newcomer gets to measure its line (15ad06f, bba1684) | Ran to its end | 2,000 to 3,900 | All | 9.1 s | Nothing that broke a promise: [exit 0](../docs/capacity.md#an-edge-that-is-out-of-cpu) |
+| A newcomer gets to measure its line (15ad06f, bba1684) | Ran to its end | 2,000 to 3,900 | All | 9.1 s | Nothing that broke a promise: [exit 0](../docs/internals/retries.md#an-edge-that-is-out-of-cpu) |
 
 ## Edges that emptied
 

@@ -1,6 +1,6 @@
 # Going up to two million consoles
 
-[Capacity](../docs/capacity.md) has the figures of the latest runs, which are [the last here](#the-whole-on-coded-channels). What comes before them is of 0.1 and 0.2.
+[Capacity](../docs/capacity.md) has today's figures. What comes before [the runs on coded channels](#the-whole-on-coded-channels) is of 0.1 and 0.2.
 
 ## Earlier runs
 
@@ -88,7 +88,7 @@ that has lately been woken late does so (288cc7f).
 
 ## Real machines losing power
 
-The drill in [Capacity](../docs/capacity.md#faults-on-real-machines) was the third, and the first with hundreds of downloads under way at
+The drill [below](#faults-on-real-machines) was the third, and the first with hundreds of downloads under way at
 each fault. None of the three found a wrong byte, a lost title or a served revoked console. The last check named one edge at a time, but a
 console learns of the others from its first, so the edges' own lists of titles were checked as well. Multicast was not part of any drill,
 since the machines' network has none. The drill used wire version 2, but came before tokens that expire and the hold on a restored fleet.
@@ -120,3 +120,36 @@ All 805 consoles on the other machines that left their channels for want of a ke
 that their handshakes outlast the one second of strain that a shard rides out, and have not traced it.
 
 The drill on real machines was repeated on f16eeb9 before its rebase, with expiring tokens and a relay. A download whose token of 8 s ran out had at most 53% of the title, which is about 27 s of its line.
+
+## The figures that 0.4 gave for its largest run
+
+`scenarios/fleet-2m.toml` has two million consoles, on lines of 300 to 500 kbit/s, and kills five of its 24 edges. `scenarios/extra/fleet-250k.toml` is an eighth of it.
+Each was run once in [the lab](../docs/internals/lab.md), on virtual machines of 8 cores.
+
+| | The eighth | The whole | The whole, but for four machines |
+|---|---|---|---|
+| Machines | 32 | 240 | 236 |
+| Verdict | Exit 0 | **Void** | |
+| Consoles that neither completed nor were revoked | 0 | 0 | 0 |
+| Stretch: median, p99 | 1.14, 1.20 | 1.14, 1.35 | 1.14, 1.20 |
+| p99 of a killed edge's consoles, above the others' | 0.005 | 0.003 | 0.005 |
+| Left their channels for want of a key | 0.06% | 0.46% | 0.04% |
+| On a channel with no key at a switch | 0 | **1,190** | 0 |
+| Longest silence, and lockout | 6.6 s, 22 s | **33 s, 41 s** | 7.4 s, 26 s |
+
+One machine lost 42% of its CPU to its hypervisor, and the lab relayed multicast through it to three healthy ones. The last column leaves those four out, by where the fabric ran late.
+No byte was wrong and no nonce reused. An edge had at most 97,224 connections, 3.1 cores and 2.4 GB. Consoles sent 0.33 packets a second, and those with multicast got 0.2% by unicast.
+
+## Faults on real machines
+
+Five edges and a relay ran on six machines, with kernel sockets and no multicast. For 330 s, 300 consoles ran `tidecast get` on a title that takes about 50 s, while [the audit's](../audit/README.md) operators
+published, revoked and withdrew. Two edges lost power, then the relay, then all five edges. Two edges were cut off, then two could hear but not be heard, then the relay was cut off from the edges.
+Last, one edge was replaced with an empty machine. The audit's checks found no breach.
+
+| Command | Count | Result | Slowest |
+|---|---|---|---|
+| `get`, with a lasting token | 563 | All had the published bytes | 95 s |
+| `get`, with tokens of 20 s that were renewed | 829 | The same | 94 s |
+| `get`, with a token of 8 s that was not | 344 | All ended as expired, and left no copy | 77 s |
+| `publish` | 150 | 99 were confirmed, and are on every edge. 48 lost a race for a name, and 3 reached no edge | 19 s |
+| `revoke` | 34 | All were confirmed, and every edge refused those consoles | 23 s |
