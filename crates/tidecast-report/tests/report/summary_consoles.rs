@@ -28,6 +28,14 @@ fn a_report_keeps_the_kinds_apart_and_compares_twins() {
 }
 
 #[test]
+fn twins_that_never_finished_do_not_count_as_agreeing() {
+    let stopped = report("whole = 10", |record| {
+        record.consoles.iter_mut().for_each(|console| console.outcome = Outcome::Unfinished);
+    });
+    assert!(stopped.figures.calibration.worst_crowd > 1.0);
+}
+
+#[test]
 fn the_breakdown_leaves_out_those_that_kept_no_account() {
     let told = summarised(|rest| rest[80].time_spent = [("parity".to_owned(), 4.0)].into());
     assert!(told.figures.breakdown.slowest.causes["parity"] > 0.1);

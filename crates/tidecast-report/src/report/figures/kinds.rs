@@ -3,7 +3,7 @@
 use super::{Calibration, Kind, Kinds, Percentiles, Promises};
 use crate::record::Outcome;
 use crate::report::merged::Merged;
-use crate::report::row::{ConsoleKind, Row, to_micros};
+use crate::report::row::{ConsoleKind, INCOMPLETE_STRETCH, Row, to_micros};
 use crate::report::sums::{count, peak_at_once, unicast_share};
 use crate::scenario::Scenario;
 
@@ -50,7 +50,7 @@ impl Calibration {
             let (whole, summary) = own.split_at(crowd.whole as usize);
             let twins = whole.iter().zip(summary).filter(|(a, b)| !a.set_aside && !b.set_aside);
             let first = gaps.len();
-            gaps.extend(twins.filter_map(|(whole, twin)| Some(twin.stretch? - whole.stretch?)));
+            gaps.extend(twins.filter_map(|(whole, twin)| Some(gap(whole.stretch?, twin.stretch?))));
             worst_crowd = mean(&gaps[first..]).abs().max(worst_crowd);
         }
         Self {
@@ -60,4 +60,9 @@ impl Calibration {
             gap: Percentiles::new(gaps.iter().map(|gap| to_micros(gap.abs()))),
         }
     }
+}
+
+/// Twins that both failed to finish have not been shown to agree.
+fn gap(whole: f64, twin: f64) -> f64 {
+    if whole.min(twin) == INCOMPLETE_STRETCH { INCOMPLETE_STRETCH } else { twin - whole }
 }
