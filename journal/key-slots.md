@@ -99,3 +99,16 @@ These need 32 quiet cores, root, and `TMPDIR` on a disk.
     done
     # Edges' CPU is edges.cpu_s in the report. Run 492cd5f in turn with it.
     target/release/tidecast lab run scenarios/rotation.toml --out /tmp/rotation
+
+## On a quiet machine
+
+Those commands were run on 32 quiet cores, with 44384a4e and 36374aa3 in turn.
+
+| 100,000 at once, on three cores | 44384a4e | 36374aa3 |
+|---|---|---|
+| Until 99% had keys | Only 27,948, 22,364 and 29,827 had them when its runs ended | 28.8, 33.7, 31.9 s |
+| µs a member-second | | 6.0, 6.8, 6.1 |
+| Busiest second, over the mean | | 1.34, 1.29, 1.29 |
+
+One run of 500,000 for 600 s on six cores kept up, and no key ran out. Its shards took 2.81 cores, or 5.6 µs a member, with a peak of 1.42 and 10.07 GB. It told consoles to hold off 344,428 times.
+`send_speed` gave 4.5 to 5.0 Gbit/s a core with one title and 3.2 to 3.7 with 50. The old build's was not run there.
