@@ -57,9 +57,51 @@ under 16 KiB, and only a title of such a length is fetched and looked at first.
 The Debian packages have 58 absolute links to the system's fonts, which no build may have. Refusing them with no way forward would have refused the pair, hence `--omit-outward-links`.
 An old test that expected `publish` to refuse a folder happened to name the fleet's own folder. With folders allowed, that would have published the fleet's private keys, so that is now refused by name.
 
+Builds that are named by commit share no stem, so they got no patches. To patch from every branch's build would mix a studio's games and platforms, so `--from` takes a branch instead.
+
 ## What is still to do
 
-- Applying [misses its 3 CPU seconds a GB](updating-in-place.md#measured) on small files.
+- Applying [misses its 3 CPU seconds a GB](#the-targets-row-by-row) on small files.
+- `publish` can't leave files out, so a `.git` in the folder goes to every player.
+- A folder that is moved without its record is recognised only as an earlier build. So a rollback then sets its changed files aside, and leaves those that the later build added.
 - `withdraw` and `reschedule` take one edit for each of a build's titles, the index first. One that is cut short must be run again.
-- `publish` refuses the folder that `--fleet` names, but not a copy of it inside the build.
 - A studio has no disk quota.
+
+## The targets, row by row
+
+These are from release builds on three cores of a machine that was fully loaded by other work, with the folders on tmpfs. A range covers three runs, and every result was compared with the new build.
+Applying, 0 A.D. and the rows on scale were measured at b9116752. The rest were measured just before the mends of that commit, which don't change how a title is made.
+
+| | Wesnoth | Zip | Warzone | Panda3D | 0 A.D. | Verdict |
+|---|---|---|---|---|---|---|
+| The patch, MB | 6.69 | 20.73 | 106.05 | 8.71 | 102.36 | |
+| 1.1 times `xdelta3 -9`, plus 0.5 | 7.80 | 23.3 | 117.1 | 12.8 | 757, from an earlier run | Held |
+| The pair's own target | 7.8 | 23 | 110 | 10 | 120 | Held |
+| The full title over `zstd -3`, at most 1.05 | 0.990 | 0.999 | 0.995 | 0.933 | 0.967 | Held |
+| The most room taken, and that allowed, MB | 25.3, 36 | 33.9, 42 | 120.1, 137 | 15.9, 25 | 349, 524 | Held |
+| Making a patch, at most 60 CPU s/GB | 15 to 17 | 17 to 18 | 24 to 29 | 29 to 36 | 18, once | Held |
+| Its memory, MiB | 226 | 200 | 302 | 210 | 351 | Held |
+| Applying, at most 256 MiB | 21 | 14 | 29 | 15 | 38 | Held |
+| Applying, at most 3 CPU s/GB, in a PID namespace of its own | **4.2 to 4.6** | 2.1 to 2.2 | 2.0 to 2.2 | 2.4 to **3.4** | 2.6 to **3.3** | **Missed** |
+| The same, with about 2,500 processes to look through | 5.3 to 5.7 | 3.9 to 4.6 | 4.1 to 5.8 | 4.3 to 4.7 | Not run | **Missed** |
+
+| Row | Measured | Verdict |
+|---|---|---|
+| Received for a patch of 100 MB at 100 Mbit/s, at most 1.1 times | Warzone's 106.05 MB took 108.45 to 108.69 by multicast on loopback under `--max-rate`, which is 1.025 times | Held |
+| 200 kills and power cuts | `get` on ext4 met 114 kills and 86 shutdowns of the file system with no flush, between two builds of Panda3D or Wesnoth. In 134 there was a journal, and in the rest the folder was one of the two builds. Each resumed to the exact folder | Held |
+| 500,000 files | Ten times the files took 10.6 times the CPU and 6.5 times the memory to apply | Held, within the spread of runs |
+| A pack of 48 GB | Eight times the pack took 7.0 times the CPU to apply, and 8.1 times to patch | Held for a sparse pack. There was no room for a dense one |
+
+The builds for scale are made up, and each was run once. The files and the sparse packs are [as before](updating-in-place.md#scale). The dense packs are noise, with an insertion in each 100 MiB, so that every byte shifts.
+
+| CPU seconds, and MiB | 50,000 files | 500,000 files | Sparse, 6 GB | Sparse, 48 GB | Dense, 0.5 GB | Dense, 2 GB |
+|---|---|---|---|---|---|---|
+| Making the patch | 2.3, 234 | 15.7, 465 | 9.3, 66 | 75.1, 120 | 2.0, 73 | 7.8, 119 |
+| Applying it | 1.2, 23 | 12.7, 150 | 2.9, 18 | 20.3, 26 | 1.0, 12 | 3.6, 14 |
+
+**Why applying misses.** Two of its costs don't go by the GB. Each file costs about 25 µs, so files of 2 kB take 12.7 CPU seconds a GB. The search for programs that use a file reads all of `/proc`,
+which added 0.2 to 1 s among 2,500 processes, and that outweighs the work on a build of 150 MB.
+
+We had taken the target to be out of reach for Wesnoth, from the costs of `b3sum` and `cp -a`. That was wrong. A C loop that makes only the calls that are needed, to read each file and to write, rename and read back
+the 8,302 that change, takes 1.6 to 1.8 CPU seconds a GB, before any hashing or inflating. So no limit that we have measured forbids 3. An update still makes 86,000 stats and 51,000 opens where that loop makes about 27,000 and 35,000,
+since each phase looks at a file afresh so that it can be run again after a crash. To close the gap would save a player 0.3 s, and was not tried.

@@ -48,6 +48,7 @@ The aim was 3 CPU seconds a GB. Wesnoth misses it widely, as its files average 1
 A later profile of Wesnoth put 71% of the time in the kernel, with no function above 6%: 165,000 opens and 102,000 stats for 18,299 files, of which 8,303 change. Keeping the last folder open, so that a stat is one call and not three,
 gave 6.1, 6.8 and 7.2 CPU seconds a GB, against 6.8, 8.0 and 8.2 in alternate runs. That saves a player 0.15 s, and could describe a folder that has since been replaced, so it was not kept.
 The aim is out of reach for such files on this machine. `b3sum` over the folder takes 1.8 CPU seconds a GB and `cp -a` of it takes 3.1, so checking every file, and writing and reading back 45% of them, comes to 4.0 before anything is decompressed.
+Later the open folders were kept after all, and [that estimate proved wrong](builds-and-patches.md#the-targets-row-by-row).
 
 With `get` on a fleet of one edge, Warzone's patch of 106.05 MB received 108.4 MB at 100 Mbit/s in each of three runs, which is 1.02 times its size. Wesnoth's 6.69 MB received 7.8 to 7.9. With no cap, a patch of 10.55 MB
 received 18.1, as any short title does. The whole command took at most 91 MiB. Thirty-two real kills between two builds of Panda3D each resumed to the exact folder.
@@ -76,3 +77,17 @@ On a disk that ignores case, a build's own file whose name changes only in case 
 
 When such a folder was not recognised, a file that differed from the build's was taken for a damaged copy, and overwritten. It could as well be a player's save. We weighed guessing by shared pieces, but a modded pack shares most of its pieces, and so does a save that began as a template.
 Now every such file is set aside, as it is when there is a record. The price is that an unrecognised copy downloads each changed file whole, and keeps the old one until the player deletes it.
+
+## Folders that others have touched
+
+We followed the manual as a user who is not root, through the command and both libraries, with a folder that had a macOS framework, chains of links, read-only and sparse files, and odd names. Releases, rollbacks and preloads were exact.
+What failed was a folder that something else had changed.
+
+| What had happened | What went wrong | Now |
+|---|---|---|
+| One update ran as root, and left files of root's | The next could not write them, and failed under the journal | Such a file is replaced by a rename, like one with a hard link |
+| It left a folder of root's | The same | The update is refused before any change |
+| `chmod -R 644` | No repair could look inside the folders | They are opened to their owner first |
+| Root published a folder of mode 644, or a file of mode 200 | Only root could install it | A manifest may not have such modes |
+| A pack had a hard link, and the disk was nearly full | Its copy was not counted, so the disk filled under the journal | The copy is counted |
+| Two files were hard links, and one's mode changed | Both changed | The file is replaced |
