@@ -169,3 +169,31 @@ The twins' figures read 0.000, since both of each pair were unfinished. That say
 
 The first question for the whole is still open, as its run was void: **do 24 real edges take 2,000,000 consoles through the three failures, and now to the end of their downloads?**
 The second eighth's loads ask for 24 hosts of edges with six cores, one of whole consoles and 64 of summaries. If the hosts' load has not settled by nine minutes, the run is stopped there.
+
+## The whole, to its end
+
+This was 79c70f97 on those 89 machines, for 333 core-hours and 1,581 s. **The run was valid and no promise broke. It exited 3,** for its p99 and its calibration.
+
+| Measure | Result | Goal |
+|---|---|---|
+| At once; members | 2,000,000; 1,974,588 | 2,000,000 |
+| Complete, of those not revoked | All 1,998,200 | All |
+| Stretch: median, p99 | 1.125, **1.229** | p99 of 1.2 |
+| p99 of the 331,763 whose edge was killed, and of the rest | 1.231, 1.229 | The same |
+| Longest silence | 7.7 s | 10 s |
+| Lost their channel, or had no key at a switch | 0 | Under 0.1% |
+| By unicast | 0.003% | Under 0.1% |
+| Longest lockout, of 1,800 revoked | 20.4 s | 30 s |
+| Longest gap in a channel | 0.56 s | |
+| The busiest edge | 3.0 cores, 2.6 GB and 112,272 connections | |
+| Refusals; refused joins; longest wait for a block | 97,395; 13,669; 37.3 s | |
+| The 20 whole consoles: median, worst | **1.294, 1.624** | |
+| Twins' worst crowd | **0.20**, with the summaries the faster | 0.03 |
+
+The backbone carried 0.63 TB of multicast and 1.26 TB of unicast. The consoles took 39.8 PB.
+
+**The whole consoles were much slower than their twins, so the crowd's stretch is not confirmed.** They lost 3 to 12% of their time to lost packets, on lines that lose 0.1 or 1%, and left 5 to 42% of it unused.
+The fabric dropped 8.9 million packets by accident, which is 0.077% where 0.1% voids a run. We take it that most were channel packets on their way to the one host of whole consoles, which summaries are spared,
+and that rate control took the loss for congestion. The records were not traced to confirm that. All hosts of consoles had over 10% of their time stolen at some moment.
+
+The slowest 1% lost 0.065 to headers, 0.058 to duplicates, 0.036 to an unused line and 0.016 to loss. Another 0.070 is unaccounted for, which matches the surplus rows of a [slow line](#slow-lines) that starts near its end.
