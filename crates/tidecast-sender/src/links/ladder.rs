@@ -1,7 +1,7 @@
 //! The sets of a title's layers that a link may open, and what each is worth to each line.
 //!
 //! The first layers alone double a title's rate at each step. *Gaps* below the highest layer give
-//! three steps in between, at the cost of the consoles whose lines need the layers that are left out.
+//! seven steps in between, at the cost of the consoles whose lines need the layers that are left out.
 
 use tidecast_wire::layer_set::LayerSet;
 

@@ -123,6 +123,15 @@ mod tests {
     }
 
     #[test]
+    fn gaps_let_a_fast_line_use_seven_eighths_of_any_room() {
+        for room_bps in (20..220).map(|step| f64::from(step) * 1e5) {
+            let title = [demand(&[30e6])];
+            let open_bps = title[0].cost.rate(open_wanted(&title, true, &mut room_bps.clone())[0]);
+            assert!(open_bps > 0.875 * room_bps, "{open_bps} of {room_bps}");
+        }
+    }
+
+    #[test]
     fn a_gap_does_not_starve_a_line_that_is_just_short_of_a_layer() {
         let steps = || (40..230).map(|step| f64::from(step) * 1e5);
         for (line_bps, room_bps) in steps().flat_map(|line| steps().map(move |room| (line, room))) {

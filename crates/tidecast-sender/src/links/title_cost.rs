@@ -130,4 +130,4 @@ fn with_gaps(cost: &TitleCost, height: LayerIndex) -> Vec<LayerSet> {
 /// A line may be between these multiples of its bucket's rate. One just short of a layer loses much by a gap below that.
 const LINE_RANGE: (f64, f64) = (0.89, 1.05);
 /// So many of the largest layers that are smaller than the highest may be left out.
-const GAPS: usize = 2;
+const GAPS: usize = 3;
