@@ -77,6 +77,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Dividing links](dividing-links.md), [Jammed links](jammed-links.md) | How is a link shared with no estimate of it, and what happens when it collapses? |
 | [Crowded links](crowded-links.md) | How do edges find what a link can carry now, and share that among titles? |
 | [The slowest on a link](slowest-on-links.md) | Where do they lose their time? |
+| [Mending crowded links](mending-crowded-links.md) | Which mends shorten their tail? |
 | [Link allocation](link-allocation.md) | How is each link shared among titles and unicast? |
 | [Tiers](tiers.md) | Which channels does a narrow link open? |
 | [Congested links](congested-links.md) | How does the fleet find that a link is slower than its map says? |

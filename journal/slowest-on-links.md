@@ -5,7 +5,7 @@
 With [the edges' estimate of a link's room](crowded-links.md), the simulated `many-builds` still had a p99 of 1.95, where 1.32 is possible. `crowded-nodes` had 2.88, where 2.16 is, and a worst of 3.99.
 I followed the worst consoles one by one, with their link's true rate, its room, and each title's open and held layers beside the console's own log.
 
-**None of the mends below is in the product.** They are commit 3c09f17a, which fails a test and makes some rows worse.
+All the mends together are commit 3c09f17a, which fails a test and makes some rows worse. [A later entry](mending-crowded-links.md) says which of them are in the product.
 
 All figures are from the simulation. "Tail" is the mean stretch of the slowest twentieth, which is steadier than a p99. Commit c39b11db has the tracing (`DUMP=1 TR=1` with `real_length --log`), and a switch for most numbers.
 
@@ -39,7 +39,7 @@ The steps were measured in groups, each on top of the last, so no single mend ha
 | A second look on short links too, and a high guess for a line that has outgrown its limit | | | 1.16, 1.61, 1.68, 2.08* |
 | Guesses of twice what was seen, in place of 1.3 and 1.5 times | | | 1.16, 1.59, 1.67, 2.22* |
 
-## Why they were not kept
+## Why they were not kept together
 
 The links' rows were played once with all the mends, on the usual seeds. "Before" is the [earlier entry's](crowded-links.md#where-it-ended) run of an older commit, so not every difference is the mends'.
 
