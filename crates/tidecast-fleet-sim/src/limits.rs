@@ -47,7 +47,8 @@ impl Limits {
         );
         let is_keeper =
             |edge: EdgeId| keepers.iter().any(|(it, _)| cluster.machines[*it].edge == edge);
-        // Edges that don't know that they have lost their votes would start from an old archive.
+        // Edges that don't know that they have lost their votes would start from an old archive,
+        // as soon as a later fault put the present voters out of their reach.
         let follows_former_voters = |index: usize| {
             let node = cluster.node_from_disk(index);
             node.chain().head().slot > 0

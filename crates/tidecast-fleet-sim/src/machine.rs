@@ -28,6 +28,8 @@ pub struct Machine {
     pub disk_delay: Duration,
     /// Whether such a write fails part of the way through.
     pub disk_fails: bool,
+    /// How many of the first machines its config names, if that is out of date.
+    pub configured: Option<usize>,
     /// The store that its config names.
     pub store: Arc<MemoryStore>,
     /// Whether that answers it.
@@ -85,6 +87,7 @@ impl Machine {
             disk: Disk::default(),
             disk_delay: Duration::from_millis(3),
             disk_fails: false,
+            configured: None,
             store,
             reaches_archive: true,
             distance: Duration::ZERO,

@@ -22,7 +22,8 @@ impl Cluster {
     pub fn start(&mut self, index: usize) {
         let (number, machine) = (self.number(), &self.machines[index]);
         if machine.process.is_none() && self.now >= machine.off_until {
-            let node = self.node_from_disk(index);
+            let configured = self.machines.iter().take(machine.configured.unwrap_or(usize::MAX));
+            let node = self.node_from_disk(index).among(configured.map(|it| it.edge));
             self.machines[index].process =
                 Some(Process { node, number, write: None, awaits_archive: false });
             let phase = TICK.mul_f64(self.rng.random());

@@ -122,6 +122,34 @@ fn a_backup_from_before_every_other_edge_was_replaced_goes_on_only_with_the_new_
     fleet.keeps_out("thief");
 }
 
+/// A fleet of one grows to three. Its first edge and the archive then go back to before that.
+fn roll_back_the_founder(power_fails: bool, with_its_config: bool) {
+    let mut fleet = fleet(1);
+    let (disk, archive) = (fleet.machines[0].disk.clone(), fleet.store.contents().clone());
+    (0..2).for_each(|_| add(&mut fleet));
+    fleet.confirm(revoke("thief"));
+    if power_fails {
+        fleet.stop_all();
+    }
+    *fleet.store.contents() = archive;
+    fleet.machines[0].configured = with_its_config.then_some(1);
+    fleet.restart_with(0, disk);
+    fleet.start_all();
+    fleet.keeps_out("thief");
+}
+
+#[test]
+fn a_founder_that_is_rolled_back_with_the_archive_consults_the_edges_that_came_since() {
+    [false, true].into_iter().for_each(|power_fails| roll_back_the_founder(power_fails, false));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it failed after")]
+fn so_does_a_founder_whose_config_is_rolled_back_too() {
+    roll_back_the_founder(false, true);
+}
+
 #[test]
 fn the_loss_of_a_site_with_the_leader_and_the_archive_stops_no_other_edge() {
     for seed in 0..10 {

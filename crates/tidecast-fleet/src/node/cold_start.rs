@@ -61,7 +61,7 @@ impl Node {
             return;
         }
         self.cold_start.asked_at = Some(now);
-        for edge in self.others() {
+        for edge in self.consulted() {
             host.send(edge, Message::Hello(self.chain.summary()));
         }
         if let Some(Founding { attempt, invited, .. }) = self.cold_start.founding.clone() {
@@ -152,6 +152,16 @@ impl Node {
             || self.chain.has_start_of(theirs) && !self.may_extend(edge, theirs)
     }
 
+    /// The edges that may have entries which this one lacks. Its chain and the archive may both be from before
+    /// some of them were added.
+    pub(super) fn consulted(&self) -> BTreeSet<EdgeId> {
+        let configured = self.configured.iter().copied();
+        configured
+            .filter(|edge| *edge != self.id && !self.shuns(*edge))
+            .chain(self.others())
+            .collect()
+    }
+
     /// The voters that are ready to start a group, with this one.
     fn ready_voters(&self) -> BTreeSet<EdgeId> {
         let voters = &self.chain.state().members.voters;
@@ -232,7 +242,7 @@ impl Node {
 
     fn is_due_to_found(&self, now: Time) -> bool {
         let Some(since) = self.cold_start.founder_since else { return false };
-        let stances = Vec::from_iter(self.others().into_iter().map(|edge| {
+        let stances = Vec::from_iter(self.consulted().into_iter().map(|edge| {
             (edge, self.cold_start.report(edge).map_or(Stance::Unready, |report| report.stance))
         }));
         let wait = match stances.iter().map(|(_, stance)| *stance).min() {

@@ -62,6 +62,7 @@ impl Node {
         notes.archive = notes.archive.max(chain.archive());
         Self {
             id,
+            configured: Vec::new(),
             saver: Saver::new(chain.head().slot, notes, has_lost_entries),
             chain,
             archive: ArchiveClient::default(),
@@ -78,6 +79,11 @@ impl Node {
             unreadable: None,
             is_stopping: false,
         }
+    }
+
+    /// Gives it the edges that its config names, which a cold start consults too.
+    pub fn among(self, edges: impl IntoIterator<Item = EdgeId>) -> Self {
+        Self { configured: edges.into_iter().collect(), ..self }
     }
 
     /// Takes an input, and does all that has become possible or due.

@@ -68,7 +68,7 @@ fn start(
     let copy = LocalCopy::open(&config.data_dir)?;
     let bytes = copy.read()?;
     max_revoked.map_or(Ok(()), |most| bytes.clone().check_room(&key, most))?;
-    let node = Node::new(config.id, &key, bytes);
+    let node = Node::new(config.id, &key, bytes).among(config.peers.iter().map(|peer| peer.id));
     let store = tidecast_archive::for_edge(&config.archive, mesh.gatekeeper.credentials.clone());
     let archive = Archive::new(with_deadlines(store.map_err(cant_start)?), &key);
     let (events, queue) = mpsc::channel(EVENT_QUEUE);

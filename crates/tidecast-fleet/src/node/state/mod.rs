@@ -26,6 +26,8 @@ use crate::history::entry::Place;
 #[derive(Clone)]
 pub struct Node {
     pub(super) id: EdgeId,
+    /// The edges that its config names.
+    pub(super) configured: Vec<EdgeId>,
     pub(super) chain: Chain,
     pub(super) saver: Saver,
     pub(super) archive: ArchiveClient,
