@@ -50,7 +50,7 @@ The smaller first windows cost a fast home two or three round trips at the start
 
 ## Probing faster for a lone edge
 
-This was tried later, in TRIAL, and taken out. A console asked each edge often enough that its measured loss would hide that edge once in 10,000 searches.
+This was tried later, in d12fe300, and taken out. A console asked each edge often enough that its measured loss would hide that edge once in 10,000 searches.
 In the simulation, every edge died under 40 consoles, and some returned after 30 s. Each figure is the longest silence in ten seeds.
 
 | Edges that return | Consoles | No loss | 3% | 15% | 19% | Packets a second at 15% |

@@ -97,3 +97,20 @@ The fifth asserts that a late forgery can still pass. Its seed no longer shows t
 | 914030488, 914035120, 914059994 | A key was used too long after it was committed | [A wrong time spread](waking-with-stopped-clocks.md#three-ways-in-which-a-wrong-time-lasted), in three ways |
 | 914036243 | The healed fleet did not serve | Neither the moves nor the removal mattered. A group that had yet to serve gave a vote to a new edge, whose copy did not yet count toward seeding since it had never been current. The archive was then lost, and `seed-archive` needed that copy. A change of voters now waits until most of each set have copies that count. A script fails without this |
 | 914033994 | The fleet never served again | [A late put landed within a batch](history-in-an-archive.md#a-backlog-at-a-cold-start). A script fails without its fix |
+
+## The last sweeps
+
+Of 100,000 seeds from 1207000000, run on 36374aa3, two failed.
+
+| Seed | What happened | What changed |
+|---|---|---|
+| 1207061566 | An edge started as all the others were rolled back with their memory. It made two reads before the leader noticed, and only the first was doubted, so it admitted consoles for 2.05 s | Every read in an edge's first 0.2 s of being current lasts 1.8 s. A script fails without this. The test of stragglers now runs for a second first, or its planted breach would not show |
+| 1207088605 | Two removed edges still ran. The archive was rolled back to when they voted, while the only present voter was paused, and they began a second history | That is a stated limit. The seeds now leave out such harm whenever former voters could start without a present one |
+
+All 100,000 from 1311000000 then passed. But the second reader found that exclusion wider than the limit, and **lost two bans on real processes** inside it. A fleet of one grew to three, and its first edge and the archive went back to before that.
+That edge's history named no other, so it asked nobody and started alone, with both later voters in reach.
+
+A cold start now also consults the edges of the config. The seeds still leave this harm out, since they can't know when they draw it whether the present voters will stay in reach, so a script plays it.
+If the config is as old as the disk, the bans are still lost, which is a known issue. The edge would have to answer edges that it has never heard of, and every start would wait about 2 s for their calls. That was not built.
+
+About 1.1% of seeds take over 10 s to settle once their faults end. All seven that we traced had clones, whose fleets back off for up to 16 s.
