@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// How far the copies can be behind.
+/// How far the latest copy can be behind.
 const SHARE_EVERY: Duration = Duration::from_millis(250);
 /// An edge that has restarted has no copies, so everything is sent again this often.
 const REPEAT_EVERY: Duration = Duration::from_secs(30);
@@ -86,26 +86,28 @@ impl Totals {
     }
 }
 
-/// Keeps every other edge's copy up to date. One that is slow to answer holds up no other.
+/// Brings the other edges' copies up to date in turn, so that an edge's cost does not grow with
+/// its fleet. One that is slow to answer holds up no other.
 pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
-    let (own, totals) = (fleet.status().edge, watch::Sender::<Totals>::default());
-    let (mut tasks, mut told) = (JoinSet::new(), vec![own]);
+    let (mut tasks, mut copies, mut last) = (JoinSet::new(), BTreeMap::new(), fleet.status().edge);
     loop {
-        let edges = Vec::from_iter(fleet.catalogue().borrow().edges.keys().copied());
-        for edge in edges {
-            if !told.contains(&edge) {
-                told.push(edge);
-                tasks.spawn(keep_told(fleet.clone(), edge, totals.subscribe()));
-            }
-        }
         let began = Instant::now();
-        let latest = Totals::of(&stats);
-        if *totals.borrow() != latest {
-            totals.send_replace(latest);
+        if let Some(edge) = next_after(last, &fleet.status().reachable) {
+            let copy = copies.entry(edge).or_insert_with(|| {
+                let (copy, totals) = watch::channel(Totals::default());
+                tasks.spawn(keep_told(fleet.clone(), edge, totals));
+                copy
+            });
+            copy.send_replace(Totals::of(&stats));
+            last = edge;
         }
         // Shards wait for the same lock, and a crowd that has failed takes long to count.
         sleep(SHARE_EVERY.max(20 * began.elapsed())).await;
     }
+}
+
+fn next_after(last: EdgeId, edges: &[EdgeId]) -> Option<EdgeId> {
+    edges.iter().copied().min_by_key(|&edge| (edge <= last, edge))
 }
 
 async fn keep_told(fleet: Fleet, edge: EdgeId, mut totals: watch::Receiver<Totals>) {
@@ -129,4 +131,17 @@ async fn tell(fleet: &Fleet, edge: EdgeId, news: &Totals) -> Result<(), Error> {
     let (mut send, mut receive) = fleet.open(edge, Service::Totals).await?;
     rpc::send(&mut send, news).await?;
     rpc::receive(&mut receive).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_edge_that_answers_gets_its_turn() {
+        let edges = [7, 1, 4].map(EdgeId);
+        let turns = std::iter::successors(Some(EdgeId(3)), |&last| next_after(last, &edges));
+        assert_eq!(Vec::from_iter(turns.skip(1).take(4)), [4, 7, 1, 4].map(EdgeId));
+        assert_eq!(next_after(EdgeId(3), &[]), None);
+    }
 }

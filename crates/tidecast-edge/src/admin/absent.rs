@@ -9,9 +9,6 @@ use super::protocol::{Copies, Request};
 use super::report::TitleStatus;
 use crate::totals::{TitleTotals, Totals};
 
-/// So many edges are asked, since one that has restarted has no copy.
-const ASKED: usize = 4;
-
 impl Copies {
     /// Those of the fleet's edges that are not `answering`.
     pub(super) async fn of_absent(fleet: FleetDir, answering: Vec<EdgeId>) -> Self {
@@ -20,8 +17,9 @@ impl Copies {
         let mut latest = Self::default();
         if !edges.is_empty() {
             let request = Request::Copies { edges };
-            let asked = answering.iter().step_by(answering.len().div_ceil(ASKED).max(1));
-            let answers = join_all(asked.map(|edge| ask_edge(&fleet, *edge, &request))).await;
+            // Any of them may have been the last to be given a copy.
+            let ask = |edge: &EdgeId| ask_edge(&fleet, *edge, &request);
+            let answers = join_all(answering.iter().map(ask)).await;
             answers.into_iter().flatten().for_each(|copies| latest.keep_later(copies));
         }
         latest
