@@ -48,6 +48,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Rate control](rate-control.md) | How does a console measure its line, and notice that it takes too much? |
 | [A console on its own line](own-line.md) | How does it follow a changing line, and spare a game and a video? |
 | [Giving way](giving-way.md) | How does it tell a video from a slower line, and a fast leave from a stall? |
+| [A fair start](fair-starts.md) | How does a quick first climb still find another download? |
 | [Sharing a line](sharing-a-line.md) | How does it share the line with another download? |
 | [Slow leaves](slow-leaves.md) | What does it do when a leave takes 2 s? |
 | [Console planner](console-planner.md) | Which channels does it join, and when? |

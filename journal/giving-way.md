@@ -67,3 +67,4 @@ The change landed as b39a92a7, and was undone within the hour. On the merged cod
 - An eMMC at 900 Mbit/s takes 5.53 at one scale and 6.20 at another, where a tenth is allowed between them.
 
 Neither was traced. The video and the short queue are therefore known issues again. Trace those two first, and then land its three parts one at a time, each with the whole table.
+They [landed later](fair-starts.md).
