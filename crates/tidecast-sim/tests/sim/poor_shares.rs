@@ -121,6 +121,25 @@ fn a_download_that_came_first_behind_a_policer_always_keeps_its_share() {
 }
 
 #[test]
+#[should_panic(expected = "it kept")]
+fn busy_homes_below_a_link_with_room_leave_their_other_downloads_a_share() {
+    let case = "lab=extra/shared-homes-access+sample=5".parse().unwrap();
+    for download in play(&case, Size::USUAL, 511, false).downloads {
+        let percent = download.rival_percent;
+        assert!(percent.is_none_or(|it| it > 30.0), "it kept {percent:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a segment was late")]
+fn no_segment_of_a_video_is_held_up() {
+    for seed in 700..718 {
+        let video = played("video+line=60-200+gb=0.8+scale=4", seed).video.unwrap();
+        assert!(video.slowest_segment < ms(6000), "a segment was late in seed {seed}: {video:?}");
+    }
+}
+
+#[test]
 fn the_slowest_line_is_not_taken_for_wifi_when_it_is_shared() {
     let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
     let [buffer, delay, leave_delay] = [20, 10, 20].map(ms);
