@@ -64,3 +64,26 @@ I had expected the weights to be what `many-builds` needed. They meet its aim, b
 
 A jam that ends 2 s after its last sign, and not 6 s, gained nothing: `collapse` had 1.91, 2.48 for 1.91, 2.44, and `collapse-slow-lines` 1.71, 2.60 for 1.70, 2.64. It was not kept.
 A jammed link carries next to nothing, so nothing shows that it has healed. Recovery at once needs a probe of the link's rate that is small enough not to bury refusals. That was not built.
+
+## Where it ended
+
+This is the code with three gaps, which also has later rules for a console's own line. New seeds count from 131284199. No figure here is from real processes.
+
+| Aim | Usual seeds | New seeds | Verdict |
+|---|---|---|---|
+| `crowded-nodes`: 1.45, 3.0, with no refusal | 1.36, 2.66 | 1.37, 2.55 | Held |
+| Under 5% dropped there | 6.0% | 5.6% | Missed. Word of a cut and slow leaves take about 3 s, but I did not count how much of the loss is theirs |
+| The same in a lower-effort class: 1.3, 2.6 | 1.28, 2.44 | 1.34, 2.39 | The median missed on new seeds |
+| `many-builds`: 1.2, 1.65 | 1.13, 1.62 | 1.14, 1.86 | The p99 missed on new seeds, where 1.42 is possible and not 1.32 |
+| The worst of 60 on a swing, against line and link: 1.4 | 1.35 | 1.34 | Held |
+| Neighbours keep what they would beside TCP | Cubic 118%, video 98%, BBR 90%, and 86% beside one console | | Missed |
+| Recovery at once from a collapse | All finish, with 1.92, 2.42 | | Missed: the test of 5 s still fails |
+| `changing-morning` no worse than 1.09, 1.18 | 1.09, 1.18 | | Held |
+| `shared-homes` no worse than 2.11, 2.27 | 2.10, 2.29 | | About the same |
+| `four-groups` no worse than 1.14, 1.74 | 1.16, 1.65 | | About the same |
+
+No limit of physics is known to forbid any of the misses. These were not traced:
+
+- `lower-effort` ended at 1.82, 13.8, where its trial had 7.02. The fixed floor does not wholly mend it.
+- The p99 of `cubic-neighbours` is 2.60 and that of `video-neighbours` 2.70. Before edges cut links, they were 2.12 and 2.05.
+- On the new seeds of `60-on-a-swing`, one console got nothing that it needed for 21 s. The run showed no broken promise.
