@@ -37,3 +37,9 @@ That rule was made for keys that came in bursts, which [a crowd's no longer do](
 
 An edge that is out of CPU still refuses newcomers and no joins. A member costs it 7 µs a second, and a console of 25 Mbit/s on unicast over 5,000, so the promised order would deepen the overload.
 One way to keep the order cheaply is to refuse only a swamped shard's joins, and not those of members that have come from another edge. That was not built.
+
+## Three shards and 100,000
+
+On a quiet machine, 99% of 100,000 had keys after [29 to 34 s](key-slots.md#on-a-quiet-machine). An arrival cost 459 to 483 µs, which is only 16 s of the three cores.
+From reading the code, we suspect the waiting list. A shard that is strained for a moment gives turns 5 ms apart, so 6,000 probes fill its 30 s, and those consoles stay away after the strain has passed.
+That was not traced. Closer turns would need `small-hosts.toml` first, since returning crowds once [kept an edge down](out-of-cpu.md).

@@ -203,3 +203,30 @@ The price is that loss with no queue, as from a policer, takes 55 lost packets t
 
 Side by side with the old build, three runs had medians of 1.07 on gigabit lines and 1.06 to 1.07 on lossy ones, as it
 did. With the machine's load over 100, gigabit lines stretched to between 1.1 and 2.3, and to 3.3 at a load of 2,400.
+
+## Why edges in the lab became dearer than 0.4's
+
+44384a4e and c8ee86aa ran in turn on 32 quiet cores, three times each.
+
+| Scenario | Edges' CPU before, s | After | p99 stretch before | After |
+|---|---|---|---|---|
+| `implosion` | 79 to 83 | 104 to 105 | 1.109 to 1.112 | 1.116 to 1.124 |
+| `failover` | 97 to 104 | 108 to 116 | 1.115 to 1.119 | 1.114 to 1.118 |
+| `rotation` | 62 to 66 | 68 to 71 | 1.370 to 1.395 | 1.375 to 1.396 |
+| `outage-recovery` | 100 to 105 | 124 to 146 | 1.326 to 1.337 | 1.301 to 1.308 |
+| `choked-edges` | 89 to 91 | 114 to 131 | 1.154 to 1.155 | 1.151 to 1.154 |
+
+In a calm part of `rotation`, the threads that drive bulk connections had 22% of the edges' time, against 14% in 0.4. Each edge was giving [its totals](watching-a-release.md#what-a-dead-edge-had-counted) to every other four times a second.
+With 24 edges that is 2,200 streams a second. It now gives them to one at a time, and `status` asks every edge for its copy, where it asked four.
+The latest copy is as fresh as before. Each edge that dies along with its owner can make it 250 ms older.
+
+The first 60 s of `rotation`, with no events, were then run three times with three builds side by side. The five cores were overloaded, so the figures are rough.
+
+| Build | Edges' CPU, s |
+|---|---|
+| 44384a4e | 11.3, 10.2, 10.4 |
+| Totals go to every edge | 12.0, 13.8, 19.3 |
+| They go to one at a time | 13.0, 11.1, 12.1 |
+
+That is still 9 to 17% above 0.4, so the goal of less than 0.3's is missed. No limit of the hardware forbids it. The profile is flat, and switching tasks has over a fifth of it.
+The log's thread has nearly a third, and each shard, idle transmitter and channel sender wakes 100 times a second. Waking those less often was not tried.

@@ -112,3 +112,11 @@ Those commands were run on 32 quiet cores, with 44384a4e and 36374aa3 in turn.
 
 One run of 500,000 for 600 s on six cores kept up, and no key ran out. Its shards took 2.81 cores, or 5.6 µs a member, with a peak of 1.42 and 10.07 GB. It told consoles to hold off 344,428 times.
 `send_speed` gave 4.5 to 5.0 Gbit/s a core with one title and 3.2 to 3.7 with 50. The old build's was not run there.
+
+| Goal | Verdict |
+|---|---|
+| A member costs 4.5 µs, with a peak of 1.3 | Missed, at 5.6 to 6.8 µs and 1.29 to 1.42. Each exchange finds its connection out of cache |
+| 500,000 on six cores and 12 GB | Held |
+| 99% of 100,000 newcomers in 20 s | [Missed](admission.md#three-shards-and-100000) by 9 to 14 s, though their CPU would fit |
+| Channels at 7 and 4.5 Gbit/s a core | Missed by about a third and a quarter |
+| Edges' CPU in the lab is below 0.3's | [Missed](edge-cpu.md#why-edges-in-the-lab-became-dearer-than-04s) |

@@ -162,3 +162,22 @@ The floor is about 1.5: one question, and the connection's own repeat. `a_crowd_
 
 Two things were seen and left. With only 25 consoles an edge, the edges answered as open and sent unicast to those whose keys had run out. That second had 3.8 packets each, against 4.9 before, most of them on connections.
 And consoles on untried lines send up to 25 a second *into* the cut, as they spend their reserves. The lab does not count those. A line of 25 Mbit/s is tried after 5 s.
+
+## Untried lines doubled the peak at choked edges
+
+44384a4e and c8ee86aa ran in turn on 32 quiet cores, three times each. The peak of `choked-edges` went from between 2,469 and 2,880 packets a second to 5,450, 5,508 and 6,034. The last passed the bound of 6,000.
+
+We guessed at key passes again, and were wrong again. A count of every console's packets found under ten passes in the whole fault. The peak came 2 s into it, before any edge had said that it was congested, and was all QUIC's repeats.
+A line of 600 kbit/s stays untried for the whole download, so every console spent its reserve.
+
+Channel packets that still arrive would show any loss. So an untried line is now doubted only while channels do not serve its console.
+
+| Measure | Before | After |
+|---|---|---|
+| A console's packets in the worst second of the simulation's `choked`, over three seeds | 2.81 | 2.04 |
+| The same in `death-under-loss`, and its share by unicast | 6.28, 0.75% | 6.79, 1.02% |
+| Seeds of `deaths` that fail, of 90 | 2 | 2 |
+| The peak of `choked-edges`, in one run each on five cores | 5,119, as consoles counted it | 4,380, beside a build |
+
+So the peak is lower, but we have not shown it back at 0.4's. `outage-recovery` exited 0, with a peak of 4,528 and a p99 of 1.307.
+An earlier run of `choked-edges` with the change exited 1, with a silence of 44 s and a peak of 11,517. It ran at the lowest priority beside two test suites, and its median console waited 70 s for a first block.
