@@ -20,7 +20,7 @@ A console that has gone to a relay decodes nothing, so it stays there. That was 
 ## Stretch
 
 **No real download of 48 GB was measured on the last code.** The one try was cut off after 800 s, with the title published and no download finished.
-Real runs are `get` in `tidecast-bench`, on four cores of a machine with a load of 40 to 600. Those cores also ran the edge, the models and often a compiler. Every run is listed.
+Real runs are `get` in `tidecast-bench`, on four cores of a machine with a load of 40 to 1,200. Those cores also ran the edge, the models and often a compiler. Every run is listed.
 A short title pays more for its start and its last decode, and a hard disk seeks less on it. The simulation's two drives are drawn from fresh seeds, from 1831610107, and its titles have 48 GB, or 24 with a relay.
 
 | Mbit/s, disk | Target | Real, and GB | Simulated | Verdict |
@@ -32,8 +32,8 @@ A short title pays more for its start and its last decode, and a hard disk seeks
 | 300, hard disk | 1.55 | 1.64, 1.86, 1.63 at 1.2 | 1.28, 1.38 | Missed on a short title. An earlier build took 1.52 for a real 48 GB |
 | 300, eMMC | 1.9 | 1.68, 1.68 at 1.2 | 1.60, 1.80 | Holds |
 | 300, SATA | 1.14 | 1.16, 1.17 at 1.2 | 1.10, 1.11 | Holds only in the simulation. The real miss is under a second |
-| 940, SATA | 1.35 | 1.51 at 2.4 | 1.21, 1.27 | **Neither held nor forbidden.** The drive is a third idle. An earlier build took 1.43 for a real 48 GB |
-| 940, NVMe | 1.2 | 1.14 at 4.8; 1.47, 1.19 at 2.4 | 1.10, 1.10 | Holds, but for the run that shared its core with a compiler |
+| 940, SATA | 1.35 | 1.51, 1.33 at 2.4 | 1.21, 1.27 | Holds, but for the run beside a compiler. **An earlier build took 1.43 for a real 48 GB,** and its stall of 5 s was never explained |
+| 940, NVMe | 1.2 | 1.14 at 4.8; 1.47, 1.19, 1.18 at 2.4 | 1.10, 1.10 | Holds, but for the run that shared its core with a compiler |
 | 940, hard disk, relay | 2.6 | 2.75 at 2.4 | 2.12, 2.53 | **Missed by 6%,** with the drive 96% busy. One write and one read take it 2.35, so the drive does not forbid the row |
 
 In the one run that kept a log, the hard disk's timed write gave 70 MB/s of its 100, and it rode the slow sweep, whose floor is 1.43. The fast one's is 1.11, but at 48 GB that drive was already 96% busy.
@@ -53,12 +53,13 @@ Other rates were not run with loss or steps. With 40 simulated consoles on 1 Gbi
 
 | Row | Target | Measured | Verdict |
 |---|---|---|---|
-| CPU s a GB at 940 | 1.8 | 2.79, 3.97, 2.82 on NVMe | **Missed, and no limit is shown.** No idle machine was measured |
+| CPU s a GB at 940 | 1.8 | 2.79, 3.97, 2.82, 2.53 on NVMe | **Missed, and no limit is shown.** No idle machine was measured |
 | Last wait at 940 on NVMe | 25 s | 0.9 s at 4.8 GB, and 6.9 s for a simulated 48 | Holds |
 | Memory, fast disks | 128 MiB | 87 to 125. It took 146 once through the Rust library, and 144 after a busy start | Usually holds on short titles |
 | Memory, sweeps | 128 MiB | 117 to 150 | **Missed.** One generation arrives while the last is written. The two take up to 106 MiB and the program's pages 17, before any packet or buffer |
-| 2.5 Gbit/s, four cores | 1.3 | Not measured | |
-| The Rust library at 940: SATA; NVMe | 1.35; 1.2 | 1.47; 1.25 | As `get` |
+| 2.5 Gbit/s, four cores | 1.3 | 1.33 to 1.47 in three runs of 4.8 GB, with 157 to 162 MiB | **Missed,** on three cores that also ran the drive's model. Packets that wait for keys take up to 60 MB, which forbids 128 MiB |
+| The Rust library at 940: SATA; NVMe | 1.35; 1.2 | 1.47, 1.33; 1.25, 1.18 | As `get` |
+| The C library, the same | 1.35; 1.2 | 1.32; 1.18 | Holds. It was built with the profile `release` |
 | The gateway, the same | 1.35; 1.2 | 1.83; 1.41 | [Its client's copy](gateway-copy.md) forbids SATA's row, as it adds 0.47. **NVMe's is missed,** and the drive does not forbid it |
 
 The libraries and the gateway were not run on slow disks.
