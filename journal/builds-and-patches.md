@@ -70,7 +70,7 @@ Builds that are named by commit share no stem, so they got no patches. To patch 
 ## The targets, row by row
 
 These are from release builds on three cores of a machine that was fully loaded by other work, with the folders on tmpfs. A range covers three runs, and every result was compared with the new build.
-Applying, 0 A.D. and the rows on scale were measured at b9116752. The rest were measured just before the mends of that commit, which don't change how a title is made.
+Applying, 0 A.D., the kills and the rows on scale were measured at b9116752, and the bytes received at 94893271. The rest were measured just before the mends of that commit, which don't change how a title is made.
 
 | | Wesnoth | Zip | Warzone | Panda3D | 0 A.D. | Verdict |
 |---|---|---|---|---|---|---|
@@ -87,8 +87,8 @@ Applying, 0 A.D. and the rows on scale were measured at b9116752. The rest were 
 
 | Row | Measured | Verdict |
 |---|---|---|
-| Received for a patch of 100 MB at 100 Mbit/s, at most 1.1 times | Warzone's 106.05 MB took 108.45 to 108.69 by multicast on loopback under `--max-rate`, which is 1.025 times | Held |
-| 200 kills and power cuts | `get` on ext4 met 114 kills and 86 shutdowns of the file system with no flush, between two builds of Panda3D or Wesnoth. In 134 there was a journal, and in the rest the folder was one of the two builds. Each resumed to the exact folder | Held |
+| Received for a patch of 100 MB at 100 Mbit/s, at most 1.1 times | Warzone's 106.05 MB took 108.35 to 108.75 by multicast on loopback under `--max-rate`, which is 1.025 times | Held |
+| 200 kills and power cuts | `get` on ext4 met 102 kills and 98 shutdowns of the file system with no flush, between two builds of Panda3D or Wesnoth. In 138 there was a journal, and in the rest the folder was one of the two builds. Each resumed to the exact folder | Held |
 | 500,000 files | Ten times the files took 10.6 times the CPU and 6.5 times the memory to apply | Held, within the spread of runs |
 | A pack of 48 GB | Eight times the pack took 7.0 times the CPU to apply, and 8.1 times to patch | Held for a sparse pack. There was no room for a dense one |
 
