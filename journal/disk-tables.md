@@ -32,7 +32,7 @@ A short title pays more for its start and its last decode, and a hard disk seeks
 | 300, hard disk | 1.55 | 1.64, 1.86, 1.63 at 1.2 | 1.28, 1.38 | Missed on a short title. An earlier build took 1.52 for a real 48 GB |
 | 300, eMMC | 1.9 | 1.68, 1.68 at 1.2 | 1.60, 1.80 | Holds |
 | 300, SATA | 1.14 | 1.16, 1.17 at 1.2 | 1.10, 1.11 | Holds only in the simulation. The real miss is under a second |
-| 940, SATA | 1.35 | 1.51, 1.33 at 2.4 | 1.21, 1.27 | Holds, but for the run beside a compiler. **An earlier build took 1.43 for a real 48 GB,** and its stall of 5 s was never explained |
+| 940, SATA | 1.35 | 1.51, 1.33 at 2.4; 1.28 at 9.6 | 1.21, 1.27 | Holds, but for the run beside a compiler. **An earlier build took 1.43 for a real 48 GB,** and its stall of 5 s was never explained |
 | 940, NVMe | 1.2 | 1.14 at 4.8; 1.47, 1.19, 1.18 at 2.4 | 1.10, 1.10 | Holds, but for the run that shared its core with a compiler |
 | 940, hard disk, relay | 2.6 | 2.75 at 2.4 | 2.12, 2.53 | **Missed by 6%,** with the drive 96% busy. One write and one read take it 2.35, so the drive does not forbid the row |
 
@@ -55,7 +55,7 @@ Other rates were not run with loss or steps. With 40 simulated consoles on 1 Gbi
 |---|---|---|---|
 | CPU s a GB at 940 | 1.8 | 2.79, 3.97, 2.82, 2.53 on NVMe | **Missed, and no limit is shown.** No idle machine was measured |
 | Last wait at 940 on NVMe | 25 s | 0.9 s at 4.8 GB, and 6.9 s for a simulated 48 | Holds |
-| Memory, fast disks | 128 MiB | 87 to 125. It took 146 once through the Rust library, and 144 after a busy start | Usually holds on short titles |
+| Memory, fast disks | 128 MiB | 87 to 125. It took 134 for 9.6 GB, 146 once through the Rust library, and 144 after a busy start | Usually holds on short titles |
 | Memory, sweeps | 128 MiB | 117 to 150 | **Missed.** One generation arrives while the last is written. The two take up to 106 MiB and the program's pages 17, before any packet or buffer |
 | 2.5 Gbit/s, four cores | 1.3 | 1.33 to 1.47 in three runs of 4.8 GB, with 157 to 162 MiB | **Missed,** on three cores that also ran the drive's model. Packets that wait for keys take up to 60 MB, which forbids 128 MiB |
 | The Rust library at 940: SATA; NVMe | 1.35; 1.2 | 1.47, 1.33; 1.25, 1.18 | As `get` |
