@@ -90,3 +90,20 @@ Unicast won, since it is not in that class, and a third of all bytes then came t
 | **No trial at all below such a class** | Over 95% on each seed |
 
 The price is that Wi-Fi with a basic rate stays on multicast there, which is a known issue. A trial whose unicast is itself marked as lower effort would tell the two apart.
+
+## On new seeds
+
+These are 24 seeds from 7000, of 150 MB on lines of 40 to 120 Mbit/s. Times are over those of `--unicast-only`.
+
+| Access point | Median | Worst | Seeds over 1.1 |
+|---|---|---|---|
+| One queue | 1.05 | 1.24 | 4 |
+| Fair air time | 1.06 | 1.24 | 4 |
+| One that turns multicast into unicast | 1.09 | 1.25 | 9 |
+| Any, with leaves of 2 s | 1.29 | 1.70 | 22 |
+| The same, with 2 GB | 1.07 | 1.33 | 7 |
+
+So the target holds for the benchmark's four homes on the kernel and at most medians, but not in every home. Three slow seeds were traced, and none was mended.
+
+- In two, rate control held no layer for 1 to 2 s while it waited for a leave. The route's meter starts afresh then, so the trial came after 3.3 and 5.2 s. A console that holds nothing has the best moment for a trial, and that is the next thing to try.
+- In the third, the air faded by up to half. Rate control took that for another download, and kept to half of the line for much of the time.

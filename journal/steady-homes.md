@@ -62,6 +62,24 @@ On 24 seeds the lines then carried 1.216 to 1.242 copies, and 1.140 to 1.163 wit
 ## The bounds that moved
 
 With all of that mended, at a load average of 100 to 200, the real lines still carried 1.17 to 1.36 copies with no dip and 1.31 to 1.51 with one. The edge could not send its layers on time, so first climbs went up to 194 Mbit/s on a line of 24.
-What a line carries in vain is line time, and measures the machine as much as the product. So the bounds of 1.25 and 1.3 are now the simulation's, on six seeds each.
-The tests on the kernel keep their bounds on unicast and their hashes, and allow two copies. That is looser on the kernel, where the backbone's cut would now pass.
-With `QUIET_HOST` set they have their old bounds. Applying those whenever the edge reports no late packet was not chosen, since a late console or shaper wastes as much and reports nothing.
+What a line carries in vain is line time, and measures the machine as much as the product. So the bounds of 1.25 and 1.3 are also the simulation's, on six seeds each.
+For a while the tests on the kernel allowed two copies. That would have passed the backbone's cut, so the old bounds are back.
+
+Every test on a bridge has a high priority, so only the others of that kind can starve it. The tests of real homes now wait until none of those is running.
+
+| Beside them, on four cores | Copies that a line carried |
+|---|---|
+| Up to 24 tests of their priority, six runs | 1.22 to 1.54 |
+| Only each other, and other work at the usual priority, five runs | 1.12 to 1.15, and 1.18 to 1.22 with a dip |
+
+## Two tests of relays
+
+With 48 tests of high priority on four cores, every one of eight runs had a failure. Some only showed that load, such as an edge of the usual priority that did not start in 90 s. Two failures had causes of their own.
+
+| Test | Cause | Now |
+|---|---|---|
+| A relay resumes its fill: 5 of 8 | The bridge forwarded the channel for 2 s after the relay was killed, and the test counted that as taken | The port obeys leaves at once. 6 of 6 passed beside 23 other tests |
+| A relay takes each block once: 6 of 24, twelve at a time | In three, a decode took 2 s, in which the relay fetched what its consoles waited for. In three, consoles left a relay that had become slow | It runs with the tests of real homes. Its bounds are the same |
+
+In the slow runs, the relay got only about 10 Mbit/s of blocks from its edge. We guessed at unicast's window, and then at a busy disk. But at the lowest priority, where an edge's shards can't give way to its other threads, none of 30 runs was slow.
+So the likeliest cause is a starved shard. That was not shown.
