@@ -36,3 +36,20 @@ The calibration has not been shown to hold at true size. In a void run of 10,000
 No large run has been valid: a baseline needs more than four quiet cores. `true-morning.toml` and its full share have never run. By the cost of each console, the former needs 22 to 25 hosts of summaries.
 `takeover.toml` shows its fault, with 37% evicted, but swamps four cores and is void on them.
 A host of summaries that has no CPU to spare takes keys late, and so breaks `members_without_key_at_switch`.
+
+## Why whole consoles were slower in the largest run
+
+In [that run](true-morning.md#the-whole-to-its-end), the 20 whole consoles were 0.19 slower than their twins on average. Loss and an unused line account for most of it.
+
+| Share of the ideal time | The 20 whole consoles | The median summary console |
+|---|---|---|
+| Lost packets | 3 to 12% | 0.3% |
+| Line unused in the middle | 5 to 42% | 2.4% |
+| Joins and leaves, as a count | 435 to 1,353 | 195 |
+
+Every whole console lost that much, though most of their lines lose 0.1%, so the cause was one that they shared. Their one host had up to 48% of its time stolen, and the run's 8.9 million unplanned drops are 2% of the packets that it handled.
+Summaries are tallied at the edges' hosts, and so are spared such drops. The report does not give drops by host, so this is likely and not proved.
+
+`calibration.toml` was then played on five overloaded cores, with the code of 06a5810a. It was void, with 0.18% of packets dropped. Its worst crowd was 0.082 and its median pair 0.077.
+There the two kinds left about as much of their lines unused. Whole consoles spent up to 15 s decoding, against under 0.5 s, and lost more to duplicates. On shaped lines, summaries lost about twice as much.
+A second run was more starved still, and void too. It dropped 1% of its packets, and 7 of its 32 consoles did not finish.
