@@ -248,7 +248,8 @@ fn afflict(fault: Fault, victim: usize, cluster: &mut Cluster, backup: Option<&B
 }
 
 fn change_edges(fault: Fault, victim: usize, cluster: &mut Cluster) {
-    let Some(asked) = cluster.running().find(|it| *it != victim && cluster.serves(*it)) else {
+    let stays = |index: usize| fault == Fault::AddEdge || index != victim;
+    let Some(asked) = cluster.running().find(|it| stays(*it) && cluster.serves(*it)) else {
         return;
     };
     let edit = if fault == Fault::AddEdge {

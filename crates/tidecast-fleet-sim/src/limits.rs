@@ -6,12 +6,14 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use crate::cluster::Cluster;
-use crate::faults::Fault;
+use crate::faults::{Episode, Fault};
 
 #[derive(Default)]
 pub struct Limits {
     /// The archive's last entry before each harm. An answer that was on its way may still confirm it.
     once_archived: Vec<Place>,
+    /// Whether the present voters must stay in reach until the archive is whole again.
+    needs_reach: bool,
 }
 
 impl Limits {
@@ -21,8 +23,13 @@ impl Limits {
         fault: Fault,
         victims: &[usize],
         confirmed: Place,
+        episodes: &[Episode],
         cluster: &Cluster,
     ) -> bool {
+        self.needs_reach = self.needs_reach && !cluster.archived().contains(confirmed);
+        if self.needs_reach && !leaves_edges_in_reach(fault) {
+            return false;
+        }
         if !fault.harms_disks() && !fault.harms_archive() {
             return true;
         }
@@ -47,17 +54,31 @@ impl Limits {
         );
         let is_keeper =
             |edge: EdgeId| keepers.iter().any(|(it, _)| cluster.machines[*it].edge == edge);
-        // Edges that don't know that they have lost their votes would start from an old archive,
-        // as soon as a later fault put the present voters out of their reach.
-        let follows_former_voters = |index: usize| {
-            let node = cluster.node_from_disk(index);
-            node.chain().head().slot > 0
-                && node.chain().state().members.voters.is_quorum(|edge| !is_keeper(edge))
+        let is_quorum = |node: &Node| node.chain().state().members.voters.is_quorum(is_keeper);
+        if keepers.is_empty() || !keepers.iter().all(|(_, node)| is_quorum(node)) {
+            return false;
+        }
+        // Former voters would start from an old archive, unless an edge that has the entries answers them.
+        let nodes = (0..cluster.machines.len()).map(|index| cluster.node_from_disk(index));
+        let former = nodes
+            .filter(|node| node.chain().head().slot > 0)
+            .map(|node| node.chain().state().members.voters.clone())
+            .filter(|voters| voters.is_quorum(|edge| !is_keeper(edge)));
+        let former = Vec::from_iter(former);
+        let answers = |(index, node): &(usize, Node)| {
+            let mut shunned = node.chain().state().members.removed.iter();
+            cluster.machines[*index].running().is_some()
+                && !shunned.any(|edge| former.iter().any(|voters| voters.contains(*edge)))
         };
-        !keepers.is_empty()
-            && !(0..cluster.machines.len()).any(follows_former_voters)
-            && keepers
-                .iter()
-                .all(|(_, node)| node.chain().state().members.voters.is_quorum(is_keeper))
+        let is_allowed = former.is_empty()
+            || keepers.iter().all(answers)
+                && episodes.iter().map(|it| it.fault).chain([fault]).all(leaves_edges_in_reach);
+        self.needs_reach |= is_allowed && !former.is_empty();
+        is_allowed
     }
+}
+
+fn leaves_edges_in_reach(fault: Fault) -> bool {
+    use Fault::*;
+    matches!(fault, OldArchive | OldDisks | EmptyDisks | DamagedDisks | AddEdge)
 }

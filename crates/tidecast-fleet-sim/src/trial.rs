@@ -124,7 +124,13 @@ impl Trial {
             let fault = *faults.choose(&mut cluster.rng).expect("each kind has some");
             let victims = draw_victims(fault, cluster);
             if self.kind == Kind::HarmedBoth
-                && !limits.allow(fault, &victims.0, self.checks.last_confirmed(), cluster)
+                && !limits.allow(
+                    fault,
+                    &victims.0,
+                    self.checks.last_confirmed(),
+                    &episodes,
+                    cluster,
+                )
             {
                 continue;
             }

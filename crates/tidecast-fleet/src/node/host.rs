@@ -80,6 +80,8 @@ pub enum Rule {
     JointVoters,
     /// A cold start takes what the edges' copies add to the archive.
     ConsultCopies,
+    /// That includes the edges which only the config names.
+    ConsultConfigured,
     /// An edge gives up a tail whose first slot the archive holds differently.
     DropLosingTail,
     /// It stops instead if that tail has a `Start`.

@@ -102,6 +102,9 @@ impl Node {
         if host.breaks(Rule::CheckTime) {
             self.clock.trust_until(host.now() + LEADERLESS_AFTER);
         }
+        if host.breaks(Rule::ConsultConfigured) {
+            self.configured.clear();
+        }
         self.consider_cold_start(host);
         self.campaign_if_due(host);
         self.send_edits(host);
