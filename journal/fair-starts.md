@@ -26,3 +26,23 @@ The policer's rule costs one seed of `lossy` 4%, and the stricter lull costs `vi
 | The speed of trains shows that the first climb found too little | Those lines hand packets over in batches, so their trains have no speed. |
 | Any second cut soon after the climb should start a search | A steady flow of 5% then started one too, and cost 8.7%. |
 | A small gateway's change of part needs no extra price once it drops no joins | Without the 5 s, the mean of `lines/four-groups` rose from 1.122 to 1.131. With 20 s it stayed the same. |
+
+## Against the targets
+
+Simulated rows give the median and p99, on seeds from 500 unless they say otherwise. Over the table's links, the p99 fell by 3.9% and the median rose by 0.3%, with no row clear of chance.
+Both comparisons of the table span a few other changes to routes. The real homes ran on a busy machine, and all but the last of them before the mend for lines that carry every layer.
+
+| Target | 0.4 | Now | Verdict |
+|---|---|---|---|
+| `changing-morning`, simulated on seeds from 0 | 1.09, 1.22 | 1.09, 1.18 | Held |
+| A fiftieth of `implosion`, likewise | 1.10, 1.12 | 1.10, 1.11 | Held |
+| `shared-homes` | 2.11, 2.26 | 2.09, 2.28 | Level in stretch. **Missed** in unicast, 0.32% against 0.03%, and in the worst rival, 4% against 39%. In seed 511 the edges cut a healthy backbone to 31 Mbit/s |
+| `lines/four-groups` | 1.11, 1.16 | 1.12, 1.19 | **Missed** by 1 to 3%. Each change of part waits 2.1 s for leaves |
+| `lines/four-groups-steps` | 1.16, 1.39 | 1.18, 1.30 | The mean is level |
+| `links/four-groups` | 1.16, 2.00 | 1.20, 1.76 | The p99 held, and the median **missed** by 3% |
+| No game's packet takes over 100 ms, in a real home | 340 ms | 91 to 94 ms in three runs | Held. With slow leaves it **missed**: 512 ms, in 4 s of the start |
+| Under 1.25 times what a video leaves, with no segment over 4.5 s | | 1.18 to 1.23, and 2.7 to 3.4 s | Held in three runs. The slowest segment in 60 simulated homes took 12 s |
+| A stopped console frees its line | It kept all | Channels take nothing after Ctrl-Z or a freeze | Held. One whose link goes down **keeps 48.6 of 50 Mbit/s**, as only the router can end that |
+| 100 MB at 1 Gbit/s in under 3 s | | 1.7 to 1.9 s | Held |
+
+The start's overshoot is unchanged. `lines/wander` has a median of 1.14 on its four seeds, where 0.4 has 1.09, and was not traced.
