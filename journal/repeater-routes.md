@@ -96,3 +96,24 @@ The other relay reads raw packets, so its interface must not get them joined by 
 - A console below a link with `multicast = false` still gives the native route 0.4 s. Its edge could tell it not to.
 - The C library has not been run through a repeater. It has the same driver as `get` and the gateway, which have.
 - Linux's relay was not run. The tests stand in for it with a filter that drops leaves.
+
+## The targets
+
+These are release builds of d96cf8a1 and titles of 40 s, on four cores of a machine that was never idle. The older build, 3335721f, lacks the last changes to rate control.
+
+| Target | Measured | The older build | Verdict |
+|---|---|---|---|
+| 1.15 through the router at 50 Mbit/s | 1.117 with three downloads at once, and 1.136 to 1.240 with seven | 1.118 to 1.151 | Held with cores to spare, in one run |
+| The same through the provider | 1.138, and 1.171 to 1.249 | 1.147 to 1.185 | The same |
+| At 250: router, provider | 1.161, 1.183 | 1.138 to 1.143, 1.174 to 1.180 | Missed by 0.01 and 0.03 |
+| At 940 | 1.169, 1.199 | | Missed by 0.02 and 0.05 |
+| 1.14 to 1.17 through the other relay | 1.173 to 1.203 | 1.158 to 1.216 | Missed by up to 0.03, with seven downloads at once |
+| Its gateway works with our repeater | 1.172, 1.181, 1.353, 1.481 | 1.159, 1.179, 1.302 | Held. The slow runs were not traced |
+| A death costs 3 s | At most 1.5 s over the run beside it | At most 2 s | Held |
+| 8, 20 and 25 Gbit/s a core | | 6.2 to 7.3, 11.6 to 17.5, 18.1 to 20.6 | Not judged, as other work shared the core |
+| Under 2 MB | | 845 kB | Held |
+
+No law forbids those stretches. Headers take 1.095 through the provider, which leaves 2.2 s. The wait for native multicast takes 0.46 s of that, and the last decode about 0.35 s.
+
+The manual's options and map were tried with the router's build, as a user with no privilege, for a routed home. Three of four consoles that began in the same instant as `network set` took about 5 s to reach the repeater.
+All four that began a second later took no unicast. The package and its unit were not part of that trial.
