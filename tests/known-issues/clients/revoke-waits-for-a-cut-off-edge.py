@@ -1,0 +1,33 @@
+#!/usr/bin/env python3
+"""Two edges of five are cut off from the rest, but not from the operator, who then revokes twelve consoles, each with a
+command of its own. Each should reach the fleet within the 5 s that promise 4 allows. Whether a command first asks an
+edge that is cut off is a matter of chance. CONTROL=1 cuts none off.
+
+Usage, as root: revoke-waits-for-a-cut-off-edge.py TIDECAST"""
+
+import subprocess
+import time
+
+import clients_lib as lib
+
+lib.fleet(edges=5)
+leader = lib.status()["leader"]
+cut_off = [edge for edge in range(5) if edge != leader][:2]
+if not lib.CONTROL:
+    ports = ", ".join(f"p-edge{edge}" for edge in cut_off)
+    chain = f"type filter hook forward priority 0; iifname {{ {ports} }} drop; oifname {{ {ports} }} drop;"
+    lib.sh(f"nft 'table bridge cut {{ chain edges {{ {chain} }}; }}'")
+began, took, names = time.time(), {}, [f"thief-{n}" for n in range(12)]
+for name in names:
+    argv = [lib.T, "revoke", "--fleet", "fleet", name]
+    quiet = subprocess.DEVNULL
+    lib.PROCESSES.append(subprocess.Popen(argv, stdout=quiet, stderr=quiet, start_new_session=True))
+# By then the two know that they are cut off, so they can't hold up `revocations` too.
+time.sleep(3)
+while len(took) < len(names) and time.time() - began < 60:
+    for name in lib.admin("revocations").split():
+        took.setdefault(name, round(time.time() - began, 1))
+    time.sleep(0.2)
+if len(took) < len(names):
+    lib.give_up("a console was never revoked")
+lib.verdict(max(took.values()) > 5, f"seconds until each was listed: {sorted(took.values())}")
