@@ -10,7 +10,7 @@ fn play(seeds: &[u64]) {
 
 #[test]
 fn no_image_of_a_running_edge_serves_without_a_confirmed_change() {
-    play(&[880064559, 880056848, 470014250, 1207061566]);
+    play(&[880064559, 880056848, 470014250, 1207061566, 1533054716]);
 }
 
 #[test]

@@ -122,6 +122,22 @@ fn a_backup_from_before_every_other_edge_was_replaced_goes_on_only_with_the_new_
     fleet.keeps_out("thief");
 }
 
+/// A cold start that had lost the addition would not wait for that edge to stop.
+#[test]
+fn a_new_edge_serves_only_once_its_addition_is_confirmed() {
+    let mut fleet = fleet(1);
+    fleet.set_archive_up(false);
+    let new = fleet.add_machine();
+    let stamp = fleet.stamp(0);
+    fleet.begin(0, Call::Edit(stamp, Edit::AddEdge(edge(new)).into()));
+    fleet.start(new);
+    fleet.holds_for(5.0, |it| {
+        !it.machines[new].is_current(it.now) && it.machines[new].lease(it.now).is_none()
+    });
+    fleet.set_archive_up(true);
+    fleet.settle();
+}
+
 /// A fleet of one grows to three. Its first edge and the archive then go back to before that.
 fn roll_back_the_founder(power_fails: bool, with_its_config: bool) {
     let mut fleet = fleet(1);

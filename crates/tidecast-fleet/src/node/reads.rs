@@ -72,7 +72,10 @@ impl Node {
     }
 
     pub(super) fn finish_reads(&mut self) {
-        let Some(member) = &mut self.member else { return };
+        // Until its addition is confirmed, a cold start may not know to wait for this edge to stop.
+        let is_added = self.confirmed().members.edges.contains_key(&self.id);
+        let member = self.member.as_mut().filter(|it| is_added || it.reads.has_caught_up);
+        let Some(member) = member else { return };
         let (reads, applied) = (&mut member.reads, &member.applied);
         while let Some(read) = reads.unapplied.pop_front_if(|it| it.index <= applied.version.index)
         {
