@@ -153,3 +153,8 @@ Last, one edge was replaced with an empty machine. The audit's checks found no b
 | `get`, with a token of 8 s that was not | 344 | All ended as expired, and left no copy | 77 s |
 | `publish` | 150 | 99 were confirmed, and are on every edge. 48 lost a race for a name, and 3 reached no edge | 19 s |
 | `revoke` | 34 | All were confirmed, and every edge refused those consoles | 23 s |
+
+## A quarter of a million processes, on key slots and the archive
+
+The [true morning](true-morning.md) had only 20 consoles that open every packet. One machine of 32 cores holds about 35,000 of them, even on slow lines.
+**Do 250,000 whole consoles still keep every promise through five edges' deaths, now that keys, passes and the fleet's history have changed?** That takes the same 32 machines as before.
