@@ -39,3 +39,27 @@ This is the release build of 44384a4e, one run each. The console and its models 
 
 curl's CPU includes `tee`, a pipe and `b3sum`, so it is no floor. The wired rows have no delay. nginx uses the machine's default congestion control, which was BBR.
 Neighbours and the game share the console's address, so fair air time treats them as one device with it. One home gives one stretch, so a p99 comes only from crowds.
+
+## The crowds, before this release
+
+These are single runs with the code of 06a5810a, on a quiet machine of 32 cores. Up to four ran side by side, on cores of their own. The figures for 44384a4e are from three runs that had the whole machine.
+
+| Scenario | Cores | Exit | Median, p99, worst | Edges' CPU, s | Peak packets upstream | 44384a4e: p99; CPU; peak |
+|---|---|---|---|---|---|---|
+| `changing-morning` | 8 | 0 | 1.083, 1.139, 1.157 | 225 | 482 | |
+| `failover` | 12 | 0 | 1.098, 1.116, 1.121 | 97 | 527 | 1.115 to 1.119; 97 to 104 |
+| `choked-edges` | 12 | 0 | 1.123, 1.155, 1.185 | 96 | 2,870 | 1.154 to 1.155; 89 to 91; 2,469 to 2,880 |
+| `outage-recovery` | 12 | 0 | 1.269, 1.309, 1.402 | 103 | 4,694 | 1.326 to 1.337; 100 to 105; 4,468 to 4,933 |
+| `shared-homes` | 6 | 0 | 2.120, 2.319, 2.332 | 41 | 278 | |
+| `crowded-nodes` | 6 | 0 | 1.427, 2.693, 5.593 | 94 | 380 | |
+| `many-builds` | 6 | **3** | 1.141, **1.717**, 2.017 | 119 | 321 | |
+| `cold-relays` | 6 | 0 | 1.089, 1.234, 1.283 | 75 | 500 | |
+| `most-without-multicast` | 6 | 0 | 1.086, 1.219, 1.219 | 79 | 955 | |
+| `takeover` | 16 | 0 | 1.097, 1.120, 1.139 | 129 | 33,682 | |
+| `two-thirds-die` | 32 | 0 | 1.109, 1.136, 1.885 | 358 | 118,029 | |
+| `release-morning` | 16 | **Void** | 1.852, 5.635, 6.675 | 1,111 | 8,245 | |
+| `implosion`, beside that | 16 | **Void** | 1.126, 1.184, 1.255 | 110 | 20,205 | 1.109 to 1.112; 79 to 83; 3,551 to 4,517 |
+
+`release-morning` asks for 32 cores, and we gave it the table's 16. It then had a silence of 13 s, and 44% of its consoles lost their channel. Our own time limit cut `rotation` short.
+
+The manual had a table of simulated downloads of 48 GB from before these changes, and we did not measure it again. Its medians were 1.08 on a calm line, 1.09 with steps or drift, 1.12 with steps and Wi-Fi, and 1.15 behind an old gateway.
