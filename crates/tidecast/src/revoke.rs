@@ -129,7 +129,7 @@ fn warn_of_parts(consoles: &[ConsoleId]) {
 /// A platform lists its players by their bare subjects, and revoking those locks none of them out.
 /// That is an error if no trusted key can sign for such an identity.
 fn check_platforms(client: &Client, consoles: &[ConsoleId]) -> Result<()> {
-    let keys = client.token_keys()?;
+    let keys = client.token_keys_patiently()?;
     let platforms = keys.values().filter_map(|key| Some(format!("{}/", key.platform.as_ref()?)));
     let platforms = BTreeSet::from_iter(platforms);
     let is_bare = |id: &&ConsoleId| !platforms.iter().any(|p| id.as_str().starts_with(p));

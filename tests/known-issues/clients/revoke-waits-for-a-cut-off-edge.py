@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two edges of five are cut off from the rest, but not from the operator, who then revokes twelve consoles, each with a
-command of its own. Each should reach the fleet within the 5 s that promise 4 allows. Whether a command first asks an
-edge that is cut off is a matter of chance. CONTROL=1 cuts none off.
+command of its own. Each should reach the fleet within the 5 s that promise 4 allows. A command used to wait for the
+first edge that it asked. That is mended. CONTROL=1 cuts none off.
 
 Usage, as root: revoke-waits-for-a-cut-off-edge.py TIDECAST"""
 

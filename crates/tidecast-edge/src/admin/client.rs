@@ -180,6 +180,11 @@ impl Client {
         self.ask(Request::TokenKeys {}).map(|TrustedKeys { keys }| keys)
     }
 
+    /// The same before a ban, which no one edge may hold up.
+    pub fn token_keys_patiently(&self) -> Result<TokenKeys, Error> {
+        self.ask_all(Request::TokenKeys {}).map(|TrustedKeys { keys }| keys)
+    }
+
     /// Whether a key that a [`KeySearch`](tidecast_trust::KeySearch) found is trusted to sign tokens.
     pub fn is_by_token_key(&self, signature: &[u8]) -> Result<bool, Error> {
         let request = Request::IsByTokenKey { signature: signature.to_vec().into() };
