@@ -66,7 +66,8 @@ Three of the eight failures are above: the frozen fleet, the capped housemate an
 | `record_9` | **A console opened packets 32.4 s after `revoke` began** | 19.9 s |
 
 The last is the product's fault, although it looked like load. The command began as four edges of nine were cut off. It was committed 8 to 12 s later, while a `revoke` that began after it was in time for an earlier key. The 25 s from the commit held.
-A small script shows delays of about 9 s, in 0.4 too. The likely cause is that `revoke` first reads the token keys from one edge, which may not know yet that it is cut off. That is a known issue.
+A small script shows delays of about 9 s, in 0.4 too. The likely cause is that `revoke` first reads the token keys from one edge, which may not know yet that it is cut off.
+Its author then had it ask every edge. In that script the slowest of twelve was listed after 8.6 s before, and after 4.0 to 4.2 s in three runs since. The script first looks after 3 s.
 
 ## Changed tests and fixes
 

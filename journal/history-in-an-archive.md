@@ -110,3 +110,16 @@ The archive so held two entries for it, and once the disks were wiped no edge co
 Such a put can also hide a batch from a listing, so a reader fetches each object that is not followed by seven more, where it went by the next one alone.
 
 Simulated tests hold a start to 10 s with 200 bans at 60 ms and 1,000 at 300 ms. They also wipe every disk, move the archive, damage a batch, and restore an image from the middle of one. No batch has been timed on real processes.
+
+## What holds in the end
+
+The runs on real processes are in the checks of [the merged fleet](checking-the-merged-fleet.md) and of [the release](checking-the-release.md).
+
+| Fault | Verdict | Shown by |
+|---|---|---|
+| Every machine loses power | Holds, with the archive up to 1 s away | `most_voters_serve_again_after_a_power_cut_with_a_ban_whose_command_was_killed`, `a_fleet_serves_10_s_after_a_power_cut_however_many_bans_its_archive_has_missed` |
+| Edges are wiped or rolled back | Holds | `machines_and_folder_that_are_restored_together_under_a_download_lose_no_ban_of_any_folder` |
+| The archive is lost or rolled back | **Misses** if former voters start from it without asking a present one. They do so if none is in reach, if they were removed, or if their configs name none | `commands/seeding.rs`, and the expected failure `so_does_a_founder_whose_config_is_rolled_back_too` |
+| One of three sites is lost | Holds. Consoles lost 0.6 s at most, but up to 7.9 s on overloaded cores | The last check, and `the_loss_of_a_site_with_the_leader_and_the_archive_stops_no_other_edge` |
+| 16 of 24 edges die | Holds | The audit's `many-down` |
+| 100,000 seeds | Holds | [The last sweeps](simulating-the-fleet.md#the-last-sweeps) |

@@ -110,7 +110,13 @@ Of 100,000 seeds from 1207000000, run on 36374aa3, two failed.
 All 100,000 from 1311000000 then passed. But the second reader found that exclusion wider than the limit, and **lost two bans on real processes** inside it. A fleet of one grew to three, and its first edge and the archive went back to before that.
 That edge's history named no other, so it asked nobody and started alone, with both later voters in reach.
 
-A cold start now also consults the edges of the config. The seeds still leave this harm out, since they can't know when they draw it whether the present voters will stay in reach, so a script plays it.
+A cold start now also consults the edges of the config. All 100,000 seeds from 1422000000 passed with that.
 If the config is as old as the disk, the bans are still lost, which is a known issue. The edge would have to answer edges that it has never heard of, and every start would wait about 2 s for their calls. That was not built.
+
+The seeds now draw that harm, and keep the present voters in reach until the archive is whole. Planting the old behaviour at first showed nothing, because no seed had ever added an edge to a fleet of one. With that mended, 8 of 2,000 chosen runs catch it.
+
+One of the next 100,000, from 1533000000, failed. In 1533054716 a lone voter lost an edge's addition with its memory. Its next start knew of no straggler, so the new edge missed bans for under 2 s. An edge now serves only once its addition is confirmed, and a script fails without that.
+
+**On e127669d, all 100,000 fresh seeds from 1755000000 passed.** They had 2.3 million faults and 5.3 million confirmed changes. Two of these five sweeps found a fault of the product, so more seeds may well find another.
 
 About 1.1% of seeds take over 10 s to settle once their faults end. All seven that we traced had clones, whose fleets back off for up to 16 s.
