@@ -50,3 +50,11 @@ and 0.65 times for eight, both far above any line.
 - **50 titles at once** met a limit of 32 downloads, and 29 got 503. The limit is now that on open objects. On a 50 Mbit/s line, 50 files
   of 2 MiB were all served, in 65 s where the line needs 17 (one run, on a busy machine).
 - **Its own pages** are `/` and `/-/metrics`, since `/metrics` may be a title.
+
+## A token's refusal could be forgotten
+
+On a starved machine, `a_name_is_served_though_the_token_of_another_with_its_bytes_expires` got a body with the wrong hash. Hashing every prefix of the title showed that it was the first 1,310,719 bytes, all of them right. The response had stalled, and the log showed no takeover of the twin's download.
+
+Reading the code gave one way to get there. A download tells of its token's refusal once, and then waits for ever. News of a block that was stored late, or of a slow disk, cleared that refusal, and a twin that had not yet seen it never took over. Now each report that the download still waits for a token brings the refusal back.
+
+`a_wait_for_a_token_brings_back_the_refusal_that_began_it` plays those events. The stall itself was not reproduced, so it may have had another cause.

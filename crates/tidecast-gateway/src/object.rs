@@ -50,8 +50,29 @@ pub(crate) struct State {
     opened: Option<Instant>,
     /// Why no block is coming, while the download keeps trying.
     pub hindrance: Option<Problem>,
+    /// The last refusal that left the download with no token to try.
+    token_refusal: Option<Problem>,
     /// Why no block will come.
     pub failure: Option<Problem>,
+}
+
+impl State {
+    /// Notes what an event says of the hindrance, and returns whether it says anything.
+    fn hear(&mut self, event: &Event) -> bool {
+        self.hindrance = match event {
+            Event::Connected(_) | Event::Waiting(Wait::Turn | Wait::Storage | Wait::Cap) => None,
+            // The refusal is told once, and news of blocks that came before it may have cleared it.
+            Event::Waiting(Wait::Token) => self.token_refusal.clone().or(self.hindrance.take()),
+            _ => {
+                let Some(problem) = Problem::of_event(event) else { return false };
+                if problem.is_about_the_token() {
+                    self.token_refusal = Some(problem.clone());
+                }
+                Some(problem)
+            }
+        };
+        true
+    }
 }
 
 /// Reads an object's proven bytes.
@@ -264,15 +285,10 @@ impl Object {
                 metrics.advance(last, progress);
                 state.hindrance.take().is_some() || progress.proven_bytes != last.proven_bytes
             }),
-            Event::Connected(_) | Event::Waiting(Wait::Turn | Wait::Storage | Wait::Cap) => self.state.send_modify(|state| state.hindrance = None),
             Event::NoMulticast(cause) => tracing::warn!(title, %cause, "no multicast arrives"),
             Event::Rerouted(route) => tracing::info!(title, %route, "channels come by another route"),
             Event::TokenExpiring { left } => tracing::warn!(?left, "the token is about to expire"),
-            event => {
-                if let Some(problem) = Problem::of_event(&event) {
-                    self.state.send_modify(|state| state.hindrance = Some(problem));
-                }
-            }
+            event => _ = self.state.send_if_modified(|state| state.hear(&event)),
         })?;
         metrics.advance(counted, summary.progress);
         self.state.send_modify(|state| state.hindrance = None);
@@ -348,5 +364,21 @@ impl Drop for Lease {
         if self.object.demand().is_in_memory {
             self.object.control.cancel();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidecast_console::Refusal::TokenExpired;
+
+    use super::*;
+
+    #[test]
+    fn a_wait_for_a_token_brings_back_the_refusal_that_began_it() {
+        let (mut state, retry_after) = (State::default(), Some(Duration::from_secs(30)));
+        state.hear(&Event::Refused { reason: Some(TokenExpired), retry_after });
+        state.hear(&Event::Waiting(Wait::Storage));
+        assert!(state.hear(&Event::Waiting(Wait::Token)));
+        assert_eq!(state.hindrance, Some(Problem::Refused(TokenExpired)));
     }
 }
