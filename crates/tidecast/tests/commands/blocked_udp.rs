@@ -271,6 +271,9 @@ fn start_cache(bridge: &Bridge, work: &Workdir, patience: u32) -> Running {
     let shipped = fs::read_to_string(work.path("nginx/nginx.conf")).unwrap();
     let logged = shipped.replace("access_log off", "access_log requests tickets");
     let logged = logged.replace("read_timeout 1s", &format!("read_timeout {patience}s"));
+    // A question that finds no idle connection spends that wait in a handshake.
+    let handshake = format!("connect_timeout {}s", patience.max(2));
+    let logged = logged.replace("connect_timeout 2s", &handshake);
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
         .map(|it| format!("{it}_temp_path tmp;"));
     let http =
