@@ -158,3 +158,14 @@ Last, one edge was replaced with an empty machine. The audit's checks found no b
 
 The [true morning](true-morning.md) had only 20 consoles that open every packet. One machine of 32 cores holds about 35,000 of them, even on slow lines.
 **Do 250,000 whole consoles still keep every promise through five edges' deaths, now that keys, passes and the fleet's history have changed?** That takes the same 32 machines as before.
+
+**The run was void, so the question is still open.** It was 92ef66ec, for 55 core-hours. Of 27 hosts of consoles, 24 had time stolen and four ran out of CPU. One fell 10.3 s behind.
+
+| | All hosts | The three that lost no time |
+|---|---|---|
+| Complete, of those not revoked | All 249,888 | All 27,764 |
+| Stretch: median, p99 | 1.123, **1.325** | 1.122, 1.168 |
+| Longest silence, and lockout | **40.2 s**, 22.4 s | 6.8 s, 20.3 s |
+| No key at a switch | **4,012** | 0 |
+
+No byte was wrong and no nonce reused. A channel's longest gap was 4.4 s, where 1 is allowed, and that was not traced. Consoles sent 0.23 packets a second, and 0.8% lost their channel. No edge took over half a core.

@@ -62,4 +62,7 @@ These are single runs with the code of 06a5810a, on a quiet machine of 32 cores.
 
 `release-morning` asks for 32 cores, and we gave it the table's 16. It then had a silence of 13 s, and 44% of its consoles lost their channel. Our own time limit cut `rotation` short.
 
+On all 32 cores, at e00fa56e, `release-morning` exited 0 with 1.104, 1.157 and 1.179. **That is worse than the 1.09 and 1.13 in 0.4's manual,** and we did not trace why.
+`implosion` then had no refusal and a peak of 3,557 packets, but our time limit stopped it before its p99 was known.
+
 The manual had a table of simulated downloads of 48 GB from before these changes, and we did not measure it again. Its medians were 1.08 on a calm line, 1.09 with steps or drift, 1.12 with steps and Wi-Fi, and 1.15 behind an old gateway.
