@@ -64,6 +64,18 @@ With four of 24 edges down, `status` left out a sixth of the finished downloads,
 An edge now saves its titles' bytes and times too. Its metrics still start from zero, as Prometheus would take a counter that came back a second lower for a reset, and count all of it again.
 Links' counts are not copied, since 16,000 of them would be sent to 23 edges several times a second.
 
+## Bytes that die with an edge
+
+`downloads_are_counted_though_their_edge_dies_just_before_they_finish` once counted 98.3% of the bytes, where it allows 1% either way. We ran many copies of it side by side.
+
+| Build | Runs outside 1% | Worst |
+|---|---|---|
+| Every edge is told the totals, four times a second | 1 of 24 | 98.6% |
+| One is told at a time | 2 of 22, and 6 of 44 | 97.4%, 101.4% |
+| One is told every 25 ms | 3 of 34, on a busier machine | 98.4% |
+
+So our first guess, the delay of the copies, is not the main cause, and that interval stays as it was.
+
 ## Left to do
 
 - The cost at 16,000 links and 500,000 members is not settled. An edge adds up all its links for each answer, and only then keeps the worst 50. If that is slow, rank first. `link_scale` could time `Stats::link_statuses`, but needs over 150 s at that size.
