@@ -72,9 +72,12 @@ Links' counts are not copied, since 16,000 of them would be sent to 23 edges sev
 |---|---|---|
 | Every edge is told the totals, four times a second | 1 of 24 | 98.6% |
 | One is told at a time | 2 of 22, and 6 of 44 | 97.4%, 101.4% |
-| One is told every 25 ms | 3 of 34, on a busier machine | 98.4% |
+| One is told every 25 ms | 3 of 34, with 72 at once | 98.4% |
+| The same, with 24 at once | 0 of 96 | Exact |
 
-So our first guess, the delay of the copies, is not the main cause, and that interval stays as it was.
+The first two rows ran about 48 at once, so the comparison is not even. The third misled us into doubting that the copies' delay was the cause.
+But an edge counts and acknowledges a report at once, so a report is lost if the edge dies before its next copy. We chose 25 ms, which narrows that window and does not close it.
+An edge of 24 then opens at most 40 streams a second, where it opened 92 at first and 4 in between. The [crowds' figures](table-of-stretch.md#the-crowds-before-this-release) for edges' CPU were taken with 4.
 
 ## Left to do
 

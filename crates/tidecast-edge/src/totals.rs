@@ -13,8 +13,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-/// How far the latest copy can be behind.
-const SHARE_EVERY: Duration = Duration::from_millis(250);
+/// How far the latest copy can be behind. Reports from that long before a death go uncounted.
+const SHARE_EVERY: Duration = Duration::from_millis(25);
 /// An edge that has restarted has no copies, so everything is sent again this often.
 const REPEAT_EVERY: Duration = Duration::from_secs(30);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
