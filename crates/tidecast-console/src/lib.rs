@@ -5,6 +5,7 @@ pub mod access_pattern;
 mod application;
 mod backlog;
 mod control;
+mod data_file;
 mod diagnosis;
 mod disk_speed;
 mod download;
@@ -13,9 +14,13 @@ mod expiry;
 mod file_sink;
 mod intake;
 mod last_report;
+#[doc(hidden)]
+pub mod lease;
 mod line;
 mod page_cache;
 mod paused;
+#[doc(hidden)]
+pub mod proof;
 mod resolver;
 mod room;
 mod scratch;

@@ -4,6 +4,8 @@
 //! Pages that are let go at once are also used again at once, which costs far less than fresh ones.
 
 use std::fs::{self, File};
+use std::io;
+use std::num::NonZero;
 use std::os::fd::AsRawFd;
 
 use rustix::fs::{Advice, fadvise, fstatfs};
@@ -23,18 +25,57 @@ pub fn is_too_large(length: u64) -> bool {
 
 /// Whether writes to a file of this length gain by passing the cache: it is large, and on a local disk.
 pub fn suits_direct_writes(file: &File, length: u64) -> bool {
+    length >= 32 << 20 && is_on_local_disk(file)
+}
+
+/// Whether its file system is one of Linux's own for disks.
+pub fn is_on_local_disk(file: &File) -> bool {
     const ON_DISK: [libc::c_long; 4] = [
         libc::EXT4_SUPER_MAGIC,
         libc::XFS_SUPER_MAGIC,
         libc::BTRFS_SUPER_MAGIC,
         libc::F2FS_SUPER_MAGIC,
     ];
-    length >= 32 << 20 && fstatfs(file).is_ok_and(|system| ON_DISK.contains(&system.f_type))
+    fstatfs(file).is_ok_and(|system| ON_DISK.contains(&system.f_type))
 }
 
 /// Lets go of the pages that are synced.
 pub fn release(file: &File) {
     let _only_advice = fadvise(file, 0, None, Advice::DontNeed);
+}
+
+/// Takes whole pages out of the cache. Those stay that a program has mapped, or that have no disk under them.
+pub fn evict(file: &File, offset: u64, length: usize) -> io::Result<()> {
+    let mut before = usize::MAX;
+    loop {
+        let _only_advice = fadvise(file, offset, NonZero::new(length as u64), Advice::DontNeed);
+        let left = cached_pages(file, offset, length);
+        if left == 0 || left >= before {
+            return Ok(());
+        }
+        // A journal holds on to pages until it has written them.
+        match file.sync_data() {
+            Err(error) if error.kind() != io::ErrorKind::InvalidInput => return Err(error),
+            _ => before = left,
+        }
+    }
+}
+
+/// It is 0 for a file that can't be mapped, and all for one that this user may not write.
+#[allow(unsafe_code, reason = "no library wraps this call")]
+fn cached_pages(file: &File, offset: u64, length: usize) -> usize {
+    let mut pages = vec![0; length.div_ceil(PAGE)];
+    let (anywhere, file) = (std::ptr::null_mut(), file.as_raw_fd());
+    // SAFETY: the mapping is new and is never touched, and `pages` has a byte for each of its pages.
+    unsafe {
+        let map =
+            libc::mmap(anywhere, length, libc::PROT_NONE, libc::MAP_PRIVATE, file, offset as _);
+        if map != libc::MAP_FAILED {
+            libc::mincore(map, length, pages.as_mut_ptr());
+            libc::munmap(map, length);
+        }
+    }
+    pages.iter().filter(|page| *page & 1 == 1).count()
 }
 
 /// Has the disk begin on what was written, so that the next sync finds less to wait for.

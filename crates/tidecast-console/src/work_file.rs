@@ -11,10 +11,8 @@ use std::time::Duration;
 
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, seek};
 use rustix::io::Errno;
-use tidecast_wire::pages::Pages;
 
-use crate::page_cache::PAGE;
-use crate::room;
+use crate::{proof, room};
 
 /// A file's lock is awaited for a second, if whoever has it is only looking whether it is in use.
 const LOCK_TRIES: u32 = 200;
@@ -225,13 +223,6 @@ fn open_direct(path: &Path, open: &File, options: &mut OpenOptions) -> Option<Fi
     (identity(&file)? == identity(open)?).then_some(file)
 }
 
-/// Opens `file` again to read the disk itself, if that works. Pages that a program has mapped never
-/// leave the page cache.
-pub fn read_direct(path: &Path, file: &File) -> Option<File> {
-    let direct = open_direct(path, file, File::options().read(true));
-    direct.filter(|file| file.read_at(&mut Pages::new(PAGE), 0).is_ok())
-}
-
 /// The first offset of `file`, from `offset` on, that is in no hole.
 pub fn next_data(file: &File, offset: u64) -> Option<u64> {
     match seek(file, SeekFrom::Data(offset)) {
@@ -244,7 +235,7 @@ pub fn next_data(file: &File, offset: u64) -> Option<u64> {
 pub fn sync_folder_of(path: &Path) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().expect("it ends in a name");
-    File::open(folder).and_then(|open| open.sync_all()).map_err(naming("can't sync", folder))
+    File::open(folder).and_then(proof::sync_folder).map_err(naming("can't sync", folder))
 }
 
 /// Adds to an error what was being done, and to which file.

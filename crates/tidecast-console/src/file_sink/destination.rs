@@ -13,21 +13,12 @@ use rustix::fs::{
 use rustix::io::Errno;
 
 use super::permissions::Permissions;
-use crate::work_file::{WorkFile, naming, read_direct, sync_folder_of};
+use crate::proof::{Proof, Stamp};
+use crate::work_file::{WorkFile, naming, sync_folder_of};
 
 /// An absolute path with no symbolic link in it, at which there is a regular file or nothing.
 #[derive(Clone)]
 pub struct Destination(PathBuf);
-
-/// Which file it is, and when it last changed.
-#[derive(Clone, Copy, PartialEq)]
-pub struct Stamp((u64, u64), (i64, i64));
-
-impl From<Metadata> for Stamp {
-    fn from(found: Metadata) -> Self {
-        Self((found.dev(), found.ino()), (found.ctime(), found.ctime_nsec()))
-    }
-}
 
 impl Destination {
     /// Follows symbolic links, so that the file they lead to is replaced and they stay.
@@ -58,10 +49,6 @@ impl Destination {
     pub fn open(&self) -> Option<File> {
         self.occupant().ok()??;
         File::open(&self.0).ok()
-    }
-
-    pub fn read_direct(&self, file: &File) -> Option<File> {
-        read_direct(&self.0, file)
     }
 
     /// Opens a working file. If another user left one that this user may not write or relabel, the
@@ -100,7 +87,13 @@ impl Destination {
 
     /// Of the file that is there now.
     pub fn stamp(&self) -> Option<Stamp> {
-        Some(self.occupant().ok()??.into())
+        Stamp::at(CWD, &self.0).ok()?
+    }
+
+    /// Begins to prove the file that is there now, if it has this length and can be read.
+    pub fn proof(&self, length: u64) -> Option<Proof> {
+        self.stamp().filter(|found| found.length() == length)?;
+        Proof::begin(CWD, &self.0, None).ok().filter(|it| it.stamp().length() == length)
     }
 
     /// Fails unless `partial` can take this name, and should. It gets the permissions of the file that

@@ -13,8 +13,8 @@ use std::time::Duration;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::pages::Pages;
 
-use super::lease::Lease;
 use super::read_back::{Checker, RUN, Run};
+use crate::lease::Lease;
 use crate::{BlockSet, Control, lock, page_cache};
 
 /// About the longest that another program waits to open the file.

@@ -10,10 +10,8 @@
 //! - No verdict outlives a download: the next one to the same sink checks the file again.
 
 pub(crate) mod checkpoint;
-mod data_file;
 mod destination;
 mod early_check;
-mod lease;
 mod permissions;
 pub(crate) mod read_back;
 mod reader;
@@ -28,17 +26,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use checkpoint::{Checkpoints, GENERATIONS_PER_DOUBLE};
-use data_file::DataFile;
-use destination::{Destination, Stamp};
+use destination::Destination;
 use early_check::EarlyCheck;
 use read_back::Checker;
 pub use reader::ProvenReader;
 use record::Record;
 pub(crate) use record::recorded_in;
+use rustix::fs::CWD;
 use survey::{Leftovers, Survey};
 use tidecast_wire::code::Coding;
 use writer::Writer;
 
+use crate::data_file::DataFile;
+use crate::proof::{Proof, Stamp};
 use crate::room::{self, Demand, Plan, Room};
 use crate::scratch::named_in;
 use crate::work_file::{WorkFile, naming};
@@ -163,9 +163,10 @@ impl FileSink {
 
     fn survey(&mut self, layout: &Layout) -> io::Result<()> {
         (self.writer, self.early_check) = (None, None);
-        let Survey { proven, checksums, written } = self
-            .data
-            .cached(|file| Survey::read(layout, (file, None), Some(&self.record), &self.control))?;
+        // A write that failed is reported by one sync, and then only the disk's bytes count.
+        let mut proof = self.proof().or_else(|_| self.proof())?;
+        let Survey { proven, checksums, written } =
+            Survey::read(layout, &mut proof, Some(&self.record), &self.control)?;
         self.held.reset(*layout, self.data.clone(), proven, checksums);
         (self.written, self.has_searched, self.state) = (written, false, State::Surveyed(*layout));
         Ok(())
@@ -197,19 +198,14 @@ impl FileSink {
 
     /// Returns whether the file at the destination is this very object, so that nothing is needed.
     fn adopt_finished_copy(&mut self, layout: &Layout) -> io::Result<bool> {
-        let Some(file) = self.destination.open() else { return Ok(false) };
-        let found = file.metadata()?;
-        if found.len() != layout.length() || file.sync_all().is_err() {
-            return Ok(false);
-        }
-        let direct = self.destination.read_direct(&file);
+        let Some(mut proof) = self.destination.proof(layout.length()) else { return Ok(false) };
         let Survey { proven, checksums, .. } =
-            Survey::read(layout, (&file, direct), None, &self.control)?;
+            Survey::read(layout, &mut proof, None, &self.control)?;
         if !proven.is_full() {
             return Ok(false);
         }
-        self.held.reset(*layout, DataFile::new(file.into()), proven, checksums);
-        self.state = State::Adopted(found.into());
+        self.held.reset(*layout, proof.data().clone(), proven, checksums);
+        self.state = State::Adopted(proof.stamp());
         // To check the version that is installed must not end the download of the next.
         let pending = self.record.layout().map(|pending| pending.object());
         let pending = pending.or_else(|| Some(named_in(&File::open(self.rows_path()).ok()?)?.0));
@@ -317,8 +313,8 @@ impl FileSink {
         self.partial.file().set_len(length).map_err(naming("can't resize", self.partial.path()))
     }
 
-    fn stamp(&self) -> io::Result<Stamp> {
-        self.partial.file().metadata().map(Stamp::from)
+    fn proof(&self) -> io::Result<Proof> {
+        Proof::of(self.data.clone(), None).map_err(naming("can't sync", self.partial.path()))
     }
 
     /// Syncs the whole file, and lets go of the blocks that are no longer what was proven.
@@ -328,12 +324,14 @@ impl FileSink {
         if self.partial.file().metadata()?.len() != layout.length() {
             self.resize(layout.length())?;
         }
-        self.partial.file().sync_all().map_err(naming("can't sync", self.partial.path()))?;
-        let before = self.stamp()?;
+        let proof = self.proof()?;
         let wrong = self.early_check.as_mut().expect("the sink is open").finish(&self.control)?;
         wrong.iter().for_each(|block| self.held.remove(*block));
-        if wrong.is_empty() && self.stamp()? == before {
-            self.state = State::Confirmed(layout, before);
+        if wrong.is_empty()
+            && proof.stamp().length() == layout.length()
+            && proof.holds(CWD, self.partial.path())?
+        {
+            self.state = State::Confirmed(layout, proof.stamp());
             return Ok(());
         }
         self.count_repair()
@@ -352,7 +350,7 @@ impl FileSink {
 
     fn move_into_place(&mut self, confirmed: Stamp) -> io::Result<()> {
         self.partial.check_in_place()?;
-        if self.stamp()? != confirmed {
+        if Stamp::of(self.partial.file())? != confirmed {
             return Err(self.changed());
         }
         self.destination.replace_with(&self.partial)?;

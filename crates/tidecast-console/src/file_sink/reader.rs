@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_wire::ids::BlockIndex;
 
-use super::data_file::DataFile;
+use crate::data_file::DataFile;
 use crate::{BlockReader, BlockSet, Layout, ObjectId, page_cache};
 
 /// A read of this many bytes gains by passing the page cache, if its file is too large for that.

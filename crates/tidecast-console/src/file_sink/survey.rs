@@ -3,19 +3,18 @@
 //! A block is proven by its proof in the resume record, and a whole file by its hash. Any other bytes
 //! wait for the hash list, as an old version does.
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::{NO_SIBLING, Node, check_leaf, leaf_hash, level_above, root_hash};
 
-use super::data_file::DataFile;
-use super::read_back::DirectReader;
 use super::reader::{Checksum, checksum};
 use super::record::Record;
+use crate::data_file::DataFile;
+use crate::proof::Proof;
 use crate::work_file::next_data;
-use crate::{BlockReader, BlockSet, Control, Layout, page_cache};
+use crate::{BlockReader, BlockSet, Control, Layout};
 
 /// What a file was found to hold.
 pub struct Survey {
@@ -27,35 +26,29 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// Syncs the whole file, and reads it from the disk. A block that can't be read counts as missing.
+    /// Reads the whole file from the disk. A block that can't be read counts as missing.
     pub fn read(
         layout: &Layout,
-        (file, direct): (&File, Option<File>),
+        disk: &mut Proof,
         record: Option<&Record>,
         control: &Control,
     ) -> io::Result<Self> {
-        // After a failed sync, the disk's bytes are read all the same, and only they count.
-        let _ = file.sync_all();
-        page_cache::release(file);
-        let direct = direct.map(DirectReader::new);
-        let disk = direct.as_ref().map_or(file as &dyn BlockReader, |direct| direct);
+        let file = &disk.data().file().clone();
         let count = layout.blocks();
         let (mut leaves, mut checksums) =
             (vec![NO_SIBLING; count as usize], vec![0; count as usize]);
         let (mut proven, mut written) = (BlockSet::empty(count), BlockSet::empty(count));
-        let (mut buffer, mut data) = (vec![0; layout.block_size()], Some(0));
+        let mut data = Some(0);
         for block in 0..count {
             unless_cancelled(control)?;
-            let (range, bytes) =
-                (layout.block_range(block), &mut buffer[..layout.block_len(block)]);
+            let (range, length) = (layout.block_range(block), layout.block_len(block));
             data = data
                 .and_then(|at| if at > range.start { data } else { next_data(file, range.start) });
             let proof = record.and_then(|record| record.proof(layout, block));
             let is_hole = data.is_none_or(|at| at >= range.end);
             let never_written = is_hole && record.is_some() && proof.is_none();
-            if never_written || !disk.read_block(range.start, bytes) {
-                continue;
-            }
+            let read = (!never_written).then(|| disk.read_at(range.start, length).ok());
+            let Some(bytes) = read.flatten().filter(|it| it.len() == length) else { continue };
             let leaf = leaf_hash(layout, block, bytes);
             (leaves[block as usize], checksums[block as usize]) = (leaf, checksum(bytes));
             if proof.is_some_and(|proof| check_leaf(layout, block, leaf, &proof).is_ok()) {

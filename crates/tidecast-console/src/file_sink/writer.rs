@@ -12,9 +12,9 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
 
 use super::checkpoint::Claims;
-use super::data_file::DataFile;
 use super::early_check::Checks;
 use super::reader::{Checksum, ProvenReader, checksum};
+use crate::data_file::DataFile;
 use crate::room::is_disk_full;
 use crate::work_file::{WorkFile, naming};
 use crate::{Layout, ProvenBlock, ProvenSpan, SpanWriter};

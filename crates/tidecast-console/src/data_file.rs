@@ -5,10 +5,13 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+
+use crate::page_cache::{self, PAGE};
 
 pub struct DataFile {
     file: Arc<File>,
@@ -27,6 +30,23 @@ impl DataFile {
 
     pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         self.cached(|file| file.read_exact_at(bytes, offset))
+    }
+
+    /// Reads synced bytes from the disk itself, to the start of `pages`. Both start on a page.
+    pub fn read_from_disk(&self, pages: &mut [u8], range: Range<u64>) -> io::Result<()> {
+        let length = (range.end - range.start) as usize;
+        let pages = &mut pages[..length.next_multiple_of(PAGE)];
+        // Some file systems serve direct reads from the cache, as ext4 does with `data=journal`.
+        page_cache::evict(&self.file, range.start, pages.len())?;
+        let mut done = 0;
+        while done < length {
+            match self.direct(|file| file.read_at(&mut pages[done..], range.start + done as u64)) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                read => done += read?,
+            }
+        }
+        Ok(())
     }
 
     pub fn cached<T>(&self, call: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {

@@ -25,6 +25,7 @@ impl Lease {
         Some(Self(file))
     }
 
+    /// Whether nobody has tried to open or cut the file since.
     pub fn is_intact(&self) -> bool {
         control(&self.0, libc::F_GETLEASE, 0) == libc::F_WRLCK
     }
