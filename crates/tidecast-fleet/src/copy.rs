@@ -132,6 +132,15 @@ impl LocalCopy {
         opened().map_err(|cause| disk_error(folder, &cause))
     }
 
+    /// The chain in a folder, which may be read-only.
+    pub fn chain_in(folder: &Path, key: &ArchiveKey) -> Result<Chain, Error> {
+        match File::open(folder.join(COPY_FILE)).and_then(|it| it.lock_shared().map(|()| it)) {
+            Ok(file) => Self { folder: folder.to_owned(), file }.chain(key),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Chain::new(key)),
+            Err(cause) => Err(disk_error(folder, &cause)),
+        }
+    }
+
     /// The chain that it holds.
     pub fn chain(&self, key: &ArchiveKey) -> Result<Chain, Error> {
         Ok(self.read()?.parse(key).0)

@@ -198,7 +198,12 @@ impl Fleet {
     /// The fleet's edges, by every change that was committed before the call.
     pub async fn members(&self) -> Result<Members, Error> {
         self.catch_up().await?;
-        Ok(Members::clone(&self.node.view.borrow().committed.members))
+        Ok(self.known_members())
+    }
+
+    /// The same, as far as this edge knows.
+    pub fn known_members(&self) -> Members {
+        Members::clone(&self.node.view.borrow().committed.members)
     }
 
     /// Takes another edge out of the fleet, and waits until it has lost its vote. It gets no further key.

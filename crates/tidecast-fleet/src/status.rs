@@ -6,7 +6,7 @@ use tidecast_wire::ids::{EdgeId, Name};
 use crate::history::entry::ArchiveId;
 
 /// One edge's view of the fleet.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FleetStatus {
     /// The edge whose view this is.
     pub edge: EdgeId,

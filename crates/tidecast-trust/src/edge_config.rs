@@ -157,6 +157,27 @@ impl EdgeConfig {
         shifted().unwrap_or(now)
     }
 
+    /// Takes all of another edge's settings but for its identity, paths and addresses.
+    pub(crate) fn set_up_like(self, model: Self) -> Self {
+        let Self { id, data_dir, archive, console_address, ipv6_address, peer_listen, .. } = self;
+        let Self { metrics_listen, certificate, key, token_public_key, peers, .. } = self;
+        Self {
+            id,
+            data_dir,
+            archive,
+            console_address,
+            ipv6_address,
+            peer_listen,
+            metrics_listen,
+            certificate,
+            key,
+            token_public_key,
+            peers,
+            shared_objects: None,
+            ..model
+        }
+    }
+
     pub(crate) fn identity(&self) -> Result<Identity, Error> {
         Identity::load(&self.authority, Role::Edge(self.id), &self.certificate, &self.key)
     }

@@ -189,7 +189,7 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
 
 impl Renew {
     fn run(self) -> Result<()> {
-        let ((fleet, _lock), life) = (self.fleet.open_to_change()?, self.life.checked()?);
+        let ((fleet, _lock), life) = (self.fleet.open_with_edges()?, self.life.checked()?);
         let edges = Vec::from_iter(fleet.edges().iter().map(|edge| Role::Edge(edge.id)));
         if let Some(stranger) =
             self.holders.iter().find(|role| **role != Role::Admin && !edges.contains(role))
@@ -276,8 +276,11 @@ fn check_prefix(fleet: &FleetDir, own: &str) -> Result<()> {
 
 impl Revoke {
     fn run(self) -> Result<()> {
-        let (fleet, _lock) = self.fleet.open_to_change()?;
-        let all = survey(&fleet)?;
+        self.fleet.change_both(|fleet| self.revoke_in(fleet))
+    }
+
+    fn revoke_in(&self, fleet: &FleetDir) -> Result<()> {
+        let all = survey(fleet)?;
         let mut serials = Vec::new();
         for target in &self.targets {
             serials.extend(target.serials(&all)?);
@@ -295,8 +298,8 @@ impl Revoke {
         let mut shut_out = Vec::from_iter(in_use.filter_map(|listed| edge_of(&listed.certificate)));
         shut_out.dedup();
 
-        let client = Client::new(&fleet)?;
-        let work = || revoke(&fleet, &client, &serials, &shut_out);
+        let client = Client::new(fleet)?;
+        let work = || revoke(fleet, &client, &serials, &shut_out);
         match shut_out[..] {
             _ if self.force => work(),
             [] => work(),
@@ -313,8 +316,6 @@ impl Revoke {
         }
         if serials.is_empty() {
             say!("No certificate is superseded")?;
-        } else {
-            self.fleet.copy_history_or_warn(&client);
         }
         if self.superseded {
             let current = |id| {

@@ -1,19 +1,17 @@
-//! The option `--fleet`, and what every command does to keep that folder current.
+//! The option `--fleet`. That folder is a cache of the fleet's edges, and a witness of its history.
+//!
+//! A command works with the edges that the fleet names, whether or not the folder can be written.
+//! Afterwards it compares the two histories, and saves what it has learnt unless the fleet has lost changes.
 
 use std::fs::File;
-use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
-use rustix::fs::{Access, access};
-use rustix::process::geteuid;
 use tidecast_edge::admin::{self, Client};
 use tidecast_trust::FleetDir;
 
 use crate::output::note;
-
-const LOCK: &str = "changes.lock";
 
 /// The option that every admin command has.
 #[derive(Args)]
@@ -31,10 +29,15 @@ impl FleetOption {
     /// Opens the folder once no other command is changing it, and keeps others out while the file
     /// is open.
     pub fn open_to_change(&self) -> Result<(FleetDir, File)> {
-        let path = self.open()?.path().join(LOCK);
-        let lock = File::create(&path).and_then(|file| file.lock().map(|()| file));
-        let lock = lock.with_context(|| format!("can't lock {}", path.display()))?;
+        let lock = self.open()?.lock_file().context("can't change the fleet's folder")?;
+        lock.lock().with_context(|| format!("can't lock {}", self.fleet.display()))?;
         Ok((self.open()?, lock))
+    }
+
+    /// The same, with the edges that were added and removed without it. That needs no majority.
+    pub fn open_with_edges(&self) -> Result<(FleetDir, File)> {
+        let (fleet, lock) = self.open_to_change()?;
+        Ok((Client::new(&fleet)?.folder_with_later_edges(), lock))
     }
 
     pub fn client(&self) -> Result<Client> {
@@ -43,50 +46,64 @@ impl FleetOption {
 
     /// Runs a command that changes the fleet. It undoes nothing that comes after this call.
     pub fn change<T>(&self, command: impl FnOnce(&Client) -> Result<T>) -> Result<T> {
-        let mut client = self.client()?;
-        client.begin()?;
-        if self.follow_edges(&client) {
-            return self.change(command);
-        }
-        command(&client).inspect(|_| self.copy_history_or_warn(&client))
+        self.run(Client::begin, command)
     }
 
-    /// Brings the folder's copy of the history up to date, if it keeps one and can be written.
-    pub fn copy_history(&self, client: &Client) -> Result<(), admin::Error> {
-        let keeps_one = self.open().is_ok_and(|folder| folder.has_archive_key());
-        match keeps_one && access(&self.fleet, Access::WRITE_OK).is_ok() {
-            true => client.copy_history(),
-            false => Ok(()),
-        }
+    /// The same for a ban, which no one edge holds up, and which waits for a fleet that is down.
+    pub fn ban<T>(&self, command: impl FnOnce(&Client) -> Result<T>) -> Result<T> {
+        self.run(Client::begin_patiently, command)
     }
 
-    /// The same, for a command whose own work is done.
-    pub fn copy_history_or_warn(&self, client: &Client) {
-        if let Err(error) = self.copy_history(client) {
-            note!("Warning: this folder's copy of the history lacks the change: {error}");
-        }
-    }
-
-    /// Tells the folder of the edges that were added and removed without it. Returns whether it had to.
-    ///
-    /// If that fails, as in a read-only folder, the command goes on with the edges that it has.
-    pub fn follow_edges(&self, client: &Client) -> bool {
-        let follow = || -> Result<bool> {
-            // A new file would belong to this user, and shut the old one's owner out.
-            let is_own = self.fleet.join("fleet.toml").metadata()?.uid() == geteuid().as_raw();
-            if !is_own {
-                return Ok(false);
+    /// Runs a command that changes the folder as well as the fleet, and may need no majority.
+    pub fn change_both<T>(&self, command: impl FnOnce(&mut FleetDir) -> Result<T>) -> Result<T> {
+        let (mut fleet, _lock) = self.open_with_edges()?;
+        let outcome = command(&mut fleet);
+        match Client::new(&fleet) {
+            Ok(client) if is_made(&outcome) && client.has_majority() => {
+                self.witness(&client, outcome)
             }
-            let members = client.members()?;
-            let lock = File::create(self.fleet.join(LOCK))?;
-            lock.try_lock()?;
-            let edges = members.edges.values().map(|edge| edge.peer);
-            let mut folder = self.open()?;
-            folder.hide_from_consoles(
-                members.edges.values().filter(|it| !it.serves).map(|it| it.peer.id),
-            );
-            Ok(folder.follow_edges(edges, &members.removed)?)
-        };
-        follow().unwrap_or(false)
+            _ => outcome,
+        }
     }
+
+    /// Saves any news of edges that a client has. If that fails, the next command learns them again.
+    pub fn save_edges(&self, client: &Client) {
+        let save = || -> Result<()> {
+            let lock = self.open()?.lock_file()?;
+            lock.try_lock()?;
+            Ok(client.save_edges(self.open()?)?)
+        };
+        if client.knows_better() && self.open().is_ok_and(|folder| folder.is_own()) {
+            save().ok();
+        }
+    }
+
+    fn run<T>(
+        &self,
+        begin: fn(&mut Client) -> Result<(), admin::Error>,
+        command: impl FnOnce(&Client) -> Result<T>,
+    ) -> Result<T> {
+        let mut client = self.client()?;
+        begin(&mut client).context("Nothing was changed")?;
+        let outcome = command(&client);
+        if is_made(&outcome) { self.witness(&client, outcome) } else { outcome }
+    }
+
+    /// Ends a command whose change was made. This comes last, so that a ban reaches even a fleet that has lost changes.
+    pub fn witness<T>(&self, client: &Client, outcome: Result<T>) -> Result<T> {
+        match client.copy_history() {
+            Ok(()) => self.save_edges(client),
+            Err(lost @ admin::Error::LostHistory(_)) => bail!("this change was made, but {lost}"),
+            Err(error) => {
+                note!("Warning: this folder's copy of the history lacks the change: {error}")
+            }
+        }
+        outcome
+    }
+}
+
+/// Whether the fleet has a command's change, confirmed or not.
+fn is_made<T>(outcome: &Result<T>) -> bool {
+    let failure = outcome.as_ref().err();
+    failure.is_none_or(|error| error.downcast_ref().is_some_and(admin::Error::is_unconfirmed))
 }

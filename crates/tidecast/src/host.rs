@@ -25,7 +25,12 @@ impl<'a> Host<'a> {
         Ok(Self { address, site, serves })
     }
 
-    pub fn edge(&self, peer: Peer) -> Edge {
-        Edge { peer, site: self.site.clone(), serves: self.serves }
+    /// The edge on this machine. What the operator has not said stays as it is on `earlier`.
+    pub fn edge(&self, peer: Peer, earlier: Option<&Edge>) -> Edge {
+        Edge {
+            peer,
+            site: self.site.clone().or_else(|| earlier?.site.clone()),
+            serves: self.serves && earlier.is_none_or(|edge| edge.serves),
+        }
     }
 }

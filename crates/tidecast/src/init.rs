@@ -123,11 +123,10 @@ impl Init {
         crate::workable::check_fleet(&spec, &channels, self.port_rate)?;
         crate::workable::check_profile_edges(&self.profile_edges)?;
         let described = (0..).map(EdgeId).zip(&spec.edges).zip(&hosts);
-        let members = Members::first(described.map(|((id, spec), host)| host.edge(spec.peer(id))));
+        let members =
+            Members::first(described.map(|((id, spec), host)| host.edge(spec.peer(id), None)));
         let mut fleet = create(&self.dir, &spec, channels, members.clone(), &self.archive)?;
-        fleet.hide_from_consoles(
-            members.edges.values().filter(|it| !it.serves).map(|it| it.peer.id),
-        );
+        members.edges.values().for_each(|edge| fleet.set_serves(edge.peer.id, edge.serves));
         for edge in fleet.edges() {
             set_port_rate(&fleet, edge.id, self.port_rate)?;
         }

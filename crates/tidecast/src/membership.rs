@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
-use tidecast_edge::admin::{self, Client, Step};
+use tidecast_edge::admin::{self, Client, Edge, Members, Step};
 use tidecast_net::Network;
-use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Role};
+use tidecast_trust::{EdgeConfig, EdgeSpec, FleetDir, Peer, Role};
 use tidecast_wire::ids::EdgeId;
 
 use crate::host::Host;
@@ -60,64 +60,82 @@ pub struct ContinueWithout {
 
 impl ContinueWithout {
     pub fn run(self) -> Result<()> {
-        let client = self.fleet.client()?;
-        client.continue_without(self.edges.into_iter().map(EdgeId).collect())?;
-        Ok(say!("The other edges go on as the fleet.")?)
+        let edges = self.edges.into_iter().map(EdgeId).collect();
+        // It only reads the folder, which may be a snapshot.
+        let client = Client::new(&self.fleet.client()?.folder_with_later_edges())?;
+        client.continue_without(edges)?;
+        self.fleet.witness(&client, Ok(say!("The other edges go on as the fleet.")?))
     }
 }
 
 impl AddEdge {
     pub fn run(self) -> Result<()> {
-        self.fleet.follow_edges(&self.fleet.client()?);
-        let (mut fleet, _lock) = self.fleet.open_to_change()?;
-        let spec = self.new.spec(&fleet)?;
-        add(&mut fleet, &spec, &self.new.host()?)?;
-        self.fleet.copy_history_or_warn(&Client::new(&fleet)?);
-        Ok(())
+        self.fleet.change_both(|fleet| {
+            let spec = self.new.spec(fleet)?;
+            add(fleet, &spec, &self.new.host()?)
+        })
     }
 }
 
 impl ReplaceEdge {
     pub fn run(self) -> Result<()> {
-        let (mut fleet, _lock) = self.old.fleet.open_to_change()?;
-        let spec = self.new.spec(&fleet)?;
-        if fleet.edges().contains(&spec.peer(EdgeId(self.old.edge))) {
-            // To the fleet this is the same edge with an empty disk.
-            return self.old.take_out(&mut fleet, Step::Stop, |fleet, client, old| {
-                let held = fleet
-                    .certificates(&[])?
-                    .into_iter()
-                    .filter(|c| c.role() == Some(Role::Edge(old)));
-                let serials = Vec::from_iter(held.map(|certificate| certificate.serial));
-                client.still_spare()?;
-                write_folder(fleet, old, &spec)?;
-                explain_install(old, &spec)?;
-                // The old machine's disk may end up anywhere.
-                certificates::revoke(fleet, &Client::new(fleet)?, &serials, &[old])
-            });
-        }
+        self.old.fleet.change_both(|fleet| {
+            let (spec, host) = (self.new.spec(fleet)?, self.new.host()?);
+            match fleet.edges().contains(&spec.peer(EdgeId(self.old.edge))) {
+                true => self.at_same_address(fleet, &spec, &host),
+                false => self.at_new_address(fleet, &spec, host),
+            }
+        })
+    }
+
+    /// To the fleet this is the same edge with an empty disk.
+    fn at_same_address(
+        &self,
+        fleet: &mut FleetDir,
+        spec: &EdgeSpec,
+        host: &Host<'_>,
+    ) -> Result<()> {
+        self.old.take_out(fleet, Step::Stop, |fleet, client, old| {
+            let held =
+                fleet.certificates(&[])?.into_iter().filter(|c| c.role() == Some(Role::Edge(old)));
+            let serials = Vec::from_iter(held.map(|certificate| certificate.serial));
+            check_new(fleet, old, spec)?;
+            client.still_spare()?;
+            if host.site.is_some() || !host.serves {
+                let member = client.members()?.edges.remove(&old);
+                let edge = host.edge(spec.peer(old), member.as_ref());
+                fleet.set_serves(old, edge.serves);
+                client.add_edge(edge)?;
+            }
+            write_folder(fleet, old, spec)?;
+            explain_install(old, spec)?;
+            // The old machine's disk may end up anywhere.
+            certificates::revoke(fleet, &Client::new(fleet)?, &serials, &[old])
+        })
+    }
+
+    fn at_new_address(
+        &self,
+        fleet: &mut FleetDir,
+        spec: &EdgeSpec,
+        mut host: Host<'_>,
+    ) -> Result<()> {
+        let (members, old) = (Client::new(fleet)?.members()?, EdgeId(self.old.edge));
         // An edge that has not joined yet may be this command's own, from a run that failed.
-        let voters = Client::new(&fleet)?.status().voters;
-        let address = spec.peer_address;
-        let members = self.old.fleet.client()?.members()?.edges;
-        let has_it = |id: &&EdgeId| {
-            members.get(id).is_some_and(|it| it.peer.peer_address == address)
-                && id.0 != self.old.edge
-        };
-        if let Some(voter) = voters.iter().find(has_it) {
-            let old = self.old.edge;
+        let mut others = members.edges.values().map(|it| it.peer).filter(|it| it.id != old);
+        if let Some(Peer { id, peer_address, .. }) = others
+            .find(|it| it.peer_address == spec.peer_address && !members.joining.contains(&it.id))
+        {
             bail!(
-                "edge {voter} is at {address} already. Give the new machine's address. If edge {voter} \
+                "edge {id} is at {peer_address} already. Give the new machine's address. If edge {id} \
                  is the replacement, finish with `tidecast remove-edge {old}`"
             );
         }
-        let mut host = self.new.host()?;
-        if let Some(old) = members.get(&EdgeId(self.old.edge)) {
-            (host.site, host.serves) = (host.site.or(old.site.clone()), host.serves && old.serves);
-        }
+        Edge { site: host.site, serves: host.serves, .. } =
+            host.edge(spec.peer(old), members.edges.get(&old));
         // The others' configs tie the old ID to the old address.
-        self.old.take_out(&mut fleet, Step::Remove, |fleet, client, old| {
-            add(fleet, &spec, &host)?;
+        self.old.take_out(fleet, Step::Remove, |fleet, client, old| {
+            add(fleet, spec, &host)?;
             remove(fleet, client, old)
         })
     }
@@ -125,12 +143,12 @@ impl ReplaceEdge {
 
 impl OneEdge {
     pub fn remove(self) -> Result<()> {
-        let (mut fleet, _lock) = self.fleet.open_to_change()?;
-        self.take_out(&mut fleet, Step::Remove, remove)
+        self.fleet.change_both(|fleet| self.take_out(fleet, Step::Remove, remove))
     }
 
     pub fn drain(self) -> Result<()> {
-        self.take_out(&mut self.fleet.open()?, Step::Stop, |_, client, id| {
+        let mut fleet = self.fleet.client()?.folder_with_later_edges();
+        self.take_out(&mut fleet, Step::Stop, |_, client, id| {
             client.drain(id)?;
             Ok(say!("Edge {id} is sending its consoles to other edges, and will then stop")?)
         })
@@ -180,41 +198,56 @@ fn sibling(fleet: &FleetDir) -> Option<EdgeConfig> {
     configs.find_map(|path| EdgeConfig::load(path).ok())
 }
 
-fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
+fn check_new(fleet: &FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
     let on_real_hosts = matches!(fleet.console_profile().network, Network::Kernel { .. });
     ensure!(on_real_hosts, "a fleet from `up` can't take another host: make one with `init`");
-    let (sibling, path) = (sibling(fleet), fleet.edge_config_path(id));
-    fleet.put_edge(id, spec)?;
-    let Some(sibling) = sibling else { return Ok(()) };
-    let mut config = EdgeConfig::load(&path)?;
-    config.port_rate = sibling.port_rate;
-    config.max_members = sibling.max_members;
-    config.max_connections = sibling.max_connections;
-    config.scrub_every = sibling.scrub_every;
-    config.channels = sibling.channels;
-    Ok(config.save(path)?)
+    Ok(fleet.check_edge(id, spec)?)
 }
 
-/// Run again after a failure, it finishes adding the same edge.
+fn write_folder(fleet: &mut FleetDir, id: EdgeId, spec: &EdgeSpec) -> Result<()> {
+    let model = EdgeConfig::load(fleet.edge_config_path(id)).ok().or_else(|| sibling(fleet));
+    Ok(fleet.put_edge_like(id, spec, model)?)
+}
+
+/// The fleet is told first, so that a refusal leaves the folder as it was. Run again after a
+/// failure, it finishes adding the same edge.
 fn add(fleet: &mut FleetDir, spec: &EdgeSpec, host: &Host<'_>) -> Result<()> {
-    let written =
-        fleet.edges().iter().find(|edge| **edge == spec.peer(edge.id)).map(|edge| edge.id);
-    let id = written.unwrap_or(fleet.next_edge_id());
-    if written.is_none() {
-        // A fleet that is down should leave the folder as it is.
-        Client::new(fleet)?.members().context("the edge was not added")?;
-        fleet.hide_from_consoles((!host.serves).then_some(id));
-        write_folder(fleet, id, spec)?;
-    }
-    match Client::new(fleet)?.add_edge(host.edge(spec.peer(id))) {
-        Ok(()) => explain_install(id, spec),
-        Err(refusal @ admin::Error::Refused(_)) if written.is_none() => {
-            fleet.remove_edge(id)?;
-            Err(refusal).context("the edge was not added")
+    const NOT_ADDED: &str = "the edge was not added";
+    let client = Client::new(fleet)?;
+    let members = client.members().context(NOT_ADDED)?;
+    let id = number_for(spec, fleet, &members);
+    let member = members.edges.get(&id);
+    let has_joined = member.is_some() && !members.joining.contains(&id);
+    let edge = host.edge(spec.peer(id), member);
+    check_new(fleet, id, spec).context(NOT_ADDED)?;
+    fleet.set_serves(id, edge.serves);
+    let told = match client.add_edge(edge) {
+        Err(refusal @ admin::Error::Refused(_)) => return Err(refusal).context(NOT_ADDED),
+        Err(error) if !error.is_unconfirmed() => {
+            return Err(error).context("the fleet did not confirm the edge: run this again");
         }
-        Err(error) => Err(error)
-            .context("the edge's folder is written, but the fleet was not told: run this again"),
+        told => told,
+    };
+    // The folder of one that has joined may have been moved to its host.
+    match fleet.edges().contains(&spec.peer(id))
+        && (has_joined || fleet.edge_config_path(id).exists())
+    {
+        true => fleet.save_edges().map_err(Into::into),
+        false => write_folder(fleet, id, spec),
     }
+    .context("the fleet has the edge, but its folder is not written: run this again")?;
+    told?;
+    explain_install(id, spec)
+}
+
+/// The number that these addresses have already, or else one that neither the fleet nor the folder has used.
+fn number_for(spec: &EdgeSpec, fleet: &FleetDir, members: &Members) -> EdgeId {
+    let only_listed = fleet.edges().iter().filter(|edge| !members.knows(edge.id));
+    let mut known = members.edges.values().map(|edge| &edge.peer).chain(only_listed);
+    known.find(|edge| **edge == spec.peer(edge.id)).map(|edge| edge.id).unwrap_or_else(|| {
+        let used = members.edges.keys().chain(&members.removed);
+        used.map(|id| EdgeId(id.0.saturating_add(1))).fold(fleet.next_edge_id(), Ord::max)
+    })
 }
 
 fn remove(fleet: &mut FleetDir, client: &Client, id: EdgeId) -> Result<()> {

@@ -42,22 +42,25 @@ impl Consoles {
         if !self.literal {
             console_list::check_arguments(&self.consoles)?;
         }
-        let (consoles, mut client) = (Vec::from_iter(self.named()?), self.fleet.client()?);
+        let consoles = Vec::from_iter(self.named()?);
         let count = counted(consoles.len() as u64, "console");
         ensure!(
             consoles.len() <= MAX_REVOKED,
             "that is {count}, and a fleet can hold {MAX_REVOKED}"
         );
         note!("Confirming this can take up to 25 s");
-        client.begin_patiently().context("Nothing was revoked")?;
+        self.fleet.ban(|client| self.lock_out(client, &consoles))
+    }
+
+    fn lock_out(&self, client: &Client, consoles: &[ConsoleId]) -> Result<()> {
+        let count = counted(consoles.len() as u64, "console");
         if !self.literal {
-            check_platforms(&client, &consoles).context("Nothing was revoked")?;
+            check_platforms(client, consoles).context("Nothing was revoked")?;
         }
-        warn_of_parts(&consoles);
+        warn_of_parts(consoles);
         let unsure =
             "the fleet did not confirm it. Some may be revoked, and it is safe to run this again";
-        let Outcome { standing, position } = client.begin_revoking(&consoles).context(unsure)?;
-        self.fleet.copy_history_or_warn(&client);
+        let Outcome { standing, position } = client.begin_revoking(consoles).context(unsure)?;
         let epoch = client.await_lockout(position).context(unsure)?;
         if self.file.is_some() {
             say!("Revoked {count}: they have no key for epoch {epoch} or any later one")?;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Args;
 use indicatif::DecimalBytes;
 use tidecast_edge::admin::{self, EdgeReport, EdgeStatus};
@@ -14,10 +14,14 @@ use crate::network::print_links;
 use crate::output::counted;
 use crate::relay::print_relays;
 use crate::titles::{print_figures, print_titles};
-use crate::{FleetOption, print_json, print_table, say};
+use crate::{FleetOption, note, print_json, print_table, say};
 
 /// How long `--wait` takes a silent edge or relay for one that is starting, and not one that is down.
 const STARTING: Duration = Duration::from_secs(3);
+/// How long a fleet that has just had a majority may take to name the end of its history.
+const HISTORY_WAIT: Duration = Duration::from_secs(5);
+/// Reports that are older than this are not shown.
+const FRESH: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Status {
@@ -38,46 +42,59 @@ pub struct Status {
 
 impl Status {
     pub fn run(self) -> Result<ExitCode> {
-        let (client, started) = (self.fleet.client()?, Instant::now());
-        if client.is_studio() {
-            return print_figures(&client, self.json).map(|()| ExitCode::SUCCESS);
-        }
+        let (mut client, started) = (self.fleet.client()?, Instant::now());
         let is_settled = |status: &admin::Status| {
             let all_answer = status.edges.iter().all(|edge| edge.report.is_some())
                 && status.relays.iter().all(|relay| relay.state.is_some());
             status.ready && (all_answer || started.elapsed() >= STARTING)
         };
-        let ask = || self.ask(&client);
+        let mut ask = || self.ask(&mut client);
         let (mut status, mut has_lost_changes) = ask();
-        if has_other_voters(&status) && self.fleet.follow_edges(&client) {
-            return self.run();
-        }
         while !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0) {
             sleep(Duration::from_millis(100));
             (status, has_lost_changes) = ask();
         }
-        if self.json { print_json(&status) } else { print_status(&status, &client) }?;
+        match (client.is_studio(), self.json) {
+            (true, json) => print_for_studio(&status, &client, json),
+            (false, true) => print_json(&status),
+            (false, false) => print_status(&status, &client),
+        }?;
         let is_well = if self.wait.is_some() { status.ready } else { status.can_serve };
         Ok(if is_well && !has_lost_changes { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
     /// The status, and whether the folder's copy of the history has changes that the fleet lacks.
-    fn ask(&self, client: &admin::Client) -> (admin::Status, bool) {
-        let mut status = if self.links { client.status_with_links() } else { client.status() };
-        let copied = if status.can_serve { self.fleet.copy_history(client) } else { Ok(()) };
+    fn ask(&self, client: &mut admin::Client) -> (admin::Status, bool) {
+        let mut status = self.reports(client);
+        client.follow(&status);
+        let (asked, mut copied) = (Instant::now(), Ok(()));
+        if status.edges.iter().flat_map(|edge| &edge.report).any(|report| report.fleet.current) {
+            copied =
+                client.copy_history_within(HISTORY_WAIT).map(|()| self.fleet.save_edges(client));
+        }
+        if asked.elapsed() > FRESH {
+            status = self.reports(client);
+        }
         let has_lost_changes = matches!(copied, Err(admin::Error::LostHistory(_)));
         status.ready &= copied.is_ok();
         let lead = if has_lost_changes { "" } else { "can't look for lost changes: " };
         status.warnings.extend(copied.err().map(|error| format!("{lead}{error}")));
         (status, has_lost_changes)
     }
+
+    fn reports(&self, client: &admin::Client) -> admin::Status {
+        if self.links { client.status_with_links() } else { client.status() }
+    }
 }
 
-/// Whether an edge that is current has other voters than the folder lists.
-fn has_other_voters(status: &admin::Status) -> bool {
-    let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
-    reports.any(|report| report.fleet.current)
-        && !status.edges.iter().map(|edge| &edge.id).eq(&status.voters)
+fn print_for_studio(status: &admin::Status, client: &admin::Client, json: bool) -> Result<()> {
+    if !status.can_serve {
+        let states = status.edges.iter().map(|it| format!("edge {}: {}", it.id, state(it, false)));
+        bail!("the fleet can't serve: {}", Vec::from_iter(states).join("; "));
+    }
+    print_figures(client, json)?;
+    status.waiting_for.iter().for_each(|what| note!("The fleet is waiting for {what}"));
+    Ok(())
 }
 
 fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
@@ -85,7 +102,7 @@ fn print_status(status: &admin::Status, client: &admin::Client) -> Result<()> {
     match status.key_epoch.filter(|_| status.can_serve) {
         Some(epoch) => say!("The fleet can serve, in key epoch {epoch}")?,
         None => say!(
-            "The fleet can't serve: that takes a majority of its voters, and to start, its archive"
+            "The fleet can't serve: that takes a majority of its voters, an edge that serves, and to start, its archive"
         )?,
     }
     let channels = counted(*channels, "channel");

@@ -62,7 +62,7 @@ pub(super) fn review(fleet: &FleetDir, reports: &[&Report]) -> Vec<String> {
     for heard in lists.into_iter().filter_map(|list| fleet.parse_revocations(list)) {
         revoked.merge(&heard);
     }
-    let unkept = fleet.learn_revocations(&revoked).err();
+    let unkept = fleet.is_own().then(|| fleet.learn_revocations(&revoked).err()).flatten();
     let mut warnings =
         Vec::from_iter(unkept.map(|e| format!("can't keep the revoked certificates: {e}")));
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
@@ -23,6 +24,7 @@ use super::protocol::{
     Branches, Detail, Done, Edited, Failure, Head, Lockout, Network, Passed, Recognised, Report,
     Request, Revocations, TimeOfDay, Titles, TrustedKeys,
 };
+use super::roster::Roster;
 use super::{
     Error, Health, Progress, PublishOptions, Published, Seed, Seeded, Status, Step, TitleStatus,
     certificates, history, publish, seeding, status,
@@ -41,6 +43,7 @@ pub struct Client {
     runtime: Runtime,
     /// What the command had seen when it began.
     seen: Option<Place>,
+    knows_better: bool,
     /// Those of [`Self::if_spare`], while it runs.
     locks: Mutex<Option<Locks>>,
 }
@@ -48,27 +51,66 @@ pub struct Client {
 impl Client {
     /// Checks the operator's credentials. No edge is contacted yet.
     pub fn new(fleet: &FleetDir) -> Result<Self, Error> {
-        fleet.admin_tls()?;
+        fleet.admin_tls().and(fleet.revocations())?;
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build();
         Ok(Self {
             fleet: fleet.clone(),
             runtime: runtime.map_err(Error::Start)?,
             seen: None,
+            knows_better: false,
             locks: Mutex::default(),
         })
     }
 
     /// Begins a command: no later edit of this client undoes a change that comes after this call.
-    /// Without it, that holds from the start of each edit's own call.
+    /// Without it, that holds from the start of each edit's own call. It also learns the fleet's edges.
     pub fn begin(&mut self) -> Result<(), Error> {
-        self.seen = Some(self.head()?);
-        Ok(())
+        self.ask(Request::Head {}).map(|head| self.begin_at(head))
     }
 
     /// The same for a ban, which is tried for 90 s even with every edge down.
     pub fn begin_patiently(&mut self) -> Result<(), Error> {
-        self.seen = Some(self.ask_all(Request::Head {}).map(|Head { place }| place)?);
-        Ok(())
+        self.ask_all(Request::Head {}).map(|head| self.begin_at(head))
+    }
+
+    fn begin_at(&mut self, Head { place, members }: Head) {
+        self.seen = Some(place);
+        self.knows_better |= Roster { members, is_current: true }.apply_to(&mut self.fleet);
+    }
+
+    /// Goes on with the edges that a status has named.
+    pub fn follow(&mut self, status: &Status) {
+        self.knows_better |= status.roster.apply_to(&mut self.fleet);
+    }
+
+    /// Whether it has learnt that the fleet has other edges than its folder lists.
+    pub fn knows_better(&self) -> bool {
+        self.knows_better
+    }
+
+    /// Writes the fleet's present edges to a folder.
+    pub fn save_edges(&self, mut folder: FleetDir) -> Result<(), Error> {
+        match (Roster { members: self.members()?, is_current: true }).apply_to(&mut folder) {
+            true => Ok(folder.save_edges()?),
+            false => Ok(()),
+        }
+    }
+
+    /// Its folder, with the later additions and removals that running edges know of. That needs no
+    /// majority, and undoes nothing that the folder has and the fleet has lost.
+    pub fn folder_with_later_edges(&self) -> FleetDir {
+        let (status, mut fleet) = (self.brief_status(), self.fleet.clone());
+        Roster { is_current: false, ..status.roster }.apply_to(&mut fleet);
+        fleet
+    }
+
+    /// Whether an edge is in touch with a majority just now.
+    pub fn has_majority(&self) -> bool {
+        self.brief_status().roster.is_current
+    }
+
+    fn brief_status(&self) -> Status {
+        self.runtime.block_on(status::gather(&self.fleet, false, Detail::Brief))
     }
 
     /// Begins the history of a new fleet that has the folder's edges, in the folder's archive.
@@ -88,9 +130,18 @@ impl Client {
         self.runtime.block_on(history::check(store, &self.fleet.archive_key()?))
     }
 
-    /// Brings the folder's copy of the history up to date.
+    /// Fails if the folder's copy of the history has changes that the fleet has lost. Otherwise it
+    /// brings that copy up to date, if it can be written.
     pub fn copy_history(&self) -> Result<(), Error> {
-        self.runtime.block_on(history::update_copy(&self.fleet))
+        self.copy_history_within(FLEET_WAIT)
+    }
+
+    /// The same, unless no majority answers within `wait`.
+    pub fn copy_history_within(&self, wait: Duration) -> Result<(), Error> {
+        match self.fleet.has_archive_key() {
+            true => self.runtime.block_on(history::update_copy(&self.fleet, wait)),
+            false => Ok(()),
+        }
     }
 
     /// Writes a new archive, and has the edges refuse the old one.
@@ -227,10 +278,7 @@ impl Client {
     pub fn list(&self) -> Result<Vec<TitleStatus>, Error> {
         let Titles { titles } = self.ask(Request::Titles {})?;
         // Any edge can count its copies, but only a majority can say what is published.
-        let counted = match self.is_studio() {
-            true => self.runtime.block_on(status::figures(&self.fleet)),
-            false => self.status().titles,
-        };
+        let counted = self.status().titles;
         let with_copies = |title: TitleStatus| {
             let found = counted.binary_search_by(|other| other.name.cmp(&title.name)).ok();
             match found.map(|at| &counted[at]).filter(|other| other.object == title.object) {
@@ -299,7 +347,7 @@ impl Client {
     /// A command that is still running has the last word, so it asks again if another came between.
     fn revoke_batch(&self, consoles: &[ConsoleId]) -> Result<Outcome, Error> {
         loop {
-            let Head { place } = self.ask_all(Request::Head {})?;
+            let Head { place, .. } = self.ask_all(Request::Head {})?;
             let request = Request::Revoke { stamp: Stamp::new(place), consoles: consoles.to_vec() };
             // No one edge that hangs can delay a short list. A long one would fill the operator's line.
             match if consoles.len() < BATCH { self.ask_all(request) } else { self.ask(request) } {
@@ -445,7 +493,7 @@ impl Client {
 
     /// The end of the history, with every change that is in force.
     pub fn head(&self) -> Result<Place, Error> {
-        self.ask(Request::Head {}).map(|Head { place }| place)
+        self.ask(Request::Head {}).map(|Head { place, .. }| place)
     }
 
     fn ask_all<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {

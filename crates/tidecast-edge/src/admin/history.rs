@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidecast_archive::{Store, probe};
 use tidecast_fleet::{
-    Archive, ArchiveError, ArchiveId, Chain, Edge, Genesis, LocalCopy, Members, with_deadlines,
+    Archive, ArchiveError, ArchiveId, Chain, Edge, Genesis, LocalCopy, Members, Place,
+    with_deadlines,
 };
 use tidecast_trust::{ArchiveAddress, ArchiveKey, Credentials, EdgeConfig, FleetDir};
 use tokio::runtime::Builder;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Error;
 use super::link::{RETRY, ask_fleet};
-use super::protocol::{Entries, Head, Request};
+use super::protocol::{Entries, Head, OwnCopy, Request};
 
 /// How much later than another an edge may learn that an entry is confirmed.
 const CONFIRMATION_LAG: Duration = Duration::from_millis(500);
@@ -83,18 +85,24 @@ pub(super) async fn begin(
     archive.seed(&chain, ArchiveId::default()).await.map_err(unusable(&*store))
 }
 
-/// Adds the fleet's confirmed entries to the folder's copy.
+/// Compares the folder's copy with the fleet's history, and adds the confirmed entries that it lacks
+/// if it can be written. A majority has `wait` to name the end of that history.
 ///
 /// The copy is locked only while it is read or written, so a command that waits holds up no other.
-pub(super) async fn update_copy(fleet: &FleetDir) -> Result<(), Error> {
+pub(super) async fn update_copy(fleet: &FleetDir, wait: Duration) -> Result<(), Error> {
     let key = fleet.archive_key()?;
-    let mut chain = LocalCopy::open(fleet.path())?.chain(&key)?;
-    let (known, Head { place }) = (chain.head(), ask_fleet(fleet, &Request::Head {}).await?);
+    let mut chain = LocalCopy::chain_in(fleet.path(), &key)?;
+    let late = |_| Error::NoQuorum { waited: wait, cause: "no edge answered for it".into() };
+    let head = timeout(wait, ask_fleet(fleet, &Request::Head {})).await.map_err(late)?;
+    let (known, Head { place, .. }) = (chain.head(), head?);
     if place.slot <= known.slot {
         return if place == known { Ok(()) } else { Err(Error::LostHistory(known.slot)) };
     }
+    let can_keep = fleet.can_keep_history();
+    // Each entry vouches for all before it.
+    let wanted = if can_keep { place.slot } else { known.slot + 1 };
     let patience = Instant::now() + CONFIRMATION_LAG;
-    while chain.head().slot < place.slot {
+    while chain.head().slot < wanted {
         let request = Request::Confirmed { after: chain.head().slot };
         let Entries { sealed } = ask_fleet(fleet, &request).await?;
         if sealed.is_empty() {
@@ -103,15 +111,27 @@ pub(super) async fn update_copy(fleet: &FleetDir) -> Result<(), Error> {
             }
             sleep(RETRY / 10).await;
         }
-        let pushed = sealed.into_iter().try_for_each(|entry| chain.push(entry));
-        pushed.map_err(|_| Error::LostHistory(known.slot))?;
+        extend(&mut chain, sealed, known)?;
     }
-    let mut copy = LocalCopy::open(fleet.path())?;
-    let kept = copy.chain(&key)?.head();
-    if chain.contains(kept) {
-        copy.save(&chain, kept.slot)?;
+    if chain.head() == known {
+        // An entry that waits for the archive is not kept, but it shows as well what it follows.
+        let OwnCopy { sealed, .. } =
+            ask_fleet(fleet, &Request::OwnCopy { after: known.slot }).await?;
+        return extend(&mut chain, sealed, known);
+    }
+    if can_keep {
+        let mut copy = LocalCopy::open(fleet.path())?;
+        let kept = copy.chain(&key)?.head();
+        if chain.contains(kept) {
+            copy.save(&chain, kept.slot)?;
+        }
     }
     Ok(())
+}
+
+fn extend(chain: &mut Chain, sealed: Vec<Bytes>, known: Place) -> Result<(), Error> {
+    let pushed = sealed.into_iter().try_for_each(|entry| chain.push(entry));
+    pushed.map_err(|_| Error::LostHistory(known.slot))
 }
 
 pub(super) fn unusable(store: &dyn Store) -> impl Fn(ArchiveError) -> Error {

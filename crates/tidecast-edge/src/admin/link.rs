@@ -9,6 +9,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use quinn::{RecvStream, SendStream};
 use serde::de::DeserializeOwned;
+use tidecast_archive::MAX_OBJECT;
 use tidecast_fleet::{
     AdminConnection, HAS_EXPIRED, Service, admin_connect, admin_connect_patiently, rpc,
 };
@@ -29,8 +30,8 @@ const OUTAGE_WAIT: Duration = Duration::from_secs(90);
 pub(super) const RETRY: Duration = Duration::from_millis(200);
 /// How long an answer that has begun may bring no byte.
 const STALL: Duration = Duration::from_secs(10);
-/// The largest answer, which is a report on the most titles that a fleet can have.
-const MAX_ANSWER: usize = 32 << 20;
+/// The largest answer, which is a page of the history with its largest entry.
+const MAX_ANSWER: usize = MAX_OBJECT + (1 << 20);
 
 /// A connection to one edge.
 #[derive(Debug)]

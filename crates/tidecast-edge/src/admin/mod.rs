@@ -10,6 +10,7 @@ mod maintenance;
 mod protocol;
 mod publish;
 mod report;
+mod roster;
 mod seeding;
 mod server;
 mod spread;

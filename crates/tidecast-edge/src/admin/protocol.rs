@@ -11,7 +11,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidecast_fleet::{ArchiveId, Edge, Edit, Place, Position, Stamp};
+use tidecast_fleet::{ArchiveId, Edge, Edit, Members, Place, Position, Stamp};
 use tidecast_store::Possession;
 use tidecast_trust::KeyAndCertificate;
 use tidecast_wire::catalogue::{Branch, Move};
@@ -55,7 +55,7 @@ pub(super) enum Request {
     LeaveArchive { next: ArchiveId },
     /// [`Titles`].
     Titles {},
-    /// [`Titles`], with this edge's copies and counts.
+    /// [`Report`], with only what a studio may know.
     Figures {},
     /// [`Copies`].
     Copies { edges: Vec<EdgeId> },
@@ -211,9 +211,13 @@ pub(super) enum Failure {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Done {}
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Report {
+    #[serde(default)]
     pub edge: EdgeReport,
+    /// The fleet's edges, as far as this one knows.
+    #[serde(default)]
+    pub members: Members,
     pub titles: Vec<TitleStatus>,
     #[serde(default)]
     pub links: Vec<LinkStatus>,
@@ -306,6 +310,9 @@ pub(super) struct Listed {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Head {
     pub place: Place,
+    /// The fleet's edges by then.
+    #[serde(default)]
+    pub members: Members,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

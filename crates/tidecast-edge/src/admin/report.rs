@@ -21,7 +21,7 @@ use crate::{Stats, StatsSnapshot};
 const STALL: Duration = Duration::from_secs(3);
 
 /// One edge's state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct EdgeReport {
     /// Whether it serves consoles.
     pub health: Health,
@@ -49,7 +49,7 @@ pub struct EdgeReport {
 }
 
 /// Whether an edge serves consoles, or why not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     /// It does, and it has every title.
@@ -70,7 +70,8 @@ pub enum Health {
     Stalled,
     /// It is sending its consoles to other edges.
     Draining,
-    /// It runs a later version, and is in a state that this one doesn't know.
+    /// It runs another version, and has not named a state that this one knows.
+    #[default]
     #[serde(other)]
     Unknown,
 }
@@ -152,6 +153,25 @@ impl EdgeReport {
         }
     }
 
+    /// What a verdict on the fleet's health takes, and nothing of other studios or of the machine.
+    pub(super) fn for_studio(self) -> Self {
+        let FleetStatus { edge, fleet_id, voters, is_settled, only_votes, .. } = self.fleet;
+        let FleetStatus { reachable, caught_up, current, applied, .. } = self.fleet;
+        let fleet = FleetStatus {
+            edge,
+            fleet_id,
+            voters,
+            is_settled,
+            only_votes,
+            reachable,
+            caught_up,
+            current,
+            applied,
+            ..FleetStatus::default()
+        };
+        Self { health: self.health, fleet, ..Self::default() }
+    }
+
     /// Its health and every reason for it, in one line.
     pub fn condition(&self) -> String {
         let lacking = match self.titles_lacking {
@@ -180,6 +200,11 @@ impl Health {
     /// Whether the edge takes any consoles that it is meant to.
     pub fn takes_consoles(self) -> bool {
         self.is_ready() || self == Self::Filling
+    }
+
+    /// Whether a console that comes to the edge is served.
+    pub fn admits_consoles(self) -> bool {
+        self.takes_consoles() && self != Self::Voting
     }
 
     /// Whether the edge votes and has every title, so that work on the next edge can begin.

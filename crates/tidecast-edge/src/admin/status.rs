@@ -15,17 +15,21 @@ use tidecast_wire::ids::{EdgeId, Name};
 use tokio::time::{Instant, timeout_at};
 
 use super::link::{EDGE_WAIT, Link};
-use super::protocol::{Answer, Copies, Detail, Report, Request, Titles};
+use super::protocol::{Answer, Copies, Detail, Report, Request};
+use super::publish::is_studio;
+use super::roster::Roster;
 use super::{EdgeReport, Health, LinkStatus, RelayStatus, TitleStatus, certificates, majority};
 use crate::StatsSnapshot;
 
 /// How much longer than a majority the other edges may take to shake hands.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(400);
+/// How often the edges are asked, while each round names others.
+const MAX_ROUNDS: usize = 3;
 
 /// The fleet's state. Its bytes and its titles' downloads include those of edges that are down.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
-    /// Whether a majority of the edges are serving consoles.
+    /// Whether most of its voters are well, and an edge admits consoles.
     pub can_serve: bool,
     /// Why its archive can't be used, by an edge that finds it so.
     pub archive_fault: Option<String>,
@@ -67,6 +71,8 @@ pub struct Status {
     /// If they were asked for, the links that have had consoles, worst first.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub links: Option<Vec<LinkStatus>>,
+    #[serde(skip)]
+    pub(super) roster: Roster,
 }
 
 /// One edge, as the operator finds it.
@@ -243,17 +249,35 @@ pub fn vital_site_warning(site: &Name) -> String {
     format!("the loss of the site {site} would stop the fleet, so add voters at other sites")
 }
 
+/// Asks the folder's edges, and any others that they name. A studio is told less.
 pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Status {
-    let request = &certificates::report_request(fleet, links, detail);
+    let request = &match is_studio(fleet) {
+        true => Request::Figures {},
+        false => certificates::report_request(fleet, links, detail),
+    };
     let ask = async |(edge, link): (EdgeId, Answer<Link>)| {
         (edge, async { link?.ask::<Report>(request, EDGE_WAIT).await }.await)
     };
-    let replies = BTreeMap::from_iter(join_all(connect(fleet).await.into_iter().map(ask)).await);
+    let (mut fleet, mut replies) = (fleet.clone(), BTreeMap::new());
+    for _ in 0..MAX_ROUNDS {
+        replies = BTreeMap::from_iter(join_all(connect(&fleet).await.into_iter().map(ask)).await);
+        if !roster(&replies).apply_to(&mut fleet) {
+            break;
+        }
+    }
     let absent = Copies::of_absent(fleet.clone(), answering(&replies)).await;
-    let mut status = assemble(fleet, &replies, links);
+    let mut status = assemble(&fleet, &replies, links);
     status.add_bytes_of(&absent);
     absent.add_to(&mut status.titles);
     status
+}
+
+fn roster(replies: &BTreeMap<EdgeId, Answer<Report>>) -> Roster {
+    let best = replies.values().flatten().max_by_key(|report| authority(&report.edge.fleet));
+    best.map_or_else(Roster::default, |report| Roster {
+        members: report.members.clone(),
+        is_current: report.edge.fleet.current,
+    })
 }
 
 pub(super) fn answering<T>(replies: &BTreeMap<EdgeId, Answer<T>>) -> Vec<EdgeId> {
@@ -278,7 +302,8 @@ pub(super) fn assemble(
         };
         EdgeStatus { id, address, report, error }
     });
-    let mut status = Status { links, ..summarise(edges.collect(), titles) };
+    let mut status =
+        Status { links, roster: roster(replies), ..summarise(edges.collect(), titles) };
     status.warnings.extend(warnings);
     status.add_relays(relays);
     status
@@ -322,21 +347,8 @@ fn merge_titles(mut reports: Vec<&Report>) -> Vec<TitleStatus> {
     add_up(reports.into_iter().map(|report| &report.titles).collect())
 }
 
-/// Every edge's copies and counts of the titles that this folder may see.
-pub(super) async fn figures(fleet: &FleetDir) -> Vec<TitleStatus> {
-    let ask = async |(edge, link): (EdgeId, Answer<Link>)| {
-        (edge, async { link?.ask::<Titles>(&Request::Figures {}, EDGE_WAIT).await }.await)
-    };
-    let answers = BTreeMap::from_iter(join_all(connect(fleet).await.into_iter().map(ask)).await);
-    let mut lists = Vec::from_iter(answers.values().flatten().map(|answer| &answer.titles));
-    lists.sort_by_key(|titles| titles.len());
-    let mut titles = add_up(lists);
-    Copies::of_absent(fleet.clone(), answering(&answers)).await.add_to(&mut titles);
-    titles
-}
-
 /// The titles of the last list, with the copies and counts of all.
-pub(super) fn add_up(mut lists: Vec<&Vec<TitleStatus>>) -> Vec<TitleStatus> {
+fn add_up(mut lists: Vec<&Vec<TitleStatus>>) -> Vec<TitleStatus> {
     let listed = lists.pop().into_iter().flatten();
     let mut titles: BTreeMap<Name, _> = listed.map(|it| (it.name.clone(), it.clone())).collect();
     for title in lists.into_iter().flatten() {
@@ -373,7 +385,8 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
     let archive_fault = reports().find_map(|EdgeReport { fleet, .. }| {
         Some(format!("on edge {}, {}", fleet.edge, fleet.archive_fault.as_ref()?))
     });
-    let can_serve = serving.count() >= majority(voters.len());
+    let admits = reports().any(|r| r.health.admits_consoles() && is_as_good(&r.fleet));
+    let can_serve = admits && serving.count() >= majority(voters.len());
     let sent_bytes = sum(StatsSnapshot::total_sent_bytes);
     let delivered_bytes = sum(StatsSnapshot::total_delivered_bytes);
     let status = Status {
@@ -397,6 +410,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         titles,
         relays: Vec::new(),
         links: None,
+        roster: Roster::default(),
     };
     let (waiting_for, warnings) = (status.shortcomings(), status.risks());
     Status { ready: can_serve && waiting_for.is_empty(), waiting_for, warnings, ..status }
@@ -429,6 +443,13 @@ pub(super) mod tests {
             EdgeStatus { id: EdgeId(id), address, report: Some(report), error: None }
         });
         summarise(edges.collect(), Vec::new())
+    }
+
+    #[test]
+    fn a_majority_that_only_votes_can_serve_nobody() {
+        let with =
+            |last| serving(3, |id, it| it.health = if id < 2 { Health::Voting } else { last });
+        assert!(with(Health::Serving).can_serve && !with(Health::Stalled).can_serve);
     }
 
     #[test]

@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
-use tidecast_trust::{FleetDir, Role};
+use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 
 use super::link::ask_edge;
-use super::protocol::{Answer, Copies, Detail, Failure, Report, Request, Titles};
-use super::status::{add_up, answering, assemble};
+use super::protocol::{Answer, Copies, Detail, Failure, Report, Request};
+use super::publish::is_studio;
+use super::roster::Roster;
+use super::status::{answering, assemble};
 use super::{Status, TitleStatus};
 
 /// How long a look waits for answers. One that takes longer goes into a later look.
@@ -20,8 +21,9 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// Asks the edges again and again, and changes nothing on them.
 #[derive(Debug, Default)]
 pub struct Watcher {
-    reports: Poll<Report>,
-    figures: Poll<Titles>,
+    reports: Poll,
+    /// The edges that the last look named, which the folder may not list.
+    roster: Roster,
     /// What each silent edge last said of its downloads, to this watcher or to another edge.
     absent: Copies,
     asking_others: Option<JoinHandle<Copies>>,
@@ -39,42 +41,48 @@ pub struct Look {
     pub failures: Vec<String>,
     /// The rate at which the edges send to consoles. A studio is not told.
     pub sent_bps: Option<u64>,
-    /// The rest, which a studio is not told either.
+    /// Whether the folder is a studio's.
+    pub is_studio: bool,
+    /// The rest. A studio is told only what bears on the fleet's health.
     pub status: Option<Status>,
 }
 
-#[derive(Debug)]
-struct Poll<T> {
-    asked: BTreeMap<EdgeId, JoinHandle<(Answer<T>, Instant)>>,
-    answers: BTreeMap<EdgeId, Answer<T>>,
+#[derive(Debug, Default)]
+struct Poll {
+    asked: BTreeMap<EdgeId, JoinHandle<(Answer<Report>, Instant)>>,
+    answers: BTreeMap<EdgeId, Answer<Report>>,
     came: BTreeMap<EdgeId, Instant>,
 }
 
 impl Watcher {
     /// The latest word of each edge. There is none until each has answered or failed to.
     pub async fn look(&mut self, fleet: &FleetDir) -> Option<Look> {
-        let is_studio = fleet.admin_certificate().is_ok_and(|own| own.role() == Some(Role::Studio));
-        let mut look =
-            if is_studio { self.as_studio(fleet).await } else { self.as_admin(fleet).await };
+        let fleet = &mut fleet.clone();
+        self.roster.apply_to(fleet);
+        let mut look = self.ask(fleet).await;
         self.recall_absent(fleet).await;
         self.absent.add_to(&mut look.titles);
         look.status.iter_mut().for_each(|status| status.add_bytes_of(&self.absent));
-        (look.answering + look.failures.len() == fleet.edges().len()).then_some(look)
+        self.roster.apply_to(fleet);
+        fleet.edges().iter().all(|edge| self.reports.answers.contains_key(&edge.id)).then_some(look)
     }
 
     async fn recall_absent(&mut self, fleet: &FleetDir) {
         if let Some(task) = self.asking_others.take_if(|task| task.is_finished()) {
             self.absent.keep_later(task.await.unwrap_or_default());
         }
-        let present = [answering(&self.reports.answers), answering(&self.figures.answers)].concat();
+        let present = answering(&self.reports.answers);
         self.absent.edges.retain(|edge, _| !present.contains(edge));
         let ask = || tokio::spawn(Copies::of_absent(fleet.clone(), present));
         self.asking_others.get_or_insert_with(ask);
     }
 
-    async fn as_admin(&mut self, fleet: &FleetDir) -> Look {
-        let request =
-            || Request::Report { links: true, revoked: String::new(), detail: Detail::Live };
+    async fn ask(&mut self, fleet: &FleetDir) -> Look {
+        let is_studio = is_studio(fleet);
+        let request = || match is_studio {
+            true => Request::Figures {},
+            false => Request::Report { links: true, revoked: String::new(), detail: Detail::Live },
+        };
         for (edge, earlier, elapsed) in self.reports.ask(fleet, request).await {
             let sent = |report: &Report| report.edge.stats.total_sent_bytes();
             let bytes = self.reports.of(edge).map_or(0, sent).saturating_sub(sent(&earlier));
@@ -84,32 +92,26 @@ impl Watcher {
         let mut status = assemble(fleet, &self.reports.answers, true);
         let rates = self.reports.answers.keys().filter_map(|edge| self.sent_bps.get(edge));
         let titles = std::mem::take(&mut status.titles);
-        Look { sent_bps: Some(rates.sum()), status: Some(status), ..self.reports.look(titles) }
-    }
-
-    async fn as_studio(&mut self, fleet: &FleetDir) -> Look {
-        for (edge, earlier, _) in self.figures.ask(fleet, || Request::Figures {}).await {
-            self.absent.keep_later(Copies::of_own(edge, earlier.titles));
+        if status.roster.is_current || !self.roster.is_current {
+            self.roster = status.roster.clone();
         }
-        let mut lists =
-            Vec::from_iter(self.figures.answers.values().flatten().map(|it| &it.titles));
-        lists.sort_by_key(|titles| titles.len());
-        self.figures.look(add_up(lists))
+        let sent_bps = (!is_studio).then(|| rates.sum());
+        Look { is_studio, sent_bps, status: Some(status), ..self.reports.look(titles) }
     }
 }
 
-impl<T: DeserializeOwned + Send + 'static> Poll<T> {
+impl Poll {
     /// Asks each edge that is not being asked already. Returns the answers that have been replaced,
     /// each with how long it stood.
     async fn ask(
         &mut self,
         fleet: &FleetDir,
-        request: fn() -> Request,
-    ) -> Vec<(EdgeId, T, Duration)> {
+        request: impl Fn() -> Request,
+    ) -> Vec<(EdgeId, Report, Duration)> {
         self.answers.retain(|id, _| fleet.edges().iter().any(|edge| edge.id == *id));
         for edge in fleet.edges().iter().map(|edge| edge.id) {
-            let fleet = fleet.clone();
-            let ask = async move { (ask_edge(&fleet, edge, &request()).await, Instant::now()) };
+            let (fleet, request) = (fleet.clone(), request());
+            let ask = async move { (ask_edge(&fleet, edge, &request).await, Instant::now()) };
             self.asked.entry(edge).or_insert_with(|| tokio::spawn(ask));
         }
         let (deadline, mut replaced) = (Instant::now() + PATIENCE, Vec::new());
@@ -129,19 +131,13 @@ impl<T: DeserializeOwned + Send + 'static> Poll<T> {
         replaced
     }
 
-    fn of(&self, edge: EdgeId) -> Option<&T> {
+    fn of(&self, edge: EdgeId) -> Option<&Report> {
         self.answers.get(&edge)?.as_ref().ok()
     }
 
     fn look(&self, titles: Vec<TitleStatus>) -> Look {
         let failures = self.answers.values().filter_map(|it| Some(it.as_ref().err()?.to_string()));
         let answering = self.answers.values().flatten().count();
-        Look { titles, answering, failures: failures.collect(), sent_bps: None, status: None }
-    }
-}
-
-impl<T> Default for Poll<T> {
-    fn default() -> Self {
-        Self { asked: BTreeMap::new(), answers: BTreeMap::new(), came: BTreeMap::new() }
+        Look { titles, answering, failures: failures.collect(), ..Look::default() }
     }
 }

@@ -13,13 +13,16 @@
 
 mod archive;
 mod certificates;
+mod edges;
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::net::SocketAddr;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Access, access};
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 use tidecast_profile::{EdgeAddress, Network};
 use tidecast_wire::catalogue::Provider;
@@ -29,16 +32,16 @@ use zeroize::Zeroizing;
 
 use crate::authority::{self, Signer};
 use crate::edge_config::check_peers;
-use crate::files::{folder_of, read_text, read_toml, write_private, write_toml};
+use crate::files::{create_private, folder_of, read_text, read_toml, write_private, write_toml};
 use crate::key_file::{create_key, load_key};
 use crate::{
     ArchiveAddress, ArchiveKey, Authority, CERTIFICATE_LIFE, ChannelSettings, ConsoleProfile,
-    EdgeConfig, Error, KeyAndCertificate, Peer, Revocations, Role, TokenIssuer, Version,
-    config_edits, provider,
+    Error, Peer, Revocations, Role, TokenIssuer, Version, config_edits, provider,
 };
 
 const MANIFEST: &str = "fleet.toml";
 const HISTORY: &str = "history";
+const LOCK: &str = "changes.lock";
 const PROFILE: &str = "console.toml";
 const AUTHORITY_KEY: &str = "authority.key";
 const TOKEN_KEY: &str = "token.key";
@@ -166,7 +169,7 @@ impl FleetDir {
         fleet.write_authority(fleet.manifest.authority.clone().into())?;
         let mut issued = vec![fleet.issue(&signer, Role::Admin, CERTIFICATE_LIFE)?];
         for (id, edge) in (0..count).zip(&spec.edges) {
-            issued.push(fleet.write_edge(&signer, EdgeId(id), edge)?);
+            issued.push(fleet.write_edge(&signer, EdgeId(id), edge, None)?);
         }
         fleet.note_issued(&issued)?;
         fleet.save()?;
@@ -205,6 +208,33 @@ impl FleetDir {
     /// The folder, as an absolute path.
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Whether this user owns it and can write to it. Nobody else's command saves what it learns there.
+    pub fn is_own(&self) -> bool {
+        let owner = self.path.join(MANIFEST).metadata().map(|it| it.uid());
+        owner.is_ok_and(|owner| owner == geteuid().as_raw())
+            && access(&self.path, Access::WRITE_OK).is_ok()
+    }
+
+    /// Whether its copy of the history can be written. An empty one is made if there is none.
+    pub fn can_keep_history(&self) -> bool {
+        let path = self.path.join(HISTORY);
+        create_private(&path).is_ok() && access(&path, Access::WRITE_OK).is_ok()
+    }
+
+    /// The file that a command locks while it changes the folder.
+    pub fn lock_file(&self) -> Result<File, Error> {
+        let path = self.path.join(LOCK);
+        create_private(&path)?;
+        // NFS locks only a file that is open for writing, but root may have left one that can only be read.
+        let opened = File::options().write(true).open(&path);
+        opened
+            .or_else(|cause| match self.is_own() {
+                true => File::open(&path),
+                false => Err(cause),
+            })
+            .map_err(|cause| Error::io(&path, cause))
     }
 
     /// Tells this fleet from any other.
@@ -302,58 +332,6 @@ impl FleetDir {
         fs::remove_file(&next).map_err(|cause| Error::io(&next, cause))
     }
 
-    /// The ID that a new edge should take.
-    pub fn next_edge_id(&self) -> EdgeId {
-        self.manifest.next_edge_id
-    }
-
-    /// Writes a folder with fresh credentials for an edge, new or in place of one with that ID.
-    /// The running fleet is not told.
-    pub fn put_edge(&mut self, id: EdgeId, edge: &EdgeSpec) -> Result<(), Error> {
-        let signer = self.signer()?;
-        self.note_found(&[])?;
-        let next = EdgeId(id.0.checked_add(1).ok_or_else(|| too_many_edges(&self.path))?);
-        let mut edges: Vec<_> = self.edges_but(id).chain([edge.peer(id)]).collect();
-        edges.sort_by_key(|edge| edge.id);
-        self.set_edges(edges)?;
-        self.manifest.next_edge_id = self.manifest.next_edge_id.max(next);
-        self.note_issued(&[self.write_edge(&signer, id, edge)?])?;
-        self.update_peer_lists()?;
-        self.save()
-    }
-
-    /// Takes an edge out of `fleet.toml`, the console profile and the other edges' configs.
-    /// The running fleet is not told.
-    pub fn remove_edge(&mut self, id: EdgeId) -> Result<(), Error> {
-        self.set_edges(self.edges_but(id).collect())?;
-        self.update_peer_lists()?;
-        self.save()
-    }
-
-    /// Lists the `members` that are newer than this folder, and not the `removed`. Returns whether that changed it.
-    pub fn follow_edges(
-        &mut self,
-        members: impl Iterator<Item = Peer>,
-        removed: &BTreeSet<EdgeId>,
-    ) -> Result<bool, Error> {
-        let added = members.filter(|edge| edge.id >= self.next_edge_id());
-        let kept = self.edges().iter().copied().filter(|edge| !removed.contains(&edge.id));
-        let edges = Vec::from_iter(kept.chain(added));
-        if edges == self.edges() {
-            return Ok(false);
-        }
-        let next = edges.iter().map(|edge| EdgeId(edge.id.0.saturating_add(1)));
-        self.manifest.next_edge_id = next.fold(self.next_edge_id(), Ord::max);
-        self.set_edges(edges)?;
-        self.update_peer_lists()?;
-        // A named admin's folder has no profile.
-        match self.console_profile_path().exists() {
-            true => self.save()?,
-            false => write_toml(&self.path.join(MANIFEST), &self.manifest)?,
-        }
-        Ok(true)
-    }
-
     /// Records that the whole fleet now uses another network, as a local one does on each start.
     pub fn set_network(&mut self, network: Network) -> Result<(), Error> {
         self.manifest.network = network;
@@ -364,76 +342,6 @@ impl FleetDir {
     pub fn set_profile_edges(&mut self, edges: Vec<EdgeAddress>) -> Result<(), Error> {
         self.manifest.profile_edges = edges;
         self.save()
-    }
-
-    /// Leaves edges that only vote out of the console profile, from the next time that it is written.
-    pub fn hide_from_consoles(&mut self, edges: impl IntoIterator<Item = EdgeId>) {
-        self.manifest.only_voting.extend(edges);
-    }
-
-    fn edges_but(&self, id: EdgeId) -> impl Iterator<Item = Peer> {
-        self.edges().iter().copied().filter(move |edge| edge.id != id)
-    }
-
-    fn set_edges(&mut self, edges: Vec<Peer>) -> Result<(), Error> {
-        check(&edges, &self.manifest.provider, &self.manifest.channels)
-            .map_err(|cause| Error::invalid(&self.path, cause))?;
-        self.manifest.edges = edges;
-        Ok(())
-    }
-
-    fn update_peer_lists(&self) -> Result<(), Error> {
-        self.edge_configs().try_for_each(|path| config_edits::set_peers(&path, self.edges()))
-    }
-
-    /// The configs that are here. An edge's folder may have been moved to its host.
-    fn edge_configs(&self) -> impl Iterator<Item = PathBuf> {
-        self.edges().iter().map(|edge| self.edge_config_path(edge.id)).filter(|path| path.exists())
-    }
-
-    fn edge_folder(&self, id: EdgeId) -> PathBuf {
-        self.path.join(Role::Edge(id).name())
-    }
-
-    fn write_edge(
-        &self,
-        signer: &Signer,
-        id: EdgeId,
-        edge: &EdgeSpec,
-    ) -> Result<KeyAndCertificate, Error> {
-        let folder = self.edge_folder(id);
-        create_private_folder(&folder)?;
-        let (certificate, key) = self.files_of(Role::Edge(id));
-        let config = EdgeConfig {
-            version: Version,
-            id,
-            data_dir: folder.join("data"),
-            console_address: edge.console_address,
-            ipv6_address: edge.ipv6_address,
-            peer_listen: edge.peer_address,
-            metrics_listen: edge.metrics_listen,
-            max_members: None,
-            max_connections: None,
-            port_rate: None,
-            threads: None,
-            key_log: None,
-            wall_clock_offset_file: None,
-            shared_objects: None,
-            scrub_every: None,
-            archive: self.archive()?.clone(),
-            certificate,
-            key,
-            token_public_key: self.manifest.token_public_key,
-            authority: self.manifest.authority.clone(),
-            network: self.manifest.network.clone(),
-            provider: self.manifest.provider,
-            channels: self.manifest.channels,
-            peers: self.edges().to_vec(),
-        };
-        let issued = self.issue(signer, Role::Edge(id), CERTIFICATE_LIFE)?;
-        self.revocations()?.save(&folder)?;
-        self.archive_key()?.save(&folder)?;
-        config.save(self.edge_config_path(id)).map(|()| issued)
     }
 
     /// The manifest goes last, so a folder that has one is complete.

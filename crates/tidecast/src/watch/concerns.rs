@@ -1,5 +1,7 @@
 //! What the person on duty should know, in words, the worst first.
 
+use std::cmp::Reverse;
+
 use serde::Serialize;
 use tidecast_edge::admin::{Health, LinkStatus, Look, Status, TitleStatus};
 use tidecast_sender::census::Histogram;
@@ -8,6 +10,8 @@ use tidecast_sender::census::Histogram;
 const FEW_CONSOLES: u32 = 3;
 /// The most links that are named.
 const NAMED_LINKS: usize = 5;
+/// The most troubles with titles that are named.
+const NAMED_TITLES: usize = 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -19,26 +23,46 @@ pub enum Level {
 /// How grave it is, what is wrong, and what to do.
 pub type Concern = (Level, String, &'static str);
 
-pub fn of(look: &Look, titles: &[&TitleStatus]) -> Vec<Concern> {
-    let mut all = match (&look.status, look.failures.len()) {
-        (Some(status), _) => of_fleet(status),
-        (None, 0) => Vec::new(),
-        (None, silent) => {
-            let what = format!("Edges that do not answer: {silent}");
-            vec![(Level::Warning, what, "Their consoles move to other edges by themselves.")]
-        }
-    };
-    all.extend(titles.iter().flat_map(|title| of_title(title)));
+pub fn of(look: &Look) -> Vec<Concern> {
+    let mut all = Vec::new();
+    if look.status.as_ref().is_none_or(|status| !status.can_serve) {
+        let action = match look.is_studio {
+            true => "Tell its operator.",
+            false => "Start the edges that are down, or mend the network between them.",
+        };
+        all.push((Level::Bad, "The fleet can't serve".into(), action));
+    }
+    all.extend(look.status.iter().flat_map(if look.is_studio { for_studio } else { of_fleet }));
+    let mut titles = Vec::from_iter(look.titles.iter().filter(|title| !title.withdrawn));
+    titles.sort_by_key(|title| Reverse((title.consoles, title.failed)));
+    let mut troubles = titles.into_iter().flat_map(of_title);
+    all.extend(troubles.by_ref().take(NAMED_TITLES));
+    if let more @ 1.. = troubles.count() {
+        all.push((Level::Warning, format!("Further troubles with downloads: {more}"), ""));
+    }
     all.sort_by_key(|concern| concern.0);
     all
 }
 
+fn for_studio(status: &Status) -> Vec<Concern> {
+    let mut all = Vec::new();
+    if let silent @ 1.. = status.edges.iter().filter(|edge| edge.report.is_none()).count() {
+        let what = format!("Edges that do not answer: {silent}");
+        all.push((Level::Warning, what, "Their consoles move to other edges by themselves."));
+    }
+    all.into_iter().chain(warnings(status)).collect()
+}
+
+fn warnings(status: &Status) -> Vec<Concern> {
+    // The advice about an edge that does not answer says this already.
+    let said = status.lack_of_spare().filter(|_| status.edges.iter().any(|it| it.report.is_none()));
+    let waits = status.waiting_for.iter().filter(|what| said.as_ref() != Some(what));
+    let waits = waits.map(|what| format!("Waiting for {what}"));
+    status.warnings.iter().cloned().chain(waits).map(|it| (Level::Warning, it, "")).collect()
+}
+
 fn of_fleet(status: &Status) -> Vec<Concern> {
     let mut all = Vec::new();
-    if !status.can_serve {
-        let action = "Start the edges that are down, or mend the network between them.";
-        all.push((Level::Bad, "The fleet can't serve".into(), action));
-    }
     for edge in &status.edges {
         match &edge.report {
             None => {
@@ -67,12 +91,7 @@ fn of_fleet(status: &Status) -> Vec<Concern> {
     name_links(Level::Bad, "Multicast does not reach", action, LinkStatus::without_multicast);
     let action = "Look for a fault or other traffic there, or lower the rate in the map.";
     name_links(Level::Warning, "Consoles are slowed below", action, |link| link.slowed.into());
-    // The advice about an edge that does not answer says this already.
-    let said = status.lack_of_spare().filter(|_| status.edges.iter().any(|it| it.report.is_none()));
-    let waits = status.waiting_for.iter().filter(|what| said.as_ref() != Some(what));
-    let waits = waits.map(|what| format!("Waiting for {what}"));
-    all.extend(status.warnings.iter().cloned().chain(waits).map(|it| (Level::Warning, it, "")));
-    all
+    all.into_iter().chain(warnings(status)).collect()
 }
 
 /// Trouble counts once it has more than one console in a hundred.
@@ -83,4 +102,28 @@ fn of_title(title: &TitleStatus) -> impl Iterator<Item = Concern> {
     troubles.into_iter().filter(move |(_, count)| 100 * count > all).map(move |(what, count)| {
         (Level::Warning, format!("Downloads of {} that {what}: {count} of {all}", title.name), "")
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::super::view::View;
+    use super::*;
+
+    #[test]
+    fn trouble_with_the_least_busy_title_is_a_concern() {
+        let title = |number: u64| {
+            let (completed, failed) = if number == 0 { (0, 3) } else { (100, 0) };
+            let title = json!({
+                "name": format!("game-{number}"), "object": "", "bytes": 1, "channels": 1,
+                "withdrawn": false, "held_by": [], "damaged_on": [], "lost": false,
+                "completed": completed, "failed": failed,
+            });
+            serde_json::from_value(title).unwrap()
+        };
+        let look = Look { titles: (0..30).map(title).collect(), answering: 1, ..Look::default() };
+        let concerns = View::default().show(0, look)["concerns"].to_string();
+        assert!(concerns.contains("game-0 that have failed: 3 of 3"), "{concerns}");
+    }
 }

@@ -40,9 +40,9 @@ impl View {
             "at": at,
             "age": now.saturating_sub(*at),
             "outage": outage,
-            "concerns": concerns::of(look, &titles),
+            "concerns": concerns::of(look),
             "titles": Vec::from_iter(titles.iter().map(|it| title(it, &self.crowds[&it.name]))),
-            "fleet": look.status.as_ref().map(|status| fleet(status, &self.load)),
+            "fleet": look.status.as_ref().filter(|_| !look.is_studio).map(|status| fleet(status, &self.load)),
         })
     }
 
@@ -70,7 +70,7 @@ fn busiest(look: &Look) -> Vec<&TitleStatus> {
         false => arrived(title) > 0,
     };
     let mut titles = Vec::from_iter(look.titles.iter().filter(|it| !it.withdrawn && has_crowd(it)));
-    titles.sort_by_key(|it| Reverse((it.consoles + it.waiting(), it.completed)));
+    titles.sort_by_key(|it| Reverse((it.consoles + it.waiting(), it.completed + it.failed)));
     titles.truncate(TITLES);
     titles
 }

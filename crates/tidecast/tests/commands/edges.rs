@@ -163,7 +163,7 @@ fn an_edge_refuses_the_data_of_another_fleet() {
 }
 
 /// A fleet of three on a private network, with a title.
-fn fleet_on_loopback() -> (Workdir, [Running; 3]) {
+pub fn fleet_on_loopback() -> (Workdir, [Running; 3]) {
     let work = Workdir::new();
     work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2,127.0.0.3,127.0.0.4");
     let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
@@ -173,7 +173,7 @@ fn fleet_on_loopback() -> (Workdir, [Running; 3]) {
     (work, edges)
 }
 
-fn add_edge(work: &Workdir, edge: u16) -> Running {
+pub fn add_edge(work: &Workdir, edge: u16) -> Running {
     let host = format!("127.0.0.{}", edge + 2);
     work.run(&format!("add-edge --fleet fleet {host} --metrics-listen {host}:9500"));
     let running = start_edge(work, edge);
@@ -197,7 +197,9 @@ fn a_named_admins_folder_learns_of_the_edges_that_replaced_most_of_its_own() {
         }
         work.run("certificate revoke --fleet fleet edge-1");
         work.tool("chown", &["1234", "cy/fleet.toml"]);
-        work.refuse("status --fleet cy", "this fleet.toml lacks it");
+        let listed = work.hash("cy/fleet.toml");
+        assert!(work.run("status --fleet cy").contains("127.0.0.6"));
+        assert!(work.hash("cy/fleet.toml") == listed && !work.path("cy/revoked.crl").exists());
         work.tool("chown", &["--reference", "cy", "cy/fleet.toml"]);
         work.run("status --fleet ana --wait 60s");
         work.write("next", 1000);

@@ -10,6 +10,7 @@ mod certificates;
 mod disks;
 mod downloads;
 mod edges;
+mod fleet_folder;
 mod gateway;
 mod harness;
 mod library;

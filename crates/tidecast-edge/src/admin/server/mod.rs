@@ -170,10 +170,12 @@ impl Server {
                     titles.retain(|title| !title.withdrawn);
                     links.truncate(WORST_LINKS);
                 }
-                reply(send, Ok(Report { edge, titles, links, relays, revoked })).await;
+                let members = fleet.known_members();
+                reply(send, Ok(Report { edge, members, titles, links, relays, revoked })).await;
             }
             Request::Head {} => {
-                reply(send, agreed(fleet.seen().boxed()).await.map(|place| Head { place })).await
+                let head = |place| Head { place, members: fleet.known_members() };
+                reply(send, agreed(fleet.seen().boxed()).await.map(head)).await
             }
             Request::Confirmed { after } => {
                 reply(
@@ -197,10 +199,7 @@ impl Server {
                 reply(send, Ok(TimeOfDay { earliest, latest })).await
             }
             Request::Titles {} => reply(send, studios::visible(self.titles(), caller)).await,
-            Request::Figures {} => {
-                let titles = TitleStatus::through_restarts(fleet, &self.store, &self.stats);
-                reply(send, studios::visible(titles, caller)).await
-            }
+            Request::Figures {} => reply(send, self.figures(caller)).await,
             Request::Copies { edges } => {
                 reply(send, Ok(self.copies.of(&edges, caller).await)).await
             }

@@ -7,8 +7,8 @@ use tidecast_wire::pass::Pass;
 use tidecast_wire::proof::ProvenBlock;
 
 use super::{Server, refused};
-use crate::admin::TitleStatus;
-use crate::admin::protocol::{Answer, Failure, Passed, Request, Titles};
+use crate::admin::protocol::{Answer, Failure, Passed, Report, Request, Titles};
+use crate::admin::{EdgeReport, TitleStatus};
 
 impl Server {
     /// A call that is not listed here is refused. No answer depends on what the edges have of an
@@ -71,6 +71,17 @@ impl Server {
             true => Ok(()),
             false => Err(refused("only the operator can publish these bytes under another name")),
         }
+    }
+
+    /// This edge's health, and its copies and counts of the caller's titles.
+    pub(super) fn figures(&self, caller: &Certificate) -> Answer<Report> {
+        let Self { fleet, store, stats, .. } = self;
+        Ok(Report {
+            edge: EdgeReport::gather(fleet, store, stats, *self.drain.borrow()).for_studio(),
+            members: fleet.known_members(),
+            titles: visible(TitleStatus::through_restarts(fleet, store, stats), caller)?.titles,
+            ..Report::default()
+        })
     }
 
     /// `serial` tells apart the downloads of one holder, which would otherwise share a few connections.

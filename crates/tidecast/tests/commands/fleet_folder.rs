@@ -1,0 +1,109 @@
+//! The fleet's folder as a cache of the edges, and a witness of the history.
+
+use std::fs;
+
+use serde_json::json;
+use tidecast_testing::in_private_network;
+
+use crate::edges::{add_edge, fleet_on_loopback};
+use crate::harness::{Workdir, wait_for};
+use crate::rollbacks::{kill_edges, put_back, start_edge};
+
+#[test]
+fn every_change_and_a_read_only_status_fail_on_a_fleet_that_has_lost_a_removal() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    kill_edges(&up);
+    let parts = ["fleet.archive", "fleet/edge-0", "fleet/edge-1", "fleet/edge-2"];
+    (0..).zip(parts).for_each(|(it, part)| put_back(&work, part, &format!("backup-{it}")));
+    let edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    wait_for("the fleet", || work.start("list --fleet fleet").end().success());
+    work.run("remove-edge --fleet fleet 2 --force");
+    drop(edges);
+    (0..).zip(parts).for_each(|(it, part)| put_back(&work, &format!("backup-{it}"), part));
+    let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+
+    let witness = || ["fleet/fleet.toml", "fleet/history"].map(|file| work.hash(file));
+    let before = witness();
+    work.refuse("withdraw --fleet fleet patch", "has lost changes");
+    work.refuse("get --fleet fleet patch -o no", "withdrawn");
+    let script = "mount --bind -o ro fleet fleet && ! $0 status --fleet fleet";
+    wait_for("the loss to show", || {
+        let arguments = ["-rm", "sh", "-c", script, env!("CARGO_BIN_EXE_tidecast")];
+        work.tool("unshare", &arguments).contains("has lost changes")
+    });
+    assert_eq!(witness(), before);
+}
+
+#[test]
+fn folders_from_before_an_edge_was_added_all_work_with_it() {
+    in_private_network(|| {
+        let (work, _edges) = fleet_on_loopback();
+        work.run("certificate issue-studio --fleet fleet kestrel --dir kestrel");
+        ["safe", "laptop"].iter().for_each(|copy| put_back(&work, "fleet", copy));
+        let _added = add_edge(&work, 3);
+        work.run("status --fleet kestrel --wait 60s");
+        assert!(work.run("check kestrel").contains("4 edges"));
+        assert!(work.run("certificate renew --fleet safe").contains("edge-3 has"));
+        assert!(work.run("replace-edge --fleet laptop 0 127.0.0.6 --force").contains("edge-4"));
+        assert!(
+            fs::read_to_string(work.path("laptop/console.toml")).unwrap().contains("127.0.0.5")
+        );
+    });
+}
+
+#[test]
+fn a_replacement_has_the_old_edges_role_site_and_settings_however_often_it_is_run() {
+    in_private_network(|| {
+        let work = Workdir::new();
+        work.run("init --dir fleet --backbone 1Gbit --interface lo 127.0.0.2 127.0.0.3 --voter 127.0.0.4@north");
+        work.tool(
+            "sed",
+            &["-i", "s/^ttl = .*/ttl = 40/; 1i threads = 1", "fleet/edge-2/edge.toml"],
+        );
+        let _edges = [0, 1].map(|edge| start_edge(&work, edge));
+        (0..2).for_each(|edge| work.wait_until_serving(edge));
+        (0..2).for_each(|_| _ = work.run("replace-edge --fleet fleet 2 127.0.0.5 --force"));
+        let config = fs::read_to_string(work.path("fleet/edge-3/edge.toml")).unwrap();
+        assert!(config.contains("ttl = 40") && config.contains("threads = 1"), "{config}");
+        let _voter = start_edge(&work, 3);
+        wait_for("its vote", || work.health(3) == "voting");
+        work.run("replace-edge --fleet fleet 1 127.0.0.3@west --force");
+        wait_for("the sites", || {
+            work.status()["edges"][0]["report"]["fleet"]["sites"]
+                == json!([[0, null], [1, "west"], [3, "north"]])
+        });
+    });
+}
+
+#[test]
+fn roots_commands_leave_every_file_to_the_folders_owner() {
+    in_private_network(|| {
+        let (work, _edges) = fleet_on_loopback();
+        fs::remove_file(work.path("fleet/history")).unwrap();
+        work.tool("chown", &["-R", "1234:1234", "fleet"]);
+        work.run("certificate renew --fleet fleet");
+        work.run("certificate revoke --fleet fleet --superseded");
+        work.run("add-edge --fleet fleet 127.0.0.5");
+        assert!(work.path("fleet/history").exists());
+        assert_eq!(work.tool("find", &["fleet", "!", "-uid", "1234"]), "");
+    });
+}
+
+#[test]
+fn a_studio_is_told_of_a_lost_title_and_of_an_outage() {
+    let (work, up) = Workdir::with_fleet();
+    work.run("certificate issue-studio --fleet fleet kestrel --dir kestrel");
+    work.publish("kestrel-patch", 1000);
+    kill_edges(&up);
+    (0..3).for_each(|it| fs::remove_dir_all(work.path(&format!("fleet/edge-{it}/data"))).unwrap());
+    let _first = start_edge(&work, 0);
+    work.refuse("status --fleet kestrel", "can't serve");
+    let _others = [1, 2].map(|edge| start_edge(&work, edge));
+    wait_for("the title to be missed", || work.status()["titles"][0]["lost"] == true);
+    wait_for("the studio to hear of it", || {
+        let mut status = work.start("status --fleet kestrel --wait 1s");
+        assert!(!status.end().success());
+        status.printed().contains("to be published again")
+    });
+}
