@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tidecast_edge::admin::{Client, Progress, Stage};
+use tidecast_edge::admin::{Client, EdgeReport, Health, Progress, Stage};
 use tidecast_testing::in_private_network;
 use tidecast_trust::FleetDir;
 use tidecast_wire::layout::Layout;
@@ -73,7 +73,13 @@ fn it_can_neither_see_nor_change_anything_else() {
     work.refuse("certificate issue-studio --fleet fleet game-two --dir two", "would overlap");
 
     let client = Client::new(&FleetDir::open(work.path("ci")).unwrap()).unwrap();
-    assert!(client.status().edges.iter().all(|edge| edge.report.is_none()));
+    let status = client.status_with_links();
+    assert!(status.titles.iter().all(|title| title.name.as_str().starts_with("game-")));
+    assert!(status.relays.is_empty() && status.links.is_some_and(|links| links.is_empty()));
+    for report in status.edges.into_iter().filter_map(|edge| edge.report) {
+        let rest = EdgeReport { health: Health::Unknown, fleet: Default::default(), ..report };
+        assert_eq!(format!("{rest:?}"), format!("{:?}", EdgeReport::default()));
+    }
     let hex = |text: &str| String::from_iter(text.bytes().map(|byte| format!("{byte:02x}")));
     // "e" is how CBOR starts a text of five bytes, which only the prefix is.
     let pass = client.pass(1).unwrap();
