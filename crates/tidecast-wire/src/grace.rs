@@ -7,7 +7,7 @@ use crate::catalogue::Title;
 use crate::ids::ConsoleId;
 use crate::secret::Secret;
 
-/// Shows that the fleet has offered one title to one console. It is worth nothing without that console's token.
+/// Shows that one console has begun to download one title. It is worth nothing without that console's token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct GraceProof(#[cbor(with = "minicbor::bytes")] [u8; 16]);

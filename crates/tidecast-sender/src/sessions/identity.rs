@@ -37,8 +37,9 @@ pub(super) struct Identity {
     pub max_channels: u8,
     voucher: Voucher,
     expires: u64,
-    /// When the grace that follows ends, which is the same second if its key has none.
-    lapses: u64,
+    /// The seconds of its key's grace, which count only once its download has begun.
+    grace: u64,
+    has_begun: bool,
     is_warned: bool,
     renewals: Pacer,
 }
@@ -62,7 +63,7 @@ impl Identity {
         connections: &dyn Connections,
     ) -> Result<Self, Refusal> {
         let time = connections.time_of_day();
-        let mut grace = 0;
+        let (mut grace, mut has_begun) = (0, false);
         let (console, voucher, expires) = if let Some(key) = RelayKey::of_credential(token) {
             (relay_for(key, &name, catalogue)?.identity(), Voucher::Map(key.into()), u64::MAX)
         } else if let Some(pass) = Pass::open(token, catalogue)? {
@@ -77,7 +78,7 @@ impl Identity {
             let key = catalogue.token_keys.as_ref().and_then(|keys| keys.get(&claims.key));
             grace = key.and_then(|key| key.grace).unwrap_or(0);
             let expires = claims.expires;
-            let has_begun = proof.is_some_and(|proof| {
+            has_begun = proof.is_some_and(|proof| {
                 let named = catalogue.through_branch(&name, time.earliest);
                 let title = catalogue.titles.get(named.as_ref().unwrap_or(&name));
                 title.is_some_and(|title| proof.is_for(title, &claims.console))
@@ -94,7 +95,6 @@ impl Identity {
             (claims.console, Voucher::TokenKey(claims.key, catalogue.token_keys.clone()), expires)
         };
         let (branch, is_warned, renewals) = Default::default();
-        let lapses = expires.saturating_add(grace);
         let max_channels = DEFAULT_MAX_CHANNELS;
         let mut identity = Self {
             console,
@@ -103,12 +103,13 @@ impl Identity {
             max_channels,
             voucher,
             expires,
-            lapses,
+            grace,
+            has_begun: false,
             is_warned,
             renewals,
         };
         identity.follow_branch(catalogue, time);
-        Ok(identity)
+        Ok(Self { has_begun, ..identity })
     }
 
     /// The identity that a key pass was made for, if the log has its token key with the same settings.
@@ -129,7 +130,8 @@ impl Identity {
             max_channels: DEFAULT_MAX_CHANNELS,
             voucher,
             expires: lapses,
-            lapses,
+            grace: 0,
+            has_begun: true,
             is_warned,
             renewals,
         })
@@ -140,7 +142,7 @@ impl Identity {
         let Voucher::TokenKey(key, then) = &self.voucher else { return None };
         let token_key = (*key, TokenKey::settings(then.as_ref().and_then(|keys| keys.get(key))));
         let (console, name) = (self.console.clone(), self.name.clone());
-        Some(Terms { console, name, token_key, lapses: self.lapses, seat, since })
+        Some(Terms { console, name, token_key, lapses: self.lapses(), seat, since })
     }
 
     /// Notes how many channels its hello says that it can follow.
@@ -150,14 +152,13 @@ impl Identity {
 
     /// Takes the title that its branch names now, if it asked for one. A session keeps its title.
     pub fn follow_branch(&mut self, catalogue: &Catalogue, time: TimeOfDay) {
-        if let Some(asked) = self.branch.take() {
-            self.name = *asked;
-        }
+        let last = self.branch.take().map(|asked| std::mem::replace(&mut self.name, *asked));
         if !self.is_relay()
             && let Some(title) = catalogue.through_branch(&self.name, time.earliest)
         {
             self.branch = Some(std::mem::replace(&mut self.name, title).into());
         }
+        self.has_begun &= last.as_ref() == self.branch.is_some().then_some(&self.name);
     }
 
     /// Whether it may have its title before the release.
@@ -185,8 +186,8 @@ impl Identity {
         match Self::accept((token, asked, None), catalogue, connections) {
             Ok(renewed) if renewed.console != self.console => return Err(Refusal::BadToken),
             Ok(renewed) => {
-                (self.voucher, self.expires, self.lapses, self.is_warned) =
-                    (renewed.voucher, renewed.expires, renewed.lapses, false);
+                (self.voucher, self.expires, self.grace, self.is_warned) =
+                    (renewed.voucher, renewed.expires, renewed.grace, false);
                 self.confirm(token, session_id, connections);
             }
             // An edge that is not current may have missed the key that signed it.
@@ -208,9 +209,21 @@ impl Identity {
         connections.tell(session_id, &ToConsole::Own(accepted));
     }
 
-    /// Gives a console that has been offered its title the proof of that, if its key has a grace.
+    /// The console has acted on its offer, which one that waits or only looks a title up never does.
+    pub fn begin(&mut self, catalogue: &Catalogue, tell: Tell<'_>) {
+        if !std::mem::replace(&mut self.has_begun, true) {
+            self.give_proof(catalogue, tell);
+        }
+    }
+
+    /// The second from which its token is good for nothing.
+    fn lapses(&self) -> u64 {
+        self.expires.saturating_add(if self.has_begun { self.grace } else { 0 })
+    }
+
+    /// Gives a console whose download has begun the proof of that, if its key has a grace.
     pub fn give_proof(&self, catalogue: &Catalogue, tell: Tell<'_>) {
-        if self.lapses > self.expires
+        if self.lapses() > self.expires
             && let Some(title) = catalogue.titles.get(&self.name)
         {
             tell(ToConsole::Own(Notice::Grace(GraceProof::new(title, &self.console))));
@@ -220,7 +233,7 @@ impl Identity {
     /// Whether its token is still good.
     pub fn check(&self, catalogue: &Catalogue, time: TimeOfDay) -> Result<(), Refusal> {
         let is_in_time =
-            || time.judge(|now| (now < self.lapses).then_some(()).ok_or(Refusal::TokenExpired));
+            || time.judge(|now| (now < self.lapses()).then_some(()).ok_or(Refusal::TokenExpired));
         let (key, then) = match &self.voucher {
             Voucher::Pass => return is_in_time(),
             Voucher::TokenKey(key, then) => (key, then),
@@ -239,7 +252,7 @@ impl Identity {
 
     /// When it is to be warned of its token's expiry, or else when the token lapses.
     pub fn next_news(&self) -> u64 {
-        if self.is_warned { self.lapses } else { self.expires.saturating_sub(WARNING_SECONDS) }
+        if self.is_warned { self.lapses() } else { self.expires.saturating_sub(WARNING_SECONDS) }
     }
 
     /// Warns of its token's expiry when that is due.

@@ -458,7 +458,6 @@ impl SessionTable {
             Context { moment, shared: &self.shared, fleet_view: &self.fleet_view },
             &mut |offer| connections.tell(session_id, &offer),
         );
-        session.identity.give_proof(moment.catalogue, &mut |it| connections.tell(session_id, &it));
         self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));
     }
 

@@ -216,3 +216,31 @@ fn an_expired_token_needs_the_proof_for_its_own_console_and_title() {
         assert_eq!(shard.hello(0, "new"), answer);
     }
 }
+
+/// No console has come yet. The token `0` expires at second 100, under a key with a grace of 50.
+fn shard_with_grace() -> TestShard {
+    let key = TokenKey { grace: Some(50), ..PublicKey::EdDSA(vec![1; 32]).into() };
+    let mut shard = TestShard::new(room_for(1));
+    shard.transcript.tokens.insert("0", Claims { key: key.id(), expires: 100, ..claims() });
+    shard.edge.catalogue.token_keys = Some(TokenKeys::from([(key.id(), key)]).into());
+    shard
+}
+
+#[test]
+fn a_console_that_only_looked_its_title_up_has_no_grace() {
+    let mut shard = shard_with_grace();
+    assert_eq!(shard.hello(0, "0"), Told::Offer);
+    shard.say(0, Request::Stalled(Default::default()));
+    shard.transcript.wall_clock = 100;
+    assert_eq!(shard.say(0, Request::Join(0)), [Told::Refused(Refusal::TokenExpired)]);
+    assert_eq!(shard.transcript.grace, None);
+}
+
+#[test]
+fn a_console_that_waits_for_its_title_has_no_grace() {
+    let mut shard = shard_with_grace();
+    let titles = std::mem::take(&mut shard.edge.catalogue.titles);
+    assert_ne!(shard.hello(0, "0"), Told::Offer);
+    (shard.edge.catalogue.titles, shard.transcript.wall_clock) = (titles, 100);
+    assert_eq!(shard.run_until(2000), [(0, Told::Refused(Refusal::TokenExpired))]);
+}

@@ -27,6 +27,10 @@ impl Session {
     ) -> Result<(), Refusal> {
         let Context { moment: moment @ Moment { now, .. }, shared, fleet_view } = context;
         self.contact.heard = now;
+        // A complaint may have left before the offer came.
+        if !matches!(message, Message::Own(Request::Stalled(_))) {
+            self.identity.begin(moment.catalogue, tell);
+        }
         if self.fetches.is_empty() {
             self.turn.since = now;
         }
