@@ -1,4 +1,4 @@
-//! What the fleet has said of each name, and how long that holds.
+//! What the fleet has said of each access, and how long that holds.
 //!
 //! Only an edge renews an answer, and each is dated from before the edge gave it. So no answer outlasts
 //! a ban by more than the lockout. The one exception is an *outage*, in which edges are being dialled
@@ -7,9 +7,10 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tidecast_console::{Layout, Name};
+use tidecast_console::Layout;
 use tidecast_wire::time::Time;
 
+use crate::access::Access;
 use crate::problem::Problem;
 
 /// Each question costs an edge a handshake, so its answer is fresh for this long. A refusal is kept
@@ -29,15 +30,20 @@ const SILENCE: Duration = Duration::from_secs(7);
 const UNWATCHED: (Duration, Duration) = (Duration::from_secs(2), SILENCE.saturating_add(FRESH));
 /// How long a question may wait to connect, after the answer before it has stopped being fresh.
 pub(crate) const QUEUEING: Duration = Duration::from_secs(4);
-const MAX_NAMES: usize = 4096;
+/// A gateway that has not run for this long was paused.
+const PAUSE: Duration = Duration::from_secs(1);
+const MAX_ANSWERS: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Answers {
-    by_name: HashMap<Name, Answer>,
+    by_access: HashMap<Access, Answer>,
     /// When an edge last made a sound.
     heard: Time,
     /// When the outage began, and when it was last seen.
     outage: Option<(Time, Time)>,
+    /// When the gateway last ran, and when it last woke from a pause.
+    ran: Time,
+    woke: Time,
 }
 
 struct Answer {
@@ -67,8 +73,8 @@ pub(crate) enum Service {
 }
 
 impl Answers {
-    pub fn standing(&self, now: Time, name: &Name) -> Standing {
-        let Some(answer) = self.by_name.get(name) else { return Standing::Unknown };
+    pub fn standing(&self, now: Time, access: &Access) -> Standing {
+        let Some(answer) = self.by_access.get(access) else { return Standing::Unknown };
         let covers =
             |(began, seen)| now - seen < UNWATCHED.0 && began < answer.fresh_until + QUEUEING;
         match &answer.outcome {
@@ -83,7 +89,7 @@ impl Answers {
     pub fn answer(
         &mut self,
         (asked, now): (Time, Time),
-        name: &Name,
+        access: &Access,
         outcome: Result<Layout, Problem>,
     ) {
         let fresh_until = match &outcome {
@@ -91,27 +97,39 @@ impl Answers {
             Err(Problem::Refused(reason)) if reason.needs_another_token() => now + FRESH,
             Err(_) => now + REFUSAL_FRESH,
         };
-        outcome.as_ref().err().inspect(|problem| self.doubt_all(asked, problem));
-        if self.by_name.get(name).is_none_or(|last| last.dated <= asked) {
+        outcome.as_ref().err().inspect(|problem| self.doubt_all(asked, access, problem));
+        if self.by_access.get(access).is_none_or(|last| last.dated <= asked) {
             let good_until = fresh_until + PATIENCE;
-            self.keep(now, name, Answer { outcome, dated: asked, fresh_until, good_until });
+            self.keep(now, access, Answer { outcome, dated: asked, fresh_until, good_until });
         }
     }
 
     /// Takes in a refusal that a download has had. Only a new question lets the name be served again.
-    pub fn doubt(&mut self, now: Time, name: &Name, problem: &Problem) {
-        self.doubt_all(now, problem);
-        if let Some(answer) = self.by_name.get_mut(name).filter(|_| problem.is_verdict()) {
+    pub fn doubt(&mut self, now: Time, access: &Access, problem: &Problem) {
+        self.doubt_all(now, access, problem);
+        if let Some(answer) = self.by_access.get_mut(access).filter(|_| problem.is_verdict()) {
             answer.void(now, problem);
         }
     }
 
-    pub fn renew(&mut self, now: Time, (name, layout): (&Name, Layout), service: Service) {
+    /// Call it several times a second, so that a pause shows.
+    pub fn note_running(&mut self, now: Time) {
+        if now - self.ran >= PAUSE {
+            self.woke = now;
+        }
+        self.ran = self.ran.max(now);
+    }
+
+    /// What a download is given after a pause may have waited in its socket all that time, so it renews
+    /// no answer from before.
+    pub fn renew(&mut self, now: Time, (access, layout): (&Access, Layout), service: Service) {
+        self.note_running(now);
         let (fresh_until, good_until) = match service {
             Service::Key(ends) => (ends - PATIENCE, ends),
             Service::Block => (now + AFTER_A_BLOCK.0, now + AFTER_A_BLOCK.1),
         };
-        if let Some(answer) = self.by_name.get_mut(name)
+        if let Some(answer) = self.by_access.get_mut(access)
+            && answer.dated >= self.woke
             && answer.outcome.as_ref().is_ok_and(|it| it.object() == layout.object())
         {
             answer.fresh_until = answer.fresh_until.max(fresh_until);
@@ -119,10 +137,10 @@ impl Answers {
         }
     }
 
-    pub fn token_changed(&mut self, name: &Name) {
-        let outcome = self.by_name.get(name).map(|answer| answer.outcome.as_ref());
+    pub fn token_changed(&mut self, access: &Access) {
+        let outcome = self.by_access.get(access).map(|answer| answer.outcome.as_ref());
         if outcome.is_some_and(|it| it.is_err_and(Problem::depends_on_the_token)) {
-            self.by_name.remove(name);
+            self.by_access.remove(access);
         }
     }
 
@@ -141,19 +159,21 @@ impl Answers {
         }
     }
 
-    fn doubt_all(&mut self, at: Time, problem: &Problem) {
+    fn doubt_all(&mut self, at: Time, access: &Access, problem: &Problem) {
         if problem.is_about_the_console() {
-            let earlier = self.by_name.values_mut().filter(|answer| answer.dated <= at);
+            let its_holders =
+                self.by_access.iter_mut().filter(|(it, _)| it.holder == access.holder);
+            let earlier = its_holders.map(|(_, answer)| answer).filter(|it| it.dated <= at);
             earlier.for_each(|answer| answer.void(at, problem));
         }
     }
 
-    fn keep(&mut self, now: Time, name: &Name, answer: Answer) {
-        if self.by_name.len() >= MAX_NAMES {
+    fn keep(&mut self, now: Time, access: &Access, answer: Answer) {
+        if self.by_access.len() >= MAX_ANSWERS {
             let oldest = self.outage.map_or(now, |(began, _)| began);
-            self.by_name.retain(|_, answer| answer.good_until > oldest);
+            self.by_access.retain(|_, answer| answer.good_until > oldest);
         }
-        self.by_name.insert(name.clone(), answer);
+        self.by_access.insert(access.clone(), answer);
     }
 }
 
@@ -171,17 +191,29 @@ mod tests {
 
     use super::Standing::{Ageing, Fresh, StandsIn, Unknown};
     use super::*;
+    use crate::access::Holder;
 
     fn at(seconds: u64) -> Time {
         Time(Duration::from_secs(100 + seconds))
     }
 
+    fn own(name: &str) -> Access {
+        Access::of_gateway(&name.parse().unwrap())
+    }
+
+    fn run_until(answers: &mut Answers, second: u64) {
+        while answers.ran < at(second) {
+            answers.note_running(answers.ran + PAUSE / 2);
+        }
+    }
+
     /// With one name, which was answered at 0 s.
-    fn answered() -> (Answers, Name, Layout) {
-        let (mut answers, name) = (Answers::default(), "patch".parse().unwrap());
+    fn answered() -> (Answers, Access, Layout) {
+        let (mut answers, access) = (Answers::default(), own("patch"));
+        answers.note_running(at(0));
         let layout = Layout::new(ObjectId([1; 32]), 1, 14).unwrap();
-        answers.answer((at(0), at(0)), &name, Ok(layout));
-        (answers, name, layout)
+        answers.answer((at(0), at(0)), &access, Ok(layout));
+        (answers, access, layout)
     }
 
     fn dial_in_vain(answers: &mut Answers, from: u64, to: u64) {
@@ -190,19 +222,19 @@ mod tests {
 
     #[test]
     fn an_answer_runs_out_within_the_lockout_however_late_it_came() {
-        let (mut answers, name, layout) = answered();
-        answers.answer((at(0), at(9)), &name, Ok(layout));
-        let standings = [9, 17, 18].map(|second| answers.standing(at(second), &name));
+        let (mut answers, access, layout) = answered();
+        answers.answer((at(0), at(9)), &access, Ok(layout));
+        let standings = [9, 17, 18].map(|second| answers.standing(at(second), &access));
         assert_eq!(standings, [Fresh(Ok(layout)), Ageing(layout), Unknown]);
     }
 
     #[test]
     fn an_answer_stands_in_only_if_it_was_fresh_when_the_outage_began() {
         for (began, stands_in) in [(10, true), (40, false)] {
-            let (mut answers, name, layout) = answered();
+            let (mut answers, access, layout) = answered();
             dial_in_vain(&mut answers, began, 500);
             assert_eq!(
-                answers.standing(at(500), &name),
+                answers.standing(at(500), &access),
                 if stands_in { StandsIn(layout) } else { Unknown }
             );
         }
@@ -211,43 +243,63 @@ mod tests {
     #[test]
     fn an_outage_ends_with_any_sound_from_an_edge_or_once_nobody_watches_it() {
         for is_heard in [true, false] {
-            let (mut answers, name, _) = answered();
+            let (mut answers, access, _) = answered();
             dial_in_vain(&mut answers, 10, 60);
             is_heard.then(|| answers.hear_edge(at(60)));
-            assert_eq!(answers.standing(at(if is_heard { 60 } else { 63 }), &name), Unknown);
+            assert_eq!(answers.standing(at(if is_heard { 60 } else { 63 }), &access), Unknown);
             dial_in_vain(&mut answers, if is_heard { 61 } else { 90 }, 120);
-            assert_eq!(answers.standing(at(120), &name), Unknown);
+            assert_eq!(answers.standing(at(120), &access), Unknown);
         }
     }
 
     #[test]
     fn a_key_keeps_an_answer_good_only_until_the_key_ends() {
-        let (mut answers, name, layout) = answered();
-        answers.renew(at(5), (&name, layout), Service::Key(at(30)));
-        answers.renew(at(21), (&name, layout), Service::Block);
-        let standings = [21, 29, 30].map(|second| answers.standing(at(second), &name));
+        let (mut answers, access, layout) = answered();
+        run_until(&mut answers, 5);
+        answers.renew(at(5), (&access, layout), Service::Key(at(30)));
+        run_until(&mut answers, 21);
+        answers.renew(at(21), (&access, layout), Service::Block);
+        let standings = [21, 29, 30].map(|second| answers.standing(at(second), &access));
         assert_eq!(standings, [Fresh(Ok(layout)), Ageing(layout), Unknown]);
     }
 
     #[test]
+    fn a_block_that_waited_out_a_pause_renews_nothing_until_the_fleet_has_been_asked() {
+        let (mut answers, access, layout) = answered();
+        for _block in 0..2 {
+            answers.renew(at(30), (&access, layout), Service::Block);
+            assert_eq!(answers.standing(at(30), &access), Unknown);
+        }
+        answers.answer((at(30), at(30)), &access, Ok(layout));
+        run_until(&mut answers, 60);
+        answers.renew(at(60), (&access, layout), Service::Block);
+        assert_eq!(answers.standing(at(60), &access), Fresh(Ok(layout)));
+    }
+
+    #[test]
+    fn a_clients_revoked_token_takes_back_nobody_elses_answer() {
+        let (mut answers, access, layout) = answered();
+        let thief = Access { holder: Holder::Client(1), ..access.clone() };
+        answers.answer((at(3), at(3)), &thief, Err(Problem::Refused(Refusal::Revoked)));
+        assert_eq!(answers.standing(at(4), &access), Fresh(Ok(layout)));
+    }
+
+    #[test]
     fn one_titles_expired_token_takes_back_no_other_titles_answer() {
-        let (mut answers, name, layout) = answered();
-        answers.doubt(at(3), &"other".parse().unwrap(), &Problem::Refused(Refusal::TokenExpired));
-        assert_eq!(answers.standing(at(4), &name), Fresh(Ok(layout)));
+        let (mut answers, access, layout) = answered();
+        answers.doubt(at(3), &own("other"), &Problem::Refused(Refusal::TokenExpired));
+        assert_eq!(answers.standing(at(4), &access), Fresh(Ok(layout)));
     }
 
     #[test]
     fn a_revocation_that_one_name_meets_holds_for_all_and_no_older_word_undoes_it() {
-        let (mut answers, name, layout) = answered();
-        answers.answer(
-            (at(3), at(3)),
-            &"other".parse().unwrap(),
-            Err(Problem::Refused(Refusal::Revoked)),
-        );
-        answers.answer((at(2), at(4)), &name, Ok(layout));
-        answers.renew(at(4), (&name, layout), Service::Block);
-        assert_eq!(answers.standing(at(4), &name), Unknown);
+        let (mut answers, access, layout) = answered();
+        answers.answer((at(3), at(3)), &own("other"), Err(Problem::Refused(Refusal::Revoked)));
+        answers.answer((at(2), at(4)), &access, Ok(layout));
+        run_until(&mut answers, 4);
+        answers.renew(at(4), (&access, layout), Service::Block);
+        assert_eq!(answers.standing(at(4), &access), Unknown);
         dial_in_vain(&mut answers, 4, 20);
-        assert_eq!(answers.standing(at(20), &name), Unknown);
+        assert_eq!(answers.standing(at(20), &access), Unknown);
     }
 }

@@ -18,12 +18,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::Frame;
-use tidecast_console::{Layout, Name};
+use tidecast_console::Layout;
 use tokio::sync::mpsc::{self, OwnedPermit};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Gateway;
+use crate::access::Credentials;
 use crate::demand::ClientName;
 use crate::limit::Limit;
 use crate::memory::WINDOW;
@@ -107,7 +108,7 @@ impl hyper::body::Body for Body {
 /// Fills one response's [`Body`].
 pub(crate) struct Writer {
     gateway: Arc<Gateway>,
-    name: Name,
+    credentials: Arc<Credentials>,
     layout: Layout,
     lease: Lease,
     chunks: mpsc::Sender<Bytes>,
@@ -160,7 +161,7 @@ impl Writer {
     /// `ranges` are the pieces of the object that it will be given to write. Its request came at `asked`.
     pub fn new(
         gateway: Arc<Gateway>,
-        (name, ends, client, asked): (Name, Ends, ClientName, Instant),
+        (credentials, ends, client, asked): (Arc<Credentials>, Ends, ClientName, Instant),
         lease: Lease,
         ranges: Vec<Range<u64>>,
         is_hurried: bool,
@@ -173,7 +174,7 @@ impl Writer {
         let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
         let writer = Self {
             gateway,
-            name,
+            credentials,
             layout: object.layout,
             lease,
             chunks,
@@ -366,7 +367,7 @@ impl Writer {
     }
 
     /// The object's state. If the fleet has stopped serving a download under another name of the same
-    /// bytes, or its files are gone, it first ends that, and starts one under this response's own.
+    /// bytes or another client's token, or its files are gone, it first ends that, and starts one of its own.
     async fn state(&mut self, must_be_served: bool) -> Result<State, Problem> {
         loop {
             let state = self.lease.state.borrow_and_update().clone();
@@ -374,24 +375,27 @@ impl Writer {
                 self.lease = lease;
                 continue;
             }
-            let (object, problem) =
-                (self.lease.object(), state.failure.as_ref().or(state.hindrance.as_ref()));
+            let (object, access) = (self.lease.object(), self.credentials.in_use());
+            let problem = [&state.failure, &state.token_refusal, &state.hindrance]
+                .into_iter()
+                .flatten()
+                .next();
             let lacks = |range: &Range<u64>| proven_until(&state.reader, range.start) < range.end;
             let is_mendable = |it: &&Problem| {
-                **it == Problem::Restarting || it.is_verdict() && object.name != self.name
+                **it == Problem::Restarting || it.is_verdict() && object.access != *access
             };
             let Some(problem) = problem.filter(is_mendable).filter(|_| self.rest.iter().any(lacks))
             else {
                 return Ok(state);
             };
-            // The other name's responses may yet get a renewal.
+            // The other access's responses may yet get a renewal.
             object.fail(if problem.is_about_the_token() {
                 Problem::Restarting
             } else {
                 problem.clone()
             });
             drop(state);
-            let (title, deadline) = ((&self.name, self.layout), Instant::now() + PATIENCE);
+            let (title, deadline) = ((access, self.layout), Instant::now() + PATIENCE);
             self.lease = self.gateway.lease(title, deadline, must_be_served).await?;
         }
     }
@@ -402,7 +406,7 @@ impl Writer {
         state: &State,
         must_be_served: bool,
     ) -> Result<Option<Lease>, Problem> {
-        let (title, now) = ((&self.name, self.layout), Instant::now());
+        let (title, now) = ((self.credentials.in_use(), self.layout), Instant::now());
         let lacks = |range: &Range<u64>| proven_until(&state.reader, range.start) < range.end;
         match (&state.reader, &state.failure) {
             (Some(Reader::Memory(memory)), _) if !memory.narrow_to(&self.rest[0]) => {}
@@ -435,7 +439,7 @@ impl Writer {
                 return Err(Cut::Stuck);
             }
             let room = timeout_at(next_look, self.chunks.clone().reserve_owned()).await;
-            self.gateway.names.allow(&self.name, self.layout).await.map_err(Cut::Refused)?;
+            self.gateway.names.allow(&self.credentials, self.layout).await.map_err(Cut::Refused)?;
             if let Ok(room) = room {
                 return room.map_err(|_| Cut::ClientLeft);
             }

@@ -6,6 +6,7 @@ use std::sync::Mutex;
 use tidecast_console::{ConsoleProfile, Download, EdgeAddress, Name, Options, Sockets};
 use tidecast_net::now;
 
+use crate::access::Access;
 use crate::lock;
 use crate::title_tokens::TitleTokens;
 
@@ -52,15 +53,16 @@ impl Fleet {
         lock(&self.reached).drain(..).count() > 0
     }
 
-    pub(crate) fn download(&self, name: &Name, multicast: bool) -> Download {
+    pub(crate) fn download(&self, access: &Access, multicast: bool) -> Download {
         let mut profile = self.profile.clone();
         let reached = lock(&self.reached).clone().into_iter().map(EdgeAddress::Ip);
         profile.edges.extend(reached.filter(|edge| !self.profile.edges.contains(edge)));
-        let options = Options { profile, token: String::new(), name: name.clone(), multicast };
+        let options =
+            Options { profile, token: String::new(), name: access.name.clone(), multicast };
         // Each response rations its own unicast, and wants only what its client can't wait for.
         let download = Download::new(options).hurrying_all_wanted();
         download
-            .sharing_tokens(&lock(&self.tokens).of(now(), name).tokens)
+            .sharing_tokens(&lock(&self.tokens).of(now(), access).tokens)
             .with_sockets(self.sockets)
     }
 }

@@ -1,11 +1,13 @@
 //! An HTTP server that gets its files from a Tidecast fleet, so that any HTTP client gets multicast.
 //!
-//! A request names a title. `names` asks the fleet which object that is, `answers` says how long its
+//! A request names a title, and its token gives it an `access` to that. `names` asks the fleet which object that is, `answers` says how long its
 //! word holds, and `selection` which bytes to send. `store` keeps objects by their hashes, so a response never mixes two.
 //! Each `object` has one download, from which every `body` reads, and their `demand` decides what it
 //! fetches. A response whose object has no room in the store gets one of its own, in `memory`.
 
+mod access;
 mod answers;
+mod bearer;
 mod body;
 mod demand;
 mod first_edge;

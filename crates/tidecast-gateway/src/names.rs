@@ -1,6 +1,6 @@
 //! Asks the fleet which object a name stands for, and whether it would serve that.
 //!
-//! A name has at most one question, which runs in the background for as long as someone needs its
+//! An access has at most one question, which runs in the background for as long as someone needs its
 //! answer. So no request cancels it, and the fleet is not asked about a name that nobody reads.
 //! A few are put at a time, and those that a running response depends on go first once they have waited.
 
@@ -10,13 +10,14 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
-use tidecast_console::{Download, Error, Event, Layout, Line, Name, Refusal, Wait};
+use tidecast_console::{Download, Error, Event, Layout, Line, Refusal, Wait};
 use tidecast_net::now;
 use tidecast_receiver::WORTH_TELLING;
 use tidecast_wire::time::Time;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::access::{Access, Credentials};
 pub(crate) use crate::answers::PATIENCE;
 use crate::answers::{Answers, QUEUEING, Service, Standing};
 use crate::first_edge::FirstEdge;
@@ -41,7 +42,7 @@ pub(crate) struct Names {
     pub fleet: Fleet,
     first_edge: Mutex<FirstEdge>,
     answers: Mutex<Answers>,
-    questions: Mutex<HashMap<Name, Question>>,
+    questions: Mutex<HashMap<Access, Question>>,
     /// Wakes those who wait for an answer.
     news: watch::Sender<()>,
 }
@@ -71,12 +72,13 @@ impl Names {
     }
 
     /// The object for a new request.
-    pub async fn resolve(self: &Arc<Self>, name: &Name) -> Result<Layout, Problem> {
+    pub async fn resolve(self: &Arc<Self>, credentials: &Credentials) -> Result<Layout, Problem> {
         let (came, mut news) = (Instant::now(), self.news.subscribe());
         let mut early = None;
         loop {
             let is_late = came.elapsed() >= PATIENCE;
-            match self.standing(name, false) {
+            let (access, standing) = self.best_standing(credentials, false);
+            match standing {
                 // A login service's clock may be a little ahead.
                 Standing::Fresh(Err(it @ Problem::Refused(Refusal::TokenNotYetValid)))
                     if !is_late =>
@@ -86,19 +88,24 @@ impl Names {
                 Standing::Fresh(outcome) => return outcome,
                 Standing::StandsIn(layout) => return Ok(layout),
                 Standing::Ageing(layout) if came.elapsed() >= SHORT_PATIENCE => return Ok(layout),
-                _ if is_late => return Err(early.unwrap_or_else(|| self.hindrance(name))),
+                _ if is_late => return Err(early.unwrap_or_else(|| self.hindrance(access))),
                 _ => {}
             }
             let _looks_again = timeout(TICK, news.changed()).await;
         }
     }
 
-    /// Waits until a response may go on sending `layout` as `name`.
-    pub async fn allow(self: &Arc<Self>, name: &Name, layout: Layout) -> Result<(), Problem> {
+    /// Waits until a response may go on sending `layout`.
+    pub async fn allow(
+        self: &Arc<Self>,
+        credentials: &Credentials,
+        layout: Layout,
+    ) -> Result<(), Problem> {
         let (came, mut news) = (Instant::now(), self.news.subscribe());
         let mut began = came;
         loop {
-            match self.standing(name, true) {
+            let (access, standing) = self.best_standing(credentials, true);
+            match standing {
                 Standing::Fresh(Ok(it)) | Standing::Ageing(it) | Standing::StandsIn(it) => {
                     let is_same = it.object() == layout.object();
                     return is_same.then_some(()).ok_or(Problem::Refused(Refusal::Replaced));
@@ -108,7 +115,7 @@ impl Names {
                 }
                 Standing::Fresh(Err(problem)) => return Err(problem),
                 Standing::Unknown if began.elapsed() >= PATIENCE => {
-                    let problem = self.hindrance(name);
+                    let problem = self.hindrance(access);
                     if began.elapsed() >= patience_with(&problem) {
                         return Err(problem);
                     }
@@ -120,11 +127,16 @@ impl Names {
     }
 
     /// A download of `layout`, which passes on what edges tell it of `name`.
-    pub fn download(self: &Arc<Self>, name: &Name, layout: Layout, multicast: bool) -> Download {
-        let (names, name, mut unicast_bytes) = (self.clone(), name.clone(), 0);
-        self.fleet.download(&name, multicast).reveal_channel_keys().observe(move |event| {
+    pub fn download(
+        self: &Arc<Self>,
+        access: &Access,
+        layout: Layout,
+        multicast: bool,
+    ) -> Download {
+        let (names, access, mut unicast_bytes) = (self.clone(), access.clone(), 0);
+        self.fleet.download(&access, multicast).reveal_channel_keys().observe(move |event| {
             names.hear(event);
-            let renew = |service| lock(&names.answers).renew(now(), (&name, layout), service);
+            let renew = |service| lock(&names.answers).renew(now(), (&access, layout), service);
             match event {
                 Event::Key { ends, .. } => renew(Service::Key(*ends)),
                 Event::Progress(progress) => {
@@ -133,119 +145,164 @@ impl Names {
                         renew(Service::Block);
                     }
                 }
-                _ => {
-                    Problem::of_event(event).iter().for_each(|problem| names.doubt(&name, problem))
-                }
+                _ => Problem::of_event(event)
+                    .iter()
+                    .for_each(|problem| names.doubt(&access, problem)),
             }
         })
     }
 
     /// A download may learn of a ban before the last answer has run out.
-    pub fn doubt(&self, name: &Name, problem: &Problem) {
-        lock(&self.answers).doubt(now(), name, problem);
+    pub fn doubt(&self, access: &Access, problem: &Problem) {
+        lock(&self.answers).doubt(now(), access, problem);
     }
 
-    /// Changes some titles' tokens. `change` returns their names, whose refusals then no longer hold.
-    pub fn change_tokens<Changed: IntoIterator<Item = Name>>(
+    /// Changes some tokens. `change` returns their accesses, whose refusals then no longer hold.
+    pub fn change_tokens<Changed: IntoIterator<Item = Access>>(
         &self,
         change: impl FnOnce(&mut TitleTokens) -> Changed,
     ) {
         let changed = change(&mut lock(&self.fleet.tokens));
-        changed.into_iter().for_each(|name| lock(&self.answers).token_changed(&name));
+        changed.into_iter().for_each(|access| lock(&self.answers).token_changed(&access));
+    }
+
+    /// Never ends.
+    pub async fn watch_for_pauses(self: Arc<Self>) {
+        loop {
+            lock(&self.answers).note_running(now());
+            sleep(TICK).await;
+        }
+    }
+
+    /// The standing of an access that the fleet allows, or else of the first whose token it has not refused.
+    fn best_standing<'a>(
+        self: &Arc<Self>,
+        credentials: &'a Credentials,
+        is_urgent: bool,
+    ) -> (&'a Access, Standing) {
+        let rank = |(index, access)| {
+            // That marks its tokens as in use.
+            lock(&self.fleet.tokens).of(now(), access);
+            match lock(&self.answers).standing(now(), access) {
+                Standing::Fresh(Ok(_)) => Some((0, index)),
+                Standing::Ageing(_) | Standing::StandsIn(_) => Some((1, index)),
+                Standing::Fresh(Err(_)) | Standing::Unknown => None,
+            }
+        };
+        let allowed = credentials.accesses.iter().enumerate().filter_map(rank).min();
+        let mut refused = None;
+        for index in
+            allowed.map(|(_, index)| index).into_iter().chain(0..credentials.accesses.len())
+        {
+            let access = &credentials.accesses[index];
+            match self.standing(access, is_urgent) {
+                Standing::Fresh(Err(problem)) if problem.depends_on_the_token() => {
+                    // A header that is meant for a CDN says less than any other token's refusal.
+                    refused.take_if(|(_, first)| *first == Problem::Refused(Refusal::BadToken));
+                    refused.get_or_insert((access, problem));
+                }
+                standing => return (credentials.turn_to(index), standing),
+            }
+        }
+        let (access, problem) = refused.expect("a request has an access");
+        (access, Standing::Fresh(Err(problem)))
     }
 
     /// Asks the fleet too, if that is due.
-    fn standing(self: &Arc<Self>, name: &Name, is_urgent: bool) -> Standing {
+    fn standing(self: &Arc<Self>, access: &Access, is_urgent: bool) -> Standing {
         // A question leaves only after its answer is in, so one that has just ended is not put again.
         let (mut questions, now) = (lock(&self.questions), now());
-        // That marks its tokens as in use.
-        lock(&self.fleet.tokens).of(now, name);
-        let standing = lock(&self.answers).standing(now, name);
+        let standing = lock(&self.answers).standing(now, access);
         if matches!(standing, Standing::Fresh(_)) {
             return standing;
         }
-        if let Some(question) = questions.get_mut(name) {
+        if let Some(question) = questions.get_mut(access) {
             (question.needed, question.is_urgent) = (now, question.is_urgent || is_urgent);
         } else if is_urgent || questions.len() < MAX_QUESTIONS {
             let question = Question { queued: now, needed: now, is_urgent, ..Question::default() };
-            questions.insert(name.clone(), question);
+            questions.insert(access.clone(), question);
             self.start_next(&mut questions);
         }
         standing
     }
 
     /// Puts the next question, if there is room.
-    fn start_next(self: &Arc<Self>, questions: &mut HashMap<Name, Question>) {
+    fn start_next(self: &Arc<Self>, questions: &mut HashMap<Access, Question>) {
         let now = now();
         questions.retain(|_, it| it.is_running || now - it.needed < UNNEEDED);
         if questions.values().filter(|it| it.is_running).count() < AT_ONCE
-            && let Some((name, next)) = questions
+            && let Some((access, next)) = questions
                 .iter_mut()
                 .filter(|(_, it)| !it.is_running)
                 .min_by_key(|(_, it)| it.rank(now))
         {
             next.is_running = true;
-            tokio::spawn(self.clone().ask(name.clone(), next.queued));
+            tokio::spawn(self.clone().ask(access.clone(), next.queued));
         }
     }
 
-    fn must_make_way(&self, name: &Name) -> bool {
+    fn must_make_way(&self, access: &Access) -> bool {
         let questions = lock(&self.questions);
-        questions.get(name).is_some_and(|own| questions.values().any(|it| own.yields_to(now(), it)))
+        questions
+            .get(access)
+            .is_some_and(|own| questions.values().any(|it| own.yields_to(now(), it)))
     }
 
     /// What holds up the name's question, or else those that are ahead of it.
-    fn hindrance(&self, name: &Name) -> Problem {
+    fn hindrance(&self, access: &Access) -> Problem {
         let questions = lock(&self.questions);
         let of = |question: &Question| question.hindrance.clone().map(|(problem, _)| problem);
         let shared = || questions.values().filter_map(of).find(|problem| !problem.is_verdict());
-        questions.get(name).and_then(of).or_else(shared).unwrap_or(Problem::TooManyTitles)
+        questions.get(access).and_then(of).or_else(shared).unwrap_or(Problem::TooManyTitles)
     }
 
-    async fn ask(self: Arc<Self>, name: Name, queued: Time) {
-        let (is_early, mut outcome) = (now() - queued < NEWS_DELAY, self.look_up(&name).await);
+    async fn ask(self: Arc<Self>, access: Access, queued: Time) {
+        let (is_early, mut outcome) = (now() - queued < NEWS_DELAY, self.look_up(&access).await);
         // Another fleet may have taken a remembered address, and answer before the name server does.
         if matches!(outcome, Some(Err(Problem::Fleet(_)))) && self.fleet.forget_edges() {
             *lock(&self.first_edge) = FirstEdge::default();
-            outcome = self.look_up(&name).await;
+            outcome = self.look_up(&access).await;
         }
         if is_early && outcome == Some(Err(Problem::Refused(Refusal::UnknownTitle))) {
             sleep(queued + NEWS_DELAY - now()).await;
-            outcome = self.look_up(&name).await;
+            outcome = self.look_up(&access).await;
         }
-        let asked = self.question(&name, |question| question.asked).unwrap_or_default();
+        if matches!(outcome, Some(Ok(_))) {
+            self.change_tokens(|all| all.accept(now(), &access));
+        }
+        let asked = self.question(&access, |question| question.asked).unwrap_or_default();
         let is_given_up = outcome.is_none();
-        let is_unknown = lock(&self.answers).standing(now(), &name) == Standing::Unknown;
+        let is_unknown = lock(&self.answers).standing(now(), &access) == Standing::Unknown;
         match outcome {
             // A failure of the gateway's own, such as a lack of sockets, takes back no edge's word.
             Some(Err(problem)) if !problem.is_verdict() && !is_unknown => sleep(TICK).await,
             Some(outcome) => {
                 let mut answers = lock(&self.answers);
-                let is_renewed = asked < lock(&self.fleet.tokens).of(now(), &name).changed;
+                let is_renewed = asked < lock(&self.fleet.tokens).of(now(), &access).changed;
                 if !(is_renewed && outcome.as_ref().is_err_and(Problem::depends_on_the_token)) {
-                    answers.answer((asked, now()), &name, outcome);
+                    answers.answer((asked, now()), &access, outcome);
                 }
             }
             None => {}
         }
         let mut questions = lock(&self.questions);
-        if let Some(old) = questions.remove(&name).filter(|it| is_given_up && it.is_lacked) {
-            questions.insert(name, old.again(now()));
+        if let Some(old) = questions.remove(&access).filter(|it| is_given_up && it.is_lacked) {
+            questions.insert(access, old.again(now()));
         }
         self.start_next(&mut questions);
         self.news.send_replace(());
     }
 
     /// `None` if it was given up.
-    async fn look_up(self: &Arc<Self>, name: &Name) -> Option<Result<Layout, Problem>> {
+    async fn look_up(self: &Arc<Self>, access: &Access) -> Option<Result<Layout, Problem>> {
         let is_crowded = lock(&self.questions).values().any(|it| !it.is_running);
         let first = lock(&self.first_edge).choose(is_crowded);
-        let download = self.fleet.download(name, true).on_one_thread().dialling_first(first);
+        let download = self.fleet.download(access, true).on_one_thread().dialling_first(first);
         let (control, (done, mut outcome)) = (download.control(), oneshot::channel());
         control.set_priority(i32::MAX);
-        self.question(name, |it| (it.asked, it.hindrance) = (now(), None));
-        let (names, its_name) = (self.clone(), name.clone());
-        let run = move || _ = done.send(names.run(&its_name, download, first));
+        self.question(access, |it| (it.asked, it.hindrance) = (now(), None));
+        let (names, its_access) = (self.clone(), access.clone());
+        let run = move || _ = done.send(names.run(&its_access, download, first));
         if let Err(failed) = thread::Builder::new().name("question".into()).spawn(run) {
             return Some(Err(Problem::Local(failed.to_string())));
         }
@@ -254,9 +311,9 @@ impl Names {
                 return outcome.ok()?;
             }
             let (may_go_on, hindrance) =
-                self.question(name, |it| (it.may_go_on(now()), it.hindrance.clone()))?;
+                self.question(access, |it| (it.may_go_on(now()), it.hindrance.clone()))?;
             match hindrance {
-                _ if !may_go_on || self.must_make_way(name) => control.cancel(),
+                _ if !may_go_on || self.must_make_way(access) => control.cancel(),
                 Some((problem, since)) if problem.is_silence() => {
                     // A path that takes no new connection may still carry a download's.
                     let heard = Line::of_process().edge_heard();
@@ -271,7 +328,7 @@ impl Names {
 
     fn run(
         &self,
-        name: &Name,
+        access: &Access,
         download: Download,
         first: Option<SocketAddr>,
     ) -> Option<Result<Layout, Problem>> {
@@ -283,7 +340,7 @@ impl Names {
                 && Problem::Refused(why).is_about_the_token()
             {
                 tracing::warn!(reason = %why, "trying again with another token");
-                self.question(name, |question| question.tries_another_token(now()));
+                self.question(access, |question| question.tries_another_token(now()));
             }
             match (Problem::of_event(&event), event) {
                 (Some(problem), _) if problem.is_verdict() => {
@@ -291,11 +348,11 @@ impl Names {
                     control.cancel();
                 }
                 (Some(problem), _) => {
-                    _ = self.question(name, |question| question.hinder(now(), problem))
+                    _ = self.question(access, |question| question.hinder(now(), problem))
                 }
                 (None, Event::Connected(edge)) => {
                     reached = Some(edge);
-                    self.question(name, Question::connected);
+                    self.question(access, Question::connected);
                 }
                 _ => {}
             }
@@ -316,8 +373,8 @@ impl Names {
         }
     }
 
-    fn question<T>(&self, name: &Name, with: impl FnOnce(&mut Question) -> T) -> Option<T> {
-        lock(&self.questions).get_mut(name).map(with)
+    fn question<T>(&self, access: &Access, with: impl FnOnce(&mut Question) -> T) -> Option<T> {
+        lock(&self.questions).get_mut(access).map(with)
     }
 }
 

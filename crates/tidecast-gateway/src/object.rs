@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
 use tidecast_console::{
-    Control, Download, Error, Event, FileSink, Layout, Name, Progress, ProvenReader, Sink,
-    SinkError, Wait,
+    Control, Download, Error, Event, FileSink, Layout, Progress, ProvenReader, Sink, SinkError,
+    Wait,
 };
 use tokio::sync::{OwnedSemaphorePermit, watch};
 
+use crate::access::Access;
 use crate::demand::{Demand, Need};
 use crate::lock;
 use crate::memory::Memory;
@@ -32,7 +33,8 @@ const LARGE_BYTES: u64 = 64 << 20;
 const STARTING: Duration = Duration::from_millis(500);
 
 pub(crate) struct Object {
-    pub name: Name,
+    /// That of the request which started its download.
+    pub access: Access,
     pub layout: Layout,
     pub control: Control,
     state: watch::Sender<State>,
@@ -50,8 +52,8 @@ pub(crate) struct State {
     opened: Option<Instant>,
     /// Why no block is coming, while the download keeps trying.
     pub hindrance: Option<Problem>,
-    /// The last refusal that left the download with no token to try.
-    token_refusal: Option<Problem>,
+    /// The refusal that has left the download with no token to try.
+    pub token_refusal: Option<Problem>,
     /// Why no block will come.
     pub failure: Option<Problem>,
 }
@@ -59,6 +61,7 @@ pub(crate) struct State {
 impl State {
     /// Notes what an event says of the hindrance, and returns whether it says anything.
     fn hear(&mut self, event: &Event) -> bool {
+        self.token_refusal.take_if(|_| matches!(event, Event::Connected(_)));
         self.hindrance = match event {
             Event::Connected(_) | Event::Waiting(Wait::Turn | Wait::Storage | Wait::Cap) => None,
             // The refusal is told once, and news of blocks that came before it may have cleared it.
@@ -93,13 +96,13 @@ impl Object {
     /// Opens what `folder` has of the object, and downloads the rest. When the disk is full,
     /// `make_room` removes something toward the bytes that are needed, or says why it can't.
     pub fn start(
-        (name, layout): (&Name, Layout),
+        (access, layout): (&Access, Layout),
         folder: PathBuf,
         (download, metrics): (impl Fn() -> Download + Send + 'static, Arc<Metrics>),
         make_room: impl Fn(u64) -> Result<(), Problem> + Send + 'static,
     ) -> io::Result<Arc<Self>> {
         let first = download();
-        let object = Self::new((name, layout), first.control());
+        let object = Self::new((access, layout), first.control());
         let this = object.clone();
         thread::Builder::new().name("download".into()).spawn(move || {
             let has_begun = || this.state.borrow().reader.is_some();
@@ -115,7 +118,7 @@ impl Object {
                 // A link that leads nowhere would fail the next download too.
                 let was_deleted = has_begun() || !has_link(&folder);
                 let problem = if is_gone && was_deleted { Problem::Restarting } else { error.into() };
-                tracing::info!(title = this.name.as_str(), %problem, "a download ended early");
+                tracing::info!(title = this.access.name.as_str(), %problem, "a download ended early");
                 this.fail(problem);
                 if is_gone {
                     // A deleted file takes its room for as long as a paused response could read it.
@@ -129,12 +132,12 @@ impl Object {
 
     /// Fetches into memory whatever one response wants, until its lease ends. It keeps `place` until then.
     pub fn in_memory(
-        (name, layout): (&Name, Layout),
+        (access, layout): (&Access, Layout),
         (download, metrics): (Download, Arc<Metrics>),
         place: OwnedSemaphorePermit,
     ) -> io::Result<Lease> {
         let (this, mut memory) =
-            (Self::new((name, layout), download.control()), Memory::new(layout));
+            (Self::new((access, layout), download.control()), Memory::new(layout));
         this.demand().is_in_memory = true;
         this.set_reader(Reader::Memory(memory.clone()));
         let lease = this.lease();
@@ -147,10 +150,10 @@ impl Object {
         Ok(lease)
     }
 
-    fn new((name, layout): (&Name, Layout), control: Control) -> Arc<Self> {
+    fn new((access, layout): (&Access, Layout), control: Control) -> Arc<Self> {
         control.set_only_wanted(true);
         Arc::new(Self {
-            name: name.clone(),
+            access: access.clone(),
             layout,
             control,
             state: watch::Sender::default(),
@@ -273,7 +276,8 @@ impl Object {
         download: Download,
         metrics: &Metrics,
     ) -> Result<(), Error> {
-        let (download, title) = (download.expect_hash(self.layout.object()), self.name.as_str());
+        let (download, title) =
+            (download.expect_hash(self.layout.object()), self.access.name.as_str());
         let mut counted = Progress::default();
         let summary = download.run(sink, &mut |event| match event {
             Event::Progress(progress) => _ = self.state.send_if_modified(|state| {

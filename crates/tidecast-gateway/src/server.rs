@@ -12,12 +12,13 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_tcp_user_timeout;
-use tidecast_console::{Layout, Name};
+use tidecast_console::Layout;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::access::{Access, Credentials};
 use crate::body::{Body, Cut, Piece, STUCK, Writer, proven_until};
 use crate::hosts::Hosts;
 use crate::names::{Names, PATIENCE};
@@ -70,6 +71,7 @@ impl Gateway {
         let (mut connections, mut upkeep) = (JoinSet::new(), JoinSet::new());
         let mut refused = JoinSet::new();
         upkeep.spawn(self.clone().review());
+        upkeep.spawn(self.names.clone().watch_for_pauses());
         loop {
             tokio::select! {
                 accepted = listener.accept(), if refused.len() < MAX_CONNECTIONS => match accepted {
@@ -181,8 +183,9 @@ impl Gateway {
         }
         let name = selection::name(head.uri.path())?;
         let asked = Instant::now();
-        self.token_source.take_for_request(&self.names, &name, &head.headers).await;
-        let layout = self.names.resolve(&name).await?;
+        let credentials = self.token_source.credentials(&self.names, &name, &head.headers).await;
+        let credentials = Arc::new(credentials);
+        let layout = self.names.resolve(&credentials).await?;
         let etag = response::etag(&layout);
         let selection = selection::select(&head.method, &head.headers, &etag, layout.length())?;
         let (mut response, pieces) = response::selected(&layout, &selection);
@@ -198,7 +201,7 @@ impl Gateway {
         let deadline = asked + FIRST_BYTE;
         let is_part = matches!(selection, Selection::Ranges(_))
             && ranges.iter().all(|range| *range != (0..layout.length()));
-        let mut lease = self.lease((&name, layout), deadline, is_part).await?;
+        let mut lease = self.lease((credentials.in_use(), layout), deadline, is_part).await?;
         let is_open = |state: &State| state.reader.is_some() || state.failure.is_some();
         let _the_writer_says_why =
             timeout_at(deadline, lease.state.wait_for(is_open)).await.is_err();
@@ -213,7 +216,7 @@ impl Gateway {
         let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
         let (mut writer, body) = Writer::new(
             self.clone(),
-            (name.clone(), ends, client, asked),
+            (credentials.clone(), ends, client, asked),
             lease,
             ranges,
             is_hurried,
@@ -221,28 +224,28 @@ impl Gateway {
         writer
             .begin(deadline, is_part)
             .await
-            .inspect_err(|problem| self.names.doubt(&name, problem))?;
+            .inspect_err(|problem| self.names.doubt(credentials.in_use(), problem))?;
         *response.body_mut() = body;
-        tokio::spawn(self.clone().send((name, layout), writer, pieces, hang_up.clone()));
+        tokio::spawn(self.clone().send((credentials, layout), writer, pieces, hang_up.clone()));
         Ok(response)
     }
 
     /// Writes a body, and watches for a ban until its last byte is in the socket.
     async fn send(
         self: Arc<Self>,
-        (name, layout): (Name, Layout),
+        (credentials, layout): (Arc<Credentials>, Layout),
         writer: Writer,
         pieces: Vec<Piece>,
         hang_up: Arc<Notify>,
     ) {
         let (unwritten, mut outcome) = (writer.unwritten.clone(), writer.write(pieces).await);
         if let Err(Cut::Problem(problem)) = &outcome {
-            self.names.doubt(&name, problem);
+            self.names.doubt(credentials.in_use(), problem);
         }
         let ban = async {
             loop {
                 sleep(REVIEW_INTERVAL / 2).await;
-                if let Err(problem) = self.names.allow(&name, layout).await {
+                if let Err(problem) = self.names.allow(&credentials, layout).await {
                     return problem;
                 }
             }
@@ -265,7 +268,7 @@ impl Gateway {
                 "its client has stopped reading".into()
             }
         };
-        tracing::warn!(title = name.as_str(), problem = %why, "a response was cut short");
+        tracing::warn!(title = credentials.in_use().name.as_str(), problem = %why, "a response was cut short");
         self.metrics.cut_responses.inc();
     }
 
@@ -274,7 +277,7 @@ impl Gateway {
     /// away before `deadline`.
     pub(crate) async fn lease(
         self: &Arc<Self>,
-        title: (&Name, Layout),
+        title: (&Access, Layout),
         deadline: Instant,
         must_be_served: bool,
     ) -> Result<Lease, Problem> {
@@ -294,27 +297,30 @@ impl Gateway {
 
     pub(crate) async fn lease_stored(
         self: &Arc<Self>,
-        (name, layout): (&Name, Layout),
+        (access, layout): (&Access, Layout),
         deadline: Instant,
     ) -> Result<Lease, Problem> {
-        let (gateway, name) = (self.clone(), name.clone());
+        let (gateway, access) = (self.clone(), access.clone());
         let lease = spawn_blocking(move || {
-            gateway.store.lease((&gateway.names, &gateway.metrics), &name, layout)
+            gateway.store.lease((&gateway.names, &gateway.metrics), &access, layout)
         });
         // Making room for a title may take a slow disk a long time.
         let lease = timeout_at(deadline + RETRY, lease).await.or(Err(Problem::NoRoom))?;
         lease.map_err(|failed| Problem::Local(failed.to_string()))?
     }
 
-    pub(crate) fn lease_memory(&self, (name, layout): (&Name, Layout)) -> Result<Lease, Problem> {
+    pub(crate) fn lease_memory(
+        &self,
+        (access, layout): (&Access, Layout),
+    ) -> Result<Lease, Problem> {
         let place = self.in_memory.clone().try_acquire_owned().or(Err(Problem::TooManyTitles))?;
         tracing::info!(
-            title = name.as_str(),
+            title = access.name.as_str(),
             "the store has no room, so a response comes by unicast"
         );
         self.metrics.unstored.inc();
-        let download = self.names.download(name, layout, false);
-        Object::in_memory((name, layout), (download, self.metrics.clone()), place)
+        let download = self.names.download(access, layout, false);
+        Object::in_memory((access, layout), (download, self.metrics.clone()), place)
             .map_err(|failed| Problem::Local(failed.to_string()))
     }
 }

@@ -79,7 +79,7 @@ impl Metrics {
             self.sent_bytes.get(),
         );
         let mut objects = store.open_objects();
-        objects.sort_by(|a, b| a.name.cmp(&b.name));
+        objects.sort_by(|a, b| a.access.name.cmp(&b.access.name));
         for object in objects {
             let (state, length) = (object.state(), object.layout.length());
             let proven = match &state.reader {
@@ -106,7 +106,7 @@ impl Metrics {
             };
             let received = proven.max(object.control.progress().received_bytes);
             let _infallible =
-                writeln!(page, "{}: {received} of {length} bytes, {doing}", object.name);
+                writeln!(page, "{}: {received} of {length} bytes, {doing}", object.access.name);
         }
         page
     }

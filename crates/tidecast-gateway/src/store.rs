@@ -13,8 +13,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use tidecast_console::{Layout, Name, Room};
+use tidecast_console::{Layout, Room};
 
+use crate::access::Access;
 use crate::lock;
 use crate::names::Names;
 use crate::object::{FILE, Lease, Object};
@@ -71,7 +72,7 @@ impl Store {
     pub(crate) fn lease(
         self: &Arc<Self>,
         (names, metrics): (&Arc<Names>, &Arc<Metrics>),
-        name: &Name,
+        access: &Access,
         layout: Layout,
     ) -> Result<Lease, Problem> {
         let (hash, mut entries) = (layout.object().to_string(), lock(&self.entries));
@@ -104,13 +105,14 @@ impl Store {
             open: None,
         };
         let entry = entries.entry(hash.clone()).or_insert(entry);
-        let (names, its_name) = (names.clone(), name.clone());
-        let download = move || names.download(&its_name, layout, multicast);
+        let (names, its_access) = (names.clone(), access.clone());
+        let download = move || names.download(&its_access, layout, multicast);
         let make_room = move |needed| {
             let store = store.upgrade().ok_or(Problem::Stopped)?;
             store.free_disk(&mut lock(&store.entries), &hash, needed)
         };
-        let object = Object::start((name, layout), folder, (download, metrics.clone()), make_room);
+        let object =
+            Object::start((access, layout), folder, (download, metrics.clone()), make_room);
         Ok(entry.open.insert(object.map_err(unusable)?).lease())
     }
 

@@ -1,98 +1,163 @@
-//! Keeps each title's tokens apart, so that no verdict for one title costs another its token.
+//! Keeps the tokens of each [`Access`] apart, so that no verdict on one costs another its token.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use tidecast_console::{Name, Tokens};
+use tidecast_wire::message::MAX_TOKEN_LEN;
 use tidecast_wire::time::Time;
 use tidecast_wire::token::token_mark;
 
+use crate::access::{Access, Credentials, Holder};
+use crate::bearer::Bearer;
+
 /// This is more than can be read at once, so no running response loses its tokens.
-const MAX_TITLES: usize = 2048;
-/// A running response uses its title's tokens more often than this.
+const MAX_ACCESSES: usize = 4096;
+/// A running response uses its tokens more often than this.
 const IN_USE: Duration = Duration::from_secs(10);
 
 pub(crate) struct TitleTokens {
     /// The token for a title that has none of its own, and the last few of those, which a new title starts with.
     default: String,
     defaults: Tokens,
-    titles: HashMap<Name, Title>,
+    by_access: HashMap<Access, Held>,
+    clients: u64,
 }
 
-pub(crate) struct Title {
+pub(crate) struct Held {
     pub tokens: Tokens,
     /// The mark of its newest token, and since when that is.
     newest: u64,
     pub changed: Time,
     used: Time,
-    /// The token that was last named for it, and what its file last held.
-    own: Option<String>,
+    was_accepted: bool,
+    /// If it is the gateway's, what its title's file last held.
     filed: Option<String>,
+    /// If it is a client's, its one token, and the text of that until an edge has accepted it.
+    bearer: Option<Bearer>,
+    unjudged: Option<String>,
 }
 
 impl TitleTokens {
     pub fn new(default: String) -> Self {
-        Self { defaults: Tokens::new(&default), default, titles: HashMap::new() }
+        Self { defaults: Tokens::new(&default), default, by_access: HashMap::new(), clients: 0 }
     }
 
-    pub fn of(&mut self, now: Time, name: &Name) -> &mut Title {
-        if self.titles.len() >= MAX_TITLES && !self.titles.contains_key(name) {
-            let oldest = self.titles.values().map(|title| title.used).min();
-            self.titles.retain(|_, title| Some(title.used) != oldest);
+    /// A client's access that has been forgotten comes back with no token.
+    pub fn of(&mut self, now: Time, access: &Access) -> &mut Held {
+        if self.by_access.len() >= MAX_ACCESSES && !self.by_access.contains_key(access) {
+            let worth = |held: &Held| (held.was_accepted && now - held.used < IN_USE, held.used);
+            let least = self.by_access.values().map(worth).min();
+            self.by_access.retain(|_, held| Some(worth(held)) != least);
         }
-        let title = self.titles.entry(name.clone()).or_insert_with(|| {
-            let tokens = self.defaults.for_another_title();
-            let newest = token_mark(&self.default);
-            Title { tokens, newest, changed: Time::default(), used: now, own: None, filed: None }
+        let held = self.by_access.entry(access.clone()).or_insert_with(|| match access.holder {
+            Holder::Gateway => Held::new(self.defaults.for_another_title(), &self.default),
+            Holder::Client(_) => Held::new(Tokens::new(""), ""),
         });
-        title.used = now;
-        title
+        held.used = now;
+        held
     }
 
-    /// A request's token is its `header`'s, or else its title's file's, or else the default. Returns
-    /// whether that is a change.
-    pub fn request(
-        &mut self,
-        now: Time,
-        name: &Name,
-        header: Option<String>,
-        filed: Option<String>,
-    ) -> bool {
-        let default = self.default.clone();
-        let title = self.of(now, name);
-        (title.own, title.filed) = (header.or(filed.clone()), filed);
-        title.renew(now, &title.own.clone().unwrap_or(default))
+    /// A request is served by its `header`'s token, or else by the gateway's own.
+    pub fn credentials(&mut self, now: Time, name: &Name, header: Option<&str>) -> Credentials {
+        let own = Access::of_gateway(name);
+        let has_own = self.of(now, &own).filed.is_some() || !self.default.is_empty();
+        let clients = header.map(|token| self.access_of(now, name, token));
+        let own = (has_own || clients.is_none()).then_some(own);
+        Credentials::new(clients.into_iter().chain(own).collect())
+    }
+
+    /// The oldest access that has this token, since that is the one whose download may be running.
+    fn access_of(&mut self, now: Time, name: &Name, token: &str) -> Access {
+        let bearer = Bearer::new(token);
+        let same = self.clients_of(name).filter(|(_, other)| other.is(&bearer));
+        if let Some(holder) = same.map(|(holder, _)| holder).min() {
+            return Access { name: name.clone(), holder };
+        }
+        self.clients += 1;
+        let access = Access { name: name.clone(), holder: Holder::Client(self.clients) };
+        let held = self.of(now, &access);
+        held.tokens.replace(token);
+        held.bearer = Some(bearer);
+        held.unjudged = (token.len() <= MAX_TOKEN_LEN).then(|| token.to_owned());
+        access
+    }
+
+    fn clients_of(&self, name: &Name) -> impl Iterator<Item = (Holder, &Bearer)> {
+        let of_title = self.by_access.iter().filter(move |(access, _)| access.name == *name);
+        of_title.filter_map(|(access, held)| Some((access.holder, held.bearer.as_ref()?)))
+    }
+
+    /// An edge has accepted an access's token. A client's then renews its holder's others for
+    /// the title, which are returned.
+    pub fn accept(&mut self, now: Time, access: &Access) -> Vec<Access> {
+        let held = self.of(now, access);
+        held.was_accepted = true;
+        let Some((token, bearer)) = held.unjudged.take().zip(held.bearer.clone()) else {
+            return Vec::new();
+        };
+        let earlier = self.clients_of(&access.name).filter(|(_, other)| bearer.renews(other));
+        let mut renewed =
+            Vec::from_iter(earlier.map(|(holder, _)| Access { holder, ..access.clone() }));
+        // Anyone can write a token that claims to be this holder's.
+        renewed.retain(|access| {
+            let held = self.by_access.get_mut(access).filter(|held| held.was_accepted);
+            held.is_some_and(|held| {
+                held.tokens.replace(&token);
+                (held.bearer, held.changed) = (Some(bearer.clone()), now);
+                true
+            })
+        });
+        renewed
+    }
+
+    /// Takes in what a title's file holds at a request. With no file it has the default. Returns whether
+    /// that is a change.
+    pub fn request(&mut self, now: Time, name: &Name, filed: Option<String>) -> bool {
+        let token = filed.clone().unwrap_or_else(|| self.default.clone());
+        let held = self.of(now, &Access::of_gateway(name));
+        held.filed = filed;
+        held.renew(now, &token)
     }
 
     /// Takes in what a title's file holds between its requests, and returns whether that is a change.
-    pub fn refile(&mut self, now: Time, name: &Name, filed: String) -> bool {
-        let title = self.titles.get_mut(name).filter(|it| it.filed.as_ref() != Some(&filed));
-        title.is_some_and(|title| {
-            (title.own, title.filed) = (Some(filed.clone()), Some(filed.clone()));
-            title.renew(now, &filed)
+    pub fn refile(&mut self, now: Time, access: &Access, filed: String) -> bool {
+        let held = self.by_access.get_mut(access).filter(|it| it.filed.as_ref() != Some(&filed));
+        held.is_some_and(|held| {
+            held.filed = Some(filed.clone());
+            held.renew(now, &filed)
         })
     }
 
-    /// Gives every title a new default, behind any token of its own, and returns their names.
-    pub fn renew_default(&mut self, now: Time, token: String) -> Vec<Name> {
+    /// Gives every title a new default, behind its file's token, and returns the gateway's accesses.
+    pub fn renew_default(&mut self, now: Time, token: String) -> Vec<Access> {
         self.defaults.renew(&token);
         self.default = token;
-        for title in self.titles.values_mut() {
-            title.renew(now, &self.default);
-            if let Some(own) = title.own.clone() {
-                title.renew(now, &own);
+        let own = self.by_access.iter_mut().filter(|(access, _)| access.holder == Holder::Gateway);
+        let renew = |(access, held): (&Access, &mut Held)| {
+            held.renew(now, &self.default);
+            if let Some(filed) = held.filed.clone() {
+                held.renew(now, &filed);
             }
-        }
-        self.titles.keys().cloned().collect()
+            access.clone()
+        };
+        own.map(renew).collect()
     }
 
-    pub fn in_use(&self, now: Time) -> Vec<Name> {
-        let used = self.titles.iter().filter(|(_, title)| now - title.used < IN_USE);
-        used.map(|(name, _)| name.clone()).collect()
+    /// The gateway's own accesses that requests have had lately.
+    pub fn own_in_use(&self, now: Time) -> Vec<Access> {
+        let used = self.by_access.iter().filter(|(_, held)| now - held.used < IN_USE);
+        used.map(|(access, _)| access).filter(|it| it.holder == Holder::Gateway).cloned().collect()
     }
 }
 
-impl Title {
+impl Held {
+    fn new(tokens: Tokens, newest: &str) -> Self {
+        let (changed, used, was_accepted, filed, bearer, unjudged) = Default::default();
+        let newest = token_mark(newest);
+        Self { tokens, newest, changed, used, was_accepted, filed, bearer, unjudged }
+    }
+
     fn renew(&mut self, now: Time, token: &str) -> bool {
         let is_new = std::mem::replace(&mut self.newest, token_mark(token)) != self.newest;
         if is_new {
@@ -100,5 +165,43 @@ impl Title {
             self.changed = now;
         }
         is_new
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+
+    use super::*;
+
+    fn access(all: &mut TitleTokens, subject: &str, expires: u64) -> Access {
+        let claims =
+            BASE64_URL_SAFE_NO_PAD.encode(format!(r#"{{"sub":"{subject}","exp":{expires}}}"#));
+        let (name, token) = ("game".parse().unwrap(), format!("e30.{claims}.c2ln"));
+        let now = Time(Duration::from_micros(all.clients));
+        let accesses = all.credentials(now, &name, Some(&token)).accesses;
+        let [only] = accesses.try_into().expect("the gateway has no token of its own");
+        only
+    }
+
+    #[test]
+    fn a_token_that_no_edge_accepted_is_not_renewed_by_the_holder_that_it_claims() {
+        let mut all = TitleTokens::new(String::new());
+        let [genuine, _forged, renewal] =
+            [10, 20, 30].map(|expires| access(&mut all, "alice", expires));
+        assert_eq!(all.accept(Time::default(), &genuine), []);
+        assert_eq!(all.accept(Time::default(), &renewal), std::slice::from_ref(&genuine));
+        assert_eq!(access(&mut all, "alice", 30), genuine);
+        assert_ne!(access(&mut all, "alice", 10), genuine, "the old token stands by itself");
+    }
+
+    #[test]
+    fn no_run_of_false_tokens_pushes_out_a_running_responses() {
+        let mut all = TitleTokens::new(String::new());
+        let reader = access(&mut all, "alice", 10);
+        all.accept(Time::default(), &reader);
+        (0..MAX_ACCESSES as u64 + 9).for_each(|number| drop(access(&mut all, "mallory", number)));
+        assert_eq!(access(&mut all, "alice", 10), reader);
+        assert!(all.by_access.len() <= MAX_ACCESSES);
     }
 }

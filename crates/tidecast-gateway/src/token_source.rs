@@ -13,6 +13,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use crate::access::{Access, Credentials};
 use crate::lock;
 use crate::names::Names;
 
@@ -40,17 +41,24 @@ impl TokenSource {
         }
     }
 
-    /// Gives a title the token that its request is to use.
-    pub async fn take_for_request(&self, names: &Arc<Names>, name: &Name, headers: &HeaderMap) {
+    /// The tokens by which a request may be served.
+    pub async fn credentials(
+        &self,
+        names: &Arc<Names>,
+        name: &Name,
+        headers: &HeaderMap,
+    ) -> Credentials {
         self.catch_up().await;
-        let header = headers.typed_get::<Authorization<Bearer>>().map(|it| it.token().to_owned());
+        let header = headers.typed_get::<Authorization<Bearer>>();
         let mut filed = None;
         if names.fleet.token_files.is_some() {
             let (names, name) = (names.clone(), name.clone());
             let read = spawn_blocking(move || names.fleet.token_files.as_ref()?(&name));
             filed = timeout(PATIENCE, read).await.ok().and_then(Result::ok).flatten();
         }
-        names.change_tokens(|all| all.request(now(), name, header, filed).then(|| name.clone()));
+        names
+            .change_tokens(|all| all.request(now(), name, filed).then(|| Access::of_gateway(name)));
+        lock(&names.fleet.tokens).credentials(now(), name, header.as_ref().map(|it| it.token()))
     }
 
     /// Waits for a look that begins after this call.
@@ -65,9 +73,9 @@ impl TokenSource {
 /// Renews the titles that are being read from their own files. It may wait for the disk.
 pub(crate) fn read_files(names: &Names) {
     let Some(read) = &names.fleet.token_files else { return };
-    let in_use = lock(&names.fleet.tokens).in_use(now());
-    for (filed, name) in in_use.into_iter().filter_map(|name| Some((read(&name)?, name))) {
-        names.change_tokens(|all| all.refile(now(), &name, filed).then_some(name));
+    let in_use = lock(&names.fleet.tokens).own_in_use(now());
+    for (filed, access) in in_use.into_iter().filter_map(|it| Some((read(&it.name)?, it))) {
+        names.change_tokens(|all| all.refile(now(), &access, filed).then_some(access));
     }
 }
 

@@ -74,6 +74,14 @@ impl Tokens {
         }
     }
 
+    /// Puts a token that an edge has accepted for this title in the place of all the others.
+    pub fn replace(&self, text: &str) {
+        self.renew(text);
+        let mut all = self.held();
+        let earlier = all.len() - 1;
+        all.drain(..earlier);
+    }
+
     /// Takes in an edge's word on a token. One that it accepts replaces all that came before.
     pub(super) fn judge(&self, mark: u64, verdict: Verdict) {
         let mut all = self.held();

@@ -64,3 +64,36 @@ fn a_token_that_came_before_its_key_outlasts_any_number_for_other_titles() {
     work.run("token-key add --fleet fleet red.pub --platform red --title-prefix game");
     wait_for("the title", || gateway.status("game") == 200);
 }
+
+fn bearer(work: &Workdir, holder: &str) -> String {
+    format!("Authorization: Bearer {}", work.run(&format!("token --fleet fleet {holder}")).trim())
+}
+
+#[test]
+fn one_clients_token_admits_no_other_client() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("game", 1000);
+    issue_token(&work, "den --title other");
+    let gateway = Gateway::start(&work, "");
+    let status = |header: &str| gateway.request("game", &["-H", header]).status;
+    let [buyer, thief, neighbour] =
+        ["buyer", "thief", "neighbour --title demo"].map(|holder| bearer(&work, holder));
+    work.run("revoke --fleet fleet thief");
+    for other in ["Accept: */*", "Authorization: Bearer nonsense", &thief, &neighbour] {
+        assert_eq!([status(&buyer), status(other)], [200, 403], "{other}");
+    }
+}
+
+#[test]
+fn a_response_outlasts_the_token_of_the_housemate_who_began_its_download() {
+    let (work, _up) = Workdir::with_fleet();
+    let hash = work.publish("game", 12_000_000);
+    issue_token(&work, "den --title other");
+    let gateway = Gateway::start(&work, "--max-rate 4Mbit");
+    let [alice, bob] = ["alice", "bob --valid-for 12s"].map(|holder| bearer(&work, holder));
+    assert_eq!(gateway.request("game", &["-r", "0-99", "-H", &bob]).status, 206);
+    let mut reading = gateway.begin("game", &["-H", &alice]);
+    gateway.request("game", &["--head", "-H", &bob]);
+    reading.succeed();
+    assert_eq!(work.hash("game.copy"), hash);
+}
