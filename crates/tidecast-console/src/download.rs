@@ -50,6 +50,7 @@ pub struct Download {
     on_one_thread: bool,
     hurries_all_wanted: bool,
     takes_wanted_on_top: bool,
+    outwaits_expiry: bool,
     settings: Settings,
     observer: Observer,
 }
@@ -123,6 +124,7 @@ impl Download {
             on_one_thread: false,
             hurries_all_wanted: false,
             takes_wanted_on_top: false,
+            outwaits_expiry: false,
             observer: Box::new(|_| {}),
         }
     }
@@ -148,6 +150,11 @@ impl Download {
     pub fn sharing_tokens(self, tokens: &Tokens) -> Self {
         self.control.set_tokens(tokens.clone());
         self
+    }
+
+    /// Waits for ever for a token in place of one that has expired. Otherwise only a download that has begun does.
+    pub fn outwaiting_expiry(self) -> Self {
+        Self { outwaits_expiry: true, ..self }
     }
 
     /// Takes over the handle of an earlier download of the title, with its tokens and its wishes.
@@ -287,6 +294,9 @@ impl Download {
             let place = self.line.join(now(), socket.waker());
             let mut client = Client::new(now(), config);
             client.share_tokens(self.control.tokens(), crate::expiry::guess_life);
+            if self.outwaits_expiry {
+                client.outwait_expiry();
+            }
             if self.takes_wanted_on_top {
                 client.take_wanted_on_top();
             }

@@ -314,6 +314,11 @@ impl Client {
         self.download.share_tokens(tokens, guess_life);
     }
 
+    /// Waits for ever for a token in place of one that has expired, even if the download has not begun.
+    pub fn outwait_expiry(&mut self) {
+        self.download.token.is_patient = true;
+    }
+
     /// Puts out [`Event::TokenExpiring`] if that is due, and returns when it will be. It is for a
     /// client that has hung up, as [`Self::handle_timeout`] does the same.
     pub fn warn_of_expiry(&mut self, now: Time) -> Option<Time> {

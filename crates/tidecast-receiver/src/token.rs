@@ -42,6 +42,8 @@ pub(crate) type GuessLife = fn(&str) -> Option<Duration>;
 pub(crate) struct Token {
     pub tokens: Tokens,
     pub guess_life: Option<GuessLife>,
+    /// Whether it is to outwait an expiry even before it has begun.
+    pub is_patient: bool,
     /// The hello's token, or the last renewal that its edge accepted.
     in_use: u64,
     /// A renewal that has no answer yet.
@@ -150,7 +152,7 @@ impl Token {
         } else {
             let may_pass = reason != Revoked && (has_begun || refused_as(TokenExpired).is_some());
             self.awaited = may_pass.then_some((reason, now + RENEWAL_WAIT));
-            self.outwaits = has_begun && reason == TokenExpired;
+            self.outwaits = (has_begun || self.is_patient) && reason == TokenExpired;
             may_pass.then_some(RENEWAL_WAIT)
         }
     }

@@ -263,3 +263,13 @@ fn a_token_that_is_first_judged_as_expired_is_warned_of_and_cannot_spin() {
     };
     assert_eq!(Vec::from_iter((0..40).filter(renews)), [0, 15, 30]);
 }
+
+#[test]
+fn a_download_that_has_not_begun_outwaits_an_expiry_only_if_it_is_told_to() {
+    for is_patient in [false, true] {
+        let mut token = Token { is_patient, ..Token::new("an.old.one") };
+        token.for_hello(at(0));
+        assert_eq!(token.refused(at(0), TokenExpired, false), Some(RENEWAL_WAIT));
+        assert_eq!(token.given_up(at(3600)), (!is_patient).then_some(TokenExpired));
+    }
+}

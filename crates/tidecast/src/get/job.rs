@@ -63,12 +63,15 @@ pub struct Got {
 }
 
 impl Job {
-    pub fn new(way: Way, options: Options, reuse: Option<&Path>) -> Result<Self> {
+    pub fn new(way: Way, options: Options, reuse: Option<&Path>, waits: bool) -> Result<Self> {
         let sockets = &tidecast_fabric::FabricSockets;
         if matches!(way, Way::Folder | Way::Preload) {
             return Ok(Self::Install(way, Install::new(options).with_sockets(sockets).into()));
         }
         let mut download = Download::new(options).with_sockets(sockets);
+        if waits {
+            download = download.outwaiting_expiry();
+        }
         if let Some(path) = reuse {
             let old =
                 open_old_version(path).with_context(|| format!("can't reuse {}", path.display()));

@@ -139,7 +139,7 @@ impl Get {
         interrupt: &Interrupt,
         tokens: &mut Tokens,
     ) -> Result<(Outcome, Duration)> {
-        let job = Job::new(way, self.options(tokens.token()?)?, self.reuse.as_deref())?;
+        let job = Job::new(way, self.options(tokens.token()?)?, self.reuse.as_deref(), self.wait)?;
         let control = job.handle(self.max_rate.map(|rate| rate.0));
         let (tell, news) = mpsc::channel();
         let output = self.output.clone();
