@@ -241,7 +241,7 @@ fn check_ipv6(main: SocketAddr, added: Option<SocketAddr>) -> Result<(), String>
     }
 }
 
-fn check_reachable(address: SocketAddr) -> Result<(), String> {
+pub(crate) fn check_reachable(address: SocketAddr) -> Result<(), String> {
     if address.ip().is_unspecified() || address.ip().is_multicast() || address.port() == 0 {
         return Err(format!("{address} is not an address at which an edge can be reached"));
     }

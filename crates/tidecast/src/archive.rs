@@ -136,10 +136,7 @@ pub fn found(fleet: &FleetDir, archive: &ArchiveAddress, genesis: Genesis) -> Re
     let place = match archive {
         ArchiveAddress::Server(address) => {
             let folder = FleetDir::folder_beside(fleet.path())?;
-            let is_ours =
-                |it: &ArchiveConfig| it.archive_dir.join(fleet.authority_fingerprint()).exists();
-            let begun =
-                ArchiveConfig::load(folder.join(ArchiveConfig::FILE_NAME)).ok().filter(is_ours);
+            let begun = fleet.archive_server_in(&folder);
             let server = begun.map_or_else(|| write_server(fleet, address, &folder), Ok)?;
             &ArchiveAddress::Folder(server.archive_dir)
         }
@@ -169,6 +166,7 @@ pub fn explain(fleet: &FleetDir) -> Result<()> {
 
 fn write_server(fleet: &FleetDir, address: &EdgeAddress, folder: &Path) -> Result<ArchiveConfig> {
     ensure!(!folder.exists(), "the server's folder, {}, exists already", folder.display());
+    ArchiveAddress::Server(address.clone()).check().map_err(anyhow::Error::msg)?;
     let listen = match address {
         EdgeAddress::Ip(address) => *address,
         EdgeAddress::Name(_, port) => SocketAddr::from((Ipv4Addr::UNSPECIFIED, *port)),

@@ -22,6 +22,7 @@ pub struct Edge {
 impl Edge {
     pub fn run(self) -> Result<()> {
         let config = EdgeConfig::load(&self.config)?;
+        tidecast_migrate::check_edge(&self.config, &config.data_dir)?;
         crate::memory::fit_edge(config.threads)?;
         let _log = self.log.start_queued()?;
         Ok(tidecast_edge::run(config, &FabricSockets, || {

@@ -125,12 +125,15 @@ impl Init {
         let described = (0..).map(EdgeId).zip(&spec.edges).zip(&hosts);
         let members =
             Members::first(described.map(|((id, spec), host)| host.edge(spec.peer(id), None)));
-        let mut fleet = create(&self.dir, &spec, channels, members.clone(), &self.archive)?;
-        members.edges.values().for_each(|edge| fleet.set_serves(edge.peer.id, edge.serves));
-        for edge in fleet.edges() {
-            set_port_rate(&fleet, edge.id, self.port_rate)?;
-        }
-        fleet.set_profile_edges(self.profile_edges)?;
+        ensure!(hosts.iter().any(|host| host.serves), "a fleet needs an edge that serves consoles");
+        let settings = |fleet: &mut FleetDir| {
+            members.edges.values().for_each(|edge| fleet.set_serves(edge.peer.id, edge.serves));
+            for edge in fleet.edges() {
+                set_port_rate(fleet, edge.id, self.port_rate)?;
+            }
+            Ok(fleet.set_profile_edges(self.profile_edges)?)
+        };
+        let fleet = create(&self.dir, &spec, channels, members.clone(), &self.archive, settings)?;
         say!("Made a fleet in {}. Keep its *.key files secret.", fleet.path().display())?;
         for edge in fleet.edges() {
             say!("  Copy edge-{} to {}", edge.id, edge.console_address.ip())?;
@@ -181,20 +184,23 @@ impl Ports {
     }
 }
 
-/// Makes a fleet's folder, and begins its history. If the archive is unfit, it leaves no fleet.
+/// Makes a fleet's folder, and begins its history. If it fails or is killed, it leaves no fleet.
 pub fn create(
     dir: &Path,
     spec: &FleetSpec,
     channels: ChannelSettings,
     members: Members,
     archive: &ArchiveOption,
+    settings: impl FnOnce(&mut FleetDir) -> Result<()>,
 ) -> Result<FleetDir> {
     let archive = archive.for_fleet_in(dir)?;
-    let fleet = FleetDir::create_with(dir, spec, channels, archive.clone())?;
+    let mut fleet = FleetDir::draft(dir, spec, channels, archive.clone())?;
+    settings(&mut fleet)?;
     match archive::found(&fleet, &archive, Genesis { members, ..Genesis::default() }) {
-        Ok(()) => Ok(fleet),
+        Ok(()) => Ok(fleet.finish()?),
         Err(error) => {
-            fleet.undo_create()?;
+            FleetDir::discard_draft(dir)?;
+            std::fs::remove_dir(dir).ok();
             Err(error.context("no fleet was made, as it needs an --archive that works"))
         }
     }

@@ -82,6 +82,7 @@ impl Up {
                     ChannelSettings::default(),
                     Members::default(),
                     &self.archive,
+                    |_| Ok(()),
                 )?
             }
         };
@@ -137,9 +138,16 @@ impl Up {
         Ok(Some(fleet))
     }
 
-    /// Migrates an old fleet, or follows an archive that has been moved.
+    /// Migrates an old fleet to the archive that is named, or follows an archive that has been moved.
     fn with_archive(&self, mut fleet: FleetDir) -> Result<FleetDir> {
         if fleet.archive().is_err() {
+            // It may be a backup from before an upgrade, whose later bans are in an archive elsewhere.
+            ensure!(
+                self.archive.archive.is_some(),
+                "{0} is from Tidecast 0.4 or older. If that fleet has been upgraded, use its newer \
+                 folder. If not, run `tidecast migrate --fleet {0}`",
+                self.dir.display()
+            );
             migrate(&mut fleet, &self.archive, Vec::new(), &[])?;
         } else if self.archive.archive.is_some() {
             let moved = self.archive.for_fleet_in(&self.dir)?;

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
-use tidecast_fleet::{Edge, Edit, Genesis, Members, Outcome, Place, Position, Stamp, Standing};
+use tidecast_fleet::{
+    Chain, Edge, Edit, Genesis, LocalCopy, Members, Outcome, Place, Position, Stamp, Standing,
+};
 use tidecast_trust::{ArchiveAddress, FleetDir, KeyAndCertificate};
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
@@ -142,6 +144,11 @@ impl Client {
             true => self.runtime.block_on(history::update_copy(&self.fleet, wait)),
             false => Ok(()),
         }
+    }
+
+    /// The folder's copy of the history.
+    pub fn folder_copy(&self) -> Result<Chain, Error> {
+        Ok(LocalCopy::chain_in(self.fleet.path(), &self.fleet.archive_key()?)?)
     }
 
     /// Writes a new archive, and has the edges refuse the old one.

@@ -66,12 +66,16 @@ pub(super) async fn begin(
     }
     let (key, revoked) = (fleet.make_archive_key()?, fleet.revocations()?.to_pem());
     genesis.revoked_certificates.extend(Some(revoked).filter(|lists| !lists.is_empty()));
-    let Members { edges: described, removed, .. } = genesis.members;
-    let edges = fleet
-        .edges()
-        .iter()
-        .map(|peer| described.get(&peer.id).cloned().unwrap_or(Edge::from(*peer)));
-    genesis.members = Members { removed, ..Members::first(edges) };
+    if fleet.edges().iter().any(|peer| !genesis.members.edges.contains_key(&peer.id))
+        || genesis.members.voters.new.is_empty()
+    {
+        let Members { edges: described, removed, .. } = genesis.members;
+        let edges = fleet
+            .edges()
+            .iter()
+            .map(|peer| described.get(&peer.id).cloned().unwrap_or(Edge::from(*peer)));
+        genesis.members = Members { removed, ..Members::first(edges) };
+    }
     let chain = Chain::begin(&key, genesis, rand::random());
     let archive = Archive::new(store.clone(), &key);
     if !is_empty {
@@ -79,7 +83,8 @@ pub(super) async fn begin(
         let mut begun = Chain::new(&key);
         archive.catch_up(&mut begun).await.map_err(unusable(&*store))?;
         let is_same = begun.head().slot == 1 && begun.state().catalogue == chain.state().catalogue;
-        return is_same.then_some(()).ok_or_else(|| Error::HasHistory(store.to_string()));
+        is_same.then_some(()).ok_or_else(|| Error::HasHistory(store.to_string()))?;
+        return Ok(LocalCopy::open(fleet.path())?.save(&begun, 0)?);
     }
     LocalCopy::open(fleet.path())?.save(&chain, 0)?;
     archive.seed(&chain, ArchiveId::default()).await.map_err(unusable(&*store))

@@ -30,7 +30,9 @@ pub use report::{EdgeReport, Health, TitleStatus};
 pub use seeding::{Seed, Seeded};
 pub use server::serve;
 pub use status::{EdgeStatus, Status, vital_site_warning};
-pub use tidecast_fleet::{Edge, Edit, Genesis, MAX_REVOKED, Members, Outcome, Standing};
+pub use tidecast_fleet::{
+    Edge, Edit, Genesis, MAX_REVOKED, MAX_VOTERS, Members, Outcome, Standing,
+};
 pub use tidecast_sender::links::{LinkStatus, RelayStatus};
 use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 pub use watch::{Look, Watcher};

@@ -76,6 +76,11 @@ impl Chain {
         &self.state
     }
 
+    /// What entry 1 says, if it has that.
+    pub fn first_state(&self) -> Option<State> {
+        self.place(1).map(|_| self.state_at(1, State::default()))
+    }
+
     /// The archive in which its last group was started.
     pub fn archive(&self) -> ArchiveId {
         self.state.start.archive

@@ -117,6 +117,7 @@ impl State {
         let titles = &self.catalogue.titles;
         let old = titles.get(&name);
         let title = match old {
+            Some(old) if let Some(filled) = old.filled_with(&title) => filled,
             Some(old) if old.layout.object() != title.layout.object() => {
                 return Err(Rejection::NameTaken { name, object: old.layout.object() });
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use immutable_chunkmap::set::SetS;
 use serde::Deserialize;
-use tidecast_wire::catalogue::{self, Title};
+use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::TokenKeys;
@@ -24,11 +24,4 @@ pub struct Catalogue {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 pub struct Epoch {
     pub sequence: u64,
-}
-
-impl Catalogue {
-    pub fn converted(&self) -> catalogue::Catalogue {
-        let Self { titles, revoked, network, token_keys, .. } = self.clone();
-        catalogue::Catalogue { titles, revoked, network, token_keys, ..Default::default() }
-    }
 }

@@ -8,6 +8,7 @@ use std::num::NonZeroU64;
 
 use immutable_chunkmap::map::MapS;
 use serde::Deserialize;
+use tidecast_wire::ids::Name;
 
 use super::fact::{Ban, Lift, Lifted, Subject};
 
@@ -15,6 +16,7 @@ use super::fact::{Ban, Lift, Lifted, Subject};
 const MAX_BANS: usize = 16;
 /// Stands for the marks of the bans beyond that. No record's lift can cancel it.
 const MANY: u64 = u64::MAX;
+const RELEASE: &str = "the release of ";
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 pub struct Ledger {
@@ -43,6 +45,12 @@ impl Ledger {
         self.accounts.get(&key(subject))
     }
 
+    /// The names that have a release time.
+    pub fn embargoed(&self) -> impl Iterator<Item = Name> {
+        let timed = self.accounts.into_iter().filter(|(_, account)| account.until().is_some());
+        timed.filter_map(|(key, _)| key.strip_prefix(RELEASE)?.parse().ok())
+    }
+
     pub fn put(&mut self, subject: &Subject, account: Account) {
         match account == Account::default() {
             true => drop(self.accounts.remove_cow(&key(subject))),
@@ -53,7 +61,7 @@ impl Ledger {
 
 fn key(subject: &Subject) -> String {
     match subject {
-        Subject::Release(name) => format!("the release of {name}"),
+        Subject::Release(name) => format!("{RELEASE}{name}"),
         other => other.to_string(),
     }
 }

@@ -62,7 +62,7 @@ pub struct State {
     guard: Guard,
     /// The object and release time of each title that a restore has lost, until it is published again.
     #[serde(default)]
-    pub reserved: Arc<BTreeMap<Name, (ObjectId, Option<u64>)>>,
+    reserved: Arc<BTreeMap<Name, (ObjectId, Option<u64>)>>,
     /// It has a meaning only while the catalogue is held.
     #[serde(default)]
     hold_reason: HoldReason,
@@ -99,11 +99,27 @@ impl State {
         self.catalogue.epochs.iter().map(|epoch| epoch.sequence).max().unwrap_or(0) + 1
     }
 
-    /// The titles that a restore has left for the operator to publish again.
-    pub fn lost_titles(&self) -> impl Iterator<Item = &Name> {
-        let is_wanted =
-            |name: &&Name| self.account(&Subject::Title(Name::clone(name))).bans.is_empty();
-        self.reserved.keys().filter(is_wanted)
+    /// Its titles, with a withdrawn one for each name that a restore has left bound or under an embargo.
+    pub fn titles(&self) -> BTreeMap<Name, Arc<Title>> {
+        let mut titles = self.catalogue.titles.clone();
+        for name in self.reserved.keys().cloned().chain(self.ledger.embargoed()) {
+            let (object, release_at) = self.binding(&name).unzip();
+            let release_at = release_at.flatten().max(self.banned_until(&name));
+            let reserved = Title::reserved(titles.len() as u32, object, release_at);
+            titles.entry(name).or_insert(reserved.into());
+        }
+        titles
+    }
+
+    /// Whether it has all that `earlier` has and that no later entry could have taken away.
+    pub fn may_follow(&self, earlier: &Self) -> bool {
+        let object = |state: &Self, name| state.binding(name).map(|(object, _)| object);
+        earlier.catalogue.titles.keys().all(|name| object(self, name) == object(earlier, name))
+            && self.unmarked(earlier.marks.to_vec()).is_empty()
+    }
+
+    fn banned_until(&self, name: &Name) -> Option<u64> {
+        self.ledger.get(&Subject::Release(name.clone())).and_then(Account::until)
     }
 
     fn next_index(&self) -> u64 {
@@ -219,8 +235,7 @@ impl State {
 
     /// The release time that a name has, unless it is bound to another object.
     fn release_time(&self, name: &Name, object: ObjectId) -> Result<Option<u64>, Rejected> {
-        let banned_until =
-            self.ledger.get(&Subject::Release(name.clone())).and_then(Account::until);
+        let banned_until = self.banned_until(name);
         match self.binding(name) {
             Some((bound, _)) if bound != object => Err(Rejected),
             known => Ok(known.and_then(|(_, release_at)| release_at).max(banned_until)),
@@ -346,5 +361,28 @@ impl State {
             self.edit().revoked.insert_cow(console);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::fact::{Ban, Fact};
+    use super::*;
+
+    #[test]
+    fn what_a_restore_kept_of_a_lost_title_becomes_a_reserved_name() {
+        let (mut state, object) = (State::default(), ObjectId([1; 32]));
+        let [bound, unbound]: [Name; 2] = ["bound", "unbound"].map(|it| it.parse().unwrap());
+        let embargo = |name: &Name| Fact::Ban(Subject::Release(name.clone()), Ban::new(1, Some(9)));
+        assert!(state.make(Edit::Reserve(bound.clone(), object, Some(5))).is_ok());
+        assert!(state.make(Edit::Restore(vec![embargo(&bound), embargo(&unbound)])).is_ok());
+
+        let titles = state.titles();
+        let publish = |name, byte| {
+            let new = Title::reserved(7, Some(ObjectId([byte; 32])), None);
+            titles[name].filled_with(&new).map(|it| (it.number, it.release_at, it.withdrawn))
+        };
+        assert_eq!([publish(&bound, 1), publish(&bound, 2)], [Some((0, Some(9), false)), None]);
+        assert_eq!(publish(&unbound, 2), Some((1, Some(9), false)));
     }
 }

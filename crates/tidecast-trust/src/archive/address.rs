@@ -1,12 +1,16 @@
 //! The `archive` key of `fleet.toml` and `edge.toml`.
 
 use std::fmt;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
 use crate::EdgeAddress;
+use crate::edge_config::check_reachable;
+
+const UNREACHABLE: &str = "no edge can reach a server at that address";
 
 /// Where a fleet's history is kept.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +27,27 @@ pub enum ArchiveAddress {
     },
     /// `tidecast://HOST:PORT`, where `tidecast archive` listens.
     Server(EdgeAddress),
+}
+
+impl ArchiveAddress {
+    /// Refuses what an operator can't have meant. An address that is stored already must still open.
+    pub fn check(&self) -> Result<(), &'static str> {
+        match self {
+            Self::Folder(path) => {
+                let first = path.iter().next().unwrap_or_default().to_string_lossy();
+                let is_slip =
+                    first.contains(':') || first == "~" || first.parse::<IpAddr>().is_ok();
+                (!is_slip).then_some(()).ok_or(
+                    "give a server as tidecast://HOST:PORT, a bucket as s3://BUCKET/PREFIX, or a folder by its full path",
+                )
+            }
+            Self::Server(EdgeAddress::Name(_, 0)) => Err(UNREACHABLE),
+            Self::Server(EdgeAddress::Ip(address)) => {
+                check_reachable(*address).or(Err(UNREACHABLE))
+            }
+            Self::Server(_) | Self::Bucket { .. } => Ok(()),
+        }
+    }
 }
 
 impl FromStr for ArchiveAddress {
@@ -73,6 +98,24 @@ impl From<ArchiveAddress> for String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slip_is_refused() {
+        let check = |text: &str| text.parse::<ArchiveAddress>().is_ok_and(|it| it.check().is_ok());
+        for slip in [
+            "host:4436",
+            "s3:logs/a",
+            "s3:/logs",
+            "nas:/export",
+            "192.0.2.1",
+            "~/a",
+            "tidecast://0.0.0.0:1",
+            "tidecast://host:0",
+        ] {
+            assert!(!check(slip), "{slip}");
+        }
+        assert!(["./host:4436", "/mnt/a:b", "archive", "tidecast://host:1"].into_iter().all(check));
+    }
 
     #[test]
     fn each_kind_is_read_back_as_it_is_written_and_no_other_is_taken_for_a_folder() {

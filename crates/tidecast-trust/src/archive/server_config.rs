@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{folder_of, read_text, read_toml, write_toml};
 use crate::key_file::load_key;
-use crate::{Authority, Error, KeyAndCertificate, Revocations, Version, tls};
+use crate::{Authority, Error, KeyAndCertificate, Revocations, Version, authority, tls};
 
 /// An `archive.toml`. Paths in the file are relative to it, and here they are absolute.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +67,10 @@ impl ArchiveConfig {
             CertifiedKey::from_der(vec![certificate], key, &tidecast_profile::tls::provider())
                 .map_err(|cause| Error::invalid(&self.key, cause))?;
         Ok(tls::server(Arc::new(SingleCertAndKey::from(shown)), Some(&self.authority)))
+    }
+
+    pub(crate) fn authority_fingerprint(&self) -> String {
+        authority::fingerprint(&self.authority)
     }
 
     /// The revoked certificates that the server has been told of.

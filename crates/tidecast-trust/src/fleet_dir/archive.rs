@@ -1,5 +1,6 @@
 //! The operator's folder and the fleet's archive.
 
+use std::fs::{self, File};
 use std::net::SocketAddr;
 use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
@@ -38,6 +39,9 @@ impl FleetDir {
 
     /// What a fleet in `dir` records for the archive that the operator `asked` for, if any.
     pub fn archive_for(dir: &Path, asked: Option<ArchiveAddress>) -> Result<ArchiveAddress, Error> {
+        if let Some(address) = &asked {
+            address.check().map_err(|cause| Error::invalid(address.to_string().as_ref(), cause))?;
+        }
         let folder = match asked {
             None => Self::folder_beside(dir)?,
             // Other hosts know the folder by this name, so a link is followed only if `..` is.
@@ -76,12 +80,39 @@ impl FleetDir {
         listen: SocketAddr,
     ) -> Result<ArchiveConfig, Error> {
         let identity = self.signer()?.issue(ARCHIVE_SERVER_NAME, None, Duration::MAX)?;
-        create_private_folder(folder)?;
-        let config =
-            ArchiveConfig::create(folder, listen, self.manifest.authority.clone(), &identity)?;
+        let (draft, authority) = (unfinished(folder)?, self.manifest.authority.clone());
+        create_private_folder(&draft)?;
+        let config = ArchiveConfig::create(&draft, listen, authority, &identity)?;
         create_private_folder(&config.archive_dir)?;
-        self.revocations()?.save(&config.archive_dir).map(|()| config)
+        self.revocations()?.save(&config.archive_dir)?;
+        let renamed = fs::rename(&draft, folder);
+        let synced = renamed.and_then(|()| File::open(folder.join(".."))?.sync_all());
+        synced.map_err(|cause| Error::io(folder, cause))?;
+        ArchiveConfig::load(folder.join(ArchiveConfig::FILE_NAME))
     }
+
+    /// The config in `folder`, if that is of a server of this fleet's archive.
+    pub fn archive_server_in(&self, folder: &Path) -> Option<ArchiveConfig> {
+        let config = ArchiveConfig::load(folder.join(ArchiveConfig::FILE_NAME)).ok();
+        config.filter(|it| it.authority_fingerprint() == self.authority_fingerprint())
+    }
+
+    pub(super) fn discard_archive_server(&self) -> Result<(), Error> {
+        let folder = Self::folder_beside(&self.path)?;
+        if self.archive_server_in(&folder).is_some() {
+            fs::rename(&folder, unfinished(&folder)?).map_err(|cause| Error::io(&folder, cause))?;
+        }
+        unfinished(&folder).map(drop)
+    }
+}
+
+/// The name under which a folder is made or taken apart. What an earlier command left there is removed.
+fn unfinished(folder: &Path) -> Result<PathBuf, Error> {
+    let path = resolve(folder)?.with_added_extension("tidecast-unfinished");
+    if path.exists() {
+        fs::remove_dir_all(&path).map_err(|cause| Error::io(&path, cause))?;
+    }
+    Ok(path)
 }
 
 /// The absolute path with no link and no `..`, whether or not its end exists yet.

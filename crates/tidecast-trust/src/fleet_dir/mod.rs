@@ -40,6 +40,8 @@ use crate::{
 };
 
 const MANIFEST: &str = "fleet.toml";
+/// The manifest's name until a new fleet is whole.
+const DRAFT: &str = "fleet.toml.unfinished";
 const HISTORY: &str = "history";
 const LOCK: &str = "changes.lock";
 const PROFILE: &str = "console.toml";
@@ -88,6 +90,7 @@ pub struct FleetDir {
     manifest: Manifest,
     /// Revocations that hold for this value, whether or not the folder has them.
     heard: Revocations,
+    manifest_name: &'static str,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -129,11 +132,23 @@ impl FleetDir {
         channels: ChannelSettings,
         archive: ArchiveAddress,
     ) -> Result<Self, Error> {
+        Self::draft(dir, spec, channels, archive)?.finish()
+    }
+
+    /// The same, but no command takes the folder for a fleet's until [`Self::finish`]. It replaces
+    /// any earlier draft.
+    pub fn draft(
+        dir: impl AsRef<Path>,
+        spec: &FleetSpec,
+        channels: ChannelSettings,
+        archive: ArchiveAddress,
+    ) -> Result<Self, Error> {
         let manifest_path = dir.as_ref().join(MANIFEST);
         let path = folder_of(&manifest_path)?;
         if Self::exists(&path) {
             return Err(Error::invalid(&path, "there is a fleet here already"));
         }
+        Self::discard_draft(&path)?;
         if let Some(taken) = own_files().map(|name| path.join(name)).find(|file| file.exists()) {
             return Err(Error::invalid(
                 &taken,
@@ -147,6 +162,7 @@ impl FleetDir {
             .map_err(|cause| Error::invalid(&path, cause))?;
 
         create_private_folder(&path)?;
+        write_private(&path.join(DRAFT), "")?;
         let signer = Signer::create(&path.join(AUTHORITY_KEY))?;
         let authority =
             signer.own_certificate()?.try_into().map_err(|e| Error::invalid(&path, e))?;
@@ -164,7 +180,8 @@ impl FleetDir {
             channels,
             edges,
         };
-        let fleet = Self { path, manifest, heard: Revocations::default() };
+        let fleet = Self { path, manifest, heard: Revocations::default(), manifest_name: DRAFT };
+        fleet.save()?;
         fleet.make_archive_key()?;
         fleet.write_authority(fleet.manifest.authority.clone().into())?;
         let mut issued = vec![fleet.issue(&signer, Role::Admin, CERTIFICATE_LIFE)?];
@@ -172,23 +189,36 @@ impl FleetDir {
             issued.push(fleet.write_edge(&signer, EdgeId(id), edge, None)?);
         }
         fleet.note_issued(&issued)?;
-        fleet.save()?;
         Ok(fleet)
     }
 
-    /// Removes the files of a fleet that was just made, and any folder that this leaves empty.
-    pub fn undo_create(self) -> Result<(), Error> {
-        let edge_files = ["edge.toml", "edge.pem", "edge.key", ArchiveKey::FILE_NAME];
-        let edges =
-            self.edges().iter().map(|edge| (self.edge_folder(edge.id), edge_files.to_vec()));
-        let own = (self.path.clone(), [MANIFEST].into_iter().chain(own_files()).collect());
-        for (folder, names) in edges.chain([own]) {
-            for file in names.iter().map(|name| folder.join(name)).filter(|file| file.exists()) {
-                fs::remove_file(&file).map_err(|cause| Error::io(&file, cause))?;
-            }
-            fs::remove_dir(folder).ok();
+    /// Makes a draft a fleet's folder, in one step.
+    pub fn finish(self) -> Result<Self, Error> {
+        let renamed = fs::rename(self.path.join(DRAFT), self.path.join(MANIFEST));
+        let synced = renamed.and_then(|()| File::open(&self.path)?.sync_all());
+        synced.map_err(|cause| Error::io(&self.path, cause))?;
+        Ok(Self { manifest_name: MANIFEST, ..self })
+    }
+
+    /// Removes the files of any draft in `dir`, and the folder of its archive's server.
+    pub fn discard_draft(dir: &Path) -> Result<(), Error> {
+        let remove = |file: PathBuf| match file.exists() {
+            true => fs::remove_file(&file).map_err(|cause| Error::io(&file, cause)),
+            false => Ok(()),
+        };
+        if !dir.join(DRAFT).exists() {
+            return Ok(());
         }
-        Ok(())
+        // It is empty until the keys are made, and nothing else has been written by then.
+        if let Ok(draft) = Self::open_by(dir, DRAFT) {
+            draft.discard_archive_server()?;
+            for folder in draft.edges().iter().map(|edge| draft.edge_folder(edge.id)) {
+                let names = ["edge.toml", "edge.pem", "edge.key", ArchiveKey::FILE_NAME];
+                names.iter().try_for_each(|name| remove(folder.join(name)))?;
+                fs::remove_dir(folder).ok();
+            }
+        }
+        own_files().chain([DRAFT]).try_for_each(|name| remove(dir.join(name)))
     }
 
     /// Whether `dir` holds a fleet.
@@ -198,11 +228,20 @@ impl FleetDir {
 
     /// Opens a folder that [`create`](Self::create) made, or a copy of it.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self, Error> {
-        let manifest_path = dir.as_ref().join(MANIFEST);
+        Self::open_by(dir.as_ref(), MANIFEST)
+    }
+
+    fn open_by(dir: &Path, manifest_name: &'static str) -> Result<Self, Error> {
+        let manifest_path = dir.join(manifest_name);
         let manifest: Manifest = read_toml(&manifest_path)?;
         check(&manifest.edges, &manifest.provider, &manifest.channels)
             .map_err(|cause| Error::invalid(&manifest_path, cause))?;
-        Ok(Self { path: folder_of(&manifest_path)?, manifest, heard: Revocations::default() })
+        Ok(Self {
+            path: folder_of(&manifest_path)?,
+            manifest,
+            heard: Revocations::default(),
+            manifest_name,
+        })
     }
 
     /// The folder, as an absolute path.
@@ -347,7 +386,7 @@ impl FleetDir {
     /// The manifest goes last, so a folder that has one is complete.
     fn save(&self) -> Result<(), Error> {
         write_toml(&self.console_profile_path(), &self.console_profile())?;
-        write_toml(&self.path.join(MANIFEST), &self.manifest)
+        write_toml(&self.path.join(self.manifest_name), &self.manifest)
     }
 }
 

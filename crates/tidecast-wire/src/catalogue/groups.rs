@@ -105,7 +105,7 @@ impl Title {
     /// Whether the two have a group in common, in a family in which either was given its groups.
     pub fn shares_groups_with(&self, other: &Self) -> bool {
         self.first_group.into_iter().chain(other.first_group).any(|family| {
-            let (ours, theirs) = (groups_of(self, family), groups_of(other, family));
+            let (ours, theirs) = (groups_in_use(self, family), groups_in_use(other, family));
             ours.start.max(theirs.start) < ours.end.min(theirs.end)
         })
     }
@@ -136,6 +136,13 @@ fn groups_of(title: &Title, family: IpAddr) -> Range<u128> {
     let given = title.first_group.filter(|group| group.is_ipv4() == family.is_ipv4());
     let first = given.map_or_else(by_number, bits);
     first..first + title.plan.channels.len() as u128 * GROUPS_PER_CHANNEL
+}
+
+/// Those up to its last layer. Titles that were published with stripes lie that close together.
+fn groups_in_use(title: &Title, family: IpAddr) -> Range<u128> {
+    let (run, unused) =
+        (groups_of(title, family), MAX_LAYERS.saturating_sub(title.plan.layers.len()));
+    run.start..(run.end - unused as u128).max(run.start)
 }
 
 /// 232.0.0.0/8 and ff3x::/32 (RFC 4607).
@@ -194,5 +201,21 @@ impl From<GroupRange> for String {
 impl fmt::Display for GroupRange {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalogue::Plan;
+
+    #[test]
+    fn titles_share_only_the_groups_that_their_layers_use() {
+        let at = |first| Title {
+            first_group: Some([232, 7, 0, first].into()),
+            plan: Plan { layers: vec![1; 8], channels: Vec::from_iter(Some(0..1)), dwell_ms: None },
+            ..Title::reserved(0, None, None)
+        };
+        assert!(at(0).shares_groups_with(&at(7)) && !at(0).shares_groups_with(&at(8)));
     }
 }

@@ -5,6 +5,7 @@ mod channels;
 pub mod groups;
 mod layers;
 mod plan;
+mod reserved;
 mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};

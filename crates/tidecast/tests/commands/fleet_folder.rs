@@ -107,3 +107,14 @@ fn a_studio_is_told_of_a_lost_title_and_of_an_outage() {
         status.printed().contains("to be published again")
     });
 }
+
+#[test]
+fn an_init_that_is_killed_at_any_sync_leaves_no_fleet_and_can_be_run_again() {
+    let work = Workdir::new();
+    let init = "init --dir fleet --backbone 1Gbit --port-rate 1Gbit --archive tidecast://127.0.0.1:4437 127.0.0.2";
+    let is_unfinished =
+        |sync: &u32| work.kill_at_sync(init, *sync) && !work.path("fleet/fleet.toml").exists();
+    assert!((1..).take_while(is_unfinished).count() > 10);
+    assert!(fs::read_to_string(work.path("fleet/edge-0/edge.toml")).unwrap().contains("port_rate"));
+    assert_eq!(work.tool("find", &["fleet.archive", "-path", "*/log/*"]).lines().count(), 1);
+}

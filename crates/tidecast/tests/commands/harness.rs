@@ -79,6 +79,20 @@ impl Workdir {
         assert!(running.printed().contains(cause), "{arguments}: {}", running.printed());
     }
 
+    /// Runs a command until one of its threads syncs for the `nth` time. Returns false if it has succeeded before that.
+    pub fn kill_at_sync(&self, arguments: &str, nth: u32) -> bool {
+        let mut strace = Command::new("strace");
+        strace.args(["-f", "-o", "/dev/null", "-e", "trace=fsync", "-e"]);
+        strace
+            .arg(format!("inject=fsync:signal=KILL:when={nth}"))
+            .arg(env!("CARGO_BIN_EXE_tidecast"));
+        let mut running =
+            self.spawn(strace.args(arguments.split_whitespace()).current_dir(&self.0));
+        let code = running.end().code();
+        assert!(matches!(code, None | Some(0)), "{arguments}: {}", running.printed());
+        code.is_none()
+    }
+
     pub fn start(&self, arguments: &str) -> Running {
         self.spawn(&mut self.command(arguments))
     }

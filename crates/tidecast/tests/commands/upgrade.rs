@@ -5,8 +5,11 @@
 use std::collections::BTreeMap;
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidecast_testing::{in_private_network, system};
+use tidecast_trust::FleetDir;
+use tidecast_wire::ids::EdgeId;
 
 use crate::certificates::{assert_openssl_accepts, openssl_finds_revoked, states};
 use crate::gateway::Gateway;
@@ -115,6 +118,64 @@ fn the_logs_of_most_edges_are_needed_and_a_folder_is_migrated_only_once() {
         put_back(&work, "before", "fleet");
         work.refuse("migrate --fleet fleet", "from before its migration");
     });
+}
+
+#[test]
+fn logs_with_changes_that_the_archive_lacks_are_refused_by_migrate_and_by_their_edge() {
+    in_private_network(|| {
+        let (work, other) = (unpack(1), unpack(2));
+        work.run("migrate --fleet fleet");
+        let logs = [0, 1, 2].map(|edge| format!("fleet/edge-{edge}/data/fleet-log.redb"));
+        let again = format!("migrate --fleet fleet {}", logs.join(" "));
+        work.run(&again);
+        for log in &logs {
+            fs::copy(other.path(log), work.path(log)).unwrap();
+            work.tool("touch", &["-d", "+1 hour", log]);
+        }
+        work.refuse(&again, "migrated from other logs");
+        work.tool("sed", &["-i", "s/^end = .*/end = [1, 1]/", "fleet/edge-0/migrated.toml"]);
+        work.refuse("edge --config fleet/edge-0/edge.toml", "from after the fleet was migrated");
+    });
+}
+
+#[test]
+fn a_migration_that_is_killed_at_any_sync_is_finished_by_the_next() {
+    in_private_network(|| {
+        let work = unpack(4);
+        let migrate = "migrate --fleet fleet --archive tidecast://127.0.0.1:4437";
+        // Each try gets a little further, on what the last one left.
+        assert!((1..).step_by(2).take_while(|sync| work.kill_at_sync(migrate, *sync)).count() > 5);
+        let _server = work.start("archive --config fleet.archive/archive.toml");
+        let _edges = start_edges(&work);
+        check_catalogue(&work);
+    });
+}
+
+#[test]
+fn votes_go_to_edges_that_had_them_and_first_to_those_whose_logs_were_read() {
+    in_private_network(|| {
+        let work = unpack(4);
+        let added = "$a [[edges]]\\nid = 3\\npeer_address = '127.0.0.99:1'\\nconsole_address = '127.0.0.99:2'";
+        work.tool("sed", &["-i", added, "fleet/fleet.toml"]);
+        fs::remove_file(work.path("fleet/edge-0/data/fleet-log.redb")).unwrap();
+        let fleet = FleetDir::open(work.path("fleet")).unwrap();
+        let old =
+            tidecast_migrate::read(&fleet, &tidecast_migrate::logs_here(&fleet).unwrap(), &[]);
+        assert_eq!(old.unwrap().voters, [1, 2, 0].map(EdgeId));
+        work.run("migrate --fleet fleet");
+        let _edges = [1, 2].map(|edge| start_edge(&work, edge));
+        work.wait_until_serving(1);
+    });
+}
+
+#[test]
+fn up_does_not_migrate_a_folder_unasked() {
+    let (work, mut up) = Workdir::with_fleet();
+    work.run("status --fleet fleet --wait 60s");
+    up.stop(Signal::INT);
+    work.tool("sed", &["-i", "/^archive = /d", "fleet/fleet.toml"]);
+    work.refuse("up --dir fleet", "run `tidecast migrate --fleet fleet`");
+    work.refuse("migrate --fleet fleet --archive fresh", "has run since its migration");
 }
 
 #[test]

@@ -32,7 +32,7 @@ impl Server {
         length: u64,
         channels: Option<u32>,
     ) -> Answer<Prepared> {
-        let title = self.title(&name);
+        let title = self.title(&name).filter(|title| !title.is_reserved());
         let block_log2 = match &title {
             Some(title) if title.layout.length() == length => title.layout.block_log2(),
             _ => plan::block_log2(length, &self.provider_for(length, channels)?),

@@ -16,18 +16,24 @@ use tidecast_wire::secret::Secret;
 use self::types as old;
 use super::rows::Rows;
 use crate::state::catalogue::Epoch;
+use crate::state::raft::{Entry, LogId};
 use crate::state::{Command, MAX_TITLES, State};
 
 type Titles = BTreeMap<String, old::Title>;
 
 const MAX_STRIPES: usize = 256;
 
-pub fn replay(rows: &Rows) -> Result<State> {
+/// `note` is given the state of the snapshot, and then that after each entry.
+pub fn replay(rows: &Rows, mut note: impl FnMut(&State, Option<(LogId, &[u8])>)) -> Result<State> {
     let snapshot = rows.fact("snapshot").map(postcard::from_bytes::<old::State>).transpose()?;
     let mut titles = snapshot.as_ref().map(|old| old.titles.clone()).unwrap_or_default();
     let mut state = snapshot.map(state).transpose()?.unwrap_or_default();
+    note(&state, None);
     for bytes in rows.entries.values() {
-        state.apply(postcard::from_bytes(bytes)?, |old| command(old, &mut titles))?;
+        let entry: Entry<_> = postcard::from_bytes(bytes)?;
+        let id = entry.log_id;
+        state.apply(entry, |old| command(old, &mut titles))?;
+        note(&state, Some((id, bytes)));
     }
     Ok(state)
 }
@@ -95,8 +101,10 @@ fn consoles<C: FromIterator<ConsoleId>>(ids: Vec<String>) -> Result<C> {
 mod tests {
     use super::*;
 
-    /// Replays the rows that a one-edge fleet of 0.1 left, but for the one named.
-    fn replay_without(name: &str) -> State {
+    use crate::log::Log;
+
+    /// The rows that a one-edge fleet of 0.1 left, but for the one named.
+    fn rows_without(name: &str) -> Rows {
         let mut rows = Rows::default();
         for (key, value) in include_str!("rows.txt").lines().filter_map(|row| row.split_once(' ')) {
             let value = hex::decode(value).unwrap();
@@ -106,7 +114,28 @@ mod tests {
             };
         }
         rows.facts.remove(name);
-        replay(&rows).unwrap()
+        rows
+    }
+
+    fn replay_without(name: &str) -> State {
+        Log::of(rows_without(name)).unwrap().state
+    }
+
+    #[test]
+    fn a_log_does_not_cover_one_that_committed_another_ban_in_the_same_place() {
+        let with_other_ban = |index, name: &[u8]| {
+            let mut rows = rows_without("snapshot");
+            let entry = rows.entries.get_mut(&index).unwrap();
+            let at = entry.windows(name.len()).position(|it| it == name).unwrap();
+            entry[at] = b'x';
+            Log::of(rows).unwrap()
+        };
+        let mut purged = rows_without("");
+        purged.entries.retain(|index, _| *index > 6);
+        let log = Log::of(purged).unwrap();
+        assert!(log.covers(&Log::of(rows_without("snapshot")).unwrap()));
+        assert!(!log.covers(&with_other_ban(6, b"thief")));
+        assert!(!log.covers(&with_other_ban(14, b"cheat")));
     }
 
     #[test]
