@@ -13,8 +13,8 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
-use tidecast_builds::internals::{Folder, Source, update};
-use tidecast_builds::{Build, Index, OutwardLinks, Part, Release, Report, Stage};
+use tidecast_builds::internals::{AnotherGame, Folder, Source, update};
+use tidecast_builds::{Build, Index, OutwardLinks, Part, Release, Replaced, Report, Stage};
 
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;
 type Answer<T = ()> = Result<T, tidecast_builds::Error>;
@@ -65,7 +65,7 @@ fn apply(shelf: &Path, folder: &Path) -> Outcome {
     let (timer, free) = (Timer::start(index.size), free_bytes(folder));
     let mut source =
         Shelf { shelf, folder, arriving: None, least_free: free, sampled: Instant::now() };
-    let patches = update(&mut disk, &mut source, &index)?;
+    let patches = update(&mut disk, &mut source, &index, AnotherGame::Refuse)?;
     let (peak, growth) = (mb(free - source.least_free), mb(free) - mb(free_bytes(folder)));
     timer.print(&format!("{patches} patch applied in {peak:.1} MB of disk ({growth:.1} for good)"));
     Ok(())
@@ -104,6 +104,8 @@ impl Source for Shelf<'_> {
         let file = File::open(self.shelf.join(part.object.to_string())).unwrap();
         Ok(ranges.iter().map(|range| read(&file, range)).collect())
     }
+
+    fn tell(&mut self, _: Replaced) {}
 
     fn report(&mut self, _: Stage, _: u64, _: u64) -> Answer {
         if self.sampled.elapsed().as_millis() > 0 {

@@ -41,6 +41,11 @@ pub enum Error {
     /// A folder that must change is another user's, as after an update by root.
     #[error("can't write in {0:?}, which belongs to another user")]
     Barred(String),
+    /// The folder holds a build that has nothing to do with this one, such as another game.
+    #[error(
+        "the folder holds {0}, which is no version of this build, and whose files would be deleted"
+    )]
+    AnotherGame(String),
     /// Another update has the folder.
     #[error("another program is updating the folder")]
     Busy,

@@ -150,13 +150,17 @@ impl Part {
     }
 }
 
-/// The patches, in order, that lead from one build to another in the fewest bytes.
-pub(crate) fn cheapest_route(patches: &[Patch], from: BuildId, to: BuildId) -> Option<Vec<Patch>> {
+/// The patches, in order, that lead from one build to another at the least cost.
+pub(crate) fn cheapest_route(
+    patches: &[Patch],
+    (from, to): (BuildId, BuildId),
+    cost_of: impl Fn(&Patch) -> u64,
+) -> Option<Vec<Patch>> {
     // Bellman-Ford, as there are under a hundred patches.
     let mut best = HashMap::from([(from, (0, Vec::new()))]);
     for patch in patches.iter().cycle().take(patches.len().pow(2)) {
         let Some((cost, route)) = best.get(&patch.from) else { continue };
-        let cost = cost + patch.part.length;
+        let cost = cost + cost_of(patch);
         if best.get(&patch.to).is_none_or(|(known, _)| cost < *known) {
             best.insert(patch.to, (cost, [&route[..], &[patch]].concat()));
         }

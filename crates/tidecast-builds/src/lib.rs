@@ -37,15 +37,15 @@ pub use index::{Index, Part, Patch};
 pub use install::{Install, InstallControl, InstallProgress, Installed};
 pub use manifest::BuildId;
 pub use publish::{Build, OutwardLinks, Release, Report, Task};
-pub use update::Stage;
+pub use update::{Replaced, Stage};
 
 /// The formats, and the update apart from its disk and network. They are public for tests and
 /// benchmarks that need no fleet.
 #[doc(hidden)]
 pub mod internals {
     pub use crate::compression::compress;
-    pub use crate::disk::{Change, Disk, FileStat, Folder, Room, Stat, User};
+    pub use crate::disk::{Change, Disk, FileStat, Folder, Proven, Room, Stat, User};
     pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
-    pub use crate::update::{Source, preload, update};
+    pub use crate::update::{AnotherGame, Source, preload, update};
 }

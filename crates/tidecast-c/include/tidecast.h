@@ -56,6 +56,8 @@ enum tidecast_status
     TIDECAST_STATUS_BAD_BUILD = 13,
     // The build needs a path at which the player keeps something else.
     TIDECAST_STATUS_IN_THE_WAY = 14,
+    // The folder holds a build that has nothing to do with this one. See the option `replace`.
+    TIDECAST_STATUS_ANOTHER_GAME = 15,
     // The fleet refused, for a reason that has no status of its own, such as a full edge.
     TIDECAST_STATUS_REFUSED = 100,
     // The token is malformed, or no key that the fleet trusts has signed it.
@@ -286,6 +288,8 @@ typedef struct tidecast_options {
     // The path of an earlier version, whose unchanged parts are then not fetched. It may be NULL.
     // The file that `tidecast_download_to_file` replaces is always tried.
     const char *old_version;
+    // If this is not 0, `tidecast_download_to_folder` deletes another game that the folder holds.
+    uint64_t replace;
 } tidecast_options;
 
 // What a name stands for.
@@ -517,6 +521,15 @@ tidecast_status tidecast_download_to_folder(const struct tidecast_download *down
 tidecast_status tidecast_download_preload(const struct tidecast_download *download,
                                           const char *path,
                                           uint8_t *hash);
+
+// Calls `visit` for each changed or damaged file that an install has replaced so far, even one that failed.
+// Tell the player of each, since it may be a save. Both paths start at the top of the folder, and last
+// until `visit` returns. `kept_as` has the old bytes. It is NULL if a file of over 64 MiB was repaired in place.
+tidecast_status tidecast_download_replaced(const struct tidecast_download *download,
+                                           void (*visit)(void *context,
+                                                         const char *path,
+                                                         const char *kept_as),
+                                           void *context);
 
 // Calls `each` for every paused download that has files in `folder`, oldest first. With a NULL
 // folder, it lists those of storages that have no `scratch_path`. `context` may be NULL.

@@ -30,6 +30,8 @@ pub struct Options {
     /// The path of an earlier version, whose unchanged parts are then not fetched. It may be NULL.
     /// The file that `tidecast_download_to_file` replaces is always tried.
     pub old_version: *const c_char,
+    /// If this is not 0, `tidecast_download_to_folder` deletes another game that the folder holds.
+    pub replace: u64,
 }
 
 // SAFETY: integers and nullable pointers, the last of which is as aligned as any.

@@ -42,6 +42,8 @@ pub enum Status {
     BadBuild = 13,
     /// The build needs a path at which the player keeps something else.
     InTheWay = 14,
+    /// The folder holds a build that has nothing to do with this one. See the option `replace`.
+    AnotherGame = 15,
     /// The fleet refused, for a reason that has no status of its own, such as a full edge.
     Refused = 100,
     /// The token is malformed, or no key that the fleet trusts has signed it.

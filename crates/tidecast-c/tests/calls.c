@@ -620,6 +620,10 @@ static void *install_until_cancelled(void *download) {
     return NULL;
 }
 
+static void count_kept(void *count, const char *path, const char *kept_as) {
+    *(int *)count += strcmp(path, "small") == 0 && strcmp(kept_as, "small.yours-1") == 0;
+}
+
 static void folders(void) {
     CHECK(system("mkdir build && cp large small build && tidecast publish --fleet fleet build --name game-1 && "
                  "cat small large >build/large && tidecast publish --fleet fleet build --name game-2 --preload") == 0);
@@ -647,6 +651,12 @@ static void folders(void) {
     OK(tidecast_download_to_folder(it = download_of("live"), "game", NULL));
     now = last_of(it);
     CHECK(now.multicast_bytes + now.unicast_bytes < 100000 && system("diff -r build game") == 0);
+    int kept = 0;
+    CHECK(system("echo saved >game/small") == 0);
+    OK(tidecast_download_to_folder(it = download_of("live"), "game", NULL));
+    OK(tidecast_download_replaced(it, count_kept, &kept));
+    CHECK(kept == 1 && system("grep -qx saved game/small.yours-1") == 0);
+    tidecast_download_free(it);
     CHECK(system("tidecast withdraw --fleet fleet game-1 && tidecast withdraw --fleet fleet game-2") == 0);
 }
 

@@ -5,6 +5,8 @@
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
+use std::time::Duration;
+use std::{io, thread};
 
 /// The `libc` crate lacks it. It is the same on every processor that consoles have.
 const F_SETSIG: libc::c_int = 10;
@@ -15,20 +17,42 @@ pub struct Lease(Arc<File>);
 impl Lease {
     /// Fails if the file is open or mapped anywhere else, in this process too, or is another user's.
     pub fn take(file: Arc<File>) -> Option<Self> {
+        Self::ask(file).ok()
+    }
+
+    fn ask(file: Arc<File>) -> io::Result<Self> {
         // The usual signal ends a process. This one is ignored, and is sent only until the owner is cleared.
         if control(&file, F_SETSIG, libc::SIGURG) != 0
             || control(&file, libc::F_SETLEASE, libc::F_WRLCK) != 0
         {
-            return None;
+            return Err(io::Error::last_os_error());
         }
         control(&file, libc::F_SETOWN, 0);
-        Some(Self(file))
+        Ok(Self(file))
     }
 
     /// Whether nobody has tried to open or cut the file since.
     pub fn is_intact(&self) -> bool {
         control(&self.0, libc::F_GETLEASE, 0) == libc::F_WRLCK
     }
+}
+
+/// Whether the file is open or mapped anywhere else, even by another user or in another namespace.
+/// Linux tells only its owner and root, and only on a local file system.
+pub fn is_open_elsewhere(file: File) -> bool {
+    // NFS and SMB refuse a lease in the same words whenever the server has granted none.
+    let is_local = crate::page_cache::is_on_local_disk(&file)
+        || rustix::fs::fstatfs(&file).is_ok_and(|it| {
+            [libc::TMPFS_MAGIC, libc::OVERLAYFS_SUPER_MAGIC, libc::FUSE_SUPER_MAGIC]
+                .contains(&it.f_type)
+        });
+    let file = Arc::new(file);
+    // A child that this program is starting has its files open for a moment.
+    is_local
+        && [0, 10, 100, 400].into_iter().all(|pause| {
+            thread::sleep(Duration::from_millis(pause));
+            Lease::ask(file.clone()).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
+        })
 }
 
 impl Drop for Lease {

@@ -10,13 +10,14 @@ use cap_std::fs::{
     Dir, DirBuilder, DirBuilderExt, Metadata, MetadataExt, OpenOptions, OpenOptionsExt,
     Permissions, PermissionsExt,
 };
-use rustix::fs::{Access, AtFlags, FallocateFlags, OFlags};
+use rustix::fs::{Access, AtFlags, FallocateFlags, OFlags, RenameFlags};
 use rustix::io::Errno;
+use tidecast_console::proof::{Proof, Synced};
 use twox_hash::XxHash3_64;
 
-use super::operations::{Change, Disk, FileStat, Room, Stat, User};
+use super::operations::{Change, Disk, FileStat, Proven, Room, Stat, User};
 use super::parents::Parents;
-use super::users;
+use super::{extents, users};
 use crate::error::{Error, Result, cant};
 use crate::manifest::{WORK, parent};
 
@@ -33,8 +34,13 @@ pub struct Folder {
     path: PathBuf,
     user: u32,
     open: Vec<OpenFile>,
-    /// The paths that have changed since the last sync, or `None` if they are many or unknown.
-    dirty: Option<BTreeSet<String>>,
+    /// The paths that have changed since the last sync. Once there are many, they are only listed if
+    /// the file system can't be synced as a whole.
+    dirty: BTreeSet<String>,
+    /// The last time that it was.
+    synced: Option<Synced>,
+    /// How many files have been proven.
+    proofs: usize,
     _lock: Option<File>,
 }
 
@@ -50,9 +56,7 @@ impl Folder {
         let open = || {
             let path = path.canonicalize()?;
             let dir = Dir::open_ambient_dir(&path, cap_std::ambient_authority())?;
-            let parents = Parents::beneath(dir.into());
-            let user = rustix::process::geteuid().as_raw();
-            io::Result::Ok(Self { parents, path, user, open: Vec::new(), dirty: None, _lock: None })
+            io::Result::Ok(Self::at(path, Parents::beneath(dir.into())))
         };
         open().map_err(cant("open the folder", path.display()))
     }
@@ -68,9 +72,12 @@ impl Folder {
             TryLockError::WouldBlock => Error::Busy,
             TryLockError::Error(cause) => cant("lock", path.display())(cause),
         })?;
-        // An update that was killed may have left any of its changes unsynced.
-        let dirty = folder.stat(WORK)?.is_none().then(BTreeSet::new);
-        Ok(Self { dirty, _lock: Some(lock), ..folder })
+        Ok(Self { _lock: Some(lock), ..folder })
+    }
+
+    fn at(path: PathBuf, parents: Parents) -> Self {
+        let (user, dirty) = (rustix::process::geteuid().as_raw(), BTreeSet::new());
+        Self { parents, path, user, open: Vec::new(), dirty, synced: None, proofs: 0, _lock: None }
     }
 
     /// Its absolute path.
@@ -80,8 +87,12 @@ impl Folder {
 
     /// The same folder, for another thread to read.
     pub fn reader(&self) -> Self {
-        let (parents, path) = (Parents::beneath(self.parents.top().clone()), self.path.clone());
-        Self { parents, path, user: self.user, open: Vec::new(), dirty: None, _lock: None }
+        Self::at(self.path.clone(), Parents::beneath(self.parents.top().clone()))
+    }
+
+    /// The files in it that any program has open.
+    pub fn users(&self) -> Vec<User> {
+        users::of(&self.path)
     }
 
     fn open_file(&mut self, path: &str, to_write: bool) -> io::Result<File> {
@@ -145,11 +156,14 @@ impl Folder {
                 Ok(rustix::fs::fallocate(file, flags, range.start, range.end - range.start)?)
             }
             Change::SetMode(mode) => self.set_mode(path, mode),
-            Change::MoveTo(to) => {
+            Change::MoveTo(to) | Change::Replace(to) => {
                 self.open.clear();
                 self.note_change(to);
                 let (to_dir, to_name) = self.parents.of(to)?;
-                dir.rename(name, &to_dir, to_name)
+                match change {
+                    Change::MoveTo(_) => rename_if_free((&dir, name), (&to_dir, to_name)),
+                    _ => dir.rename(name, &to_dir, to_name),
+                }
             }
             Change::MakeFolder => dir.create_dir_with(name, DirBuilder::new().mode(0o700)),
             Change::Link(target) => dir.symlink(target, name),
@@ -165,10 +179,32 @@ impl Folder {
     }
 
     fn note_change(&mut self, path: &str) {
-        if let Some(dirty) = &mut self.dirty {
-            dirty.extend([path, parent(path)].map(String::from));
+        [path, parent(path)].into_iter().for_each(|path| self.adopt(path));
+    }
+
+    /// Returns whether the file system can be synced as a whole.
+    fn sync_whole(&mut self) -> io::Result<bool> {
+        self.synced = Synced::file_system_of(self.parents.top())?;
+        Ok(self.synced.is_some())
+    }
+
+    fn sync_dirty(&mut self) -> io::Result<()> {
+        let dirty = std::mem::take(&mut self.dirty);
+        if dirty.len() > SYNCED_SINGLY && self.sync_whole()? {
+            return Ok(());
         }
-        self.dirty.take_if(|dirty| dirty.len() > SYNCED_SINGLY);
+        for path in &dirty {
+            match if_present(self.open_file(path, false)) {
+                Ok(file) => file.map_or(Ok(()), sync_one)?,
+                // A link is synced with its folder.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::LOOP) => {}
+                // A socket, or a file that its mode keeps shut.
+                Err(_) => rustix::fs::syncfs(self.open_file("", false)?)?,
+            }
+        }
+        // The folder's own name may be new too.
+        let above = self.path.ancestors().skip(1).filter(|_| dirty.contains(""));
+        above.filter_map(|path| File::open(path).ok()).try_for_each(sync_one)
     }
 
     /// The record stays outside, so that the folder is exactly what the studio published.
@@ -187,12 +223,14 @@ impl Disk for Folder {
             Stat::Folder(mode)
         } else if found.is_file() {
             let marks = [found.ino(), found.len(), found.ctime() as u64, found.ctime_nsec() as u64];
+            let written = [found.len(), found.mtime() as u64, found.mtime_nsec() as u64];
             Stat::File(FileStat {
                 mode,
                 size: found.len(),
                 allocated: found.blocks() * 512,
                 is_shared: found.nlink() > 1 || !self.may_write(path, &found),
                 stamp: XxHash3_64::oneshot(marks.map(u64::to_le_bytes).as_flattened()),
+                written: XxHash3_64::oneshot(written.map(u64::to_le_bytes).as_flattened()),
             })
         } else if found.is_symlink() {
             let target = self.parents.top().read_link_contents(path).map_err(cant("read", path))?;
@@ -205,6 +243,10 @@ impl Disk for Folder {
     fn is_barred(&mut self, path: &str) -> bool {
         let found = self.parents.of(path).and_then(|(dir, name)| dir.symlink_metadata(name));
         found.is_ok_and(|found| found.is_dir() && !self.may_write(path, &found))
+    }
+
+    fn shares_blocks(&mut self, path: &str) -> bool {
+        self.open_file(path, false).is_ok_and(|file| extents::are_shared(&file))
     }
 
     fn list(&mut self, path: &str) -> Result<Vec<String>> {
@@ -220,12 +262,38 @@ impl Disk for Folder {
         read.map_err(cant("read", path))
     }
 
+    fn prove(&mut self, path: &str) -> Result<Option<Proven>> {
+        self.proofs += 1;
+        if self.proofs == SYNCED_SINGLY && self.synced.is_none() {
+            self.sync_whole().map_err(cant("sync", self.path.display()))?;
+        }
+        self.adopt(parent(path));
+        let proof = self.parents.of(path).and_then(|(dir, it)| Proof::begin(dir, it, self.synced));
+        match if_present(proof) {
+            Ok(Some(mut proof)) => Ok(Some(Box::new(move |offset, buffer| {
+                proof.read_exact_at(buffer, offset).is_ok()
+            }))),
+            Err(cause) if cause.kind() != ErrorKind::PermissionDenied => {
+                Err(cant("check", path)(cause))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn adopt(&mut self, folder: &str) {
+        if self.dirty.len() <= SYNCED_SINGLY || self.synced.is_none() {
+            self.dirty.insert(folder.into());
+        }
+    }
+
     fn change(&mut self, path: &str, change: Change) -> Result<()> {
         self.note_change(path);
         let (action, subject) = match change {
             Change::Write(..) | Change::Resize(_) | Change::Punch(_) => ("write", path),
             Change::SetMode(_) => ("set the mode of", path),
-            Change::MoveTo(to) => ("replace", to),
+            Change::MoveTo(to) if path.starts_with(WORK) => ("make", to),
+            Change::MoveTo(_) => ("move", path),
+            Change::Replace(to) => ("replace", to),
             Change::MakeFolder | Change::Link(_) => ("make", path),
             Change::Remove | Change::RemoveIfEmpty => ("remove", path),
         };
@@ -235,15 +303,7 @@ impl Disk for Folder {
     fn sync(&mut self) -> Result<()> {
         // So that what is read back after a commit is what the paths lead to then.
         self.parents.forget();
-        let dirty = self.dirty.replace(BTreeSet::new());
-        // A link, or a file that its mode keeps shut, can only be synced with everything else.
-        let open = |path: &String| if_present(self.open_file(path, false)).ok();
-        let files: Option<Vec<_>> = dirty.and_then(|it| it.iter().map(open).collect());
-        let synced = match files {
-            Some(files) => files.iter().flatten().try_for_each(File::sync_all),
-            None => self.open_file("", false).and_then(|top| Ok(rustix::fs::syncfs(top)?)),
-        };
-        synced.map_err(cant("sync", self.path.display()))
+        self.sync_dirty().map_err(cant("sync", self.path.display()))
     }
 
     fn room(&mut self) -> Result<Room> {
@@ -253,9 +313,9 @@ impl Disk for Folder {
         Ok(Room { free: room.free, can_punch: room.can_punch })
     }
 
-    fn users(&mut self) -> Vec<User> {
+    fn user_of(&mut self, files: &[&str]) -> Option<User> {
         self.open.clear();
-        users::of(&self.path)
+        users::of_any(&self.path.clone(), files, |path| self.open_file(path, false).ok())
     }
 
     fn record(&mut self) -> Result<Vec<u8>> {
@@ -272,6 +332,29 @@ impl Disk for Folder {
         }
         replace(&self.path.join(INNER_RECORD), record).map_err(cant("write", INNER_RECORD))
     }
+}
+
+fn rename_if_free((dir, name): (&Dir, &str), (to_dir, to): (&Dir, &str)) -> io::Result<()> {
+    match rustix::fs::renameat_with(dir, name, to_dir, to, RenameFlags::NOREPLACE) {
+        // NFS and much of FUSE lack that flag.
+        Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => {
+            match if_present(to_dir.symlink_metadata(to))? {
+                Some(_) => Err(Errno::EXIST.into()),
+                None => dir.rename(name, to_dir, to),
+            }
+        }
+        Err(Errno::XDEV) => {
+            let why = "it is on another mount than the rest of the game";
+            Err(io::Error::new(ErrorKind::CrossesDevices, why))
+        }
+        outcome => Ok(outcome?),
+    }
+}
+
+fn sync_one(file: File) -> io::Result<()> {
+    // A read-only image has nothing to sync, and says so.
+    file.sync_all()
+        .or_else(|it| if it.kind() == ErrorKind::InvalidInput { Ok(()) } else { Err(it) })
 }
 
 fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {

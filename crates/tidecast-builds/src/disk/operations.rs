@@ -12,23 +12,32 @@ pub trait Disk {
     fn stat(&mut self, path: &str) -> Result<Option<Stat>>;
     /// Whether `path` is a folder in which only another user may write.
     fn is_barred(&mut self, path: &str) -> bool;
+    /// Whether a copy or a snapshot holds any of a file's blocks, so that to free them gives no room.
+    fn shares_blocks(&mut self, path: &str) -> bool;
     /// The names in a folder, or none if it is not there.
     fn list(&mut self, path: &str) -> Result<Vec<String>>;
     /// Fills all of `buffer`. If it fails, the bytes that it could not read are left as they were.
     fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<()>;
+    /// Syncs a file, and opens it to be read from the disk itself. It is `None` if it can't be opened.
+    fn prove(&mut self, path: &str) -> Result<Option<Proven>>;
+    /// Has the next sync cover this folder, whoever changed it.
+    fn adopt(&mut self, folder: &str);
     /// A power cut may undo a change until [`Self::sync`] has returned.
     fn change(&mut self, path: &str, change: Change) -> Result<()>;
-    /// Makes every change so far durable, including those of a process that was killed.
+    /// Makes every change so far durable.
     fn sync(&mut self) -> Result<()>;
     /// The room for more.
     fn room(&mut self) -> Result<Room>;
-    /// The files that any program has open.
-    fn users(&mut self) -> Vec<User>;
+    /// A program that has one of these files open, by whatever name.
+    fn user_of(&mut self, files: &[&str]) -> Option<User>;
     /// The record of what is installed, or no bytes.
     fn record(&mut self) -> Result<Vec<u8>>;
     /// Replaces the record at once, and durably.
     fn set_record(&mut self, record: &[u8]) -> Result<()>;
 }
+
+/// Fills a buffer from an offset in a file, and returns whether it could.
+pub type Proven = Box<dyn FnMut(u64, &mut [u8]) -> bool>;
 
 /// Something to do to a path.
 #[derive(Clone, Debug)]
@@ -41,8 +50,10 @@ pub enum Change<'a> {
     Punch(Range<u64>),
     /// Sets the permissions.
     SetMode(u16),
-    /// Moves a file to this path, in place of any file or link.
+    /// Moves a file to this path, and fails if anything is there.
     MoveTo(&'a str),
+    /// Moves a file to this path, in place of any other.
+    Replace(&'a str),
     /// Makes a folder that only its owner can use.
     MakeFolder,
     /// Makes a symbolic link to this.
@@ -79,6 +90,8 @@ pub struct FileStat {
     pub is_shared: bool,
     /// Changes whenever the file does.
     pub stamp: u64,
+    /// Changes when it is written, but not when it is moved or gets another mode.
+    pub written: u64,
 }
 
 /// A disk's free space.

@@ -2,9 +2,9 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use tidecast_console::{Control, Progress};
+use tidecast_console::{Control, Download, Progress, Tokens};
 
-use crate::update::Stage;
+use crate::update::{Replaced, Stage};
 
 /// A handle on an [`Install`](crate::Install). It steers each of its downloads in turn.
 #[derive(Clone, Default)]
@@ -13,7 +13,7 @@ pub struct InstallControl(Arc<Mutex<Shared>>);
 /// How far an install has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct InstallProgress {
-    /// What it is doing on the disk. With several patches, it goes through the stages for each.
+    /// What it is doing on the disk. It may go through a stage more than once.
     pub stage: Stage,
     /// The bytes of that stage that are done.
     pub done_bytes: u64,
@@ -25,7 +25,8 @@ pub struct InstallProgress {
 
 #[derive(Default)]
 struct Shared {
-    token: String,
+    /// The last that an edge accepted for the wanted build, and those given since.
+    tokens: Tokens,
     is_paused: bool,
     is_cancelled: bool,
     cap_bps: Option<u64>,
@@ -33,6 +34,7 @@ struct Shared {
     present: Option<Control>,
     /// As it was when the last download ended, but for the stage.
     progress: InstallProgress,
+    replaced: Vec<Replaced>,
 }
 
 impl InstallControl {
@@ -63,9 +65,9 @@ impl InstallControl {
 
     /// See [`Control::renew_token`].
     pub fn renew_token(&self, token: impl Into<String>) {
-        let mut shared = self.shared();
-        shared.token = token.into();
-        shared.present.iter().for_each(|download| download.renew_token(&shared.token));
+        let (shared, token) = (self.shared(), token.into());
+        shared.tokens.renew(&token);
+        shared.present.iter().for_each(|download| download.renew_token(&token));
     }
 
     /// How far it has come.
@@ -87,8 +89,14 @@ impl InstallControl {
         shared.progress.stage != Stage::Downloading || shared.present.as_ref().is_none_or(is_busy)
     }
 
-    pub(super) fn token(&self) -> String {
-        self.shared().token.clone()
+    /// The changed or damaged files that it has replaced so far. Tell the player of each, even if the
+    /// install fails, since it may be a save.
+    pub fn replaced(&self) -> Vec<Replaced> {
+        self.shared().replaced.clone()
+    }
+
+    pub(super) fn note(&self, replaced: Replaced) {
+        self.shared().replaced.push(replaced);
     }
 
     /// Returns whether to go on.
@@ -98,19 +106,31 @@ impl InstallControl {
         !shared.is_cancelled
     }
 
-    /// Closes the account of the present download, and steers `next` from now on.
-    pub(super) fn steer(&self, next: Option<Control>) {
+    /// Gives `next` the install's tokens, and steers it from now on. Only if it is a title of the wanted
+    /// build does a token that it is accepted with replace the earlier ones.
+    pub(super) fn steer(&self, next: Download, is_own: bool) -> Download {
         self.change(|shared| {
-            shared.progress.download = shared.download();
-            next.iter().for_each(|download| download.renew_token(&shared.token));
-            shared.present = next;
+            let tokens = shared.tokens.for_another_title();
+            let next = next.sharing_tokens(&tokens);
+            if is_own {
+                shared.tokens = tokens;
+            }
+            (shared.progress.download, shared.present) = (shared.download(), Some(next.control()));
+            next
+        })
+    }
+
+    /// Closes the account of the present download.
+    pub(super) fn release(&self) {
+        self.change(|shared| {
+            (shared.progress.download, shared.present) = (shared.download(), None)
         });
     }
 
-    fn change(&self, change: impl FnOnce(&mut Shared)) {
+    fn change<T>(&self, change: impl FnOnce(&mut Shared) -> T) -> T {
         let mut shared = self.shared();
-        change(&mut shared);
-        let Some(download) = &shared.present else { return };
+        let outcome = change(&mut shared);
+        let Some(download) = &shared.present else { return outcome };
         download.set_cap(shared.cap_bps);
         download.set_priority(shared.priority);
         match (shared.is_cancelled, shared.is_paused) {
@@ -118,6 +138,7 @@ impl InstallControl {
             (false, true) => download.pause(),
             (false, false) => download.resume(),
         }
+        outcome
     }
 
     fn shared(&self) -> MutexGuard<'_, Shared> {

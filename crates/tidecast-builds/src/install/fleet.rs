@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{panic, slice};
 
 use tidecast_console::{
@@ -17,10 +17,12 @@ use super::control::InstallControl;
 use super::ranges::RangeSink;
 use crate::error::{Error, Result, cant, require};
 use crate::index::{Index, Part};
-use crate::update::{Source, Stage, is_withheld};
+use crate::update::{Replaced, Source, Stage, is_withheld};
 
 /// How often a wait for bytes looks whether they have come.
 const POLL: Duration = Duration::from_millis(20);
+/// An edge may learn of a patch a moment after another has given its index.
+const UNKNOWN_GRACE: Duration = Duration::from_secs(2);
 /// A shorter title is over by unicast before a channel could be joined.
 const WORTH_A_CHANNEL: u64 = 256 << 10;
 
@@ -31,8 +33,9 @@ pub struct Fleet<'a> {
     pub control: InstallControl,
     pub events: &'a mut dyn FnMut(Event),
     pub folder: PathBuf,
-    /// The name of the build that is wanted. The update can do without any other's titles.
-    pub owner: Option<Name>,
+    pub outwaits_expiry: bool,
+    /// The full title of the build that is wanted. The update can do without any other part.
+    pub full: Option<Part>,
     pub arriving: Option<Arriving>,
 }
 
@@ -49,7 +52,18 @@ struct Transfer<S> {
     events: Receiver<Event>,
     /// `None` once it has ended.
     thread: Option<JoinHandle<std::result::Result<S, console::Error>>>,
-    is_optional: bool,
+    need: Need,
+    /// Since when the fleet has said that it has no such title.
+    unknown_since: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    Essential,
+    /// A patch of the wanted build. It shares the full title's release and tokens, so it waits for those.
+    Own,
+    /// A part of another build, which this console may never be given.
+    Foreign,
 }
 
 impl Fleet<'_> {
@@ -58,7 +72,7 @@ impl Fleet<'_> {
             let download = self.download(self.options.name.clone(), false);
             // One byte more shows that a title is too long to be an index.
             let sink = RangeSink::new(slice::from_ref(&(0..Index::MAX_BYTES + 1)));
-            let transfer = self.spawn(download, sink, false)?;
+            let transfer = self.spawn(download, sink, Need::Essential)?;
             match self.collect(transfer) {
                 // The branch has just moved.
                 Err(Error::Download(console::Error::Refused(Refusal::Replaced))) => {}
@@ -68,10 +82,11 @@ impl Fleet<'_> {
     }
 
     fn download(&self, name: Name, multicast: bool) -> Download {
-        let (profile, token) = (self.options.profile.clone(), self.control.token());
-        Download::new(Options { profile, token, name, multicast })
+        let (profile, token) = (self.options.profile.clone(), self.options.token.clone());
+        let download = Download::new(Options { profile, token, name, multicast })
             .with_sockets(self.sockets)
-            .on_line(&self.line)
+            .on_line(&self.line);
+        if self.outwaits_expiry { download.outwaiting_expiry() } else { download }
     }
 
     fn spawn_part<S>(&self, part: &Part, sink: S, multicast: bool) -> Result<Transfer<S>>
@@ -79,20 +94,25 @@ impl Fleet<'_> {
         S: Sink + Send + 'static,
     {
         let download = self.download(part.name(), multicast).expect_hash(part.object);
-        self.spawn(download, sink, self.owner.as_ref() != Some(&part.owner))
+        let need = match &self.full {
+            Some(full) if full.owner != part.owner => Need::Foreign,
+            Some(full) if full.object != part.object => Need::Own,
+            _ => Need::Essential,
+        };
+        self.spawn(download, sink, need)
     }
 
-    fn spawn<S>(&self, download: Download, mut sink: S, is_optional: bool) -> Result<Transfer<S>>
+    fn spawn<S>(&self, download: Download, mut sink: S, need: Need) -> Result<Transfer<S>>
     where
         S: Sink + Send + 'static,
     {
+        let download = self.control.steer(download, need != Need::Foreign);
         let ((tell, events), control) = (mpsc::channel(), download.control());
-        self.control.steer(Some(control.clone()));
         let run = move || download.run(&mut sink, &mut |event| _ = tell.send(event)).map(|_| sink);
         let thread = thread::Builder::new().name("download".into()).spawn(run);
         let thread = Some(thread.map_err(|cause| console::Error::from(no_thread(cause)))?);
         let install = self.control.clone();
-        Ok(Transfer { download: control, install, events, thread, is_optional })
+        Ok(Transfer { download: control, install, events, thread, need, unknown_since: None })
     }
 
     fn collect(&mut self, mut transfer: Transfer<RangeSink>) -> Result<Vec<Vec<u8>>> {
@@ -156,6 +176,10 @@ impl Source for Fleet<'_> {
             false => Err(console::Error::Cancelled.into()),
         }
     }
+
+    fn tell(&mut self, replaced: Replaced) {
+        self.control.note(replaced);
+    }
 }
 
 impl<S> Transfer<S> {
@@ -163,13 +187,18 @@ impl<S> Transfer<S> {
     fn poll(&mut self, mut patience: Duration, tell: &mut dyn FnMut(Event)) -> Result<Option<S>> {
         while self.thread.is_some() {
             match self.events.recv_timeout(std::mem::take(&mut patience)) {
+                Ok(Event::Refused { reason: Some(Refusal::UnknownTitle), .. })
+                    if self.need != Need::Essential =>
+                {
+                    self.unknown_since.get_or_insert_with(Instant::now);
+                }
                 // A download would wait for a release or another token, but there are other routes.
                 Ok(Event::Refused { reason: Some(why), .. })
-                    if self.is_optional && is_withheld(why) =>
+                    if self.need == Need::Foreign && is_withheld(why) =>
                 {
                     return Err(console::Error::Refused(why).into());
                 }
-                Ok(Event::Release { .. }) if self.is_optional => {}
+                Ok(Event::Release { .. }) if self.need == Need::Foreign => {}
                 Ok(event) => tell(event),
                 Err(RecvTimeoutError::Timeout) => break,
                 Err(RecvTimeoutError::Disconnected) => {
@@ -178,7 +207,12 @@ impl<S> Transfer<S> {
                 }
             }
         }
-        Ok(None)
+        let is_unknown = self.unknown_since.is_some_and(|it| it.elapsed() > UNKNOWN_GRACE)
+            && self.download.progress().total_bytes == 0;
+        match is_unknown {
+            true => Err(console::Error::Refused(Refusal::UnknownTitle).into()),
+            false => Ok(None),
+        }
     }
 }
 
@@ -186,7 +220,7 @@ impl<S> Drop for Transfer<S> {
     fn drop(&mut self) {
         self.download.cancel();
         let _nobody_asks_any_more = self.thread.take().map(JoinHandle::join);
-        self.install.steer(None);
+        self.install.release();
     }
 }
 

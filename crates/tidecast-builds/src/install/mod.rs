@@ -15,7 +15,7 @@ use crate::disk::{Disk, Folder};
 use crate::error::Result;
 use crate::index::Index;
 use crate::manifest::BuildId;
-use crate::update::{Source, preload, update};
+use crate::update::{AnotherGame, Source, preload, update};
 
 /// Installs, updates or repairs one folder.
 pub struct Install {
@@ -24,6 +24,8 @@ pub struct Install {
     line: Line,
     control: InstallControl,
     expected: Option<BuildId>,
+    another_game: AnotherGame,
+    outwaits_expiry: bool,
 }
 
 /// A finished install.
@@ -44,13 +46,33 @@ impl Install {
     pub fn new(options: Options) -> Self {
         let control = InstallControl::default();
         control.renew_token(&options.token);
-        Self { options, sockets: &KernelSockets, line: Line::of_process(), control, expected: None }
+        Self {
+            options,
+            sockets: &KernelSockets,
+            line: Line::of_process(),
+            control,
+            expected: None,
+            another_game: AnotherGame::Refuse,
+            outwaits_expiry: false,
+        }
     }
 
     /// Fails with [`Error::UnexpectedHash`] unless the name stands for this build, as `publish`
     /// printed it. Every file is then proven against it.
     pub fn expect_build(self, build: BuildId) -> Self {
         Self { expected: Some(build), ..self }
+    }
+
+    /// Deletes whatever build the folder holds. Without this, the install fails with
+    /// [`AnotherGame`](crate::Error::AnotherGame) if that is no version of the wanted one.
+    pub fn replacing(self) -> Self {
+        Self { another_game: AnotherGame::Replace, ..self }
+    }
+
+    /// Waits for ever for a token in place of one that has expired. Otherwise it does so only once it
+    /// has the build's index.
+    pub fn outwaiting_expiry(self) -> Self {
+        Self { outwaits_expiry: true, ..self }
     }
 
     /// Takes turns with the downloads on `line`, instead of with all others of this process.
@@ -76,7 +98,10 @@ impl Install {
     /// Makes `folder` the build, and tells `events` on this thread what its downloads do meanwhile.
     /// Like a download, it retries whatever can pass until it is cancelled.
     pub fn run(self, folder: impl AsRef<Path>, events: &mut dyn FnMut(Event)) -> Result<Installed> {
-        self.work_on(folder.as_ref(), events, update)
+        let another_game = self.another_game;
+        self.work_on(folder.as_ref(), events, |disk, source, index| {
+            update(disk, source, index, another_game)
+        })
     }
 
     /// Downloads ahead of its release a build that was published as a preload, or the one that a
@@ -97,7 +122,7 @@ impl Install {
         self,
         folder: &Path,
         events: &mut dyn FnMut(Event),
-        work: fn(&mut dyn Disk, &mut dyn Source, &Index) -> Result<usize>,
+        work: impl FnOnce(&mut dyn Disk, &mut dyn Source, &Index) -> Result<usize>,
     ) -> Result<Installed> {
         let (expected, mut fleet) = (self.expected, self.fleet(events));
         let index = fleet.fetch_index()?;
@@ -106,15 +131,26 @@ impl Install {
             return Err(Error::UnexpectedHash { expected, offered }.into());
         }
         let mut folder = Folder::lock(folder)?;
-        (fleet.folder, fleet.owner) = (folder.path().into(), Some(index.full.owner.clone()));
+        (fleet.folder, fleet.full) = (folder.path().into(), Some(index.full.clone()));
+        fleet.outwaits_expiry = true;
         let patches = work(&mut folder, &mut fleet, &index)?;
         let download = fleet.control.progress().download;
         Ok(Installed { build: index.build, size: index.size, patches, download })
     }
 
     fn fleet(self, events: &mut dyn FnMut(Event)) -> Fleet<'_> {
-        let Self { options, sockets, line, control, .. } = self;
+        let Self { options, sockets, line, control, outwaits_expiry, .. } = self;
         let folder = PathBuf::new();
-        Fleet { options, sockets, line, control, events, folder, owner: None, arriving: None }
+        Fleet {
+            options,
+            sockets,
+            line,
+            control,
+            events,
+            folder,
+            outwaits_expiry,
+            full: None,
+            arriving: None,
+        }
     }
 }

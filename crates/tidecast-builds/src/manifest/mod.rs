@@ -11,6 +11,6 @@ mod rules;
 
 pub use encoding::MAX_MANIFEST_BYTES;
 pub use entries::{
-    BuildId, Entry, Kind, Manifest, PIECE, Piece, hash_piece, join, name_of, parent,
+    BuildId, Entry, Kind, Manifest, PIECE, Piece, PieceHash, hash_piece, join, name_of, parent,
 };
 pub use rules::{Draft, OWNER_MAY_ENTER, WORK, folded, stays_inside};

@@ -1,153 +1,133 @@
-//! Puts staged pieces in their places, and makes the folder's entries those of the new build.
+//! Finishes each file in the work folder, proves it there, and only then gives it its name.
 //!
-//! Each action looks at what is there first, so a commit that was cut short can be run again.
+//! A commit that was cut short is taken up again after a new survey.
 
 use std::ops::Range;
 
-use super::pair::Pair;
-use super::source::{Source, Stage};
-use super::survey::{Place, Standing, Survey};
+use super::guard::is_in_work;
+use super::room::bytes_of;
+use super::site::Site;
+use super::source::Stage;
+use super::survey::{Standing, Survey};
 use super::work::Work;
-use crate::disk::{Change, Disk, Stat, Walk};
-use crate::error::Result;
+use crate::disk::{Change, Disk, Stat};
+use crate::error::{Error, Result};
 use crate::manifest::{Entry, Kind, Manifest, PIECE};
 
-const OWNER_MAY_DO_ALL: u16 = 0o700;
-
-pub struct Commit<'a> {
-    pub disk: &'a mut dyn Disk,
-    pub source: &'a mut dyn Source,
-    pub pair: &'a Pair<'a>,
+pub struct Commit<'a, 's> {
+    pub site: &'a mut Site<'s>,
+    pub target: &'a Manifest,
     pub survey: &'a Survey,
+    pub is_staged: &'a [bool],
     pub work: &'a Work,
     /// How many bytes may be in two places at once, if the disk lets one be freed.
     pub batch: Option<u64>,
 }
 
-impl Commit<'_> {
-    /// Every staged piece must be durable.
+impl Commit<'_, '_> {
+    /// The way must be clear, and every piece must be kept, or staged and durable.
     pub fn run(mut self) -> Result<()> {
-        unlock_folders(self.disk, [self.pair.base, self.pair.target], OWNER_MAY_DO_ALL)?;
+        let wrong = || self.survey.wrong(self.target);
+        self.site.enter(Stage::Finishing, wrong().map(|entry| entry.kind.size()).sum());
         let (mut stays, mut copied) = (vec![false; self.survey.standing.len()], Vec::new());
-        for file in self.survey.wrong(self.pair.target) {
+        for file in wrong().filter(|entry| entry.kind.is_file()) {
             stays[file.number] = self.gather(file, &mut copied)?;
         }
-        self.disk.sync()?;
-        self.remove_dropped()?;
-        for entry in self.survey.wrong(self.pair.target).filter(|entry| !stays[entry.number]) {
-            self.source.report(Stage::Finishing, 0, self.pair.target.size())?;
-            self.put(entry)?;
-        }
-        // Backwards, since a folder's own mode may keep its owner out.
-        for entry in self.pair.target.entries().rev() {
-            let is_right = matches!(self.survey.standing[entry.number], Standing::Right(_));
-            if entry.kind.is_folder() || !is_right {
-                self.set_size_and_mode(entry)?;
+        self.site.disk.sync()?;
+        let finished = |site: &Site, file: Entry| match stays[file.number] {
+            true => self.survey.old(site, file.path),
+            false => self.work.staged(file),
+        };
+        for file in wrong().filter(|entry| entry.kind.is_file()) {
+            let path = finished(self.site, file);
+            let found = match self.site.disk.stat(&path)? {
+                Some(Stat::File(found)) => Some(self.site.fresh_hashes(&path, found)?),
+                _ => None,
+            };
+            if found.as_deref() != Some(&self.target.hashes()[file.piece_numbers()]) {
+                return Err(Error::Changed(file.path.into()));
             }
         }
-        self.disk.sync()
+        for folder in self.survey.dropped.iter().rev() {
+            // It stays if the player has something in it, or mounted on it.
+            let _harms_no_build = self.site.disk.change(folder, Change::RemoveIfEmpty);
+        }
+        for entry in wrong() {
+            self.site.advance(0)?;
+            match self.put(entry, &finished(self.site, entry)) {
+                Err(_) if self.site.disk.stat(entry.path)?.is_some() => {
+                    return Err(Error::Changed(entry.path.into()));
+                }
+                outcome => outcome?,
+            }
+        }
+        set_modes(self.site, self.target, self.survey)
     }
 
     /// Brings a file's pieces together in the old file or the staged one, whichever has more of them.
     /// Returns whether that is the old one. `copied` has the originals that are not freed yet.
     fn gather(&mut self, file: Entry, copied: &mut Vec<(String, Range<u64>)>) -> Result<bool> {
-        let in_place = self.survey.bytes_at(file, Place::Installed);
-        if in_place == 0 {
-            return Ok(false);
-        }
-        let Some(Stat::File(old)) = self.disk.stat(file.path)? else { return Ok(false) };
-        let stays = !old.is_shared && in_place >= self.survey.bytes_at(file, Place::Staged);
-        let staged = self.work.staged(file);
-        let (place, from, to) = match stays {
-            true => (Place::Staged, &*staged, file.path),
-            false => (Place::Installed, file.path, &*staged),
+        let (old, staged) = (self.survey.old(self.site, file.path), self.work.staged(file));
+        let kept = bytes_of(file, |piece| self.survey.is_kept[piece]);
+        let may_change = kept > 0
+            && is_in_work(&old)
+            && matches!(self.site.disk.stat(&old)?, Some(Stat::File(old)) if !old.is_shared);
+        let stays = may_change && kept >= file.kind.size() - kept;
+        let (is_there, from, to) = match stays {
+            true => (&self.survey.is_kept[..], &staged, &old),
+            false => (self.is_staged, &old, &staged),
         };
-        let batch = self.batch.filter(|_| !old.is_shared);
+        if !matches!(self.site.disk.stat(to)?, Some(Stat::File(it)) if it.size == file.kind.size())
+        {
+            self.site.disk.change(to, Change::Resize(file.kind.size()))?;
+        }
         let mut buffer = Vec::new();
-        for piece in self.survey.pieces_at(file, place) {
-            self.source.report(Stage::Finishing, 0, self.pair.target.size())?;
+        for piece in file.pieces().filter(|piece| !is_there[piece.number]) {
+            self.site.advance(0)?;
             buffer.resize(piece.len, 0);
-            let _shows_when_read_back = self.disk.read(from, piece.offset, &mut buffer);
-            self.disk.change(to, Change::Write(piece.offset, &buffer))?;
-            let Some(batch) = batch else { continue };
-            copied.push((from.to_owned(), piece.offset..piece.end()));
+            let _shows_when_read_back = self.site.disk.read(from, piece.offset, &mut buffer);
+            self.site.disk.change(to, Change::Write(piece.offset, &buffer))?;
+            let Some(batch) = self.batch.filter(|_| may_change) else { continue };
+            copied.push((from.clone(), piece.offset..piece.end()));
             if (copied.len() as u64 + 1) * PIECE > batch {
-                self.disk.sync()?;
+                self.site.disk.sync()?;
                 for (path, range) in copied.drain(..) {
-                    self.disk.change(&path, Change::Punch(range))?;
+                    self.site.disk.change(&path, Change::Punch(range))?;
                 }
             }
         }
         Ok(stays)
     }
 
-    /// Removes what only the old build has. A folder stays if the player has something in it.
-    fn remove_dropped(&mut self) -> Result<()> {
-        let (mut walk, mut folders) = (Walk::default(), Vec::new());
-        for old in self.pair.base.entries() {
-            let is_folder = old.kind.is_folder();
-            let new = self.pair.new_at(old.path);
-            let is_dropped = new.is_none_or(|new| new.kind.is_folder() != is_folder);
-            if !is_dropped && !is_folder {
-                continue;
-            }
-            match walk.stat(self.disk, old)? {
-                Some(Stat::Folder(_)) => {
-                    folders.extend((is_folder && is_dropped).then_some(old.path))
-                }
-                Some(_) if !is_folder => self.disk.change(old.path, Change::Remove)?,
-                _ => {}
-            }
-        }
-        folders.iter().rev().try_for_each(|path| self.disk.change(path, Change::RemoveIfEmpty))
-    }
-
-    fn put(&mut self, entry: Entry) -> Result<()> {
-        match (entry.kind, self.disk.stat(entry.path)?) {
-            (Kind::Folder { .. }, Some(Stat::Folder(_))) => return Ok(()),
-            (_, Some(Stat::Folder(_))) => self.disk.change(entry.path, Change::RemoveIfEmpty)?,
-            (Kind::Link { .. }, Some(_)) => self.disk.change(entry.path, Change::Remove)?,
-            _ => {}
-        }
+    /// It fails if anything has taken the name meanwhile.
+    fn put(&mut self, entry: Entry, finished: &str) -> Result<()> {
         match entry.kind {
-            Kind::Folder { .. } => self.disk.change(entry.path, Change::MakeFolder),
-            Kind::Link { target } => self.disk.change(entry.path, Change::Link(target)),
-            Kind::File { size, .. } => {
-                let staged = self.work.staged(entry);
-                if self.survey.bytes_at(entry, Place::Staged) == 0 {
-                    self.disk.change(&staged, Change::Resize(size))?;
-                }
-                self.disk.change(&staged, Change::MoveTo(entry.path))
+            Kind::Folder { .. } => self.site.disk.change(entry.path, Change::MakeFolder),
+            Kind::Link { target } => self.site.disk.change(entry.path, Change::Link(target)),
+            Kind::File { mode, .. } => {
+                set_mode(self.site, finished, mode)?;
+                self.site.rearrange(finished, Change::MoveTo(entry.path))
             }
         }
-    }
-
-    fn set_size_and_mode(&mut self, entry: Entry) -> Result<()> {
-        let (mode, is_set) = match (entry.kind, self.disk.stat(entry.path)?) {
-            (Kind::Folder { mode }, Some(Stat::Folder(found))) => (mode, mode == found),
-            (Kind::File { mode, size }, Some(Stat::File(found))) => {
-                if size != found.size {
-                    self.disk.change(entry.path, Change::Resize(size))?;
-                }
-                (mode, (mode, size) == (found.mode, found.size))
-            }
-            _ => return Ok(()),
-        };
-        if is_set { Ok(()) } else { self.disk.change(entry.path, Change::SetMode(mode)) }
     }
 }
 
-/// Gives the owner these `rights` in the folders of both builds.
-pub fn unlock_folders(disk: &mut dyn Disk, builds: [&Manifest; 2], rights: u16) -> Result<()> {
-    for build in builds {
-        let mut walk = Walk::default();
-        for folder in build.entries().filter(|entry| entry.kind.is_folder()) {
-            if let Some(Stat::Folder(mode)) = walk.stat(disk, folder)?
-                && mode & rights != rights
-            {
-                disk.change(folder.path, Change::SetMode(mode | rights))?;
-            }
+/// Sets the modes of the folders, and of the files that needed nothing else.
+pub fn set_modes(site: &mut Site, target: &Manifest, survey: &Survey) -> Result<()> {
+    // Backwards, since a folder's own mode may keep its owner out.
+    target.entries().rev().try_for_each(|entry| match (entry.kind, survey.standing[entry.number]) {
+        (Kind::Folder { mode }, _) | (Kind::File { mode, .. }, Standing::WrongMode) => {
+            set_mode(site, entry.path, mode)
         }
-    }
-    Ok(())
+        _ => Ok(()),
+    })
+}
+
+fn set_mode(site: &mut Site, path: &str, mode: u16) -> Result<()> {
+    let found = match site.disk.stat(path)? {
+        Some(Stat::Folder(found)) => found,
+        Some(Stat::File(found)) => found.mode,
+        _ => mode,
+    };
+    if found == mode { Ok(()) } else { site.rearrange(path, Change::SetMode(mode)) }
 }

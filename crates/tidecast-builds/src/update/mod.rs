@@ -1,324 +1,417 @@
-//! Installs, updates or repairs a folder: chooses the titles to take, and applies each in a step.
+//! Installs, updates or repairs a folder: chooses the titles to take, and applies them in one transaction.
 
+mod claim;
+mod clearing;
 mod commit;
+mod guard;
+mod journal;
+mod kinship;
 mod obstacles;
-mod pair;
+mod plan;
 mod reclaim;
 mod recognise;
 mod record;
+mod room;
+mod route;
 mod schedule;
+mod site;
 mod source;
-mod step;
+mod spelling;
 mod supply;
 mod survey;
+mod transaction;
 mod work;
 
-use record::Record;
-pub use source::{Source, Stage};
-use source::{fetch_one, read};
-use step::Step;
-use supply::{Needs, Supply, read_stored};
-use tidecast_console::Refusal;
-use work::{JOURNAL, Work};
+use std::collections::HashMap;
+use std::rc::Rc;
 
-use crate::compression::inflate_within;
-use crate::disk::{Disk, Stat, remove_all};
-use crate::error::{Error, Result, malformed, require};
+use journal::{Journal, Notes};
+use recognise::{likeness, share_present};
+use record::Record;
+use room::check_download_fits;
+use route::{Route, decode_manifest};
+use site::Site;
+pub use source::{Replaced, Source, Stage};
+use source::{fetch_one, read};
+use survey::Survey;
+use tidecast_console::{Name, Refusal};
+use transaction::Transaction;
+use work::{JOURNAL, TAKEN, Work};
+
+use crate::disk::{Disk, remove_all};
+use crate::error::{Error, Result};
 use crate::index::{Index, Part, Patch, cheapest_route};
-use crate::manifest::{BuildId, MAX_MANIFEST_BYTES, Manifest, Piece, WORK};
+use crate::manifest::{BuildId, Manifest, WORK};
 
 /// How often files that changed during an update are mended before it gives up.
 const MAX_REPAIRS: usize = 3;
-/// An update that is refused keeps its download for the next try only if it is longer than this.
+/// An update that is refused keeps its downloads for the next try only if they are longer than this.
 const WORTH_KEEPING: u64 = 64 << 20;
 
+/// What to do if the folder holds a build that has nothing to do with the one that is wanted.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum AnotherGame {
+    /// Fail, and change nothing.
+    #[default]
+    Refuse,
+    /// Delete its files, like those of an old version.
+    Replace,
+}
+
 /// Makes the folder the build of `index`, and returns how many patches that took.
-pub fn update(disk: &mut dyn Disk, source: &mut dyn Source, index: &Index) -> Result<usize> {
-    let mut update = Update::new(disk, source, index)?;
+pub fn update(
+    disk: &mut dyn Disk,
+    source: &mut dyn Source,
+    index: &Index,
+    another_game: AnotherGame,
+) -> Result<usize> {
+    let mut update = Update::new(Site::new(disk, source), index, another_game)?;
     let outcome = update.run();
-    update.source.stop();
+    update.site.source.stop();
     outcome.inspect_err(|error| _ = update.tidy_after(error))
 }
 
-/// Downloads the title that an update to the build of `preview` will end with, and changes no file.
+/// Downloads the titles that an update to the build of `preview` will take, and changes no file.
 pub fn preload(disk: &mut dyn Disk, source: &mut dyn Source, preview: &Index) -> Result<()> {
-    let mut update = Update::new(disk, source, preview)?;
-    if update.id == preview.build {
-        return Ok(());
-    }
-    let part = update.route().pop().map_or_else(|| preview.full.clone(), |last| last.part);
-    let work = update.work;
-    work.make_for_preload(disk)?;
-    let outcome = source.start(&part, &work.download(&part)).and_then(|()| source.finish());
-    source.stop();
+    let mut update = Update::new(Site::new(disk, source), preview, AnotherGame::Refuse)?;
+    let outcome = update.preload();
+    update.site.source.stop();
     outcome
 }
 
 struct Update<'a> {
-    disk: &'a mut dyn Disk,
-    source: &'a mut dyn Source,
+    site: Site<'a>,
     index: &'a Index,
-    /// The build that the record names, which is the empty one if there is none.
-    installed: Manifest,
-    id: BuildId,
-    patches: Vec<Patch>,
-    /// The present step's, and the length of its download.
+    another_game: AnotherGame,
     work: Work,
-    downloading: u64,
-}
-
-/// What is known of the folder after a step.
-enum Verdict {
-    /// Every byte has been read, and is that of the build that is wanted.
-    Exact,
-    Unchecked,
-    /// This file was changed meanwhile.
-    Changed(String),
+    /// What the journal says, or will once there is one. With no record, its base is the empty build.
+    journal: Journal,
+    /// The name of the recorded build, if that is known.
+    installed_as: Option<Name>,
+    /// The patch that is being downloaded.
+    arriving: Option<Patch>,
 }
 
 impl<'a> Update<'a> {
-    fn new(disk: &'a mut dyn Disk, source: &'a mut dyn Source, index: &'a Index) -> Result<Self> {
-        let record = Record::decode(&disk.record()?);
-        let (installed, known) = record.map(|it| (it.manifest, it.patches)).unwrap_or_default();
-        let mut patches = index.patches.clone();
-        patches.extend(known.into_iter().filter(|patch| !index.patches.contains(patch)));
-        patches.truncate(2 * Index::MAX_PATCHES);
-        let (id, work) = (installed.id(), Work::of(index.build));
-        Ok(Self { disk, source, index, installed, id, patches, work, downloading: 0 })
+    fn new(mut site: Site<'a>, index: &'a Index, another_game: AnotherGame) -> Result<Self> {
+        let record = Record::decode(&site.disk.record()?).unwrap_or_default();
+        let (id, base) = (record.manifest.id(), Rc::new(record.manifest));
+        let leading_here = record.patches.iter().find(|patch| patch.to == id).map(|it| &it.part);
+        let installed_as = record.title.as_ref().or(leading_here).map(|part| part.owner.clone());
+        let journal = Journal::read(&mut site.disk, &base)?;
+        let mut journal =
+            journal.unwrap_or(Journal { target: base.clone(), base, ..Journal::default() });
+        let known = std::mem::replace(&mut journal.patches, index.patches.clone());
+        for patch in known.into_iter().chain(record.patches) {
+            if !journal.patches.contains(&patch) && journal.patches.len() < 2 * Index::MAX_PATCHES {
+                journal.patches.push(patch);
+            }
+        }
+        let work = Work::of(index.build);
+        Ok(Self { site, index, another_game, work, journal, installed_as, arriving: None })
     }
 
     fn run(&mut self) -> Result<usize> {
-        let (mut verdict, mut applied) = (self.resume()?, 0);
-        if self.installed.entries().len() == 0 && self.has_anything()? {
-            self.recognise()?;
-        }
-        while let Some(patch) = self.route().into_iter().next() {
-            match self.download(&patch.part, patch.to, true) {
-                Ok(next) => (verdict, applied) = (next, applied + 1),
-                // No journal is written until the download is whole, so another route is still open.
-                Err(error) if is_unavailable(&error) && self.disk.stat(JOURNAL)?.is_none() => {
-                    self.source.stop();
-                    self.patches.retain(|other| *other != patch);
-                }
-                Err(error) => return Err(error),
-            }
-        }
+        let applied = if self.resume()? { 0 } else { self.advance()? };
         for repairs in 0.. {
-            verdict = match verdict {
-                Verdict::Exact => break,
-                Verdict::Changed(path) if repairs >= MAX_REPAIRS => {
-                    return Err(Error::Changed(path));
-                }
-                _ => self.take_from_full()?,
-            };
-        }
-        Ok(applied)
-    }
-
-    /// Finishes the step that a journal names, whichever build is wanted now.
-    fn resume(&mut self) -> Result<Verdict> {
-        let Some(Stat::File(file)) = self.disk.stat(JOURNAL)? else {
-            return Ok(Verdict::Unchecked);
-        };
-        let Some(journal) = Record::decode(&read_stored(self.disk, JOURNAL, 0..file.size)) else {
-            return remove_all(self.disk, JOURNAL).map(|()| Verdict::Unchecked);
-        };
-        let (target, id) = (&journal.manifest, journal.manifest.id());
-        self.work = Work::of(id);
-        let builds = (&self.installed, target);
-        let mut step = Step::new(self.disk, self.source, builds, self.work.clone(), &|_| None)?;
-        if let Some(part) = &journal.applying {
-            let path = self.work.download(part);
-            let packed = read_stored(step.disk, &path, part.table_at..part.frames_at);
-            if let Ok(table) = step.table(part, &part.open(part.table_at, packed)) {
-                step.stage(&table, Supply::Stored(part))?;
+            self.record()?;
+            let survey = Survey::take(&mut self.site, &self.journal, Stage::Finishing)?;
+            match survey.first_fault(&self.journal.target) {
+                None => break,
+                Some(path) if repairs >= MAX_REPAIRS => return Err(Error::Changed(path)),
+                Some(_) => self.travel(&[])?,
             }
         }
-        let verdict = conclude(step, id, self.index)?;
-        self.record(Some((journal.manifest, id))).map(|()| verdict)
+        self.site.disk.sync().map(|()| applied)
     }
 
-    /// Takes the folder for the earlier build that it is most like, if it is much like any.
-    fn recognise(&mut self) -> Result<()> {
-        if self.index.earlier.is_empty() {
+    fn preload(&mut self) -> Result<()> {
+        self.journal.base = self.journal.target.clone();
+        self.recognise(Rc::default())?;
+        if self.journal.base.id() == self.index.build {
             return Ok(());
         }
-        let (target, mut best) = (self.fetch_manifest(&self.index.full, self.index.build)?, 0.5);
+        self.work.make_for_preload(&mut self.site.disk)?;
+        self.by_any_route(|this, patches| {
+            for (_, part) in this.titles(patches) {
+                this.start(&part, patches).and_then(|()| this.site.source.finish())?;
+            }
+            Ok(())
+        })
+        .map(drop)
+    }
+
+    /// Deals with an update that was cut short, and returns whether that has given the wanted build.
+    fn resume(&mut self) -> Result<bool> {
+        if !self.journal.notes.pending.is_empty() || !self.journal.notes.is_binding {
+            clearing::undo(&mut self.site, &mut self.journal)?;
+        }
+        if !self.journal.notes.is_binding {
+            return remove_all(&mut self.site.disk, TAKEN).map(|()| false);
+        }
+        self.journal.notes.replaced.iter().for_each(|file| self.site.source.tell(file.clone()));
+        let unfinished = self.journal.target.id();
+        if unfinished == self.index.build {
+            self.work.remove_others(&mut self.site.disk)?;
+            let full = Some(&self.index.full);
+            return Transaction::resume(&mut self.site, &mut self.journal, full)
+                .run()
+                .map(|()| true);
+        }
+        let wanted = self.wanted()?;
+        self.check_kinship(&wanted)?;
+        // Patches can only start from a whole build. It is not the wanted one, so the journal stays.
+        match Transaction::resume(&mut self.site, &mut self.journal, None).run() {
+            Ok(()) => self.arrive(Notes { is_binding: true, ..Notes::default() })?,
+            Err(error @ Error::Download(_)) => return Err(error),
+            Err(error) if !self.journal.notes.pending.is_empty() => return Err(error),
+            Err(_) => self.journal.abandon(),
+        }
+        Ok(false)
+    }
+
+    /// Makes the target the base of whatever comes next.
+    fn arrive(&mut self, notes: Notes) -> Result<()> {
+        let journal = &mut self.journal;
+        (journal.base, journal.abandoned, journal.notes) =
+            (journal.target.clone(), Vec::new(), notes);
+        self.site.disk.sync()?;
+        remove_all(&mut self.site.disk, TAKEN)
+    }
+
+    /// Goes from the base to the wanted build, and returns how many patches that took.
+    fn advance(&mut self) -> Result<usize> {
+        if !self.journal.notes.is_binding && self.is_unknown()? {
+            let wanted = self.wanted()?;
+            self.recognise(wanted)?;
+        }
+        // To check the build that is installed must not end the download of the next.
+        if self.journal.base.id() != self.index.build || self.journal.notes.is_binding {
+            self.work.remove_others(&mut self.site.disk)?;
+        }
+        self.by_any_route(|this, patches| this.travel(patches))
+    }
+
+    /// Tries the cheapest patches, and others or none if those can't be had. Returns how many it took.
+    fn by_any_route(&mut self, go: impl Fn(&mut Self, &[Patch]) -> Result<()>) -> Result<usize> {
+        loop {
+            let patches = self.cheapest()?;
+            match (go(self, &patches), self.arriving.take()) {
+                (Err(error), Some(patch)) if is_unavailable(&error) => {
+                    self.site.source.stop();
+                    self.journal.patches.retain(|other| *other != patch);
+                }
+                // A build on the way may be far larger than those at both ends.
+                (Err(Error::DiskFull { needed }), _)
+                    if patches.len() > 1 && !self.journal.notes.is_binding =>
+                {
+                    self.site.source.stop();
+                    for patch in &patches {
+                        remove_all(&mut self.site.disk, self.work.by_way_of(patch.to).path())?;
+                    }
+                    return go(self, &[]).map(|()| 0).map_err(|error| match error {
+                        Error::DiskFull { needed: other } => {
+                            Error::DiskFull { needed: needed.min(other) }
+                        }
+                        error => error,
+                    });
+                }
+                (outcome, _) => return outcome.map(|()| patches.len()),
+            }
+        }
+    }
+
+    /// The cheapest patches, or none if the full title is cheaper. What is on the disk costs nothing.
+    fn cheapest(&mut self) -> Result<Vec<Patch>> {
+        let (disk, base) = (&mut self.site.disk, &self.journal.base);
+        let (from, mut costs) = (base.id(), HashMap::new());
+        if from == self.index.build || !self.journal.abandoned.is_empty() {
+            return Ok(Vec::new());
+        }
+        let downloads = self.work.downloads(disk)?;
+        for part in self.journal.patches.iter().map(|patch| &patch.part).chain([&self.index.full]) {
+            costs.insert(part.object, self.work.lacking(&downloads, part));
+        }
+        let cost = |patch: &Patch| costs[&patch.part.object];
+        let route = cheapest_route(&self.journal.patches, (from, self.index.build), cost)
+            .unwrap_or_default();
+        // What the player has deleted must come from the full title in any case.
+        let full = share_present(disk, base) * costs[&self.index.full.object] as f64;
+        Ok(if (route.iter().map(cost).sum::<u64>() as f64) < full { route } else { Vec::new() })
+    }
+
+    /// Those of these patches, or else the full title, each with the build that it gives.
+    fn titles(&self, patches: &[Patch]) -> Vec<(BuildId, Part)> {
+        let full = patches.is_empty().then(|| (self.index.build, self.index.full.clone()));
+        patches.iter().map(|patch| (patch.to, patch.part.clone())).chain(full).collect()
+    }
+
+    fn start(&mut self, part: &Part, patches: &[Patch]) -> Result<()> {
+        self.arriving = patches.iter().find(|patch| patch.part == *part).cloned();
+        self.site.source.start(part, &self.work.download(part))
+    }
+
+    /// Takes these patches. With none, it keeps the pieces that the folder has in their places.
+    fn travel(&mut self, patches: &[Patch]) -> Result<()> {
+        let mut route = Route::new(self.journal.base.clone(), self.work.clone());
+        let is_first = !self.journal.notes.is_binding && !self.has_anything()?;
+        let titles =
+            if is_first || !patches.is_empty() { self.titles(patches) } else { Vec::new() };
+        if !titles.is_empty() {
+            self.work.make(&mut self.site.disk)?;
+            self.check_room(&titles, is_first)?;
+        }
+        for (id, part) in &titles {
+            if !route.legs.is_empty() {
+                self.site.source.finish()?;
+            }
+            self.start(part, patches)?;
+            let base = (!patches.is_empty()).then(|| &**route.end());
+            let build =
+                decode_manifest(&read(self.site.source, part, 0..part.table_at)?, base, *id)?;
+            let table = read(self.site.source, part, part.table_at..part.frames_at)?;
+            route.add((*id, build.into()), part, &table)?;
+        }
+        let target = if titles.is_empty() { self.wanted()? } else { route.end().clone() };
+        self.check_kinship(&target)?;
+        self.journal.target = target;
+        let mut transaction =
+            Transaction::new(&mut self.site, &mut self.journal, route, &self.index.full);
+        if !titles.is_empty() {
+            transaction.stage_while_downloading()?;
+            self.arriving = None;
+        }
+        transaction.run()
+    }
+
+    /// To find out after the downloads that they can't be applied would waste them.
+    fn check_room(&mut self, titles: &[(BuildId, Part)], is_first: bool) -> Result<()> {
+        let (downloads, size) = (self.work.downloads(&mut self.site.disk)?, self.index.size);
+        let lacking: u64 = titles.iter().map(|(_, part)| self.work.lacking(&downloads, part)).sum();
+        let growth = match (downloads.is_empty(), is_first) {
+            (true, true) => size,
+            (true, false) => size.saturating_sub(self.journal.base.size()),
+            (false, _) => 0,
+        };
+        let certain = if is_first { lacking.max(growth) } else { lacking };
+        check_download_fits(&mut self.site.disk, certain, (growth, size))
+    }
+
+    /// Fails if the folder holds another game, which the wanted build would delete.
+    fn check_kinship(&mut self, wanted: &Manifest) -> Result<()> {
+        let Index { build, full, earlier, .. } = self.index;
+        if std::mem::replace(&mut self.another_game, AnotherGame::Replace) == AnotherGame::Replace {
+            return Ok(());
+        }
+        let mut is_there = false;
+        for old in self.journal.builds().filter(|old| old.entries().len() > 0) {
+            let id = old.id();
+            let leads = |ends| cheapest_route(&self.journal.patches, ends, |_| 1).is_some();
+            let follows =
+                earlier.iter().any(|it| it.0 == id) || leads((id, *build)) || leads((*build, id));
+            let name = self.installed_as.as_ref();
+            if id == *build
+                || kinship::are_versions((old, name), (wanted, Some(&full.owner)), follows)
+            {
+                return Ok(());
+            }
+            // The record outlives a folder that was deleted.
+            is_there |=
+                self.journal.notes.is_binding || recognise::is_there(&mut self.site.disk, old);
+        }
+        let name =
+            self.installed_as.as_ref().map_or("a game".into(), |it| format!("{:?}", it.as_str()));
+        if is_there { Err(Error::AnotherGame(name)) } else { Ok(()) }
+    }
+
+    /// Whether the folder has files, and no record of the build that they are.
+    fn is_unknown(&mut self) -> Result<bool> {
+        Ok(!self.index.earlier.is_empty()
+            && self.has_anything()?
+            && !recognise::is_there(&mut self.site.disk, &self.journal.base))
+    }
+
+    /// Guesses which earlier build a folder is, if it is more like one than like `best`. A guess only
+    /// says which hashes to look for and which patches to try.
+    fn recognise(&mut self, mut best: Rc<Manifest>) -> Result<()> {
+        if !self.is_unknown()? {
+            return Ok(());
+        }
         for (id, full) in &self.index.earlier {
             let candidate = match self.fetch_manifest(full, *id) {
                 Err(error) if is_unavailable(&error) => continue,
                 candidate => candidate?,
             };
-            let likeness = recognise::likeness(self.disk, &candidate, &target);
-            if likeness > best {
-                (self.installed, self.id, best) = (candidate, *id, likeness);
+            let disk = &mut self.site.disk;
+            let own = likeness(disk, &candidate, &best);
+            if own > likeness(disk, &best, &candidate)
+                && own.max(likeness(disk, &candidate, &Manifest::default())) > 0.5
+            {
+                best = candidate;
+                (self.journal.base, self.journal.target) = (best.clone(), best.clone());
+                (self.journal.notes.is_guess, self.installed_as) = (true, Some(full.owner.clone()));
             }
         }
-        // A journal is of no use without the record of its base.
-        if self.installed.entries().len() > 0 { self.save_record() } else { Ok(()) }
+        Ok(())
     }
 
-    /// The cheapest patches, or none if the full title is cheaper.
-    fn route(&mut self) -> Vec<Patch> {
-        let route = cheapest_route(&self.patches, self.id, self.index.build).unwrap_or_default();
-        if route.is_empty() {
-            return route;
+    /// The manifest of the wanted build.
+    fn wanted(&mut self) -> Result<Rc<Manifest>> {
+        let known = [self.journal.base.clone(), self.journal.target.clone()];
+        match known.into_iter().find(|known| known.id() == self.index.build) {
+            Some(known) => Ok(known),
+            None => self.fetch_manifest(&self.index.full, self.index.build),
         }
-        // What the player has deleted must come from the full title in any case.
-        let share = recognise::share_present(self.disk, &self.installed);
-        let cost: u64 = route.iter().map(|patch| patch.part.length).sum();
-        if (cost as f64) < share * self.index.full.length as f64 { route } else { Vec::new() }
     }
 
-    /// Downloads a whole title that gives the build `id`, and applies it as it arrives.
-    fn download(&mut self, part: &Part, id: BuildId, is_patch: bool) -> Result<Verdict> {
-        (self.work, self.downloading) = (Work::of(id), part.length);
-        self.work.make(self.disk)?;
-        self.work.remove_others(self.disk)?;
-        if !is_patch && !self.work.has_started(self.disk, part)? {
-            // To find this out after the download would waste it.
-            if let needed @ 1.. = self.index.size.saturating_sub(self.disk.room()?.free) {
-                return Err(Error::DiskFull { needed });
-            }
-        }
-        self.source.start(part, &self.work.download(part))?;
-        let base = is_patch.then_some(&self.installed);
-        let target = decode_manifest(&read(self.source, part, 0..part.table_at)?, base, id)?;
-        let (unchanged, is_last) =
-            (target.unchanged_since(&self.installed), id == self.index.build);
-        // The last step reads everything, so one on the way need not.
-        let presume = |piece: Piece| match unchanged[piece.number] {
-            true => (!is_last).then_some(true),
-            false => Some(false),
-        };
-        let builds = (&self.installed, &target);
-        let mut step = Step::new(self.disk, self.source, builds, self.work.clone(), &presume)?;
-        let packed = read(step.source, part, part.table_at..part.frames_at)?;
-        step.stage(&step.table(part, &packed)?, Supply::Arriving(part))?;
-        let verdict = conclude(step, id, self.index)?;
-        self.record(Some((target, id))).map(|()| verdict)
-    }
-
-    /// Keeps the pieces that the folder has in their places, and takes the rest from the full title.
-    fn take_from_full(&mut self) -> Result<Verdict> {
-        let Index { full, build, .. } = self.index;
-        if !self.has_anything()? {
-            return self.download(full, *build, false);
-        }
-        (self.work, self.downloading) = (Work::of(*build), full.length);
-        // To check the build that is installed must not end the download of the next.
-        let new = match self.id == *build {
-            true => None,
-            false => {
-                self.work.remove_others(self.disk)?;
-                Some((self.fetch_manifest(full, *build)?, *build))
-            }
-        };
-        let builds = (&self.installed, new.as_ref().map_or(&self.installed, |new| &new.0));
-        let step = Step::new(self.disk, self.source, builds, self.work.clone(), &|_| None)?;
-        let verdict = conclude(step, *build, self.index)?;
-        self.record(new).map(|()| verdict)
-    }
-
-    fn fetch_manifest(&mut self, full: &Part, id: BuildId) -> Result<Manifest> {
-        decode_manifest(&fetch_one(self.source, full, 0..full.table_at)?, None, id)
+    fn fetch_manifest(&mut self, full: &Part, id: BuildId) -> Result<Rc<Manifest>> {
+        decode_manifest(&fetch_one(self.site.source, full, 0..full.table_at)?, None, id)
+            .map(Rc::new)
     }
 
     fn has_anything(&mut self) -> Result<bool> {
-        Ok(self.disk.list("")?.iter().any(|name| name != WORK))
+        Ok(self.site.disk.list("")?.iter().any(|name| name != WORK))
     }
 
-    /// Ends a step, after which the folder may be a new build.
-    fn record(&mut self, new: Option<(Manifest, BuildId)>) -> Result<()> {
-        if let Some(new) = new {
-            (self.installed, self.id) = new;
+    /// Ends a transaction, after which the folder is the wanted build.
+    fn record(&mut self) -> Result<()> {
+        self.arrive(Notes::default())?;
+        let (disk, build) = (&mut self.site.disk, &self.journal.target);
+        let encode = |title| Record::encode(build, (&self.journal.patches, title), &[]);
+        let (old, new) = (disk.record()?, encode(Some(&self.index.full)));
+        // A record of 0.5 will do, since to check a folder takes no right to write.
+        if old != new && old != encode(None) {
+            self.work.make(disk)?;
+            disk.set_record(&new)?;
         }
-        // A commit that was killed just before its last sync looks finished.
-        self.disk.sync()?;
-        self.save_record()?;
-        self.work.remove(self.disk)?;
-        // A journal that came back after a power cut would keep a launcher from starting the game.
-        self.disk.sync()
-    }
-
-    fn save_record(&mut self) -> Result<()> {
-        let record = Record::encode(&self.installed, &self.patches, None);
-        if self.disk.record()? == record {
-            return Ok(());
-        }
-        self.work.make(self.disk)?;
-        self.disk.set_record(&record)
+        Journal::remove(disk)?;
+        self.work.remove(disk)
     }
 
     /// An update that was refused before it began leaves no trace, unless that wastes a long download.
     fn tidy_after(&mut self, error: &Error) -> Result<()> {
+        let disk = &mut self.site.disk;
         let is_futile = match error {
             Error::Malformed(_) | Error::Forbidden { .. } | Error::LinkLeadsOut { .. } => true,
             Error::InTheWay(_)
             | Error::InUse { .. }
             | Error::Barred(_)
+            | Error::AnotherGame(_)
             | Error::DiskFull { .. }
             | Error::UnfitDisk { .. } => {
-                self.downloading <= WORTH_KEEPING && !self.work.is_preload(self.disk)?
+                let downloaded: u64 = self.work.downloads(disk)?.iter().map(|it| it.1).sum();
+                downloaded <= WORTH_KEEPING && !self.work.is_preload(disk)?
             }
             _ => false,
         };
-        match is_futile && self.disk.stat(JOURNAL)?.is_none() {
-            true => self.work.remove(self.disk),
-            false => Ok(()),
-        }
+        if is_futile && disk.stat(JOURNAL)?.is_none() { self.work.remove(disk) } else { Ok(()) }
     }
-}
-
-/// Commits a step to the build `id`. If that is the one that is wanted, it first takes what is still
-/// missing from the full title, and afterwards reads back what it wrote.
-fn conclude(mut step: Step, id: BuildId, index: &Index) -> Result<Verdict> {
-    step.source.stop();
-    if id != index.build {
-        return step.commit().map(|()| Verdict::Unchecked);
-    }
-    if step.survey.first_missing().is_some() {
-        mend(&mut step, &index.full, &Work::of(id))?;
-    }
-    step.commit()?;
-    Ok(step.read_back()?.map_or(Verdict::Exact, Verdict::Changed))
-}
-
-fn mend(step: &mut Step, full: &Part, work: &Work) -> Result<()> {
-    let packed = fetch_one(step.source, full, full.table_at..full.frames_at)?;
-    let table = step.table(full, &packed)?;
-    // Single frames come by unicast, so for most of a title its channels are the better way.
-    let is_most = Needs::new(&table, step.target(), &step.survey).packed_bytes() > full.length / 2;
-    let is_at_hand = step.download.as_ref() != Some(full) && work.has_started(step.disk, full)?;
-    if is_most || is_at_hand {
-        work.make(step.disk)?;
-        step.source.start(full, &work.download(full))?;
-        step.stage(&table, Supply::Arriving(full))?;
-        step.source.stop();
-    } else {
-        step.stage(&table, Supply::Fetched(full, [].into()))?;
-    }
-    match step.survey.first_missing().map(|number| step.target().piece(number).file.path) {
-        Some(path) => Err(malformed(format!("its bytes for {path:?} don't match its manifest"))),
-        None => Ok(()),
-    }
-}
-
-/// `base` is what a patch's manifest is compressed against.
-fn decode_manifest(packed: &[u8], base: Option<&Manifest>, id: BuildId) -> Result<Manifest> {
-    let bytes = {
-        let base = base.map(Manifest::encode).unwrap_or_default();
-        inflate_within(packed, &base, MAX_MANIFEST_BYTES)?
-    };
-    let manifest = Manifest::decode(&bytes)?;
-    drop(bytes);
-    require(manifest.id() == id, "a title has the manifest of another build").map(|()| manifest)
 }
 
 /// Whether the fleet won't give this console one title, though it may give it others.
 pub(crate) fn is_withheld(refusal: Refusal) -> bool {
-    use Refusal::{Lost, NotEntitled, NotReleased, Withdrawn};
-    matches!(refusal, Lost | NotEntitled | NotReleased | Withdrawn)
+    use Refusal::{Lost, NotEntitled, NotReleased, UnknownTitle, Withdrawn};
+    matches!(refusal, Lost | NotEntitled | NotReleased | UnknownTitle | Withdrawn)
 }
 
 fn is_unavailable(error: &Error) -> bool {

@@ -1,24 +1,39 @@
 //! What a console stores about a build: in the record once it is installed, and in the journal
 //! while the folder is between two builds.
 
+use zstd::zstd_safe::{MAGIC_SKIPPABLE_START, find_frame_compressed_size};
+
 use crate::compression::{compress, inflate_within};
 use crate::index::{Part, Patch};
 use crate::manifest::{MAX_MANIFEST_BYTES, Manifest};
 
 const MAGIC: &[u8] = b"tidecast install 1\n";
+/// A skippable frame starts with its kind and its length.
+const SKIPPABLE_HEADER: usize = 8;
 
+#[derive(Default)]
 pub struct Record {
     pub manifest: Manifest,
     /// Those of the last index that was seen. An older build's index can't list the way back to it.
     pub patches: Vec<Patch>,
-    /// In a journal, the downloaded title that is being applied.
-    pub applying: Option<Part>,
+    /// In a record, the build's full title. In a journal of 0.5, the title that was being applied.
+    pub title: Option<Part>,
+    /// More bytes, in a zstd frame of the kind that 0.5 skips.
+    pub extra: Vec<u8>,
 }
 
 impl Record {
-    pub fn encode(manifest: &Manifest, patches: &[Patch], applying: Option<&Part>) -> Vec<u8> {
-        let mut body = minicbor::to_vec((patches, applying)).expect("a vector takes anything");
-        body.extend(compress(&manifest.encode(), &[], 1));
+    pub fn encode(
+        manifest: &Manifest,
+        (patches, title): (&[Patch], Option<&Part>),
+        extra: &[u8],
+    ) -> Vec<u8> {
+        let mut body = minicbor::to_vec((patches, title)).expect("a vector takes anything");
+        body.extend(pack(manifest));
+        if !extra.is_empty() {
+            let header = [MAGIC_SKIPPABLE_START, extra.len() as u32].map(u32::to_le_bytes);
+            body.extend(header.as_flattened().iter().chain(extra));
+        }
         [MAGIC, blake3::hash(&body).as_bytes(), &body].concat()
     }
 
@@ -26,8 +41,18 @@ impl Record {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (hash, body) = bytes.strip_prefix(MAGIC)?.split_first_chunk::<32>()?;
         let mut decoder = (blake3::hash(body) == *hash).then(|| minicbor::Decoder::new(body))?;
-        let (patches, applying) = decoder.decode().ok()?;
-        let manifest = inflate_within(&body[decoder.position()..], &[], MAX_MANIFEST_BYTES).ok()?;
-        Some(Self { manifest: Manifest::decode(&manifest).ok()?, patches, applying })
+        let (patches, title) = decoder.decode().ok()?;
+        let frames = &body[decoder.position()..];
+        let (manifest, rest) = frames.split_at(find_frame_compressed_size(frames).ok()?);
+        let extra = rest.get(SKIPPABLE_HEADER..).unwrap_or_default().into();
+        Some(Self { manifest: unpack(manifest)?, patches, title, extra })
     }
+}
+
+pub fn pack(manifest: &Manifest) -> Vec<u8> {
+    compress(&manifest.encode(), &[], 1)
+}
+
+pub fn unpack(packed: &[u8]) -> Option<Manifest> {
+    Manifest::decode(&inflate_within(packed, &[], MAX_MANIFEST_BYTES).ok()?).ok()
 }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use minicbor::{Decode, Encode};
+
 use crate::error::Result;
 use crate::index::Part;
 
@@ -19,6 +21,19 @@ pub trait Source {
     fn fetch(&mut self, part: &Part, ranges: &[Range<u64>]) -> Result<Vec<Vec<u8>>>;
     /// Says how many bytes of a stage are done. It fails if the update should end.
     fn report(&mut self, stage: Stage, done: u64, total: u64) -> Result<()>;
+    /// Says that a file which differed from the build's is being replaced.
+    fn tell(&mut self, replaced: Replaced);
+}
+
+/// A file that was changed or damaged, and whose name the build needed.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Replaced {
+    /// Its path, from the top of the folder.
+    #[n(0)]
+    pub path: String,
+    /// The path that has its bytes now. A file of over 64 MiB may have been repaired with no copy.
+    #[n(1)]
+    pub kept_as: Option<String>,
 }
 
 /// What an update is doing on the disk. A download may go on meanwhile.

@@ -1,132 +1,207 @@
-//! Finds out, by their hashes, which pieces of a build a folder already has.
+//! Compares a folder with the build that is wanted: what is right, what can be used, and what must make way.
 
-use super::source::{Source, Stage};
-use super::work::Work;
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use super::claim::{Whose, claim};
+use super::journal::Journal;
+use super::obstacles::let_owner_enter;
+use super::site::Site;
+use super::source::Stage;
+use super::work::{TAKEN, slot};
 use crate::disk::{Disk, Stat, Walk};
-use crate::error::Result;
-use crate::manifest::{Entry, Kind, Manifest, PIECE, Piece, hash_piece};
+use crate::error::{Error, Result};
+use crate::manifest::{Entry, Kind, Manifest, join};
 
+/// Its paths are [places](super::spelling::Spelling::of).
+#[derive(Default, PartialEq)]
 pub struct Survey {
-    /// For each entry.
+    /// For each entry of the target.
     pub standing: Vec<Standing>,
-    /// For each piece.
-    pub places: Vec<Place>,
+    /// For each of its pieces, whether the [old file](Self::old) has it.
+    pub is_kept: Vec<bool>,
+    /// The files and links that must give up their names.
+    pub leaving: BTreeMap<String, Leaver>,
+    /// The folders that the target lacks.
+    pub dropped: BTreeSet<String>,
+    /// The folders that must make way for a file or link, each after those in it.
+    pub emptied: Vec<String>,
+    /// The old files that have left their places, and where each is now.
+    pub moved: HashMap<String, String>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Standing {
-    /// With the stamp that a file had before it was read.
-    Right(u64),
+    Right,
     WrongMode,
     Wrong,
+    Absent,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-pub enum Place {
-    Missing,
-    Staged,
-    Installed,
+pub struct Leaver {
+    pub whose: Whose,
+    pub is_shared: bool,
+}
+
+impl Leaver {
+    pub fn new(whose: Whose, found: &Stat) -> Self {
+        Self { whose, is_shared: matches!(found, Stat::File(file) if file.is_shared) }
+    }
 }
 
 impl Survey {
-    /// `presume` may answer for a piece, given its file's stamp, so that it need not be read.
-    pub fn take(
-        disk: &mut dyn Disk,
-        (source, stage): (&mut dyn Source, Stage),
-        build: &Manifest,
-        presume: &dyn Fn(Piece, u64) -> Option<bool>,
-    ) -> Result<Self> {
-        let (mut walk, mut checker) = (Walk::default(), Checker::new(build));
-        let (mut standing, mut places) = (Vec::new(), vec![Place::Missing; build.hashes().len()]);
-        for entry in build.entries() {
-            let by_mode = |is_same, stamp| match is_same {
-                true => Standing::Right(stamp),
-                false => Standing::WrongMode,
-            };
-            standing.push(match (entry.kind, walk.stat(disk, entry)?) {
-                (Kind::Folder { mode }, Some(Stat::Folder(found))) => by_mode(mode == found, 0),
-                (Kind::Link { target }, Some(Stat::Link(found))) if target == found => {
-                    Standing::Right(0)
+    /// Fails if something of the player's is in the way, and can't be set aside.
+    pub fn take(site: &mut Site, journal: &Journal, stage: Stage) -> Result<Self> {
+        site.enter(stage, journal.target.size());
+        journal.builds().try_for_each(|build| let_owner_enter(&mut site.disk, build))?;
+        site.disk.learn(journal.builds())?;
+        let mut survey = Self::default();
+        survey.find_moved(site, journal)?;
+        let folders_in_the_way = survey.compare(site, journal)?;
+        for build in journal.builds().skip(1) {
+            survey.find_dropped(site, journal, build)?;
+        }
+        folders_in_the_way.into_iter().try_for_each(|folder| survey.empty(site, folder))?;
+        Ok(survey)
+    }
+
+    /// Where the file is that had this path before the update.
+    pub fn old(&self, site: &Site, path: &str) -> String {
+        let place = site.disk.spelling.of(path);
+        self.moved.get(&*place).cloned().unwrap_or_else(|| place.into_owned())
+    }
+
+    /// The entries that need more than a new mode.
+    pub fn wrong<'a>(&self, target: &'a Manifest) -> impl Iterator<Item = Entry<'a>> {
+        target.entries().filter(|entry| self.is_wrong(*entry))
+    }
+
+    pub fn is_wrong(&self, entry: Entry) -> bool {
+        matches!(self.standing[entry.number], Standing::Wrong | Standing::Absent)
+    }
+
+    /// A path at which more than a mode must change.
+    pub fn first_fault(&self, target: &Manifest) -> Option<String> {
+        let wrong = self.wrong(target).next().map(|entry| entry.path.into());
+        wrong.or_else(|| self.leaving.keys().next().cloned())
+    }
+
+    /// A path of which a later survey found something else, if there is one.
+    pub fn first_change(&self, later: &Self, target: &Manifest) -> Option<String> {
+        let differs = |it: &Entry| {
+            self.standing[it.number] != later.standing[it.number]
+                || self.is_kept[it.piece_numbers()] != later.is_kept[it.piece_numbers()]
+        };
+        let mut places = self.leaving.keys().chain(later.leaving.keys());
+        let place = places.find(|it| self.leaving.get(*it) != later.leaving.get(*it)).cloned();
+        let entry = || target.entries().find(differs).map_or(".", |entry| entry.path).into();
+        (self != later).then(|| place.unwrap_or_else(entry))
+    }
+
+    /// Finds what an earlier run has taken or set aside.
+    fn find_moved(&mut self, site: &mut Site, journal: &Journal) -> Result<()> {
+        let kept = journal.notes.replaced.iter().cloned();
+        self.moved.extend(kept.filter_map(|it| Some((it.path, it.kept_as?))));
+        let slots: HashSet<_> = site.disk.list(TAKEN)?.iter().map(|it| join(TAKEN, it)).collect();
+        let files = journal.builds().filter(|_| !slots.is_empty()).flat_map(Manifest::files);
+        let taken = files.map(|it| (it.path, slot(it.path))).filter(|it| slots.contains(&it.1));
+        self.moved.extend(taken.map(|(path, slot)| (site.disk.spelling.of(path).into(), slot)));
+        Ok(())
+    }
+
+    /// Returns the folders that are where the target has something else.
+    fn compare(&mut self, site: &mut Site, journal: &Journal) -> Result<Vec<String>> {
+        let (target, mut walk, mut folders) = (&*journal.target, Walk::default(), Vec::new());
+        site.disk.adopt("");
+        for entry in target.entries() {
+            site.advance(0)?;
+            let place = site.disk.spelling.of(entry.path);
+            let found = walk.stat(&mut site.disk, entry)?;
+            let wanted = &target.hashes()[entry.piece_numbers()];
+            let by_mode = |is_same| if is_same { Standing::Right } else { Standing::WrongMode };
+            self.standing.push(match (entry.kind, &found) {
+                (_, None) => Standing::Absent,
+                (Kind::Folder { mode }, Some(Stat::Folder(found))) => {
+                    site.disk.adopt(&place);
+                    by_mode(mode == *found)
                 }
-                (Kind::File { mode, size }, Some(Stat::File(found))) => {
-                    let mut is_right =
-                        size == found.size && (mode == found.mode || !found.is_shared);
-                    for piece in entry.pieces().take_while(|piece| piece.end() <= found.size) {
-                        source.report(stage, entry.start + piece.offset, build.size())?;
-                        let known = presume(piece, found.stamp);
-                        match known.unwrap_or_else(|| checker.is_in(disk, entry.path, piece)) {
-                            true => places[piece.number] = Place::Installed,
-                            false => is_right = false,
-                        }
-                    }
-                    if is_right {
-                        by_mode(mode == found.mode, found.stamp)
-                    } else {
-                        Standing::Wrong
-                    }
+                (Kind::Link { target }, Some(Stat::Link(it))) if target == it => Standing::Right,
+                (Kind::File { mode, size }, Some(Stat::File(file)))
+                    if size == file.size
+                        && (mode == file.mode || !file.is_shared)
+                        && *site.hashes(&place, *file)? == *wanted =>
+                {
+                    by_mode(mode == file.mode)
                 }
                 _ => Standing::Wrong,
             });
+            if !self.is_wrong(entry) {
+                self.is_kept.resize(entry.piece_numbers().end, true);
+                continue;
+            }
+            match found {
+                None => {}
+                Some(Stat::Folder(_)) => folders.push(place.into_owned()),
+                Some(found) => {
+                    let whose = claim(site, journal, (&place, &place), &found)?;
+                    let had_file = |build| {
+                        let old = site.disk.spelling.entry_at(build, &place);
+                        old.is_some_and(|old| !old.kind.is_folder())
+                    };
+                    if entry.kind.is_folder() && !journal.builds().any(had_file) {
+                        return Err(Error::InTheWay(place.into()));
+                    }
+                    self.add_leaver(&place, whose, &found);
+                }
+            }
+            if !wanted.is_empty() {
+                let old = site.hashes_if_file(&self.old(site, entry.path))?;
+                self.is_kept.extend(wanted.iter().zip(0..).map(|(it, at)| old.get(at) == Some(it)));
+            }
         }
-        Ok(Self { standing, places })
+        Ok(folders)
     }
 
-    /// Adds the pieces that an earlier run has staged.
-    pub fn add_staged(
-        &mut self,
-        disk: &mut dyn Disk,
-        source: &mut dyn Source,
-        (build, work): (&Manifest, &Work),
-    ) -> Result<()> {
-        let (mut checker, mut numbers) = (Checker::new(build), work.staged_numbers(disk)?);
-        numbers.retain(|number| *number < self.standing.len());
-        numbers.sort_unstable();
-        for file in numbers.into_iter().map(|number| build.entry(number)) {
-            let path = work.staged(file);
-            for piece in file.pieces() {
-                source.report(Stage::Checking, file.start + piece.offset, build.size())?;
-                let place = &mut self.places[piece.number];
-                if *place == Place::Missing && checker.is_in(disk, &path, piece) {
-                    *place = Place::Staged;
+    /// Finds what only `build` has. If the player has changed it, it stays where it is.
+    fn find_dropped(&mut self, site: &mut Site, journal: &Journal, build: &Manifest) -> Result<()> {
+        let mut walk = Walk::default();
+        for old in build.entries() {
+            let place = site.disk.spelling.of(old.path);
+            let new = site.disk.spelling.entry_at(&journal.target, &place);
+            if new.is_some() && !old.kind.is_folder() {
+                continue;
+            }
+            match (old.kind.is_folder(), walk.stat(&mut site.disk, old)?) {
+                (true, Some(Stat::Folder(_))) if new.is_none() => {
+                    self.dropped.insert(place.into());
+                }
+                (true, _) | (false, None | Some(Stat::Folder(_))) => {}
+                (false, Some(found)) => {
+                    if claim(site, journal, (&place, &place), &found)? == Whose::Build {
+                        self.add_leaver(&place, Whose::Build, &found);
+                    }
                 }
             }
         }
         Ok(())
     }
 
-    /// The entries that need more than a new mode.
-    pub fn wrong<'a>(&self, build: &'a Manifest) -> impl Iterator<Item = Entry<'a>> {
-        build.entries().filter(|entry| self.standing[entry.number] == Standing::Wrong)
+    fn add_leaver(&mut self, place: &str, whose: Whose, found: &Stat) {
+        if whose != Whose::Player {
+            self.moved.remove(place);
+        }
+        self.leaving.insert(place.into(), Leaver::new(whose, found));
     }
 
-    pub fn pieces_at<'a>(&self, file: Entry<'a>, place: Place) -> impl Iterator<Item = Piece<'a>> {
-        file.pieces().filter(move |piece| self.places[piece.number] == place)
-    }
-
-    pub fn bytes_at(&self, file: Entry, place: Place) -> u64 {
-        self.pieces_at(file, place).map(|piece| piece.len as u64).sum()
-    }
-
-    pub fn first_missing(&self) -> Option<usize> {
-        self.places.iter().position(|place| *place == Place::Missing)
-    }
-}
-
-/// Reads pieces, and compares them with a manifest.
-pub struct Checker<'a> {
-    build: &'a Manifest,
-    buffer: Vec<u8>,
-}
-
-impl<'a> Checker<'a> {
-    pub fn new(build: &'a Manifest) -> Self {
-        Self { build, buffer: vec![0; PIECE as usize] }
-    }
-
-    /// A piece that can't be read is as good as damaged.
-    pub fn is_in(&mut self, disk: &mut dyn Disk, path: &str, piece: Piece) -> bool {
-        let bytes = &mut self.buffer[..piece.len];
-        disk.read(path, piece.offset, bytes).is_ok()
-            && hash_piece(bytes) == self.build.hashes()[piece.number]
+    fn empty(&mut self, site: &mut Site, folder: String) -> Result<()> {
+        for path in site.disk.list(&folder)?.iter().map(|name| join(&folder, name)) {
+            if self.dropped.remove(&path) {
+                self.empty(site, path)?;
+            } else if !self.leaving.contains_key(&path) {
+                return Err(Error::InTheWay(path));
+            }
+        }
+        self.emptied.push(folder);
+        Ok(())
     }
 }

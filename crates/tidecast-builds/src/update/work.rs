@@ -1,15 +1,20 @@
 //! An update's own files, which are inside the folder so that they are on its disk.
 //!
-//! `.tidecast/journal` exists while the folder is between two builds. `.tidecast/BUILD/` has the
-//! downloads for one build, and its *staged* files. Each of those is named by its number in the
-//! manifest, and has new pieces at their true offsets, with holes between.
+//! `.tidecast/journal` exists while the folder is between two builds, and `.tidecast/taken/` then has
+//! the old files that were claimed. `.tidecast/BUILD/` has the downloads that lead to one build, and its
+//! *staged* files. Each of those is named by its number in the manifest, and has new pieces at their
+//! true offsets, with holes between. Each build on the way has a folder of staged files in there.
 
+use super::journal::DRAFT;
 use crate::disk::{Change, Disk, Stat, remove_all};
 use crate::error::{Error, Result};
 use crate::index::Part;
-use crate::manifest::{BuildId, Entry, WORK, join};
+use crate::manifest::{BuildId, Entry, WORK, folded, join};
 
 pub const JOURNAL: &str = ".tidecast/journal";
+pub const TAKEN: &str = ".tidecast/taken";
+/// Whoever may start the game must be able to see the journal.
+const ANYONE_MAY_LOOK: u16 = 0o055;
 const PRELOAD_MARK: &str = "preload";
 const ID_DIGITS: usize = 16;
 
@@ -20,6 +25,29 @@ pub struct Work(String);
 impl Work {
     pub fn of(build: BuildId) -> Self {
         Self(format!("{WORK}/{build:.ID_DIGITS$}"))
+    }
+
+    /// The place of the staged files of a build on the way to this one.
+    pub fn by_way_of(&self, build: BuildId) -> Self {
+        Self(format!("{}/via-{build:.ID_DIGITS$}", self.0))
+    }
+
+    pub fn path(&self) -> &str {
+        &self.0
+    }
+
+    /// Exists once all of a build on the way is staged. Its pieces may be freed from then on.
+    pub fn passed_mark(&self) -> String {
+        join(&self.0, "passed")
+    }
+
+    /// A frame of the full title that was fetched alone.
+    pub fn frame(&self, offset: u64) -> String {
+        format!("{}/frame-{offset}", self.0)
+    }
+
+    pub fn trial_file(&self) -> String {
+        join(&self.0, "trial")
     }
 
     pub fn staged(&self, file: Entry) -> String {
@@ -35,10 +63,23 @@ impl Work {
         format!("{}/title-{:.ID_DIGITS$}", self.0, part.object.to_string())
     }
 
-    /// Whether an earlier run has left any of that download.
-    pub fn has_started(&self, disk: &mut dyn Disk, part: &Part) -> Result<bool> {
-        let path = self.download(part);
-        Ok(disk.list(&self.0)?.iter().any(|name| join(&self.0, name).starts_with(&path)))
+    /// The files of whole and partial downloads and of single frames, with the room that each takes.
+    pub fn downloads(&self, disk: &mut dyn Disk) -> Result<Vec<(String, u64)>> {
+        let (mut names, mut found) = (disk.list(&self.0)?, Vec::new());
+        names.retain(|name| name.starts_with("title-") || name.starts_with("frame-"));
+        for path in names.iter().map(|name| join(&self.0, name)) {
+            if let Some(Stat::File(file)) = disk.stat(&path)? {
+                found.push((path, file.allocated));
+            }
+        }
+        Ok(found)
+    }
+
+    /// About how many bytes of a title are not among those [downloads](Self::downloads).
+    pub fn lacking(&self, downloads: &[(String, u64)], part: &Part) -> u64 {
+        let own = self.download(part);
+        let stored = downloads.iter().filter(|(path, _)| path.starts_with(&own)).map(|it| it.1);
+        part.length.saturating_sub(stored.sum())
     }
 
     pub fn staged_numbers(&self, disk: &mut dyn Disk) -> Result<Vec<usize>> {
@@ -46,11 +87,14 @@ impl Work {
     }
 
     pub fn make(&self, disk: &mut dyn Disk) -> Result<()> {
-        [WORK, &self.0].into_iter().try_for_each(|path| match disk.stat(path)? {
-            Some(Stat::Folder(_)) => Ok(()),
-            Some(_) => Err(Error::InTheWay(path.into())),
-            None => disk.change(path, Change::MakeFolder),
-        })
+        make_folder(disk, WORK)?;
+        if let Some(Stat::Folder(mode)) = disk.stat(WORK)?
+            && mode & ANYONE_MAY_LOOK != ANYONE_MAY_LOOK
+        {
+            let _some_disks_have_no_modes =
+                disk.change(WORK, Change::SetMode(mode | ANYONE_MAY_LOOK));
+        }
+        make_folder(disk, &self.0)
     }
 
     /// Makes it, and marks it to outlast updates to other builds. A folder keeps one preload.
@@ -79,12 +123,25 @@ impl Work {
         Ok(())
     }
 
+    /// There must be no journal.
     pub fn remove(&self, disk: &mut dyn Disk) -> Result<()> {
         if !matches!(disk.stat(WORK)?, Some(Stat::Folder(_))) {
             return Ok(());
         }
-        remove_all(disk, JOURNAL)?;
-        remove_all(disk, &self.0)?;
+        [TAKEN, DRAFT, &self.0].into_iter().try_for_each(|path| remove_all(disk, path))?;
         disk.change(WORK, Change::RemoveIfEmpty)
+    }
+}
+
+/// Where the file with this path goes once it is claimed, however it is spelled.
+pub fn slot(path: &str) -> String {
+    format!("{TAKEN}/{:032x}", u128::from_be_bytes(folded(path)))
+}
+
+pub fn make_folder(disk: &mut dyn Disk, path: &str) -> Result<()> {
+    match disk.stat(path)? {
+        Some(Stat::Folder(_)) => Ok(()),
+        Some(_) => Err(Error::InTheWay(path.into())),
+        None => disk.change(path, Change::MakeFolder),
     }
 }

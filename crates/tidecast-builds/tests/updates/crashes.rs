@@ -1,15 +1,14 @@
 //! Kills and power cuts at seeded moments of an update.
 
 use rand::prelude::*;
-use tidecast_builds::internals::Disk;
+use tidecast_builds::internals::{Change, Disk};
 
-use crate::player::Player;
+use crate::player::{JOURNAL, Player};
 use crate::studio::Studio;
 use crate::tree::{MIB, Tree};
 
 const SEEDS: u64 = 12;
 const TRIALS: usize = 12;
-const JOURNAL: &str = ".tidecast/journal";
 
 /// Three builds, the last encrypted. Each shifts one pack and changes a byte of another, among other things.
 fn studio(random: &mut StdRng) -> Studio {
@@ -81,13 +80,20 @@ fn after_any_crash_any_other_build_can_be_had() {
             for _ in 0..2 {
                 crash(&mut player, &studio, random.random_range(0..3), random);
             }
+            let mut damaged = None;
             if player.disk.stat("main.pak").unwrap().is_some() && random.random() {
                 player.damage("main.pak", random.random_range(0..2 * MIB));
+                damaged = player.tree().0.remove("main.pak");
             }
             let wanted = random.random_range(0..3);
             player.get(&studio, wanted);
-            let found = player.tree().without(".tidecast");
+            let mut found = player.tree().without(".tidecast");
+            assert_eq!(found.0.remove("main.pak.yours-1"), damaged, "seed {seed}, trial {trial}");
             assert_eq!(found, studio.trees[wanted], "seed {seed}, trial {trial}");
+            if damaged.is_some() {
+                player.disk.change("main.pak.yours-1", Change::Remove).unwrap();
+                player.disk.sync_file("main.pak.yours-1");
+            }
         }
     }
 }

@@ -2,12 +2,15 @@
 
 mod crashes;
 mod hostile;
+mod meddling;
 mod memory_disk;
 mod other_disks;
+mod ownership;
 mod patches;
 mod player;
 mod preloads;
 mod real_disks;
 mod repairs;
+mod routes;
 mod studio;
 mod tree;

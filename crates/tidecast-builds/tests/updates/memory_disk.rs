@@ -3,13 +3,13 @@
 //! A power cut keeps the unsynced changes of names up to some point, as a journalling file system
 //! does. Of the unsynced changes to files it keeps any, and may tear a write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::ops::Range;
 
 use rand::prelude::*;
 use tidecast_builds::Error;
-use tidecast_builds::internals::{Change, Disk, FileStat, Room, Stat, User};
+use tidecast_builds::internals::{Change, Disk, FileStat, Proven, Room, Stat, User};
 
 use crate::tree::Node;
 
@@ -23,8 +23,14 @@ pub struct MemoryDisk {
     pub has_no_holes: bool,
     /// It then keeps each name's first spelling.
     pub ignores_case: bool,
-    /// It then has no links, and no `?` in a name.
+    /// It then has no links, no `?` in a name, and no name `aux`.
     pub is_like_fat: bool,
+    /// The inodes that a running game has open.
+    pub in_use: BTreeSet<usize>,
+    /// The inodes that have a name outside the folder too.
+    pub linked: BTreeSet<usize>,
+    /// Paths that can be neither moved nor read.
+    pub stuck: BTreeSet<String>,
 }
 
 #[derive(Clone, Default)]
@@ -61,6 +67,23 @@ impl MemoryDisk {
         });
         self.sync().unwrap();
         self.now = self.durable.clone();
+    }
+
+    /// Makes one file durable, and so every change of a name.
+    pub fn sync_file(&mut self, path: &str) {
+        let inode = self.inode(path);
+        let others = self.edits.extract_if(.., |edit| Some(edit.0) != inode).collect();
+        self.sync().unwrap();
+        self.edits = others;
+    }
+
+    pub fn inode(&self, path: &str) -> Option<usize> {
+        self.now.names.get(&self.spell(path)).copied()
+    }
+
+    /// What a hard link or an open file leads to, whatever has become of its name.
+    pub fn by_inode(&self, inode: usize) -> &Node {
+        &self.now.inodes[inode].0
     }
 
     fn rename(&mut self, from: Option<&str>, to: Option<(&str, usize)>) {
@@ -138,14 +161,19 @@ impl Disk for MemoryDisk {
                     mode: *mode,
                     size: bytes.len() as u64,
                     allocated: blocks.count() as u64 * 4096,
-                    is_shared: false,
+                    is_shared: self.linked.contains(inode),
                     stamp: ((*inode as u64) << 32) + changes,
+                    written: *changes,
                 })
             }
         }))
     }
 
     fn is_barred(&mut self, _: &str) -> bool {
+        false
+    }
+
+    fn shares_blocks(&mut self, _: &str) -> bool {
         false
     }
 
@@ -163,13 +191,30 @@ impl Disk for MemoryDisk {
         buffer[..length].copy_from_slice(&rest[..length]);
         let cause = ErrorKind::UnexpectedEof.into();
         let short = Error::Disk { action: "read", path: path.into(), cause };
-        if length == buffer.len() { Ok(()) } else { Err(short) }
+        if length == buffer.len() && !self.stuck.contains(path) { Ok(()) } else { Err(short) }
     }
+
+    fn prove(&mut self, path: &str) -> Result<Option<Proven>, Error> {
+        let Some(Node::File(_, bytes)) = self.node(&self.spell(path)).cloned() else {
+            return Ok(None);
+        };
+        Ok(Some(Box::new(move |offset, buffer| {
+            let found = bytes.get(offset as usize..offset as usize + buffer.len());
+            found.map(|found| buffer.copy_from_slice(found)).is_some()
+        })))
+    }
+
+    fn adopt(&mut self, _: &str) {}
 
     fn change(&mut self, path: &str, change: Change) -> Result<(), Error> {
         let is_folder = |disk: &Self, path| matches!(disk.node(path), Some(Node::Folder(_)));
         let made = if let Change::MoveTo(to) = change { to } else { path };
-        if self.is_like_fat && (made.contains('?') || matches!(change, Change::Link(_))) {
+        if self.is_like_fat
+            && (made.contains('?') || made.ends_with("aux") || matches!(change, Change::Link(_)))
+            || self.stuck.contains(path)
+            || matches!(change, Change::MoveTo(to) if self.inode(path).is_none() || self.inode(to).is_some())
+            || matches!(change, Change::MakeFolder | Change::Link(_)) && self.inode(path).is_some()
+        {
             let cause = ErrorKind::InvalidInput.into();
             return Err(Error::Disk { action: "make", path: made.into(), cause });
         }
@@ -184,7 +229,7 @@ impl Disk for MemoryDisk {
             Change::SetMode(mode) => self.edit(path, Edit::SetMode(mode)),
             Change::MakeFolder => self.create(path, Node::Folder(0o700)),
             Change::Link(target) => self.create(path, Node::Link(target.into())),
-            Change::MoveTo(to) => {
+            Change::MoveTo(to) | Change::Replace(to) => {
                 let to = &*self.spell(to);
                 assert!(!is_folder(self, path) && !is_folder(self, to), "{path} to {to}");
                 self.rename(Some(path), Some((to, self.now.names[path])));
@@ -209,8 +254,10 @@ impl Disk for MemoryDisk {
         Ok(Room { free: 1 << 40, can_punch: !self.has_no_holes })
     }
 
-    fn users(&mut self) -> Vec<User> {
-        Vec::new()
+    fn user_of(&mut self, files: &[&str]) -> Option<User> {
+        let path =
+            files.iter().find(|it| self.inode(it).is_some_and(|it| self.in_use.contains(&it)))?;
+        Some(User { path: (*path).into(), program: "the game".into(), is_writing: false })
     }
 
     fn record(&mut self) -> Result<Vec<u8>, Error> {

@@ -54,7 +54,11 @@ fn a_players_file_is_not_taken_for_the_builds_by_its_case() {
 #[test]
 fn what_the_disk_cannot_hold_stops_the_update_before_any_change() {
     let old = Tree::of(&[("game", MIB)]);
-    for (path, node) in [("run", Node::Link("game".into())), ("why?", Node::Folder(0o755))] {
+    for (path, node) in [
+        ("run", Node::Link("game".into())),
+        ("why?", Node::Folder(0o755)),
+        ("audio/aux", Node::File(0o644, vec![1])),
+    ] {
         let new = old.clone().edit("game", |bytes| bytes.insert(0, 1)).with(path, node);
         let (studio, mut player) = (Studio::publish(&[&old, &new], 1), <Player>::default());
         player.disk.is_like_fat = true;

@@ -5,19 +5,24 @@ use std::collections::{BTreeSet, HashMap};
 use std::io::ErrorKind;
 use std::ops::Range;
 
-use tidecast_builds::internals::{Change, Disk, Room, Source, Stat, User, preload, update};
-use tidecast_builds::{Error, Part, Stage};
+use tidecast_builds::internals::{
+    AnotherGame, Change, Disk, Proven, Room, Source, Stat, User, preload, update,
+};
+use tidecast_builds::{Error, Part, Replaced, Stage};
 use tidecast_console::{Name, Refusal};
 
 use crate::memory_disk::MemoryDisk;
 use crate::studio::Studio;
 use crate::tree::Tree;
 
+pub const JOURNAL: &str = ".tidecast/journal";
+
 #[derive(Clone, Default)]
 pub struct Player<D = MemoryDisk> {
     pub disk: D,
     /// It is killed after this many more changes and syncs.
     pub fuse: Option<usize>,
+    pub another_game: AnotherGame,
     pub costs: Costs,
 }
 
@@ -33,24 +38,47 @@ pub struct Costs {
     pub punched: u64,
     /// Changes and syncs.
     pub operations: usize,
+    pub replaced: Vec<Replaced>,
 }
+
+/// What others do to the disk just before each of an update's changes and syncs.
+pub type Meddler<'m, D> = &'m mut dyn FnMut(&mut D);
 
 impl<D: Disk> Player<D> {
     pub fn on(disk: D) -> Self {
-        Self { disk, fuse: None, costs: Costs::default() }
+        Self { disk, fuse: None, another_game: AnotherGame::Refuse, costs: Costs::default() }
     }
 
     /// Adds to its costs.
     pub fn try_get(&mut self, studio: &Studio, number: usize) -> Result<usize, Error> {
-        let shared = RefCell::new(self);
-        let mut line = Line { studio, player: Shared(&shared), arriving: None };
-        update(&mut Shared(&shared), &mut line, &studio.indexes[number])
+        self.try_get_while(studio, number, &mut |_| {})
+    }
+
+    pub fn try_get_while(
+        &mut self,
+        studio: &Studio,
+        number: usize,
+        meddler: Meddler<D>,
+    ) -> Result<usize, Error> {
+        let (index, another_game) = (&studio.indexes[number], self.another_game);
+        self.run(studio, meddler, |disk, line| update(disk, line, index, another_game))
     }
 
     pub fn preload(&mut self, studio: &Studio, number: usize) {
-        let shared = RefCell::new(self);
-        let mut line = Line { studio, player: Shared(&shared), arriving: None };
-        preload(&mut Shared(&shared), &mut line, &studio.indexes[number].preview()).unwrap();
+        let preview = studio.indexes[number].preview();
+        self.run(studio, &mut |_| {}, |disk, line| preload(disk, line, &preview)).unwrap();
+    }
+
+    fn run<T>(
+        &mut self,
+        studio: &Studio,
+        meddler: Meddler<D>,
+        work: impl FnOnce(&mut dyn Disk, &mut dyn Source) -> T,
+    ) -> T {
+        let (player, meddler) = (RefCell::new(self), RefCell::new(meddler));
+        let meddle = |disk: &mut D| meddler.borrow_mut()(disk);
+        let mut line = Line { studio, player: Shared(&player, &meddle), arriving: None };
+        work(&mut Shared(&player, &meddle), &mut line)
     }
 
     /// Returns the costs of this update alone.
@@ -67,6 +95,20 @@ impl<D: Disk> Player<D> {
         let costs = self.get(studio, number);
         assert_eq!(self.tree(), studio.trees[number]);
         costs
+    }
+
+    /// The folder must then have the build, and what `path` has now under another name.
+    #[track_caller]
+    pub fn get_and_keep(&mut self, studio: &Studio, number: usize, path: &str) -> Costs {
+        let (own, kept_as) = (self.tree().0[path].clone(), format!("{path}.yours-1"));
+        let costs = self.get(studio, number);
+        assert_eq!(self.tree(), studio.trees[number].clone().with(&kept_as, own));
+        assert_eq!(costs.replaced, [Replaced { path: path.into(), kept_as: Some(kept_as) }]);
+        costs
+    }
+
+    pub fn has_journal(&mut self) -> bool {
+        self.disk.stat(JOURNAL).unwrap().is_some()
     }
 
     pub fn tree(&mut self) -> Tree {
@@ -92,7 +134,7 @@ impl Costs {
     }
 }
 
-struct Shared<'a, 'b, D>(&'a RefCell<&'b mut Player<D>>);
+struct Shared<'a, 'b, D>(&'a RefCell<&'b mut Player<D>>, &'a dyn Fn(&mut D));
 
 impl<'b, D> Shared<'_, 'b, D> {
     fn if_alive(&self) -> Result<RefMut<'_, &'b mut Player<D>>, Error> {
@@ -103,6 +145,7 @@ impl<'b, D> Shared<'_, 'b, D> {
         }
         player.fuse = player.fuse.map(|left| left - 1);
         player.costs.operations += 1;
+        self.1(&mut player.disk);
         Ok(player)
     }
 }
@@ -116,6 +159,18 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
         self.0.borrow_mut().disk.is_barred(path)
     }
 
+    fn shares_blocks(&mut self, path: &str) -> bool {
+        self.0.borrow_mut().disk.shares_blocks(path)
+    }
+
+    fn prove(&mut self, path: &str) -> Result<Option<Proven>, Error> {
+        self.0.borrow_mut().disk.prove(path)
+    }
+
+    fn adopt(&mut self, folder: &str) {
+        self.0.borrow_mut().disk.adopt(folder);
+    }
+
     fn list(&mut self, path: &str) -> Result<Vec<String>, Error> {
         self.0.borrow_mut().disk.list(path)
     }
@@ -126,12 +181,14 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
 
     fn change(&mut self, path: &str, change: Change) -> Result<(), Error> {
         let mut player = self.if_alive()?;
-        let subject = if let Change::MoveTo(to) = change { to } else { path };
-        let is_builds = !subject.starts_with(".tidecast");
-        player.costs.touched.extend(is_builds.then(|| subject.into()));
+        let to = if let Change::MoveTo(to) = change { to } else { path };
+        let builds = [path, to].into_iter().filter(|path| !path.contains(".tidecast"));
+        player.costs.touched.extend(builds.map(String::from));
         match &change {
             Change::Write(_, bytes) => player.costs.written += bytes.len(),
-            Change::Punch(range) if is_builds => player.costs.punched += range.end - range.start,
+            Change::Punch(range) if path.starts_with(".tidecast/taken/") => {
+                player.costs.punched += range.end - range.start
+            }
             _ => {}
         }
         player.disk.change(path, change)
@@ -145,8 +202,8 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
         self.0.borrow_mut().disk.room()
     }
 
-    fn users(&mut self) -> Vec<User> {
-        self.0.borrow_mut().disk.users()
+    fn user_of(&mut self, files: &[&str]) -> Option<User> {
+        self.0.borrow_mut().disk.user_of(files)
     }
 
     fn record(&mut self) -> Result<Vec<u8>, Error> {
@@ -205,6 +262,10 @@ impl<D: Disk> Source for Line<'_, '_, D> {
     fn report(&mut self, _: Stage, done: u64, total: u64) -> Result<(), Error> {
         assert!(done <= total);
         Ok(())
+    }
+
+    fn tell(&mut self, replaced: Replaced) {
+        self.player.0.borrow_mut().costs.replaced.push(replaced);
     }
 }
 

@@ -28,7 +28,7 @@ fn only_its_own_index_opens_a_preload() {
     studio.indexes.push(studio.indexes[1].preview());
     assert!(player.try_get(&studio, 3).is_err());
     player.damage("main.pak", 99);
-    assert!(player.get_exactly(&studio, 1).fetched > 0);
+    assert!(player.get_and_keep(&studio, 1, "main.pak").fetched > 0);
 }
 
 #[test]
@@ -40,8 +40,31 @@ fn a_preload_changes_no_file_and_outlasts_other_updates() {
     player.preload(&studio, 2);
     let preloaded = player.tree();
     assert_eq!(preloaded.clone().without(".tidecast"), trees[0]);
-    assert_eq!(player.costs.downloaded(), studio.patch_bytes(1, 2));
+    assert_eq!(player.costs.downloaded(), studio.patch_bytes(0, 1) + studio.patch_bytes(1, 2));
     player.get(&studio, 1);
     assert_eq!(player.tree(), preloaded.file("fix", "1"));
     player.get_exactly(&studio, 2);
+}
+
+#[test]
+fn a_preload_takes_just_the_titles_that_the_update_will() {
+    let first = Tree::of(&[("main.pak", MIB)]).file("game", "1");
+    let with = |number: u64| first.clone().file("game", noise(number, 9000));
+    let trees = [first.clone(), with(1), with(2), with(2).file("last", "3")];
+    let mut studio = Studio::with_preload(&trees.each_ref(), 2, Some(3));
+    studio.withdraw(2);
+    let mut copied = <Player>::default();
+    trees[1].write_to(&mut copied.disk);
+    for (mut player, meanwhile) in
+        [(Player::with(&studio, 0), None), (copied, None), (<Player>::default(), Some(1))]
+    {
+        player.preload(&studio, 3);
+        let preloaded = std::mem::take(&mut player.costs).downloads;
+        meanwhile.map(|number| player.get(&studio, number));
+        let costs = player.get_exactly(&studio, 3);
+        assert!(
+            costs.fetched == 0 && costs.downloads.keys().all(|it| preloaded.contains_key(it)),
+            "{costs:?}"
+        );
+    }
 }

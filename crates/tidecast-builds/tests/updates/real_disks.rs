@@ -217,7 +217,9 @@ fn nothing_is_changed_through_a_players_link() {
     assert!(matches!(&outcome, Err(Error::InTheWay(path)) if path == "data"), "{outcome:?}");
     fs::remove_file(home.path().join("game/data")).unwrap();
     player(&home).get(&studio, 1);
-    assert_eq!(player(&home).tree().without("old"), studio.trees[1]);
+    let link = Node::Link(outside.join("game/hotfixed").display().to_string());
+    let expected = studio.trees[1].clone().with("hotfixed.yours-1", link);
+    assert_eq!(player(&home).tree().without("old"), expected);
     assert_eq!(player(&outside).tree(), studio.trees[0]);
 }
 

@@ -19,9 +19,8 @@ fn one_damaged_byte_costs_one_frame() {
     let studio = studio();
     let mut player = Player::with(&studio, 0);
     player.damage("main.pak", 7 * MIB + 5);
-    let costs = player.get_exactly(&studio, 0);
+    let costs = player.get_and_keep(&studio, 0, "main.pak");
     assert!(costs.downloads.is_empty() && costs.fetched <= ONE_FRAME, "{costs:?}");
-    assert!(costs.written < 3 * MIB, "{costs:?}");
 }
 
 #[test]
@@ -30,7 +29,7 @@ fn a_damaged_base_costs_the_patch_and_the_damaged_pieces() {
     for path in ["main.pak", "music.pak"] {
         let mut player = Player::with(&studio, 0);
         player.damage(path, 7 * MIB + 5);
-        let costs = player.get_exactly(&studio, 1);
+        let costs = player.get_and_keep(&studio, 1, path);
         assert_eq!(costs.downloaded(), studio.patch_bytes(0, 1));
         assert!((1..=ONE_FRAME).contains(&costs.fetched), "{costs:?}");
     }
@@ -51,7 +50,12 @@ fn files_that_are_gone_cut_grown_or_replaced_are_mended() {
     for (harm, wanted) in harms.into_iter().flat_map(|harm| [(harm, 0), (harm, 1)]) {
         let mut player = start.clone();
         harm.iter().for_each(|change| player.disk.change("main.pak", change.clone()).unwrap());
-        assert_eq!(Vec::from_iter(player.get_exactly(&studio, wanted).touched), ["main.pak"]);
+        if matches!(harm.last(), Some(Change::Remove | Change::MakeFolder | Change::SetMode(_))) {
+            assert_eq!(Vec::from_iter(player.get_exactly(&studio, wanted).touched), ["main.pak"]);
+        } else {
+            let touched = player.get_and_keep(&studio, wanted, "main.pak").touched;
+            assert_eq!(Vec::from_iter(touched), ["main.pak", "main.pak.yours-1"]);
+        }
     }
 }
 

@@ -27,10 +27,16 @@ impl Studio {
 
     /// The same, but the build with this number is encrypted.
     pub fn with_preload(trees: &[&Tree], depth: usize, preload: Option<usize>) -> Self {
+        let names = Vec::from_iter((0..trees.len()).map(|number| format!("v{number}")));
+        let named = names.iter().map(String::as_str).zip(trees.iter().copied());
+        Self::with_names(&Vec::from_iter(named), depth, preload)
+    }
+
+    pub fn with_names(trees: &[(&str, &Tree)], depth: usize, preload: Option<usize>) -> Self {
         let (mut studio, spool) = (Self::default(), TempDir::new().unwrap());
-        let name = |number: usize| format!("v{number}").parse::<Name>().unwrap();
+        let name = |number: usize| trees[number].0.parse::<Name>().unwrap();
         let mut builds = Vec::new();
-        for (number, tree) in trees.iter().enumerate() {
+        for (number, (_, tree)) in trees.iter().enumerate() {
             let path = spool.path().join(number.to_string());
             tree.write_to(&mut Folder::lock(&path).unwrap());
             builds.push(Build::scan(&path, OutwardLinks::Refuse, QUIET).unwrap());

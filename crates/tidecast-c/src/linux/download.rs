@@ -50,6 +50,9 @@ pub unsafe extern "C" fn tidecast_download_new(
             (download, install) =
                 (download.expect_hash(hash), install.expect_build(BuildId(hash.0)));
         }
+        if options.replace != 0 {
+            install = install.replacing();
+        }
         if let Some(path) = optional_path(options.old_version) {
             let unusable =
                 |why| Status::Storage.because(format!("can't reuse {}: {why}", path.display()));

@@ -1,6 +1,6 @@
 //! Installing, updating and repairing a folder.
 
-use std::ffi::c_char;
+use std::ffi::{CString, c_char, c_void};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -37,6 +37,34 @@ pub unsafe extern "C" fn tidecast_download_preload(
 ) -> Status {
     // SAFETY: the header's rules.
     unsafe { run(download, (path, hash), Install::preload) }
+}
+
+/// Calls `visit` for each changed or damaged file that an install has replaced so far, even one that failed.
+/// Tell the player of each, since it may be a save. Both paths start at the top of the folder, and last
+/// until `visit` returns. `kept_as` has the old bytes. It is NULL if a file of over 64 MiB was repaired in place.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidecast_download_replaced(
+    download: Option<&Download>,
+    visit: Option<
+        unsafe extern "C-unwind" fn(
+            context: *mut c_void,
+            path: *const c_char,
+            kept_as: *const c_char,
+        ),
+    >,
+    context: *mut c_void,
+) -> Status {
+    guard(|| {
+        let (download, visit) = (required(download, "download")?, required(visit, "visit")?);
+        let text = |path| CString::new(path).expect("no path has a zero byte");
+        for file in download.install.replaced() {
+            let (path, kept_as) = (text(file.path), file.kept_as.map(text));
+            let kept_as = kept_as.as_ref().map_or(std::ptr::null(), |path| path.as_ptr());
+            // SAFETY: the header's rules.
+            unsafe { visit(context, path.as_ptr(), kept_as) };
+        }
+        Ok(())
+    })
 }
 
 unsafe fn run(
@@ -85,6 +113,7 @@ impl From<Error> for Failure {
                 Status::BadBuild
             }
             Error::InTheWay(_) => Status::InTheWay,
+            Error::AnotherGame(_) => Status::AnotherGame,
             Error::InUse { .. } | Error::Busy => Status::InUse,
             Error::DiskFull { .. } => Status::DiskFull,
             Error::Barred(_) | Error::Changed(_) | Error::UnfitDisk { .. } => Status::Storage,

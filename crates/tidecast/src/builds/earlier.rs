@@ -135,7 +135,7 @@ impl<'a> Shelf<'a> {
         }
         let name = base.known.expect("it is one or the other").name;
         note!("Downloading {name}, to make a patch from it");
-        self.as_console(&name, |install, events| install.run(&self.folder, events))?;
+        self.as_console(&name, |install, events| install.replacing().run(&self.folder, events))?;
         Ok(Build::scan(&self.folder, OutwardLinks::Refuse, report)?)
     }
 

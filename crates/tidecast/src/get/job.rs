@@ -5,12 +5,13 @@ use std::path::Path;
 use std::sync::mpsc::Sender;
 
 use anyhow::{Context, Result, anyhow};
-use tidecast_builds::{self as builds, InPlaceSink, Install, InstallControl, Stage};
+use tidecast_builds::{self as builds, InPlaceSink, Install, InstallControl, Replaced, Stage};
 use tidecast_console::{
     Control, Download, Error, Event, FileSink, ObjectId, Options, Progress, SinkError, Summary,
     open_old_version,
 };
 
+use super::Get;
 use super::unless_build::UnlessBuild;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -63,16 +64,23 @@ pub struct Got {
 }
 
 impl Job {
-    pub fn new(way: Way, options: Options, reuse: Option<&Path>, waits: bool) -> Result<Self> {
+    pub fn new(way: Way, options: Options, get: &Get) -> Result<Self> {
         let sockets = &tidecast_fabric::FabricSockets;
         if matches!(way, Way::Folder | Way::Preload) {
-            return Ok(Self::Install(way, Install::new(options).with_sockets(sockets).into()));
+            let mut install = Install::new(options).with_sockets(sockets);
+            if get.wait {
+                install = install.outwaiting_expiry();
+            }
+            if get.replace {
+                install = install.replacing();
+            }
+            return Ok(Self::Install(way, install.into()));
         }
         let mut download = Download::new(options).with_sockets(sockets);
-        if waits {
+        if get.wait {
             download = download.outwaiting_expiry();
         }
-        if let Some(path) = reuse {
+        if let Some(path) = &get.reuse {
             let old =
                 open_old_version(path).with_context(|| format!("can't reuse {}", path.display()));
             download = download.reusing(old?);
@@ -150,6 +158,18 @@ impl Handle {
         }
     }
 
+    /// A line for each changed or damaged file that an install has replaced.
+    pub fn replaced(&self) -> Vec<String> {
+        let Self::Install(control) = self else { return Vec::new() };
+        let describe = |Replaced { path, kept_as }| match kept_as {
+            Some(kept_as) => format!("{path:?} was not the build's, so it is kept as {kept_as:?}"),
+            None => {
+                format!("{path:?} was changed or damaged, and is repaired in place, with no copy")
+            }
+        };
+        control.replaced().into_iter().map(describe).collect()
+    }
+
     pub fn view(&self) -> View {
         match self {
             Self::Download(control) => View {
@@ -189,6 +209,9 @@ fn installed(outcome: Result<builds::Installed, builds::Error>) -> Result<Outcom
             Ok(Outcome::Got(Got { hash: ObjectId(build.0), size, progress: download }))
         }
         Err(builds::Error::NotABuild) => Ok(Outcome::Instead(Way::File)),
+        Err(other @ builds::Error::AnotherGame(_)) => {
+            Err(anyhow!("{other}. Choose another folder, or add --replace"))
+        }
         Err(full @ builds::Error::DiskFull { .. }) => Err(make_room(full)),
         Err(error) => Err(error.into()),
     }

@@ -51,6 +51,9 @@ pub struct Get {
     /// Only download a preload, ahead of its release, and leave the folder's files as they are
     #[arg(long, conflicts_with_all = ["in_place", "reuse"])]
     preload: bool,
+    /// Delete the game that the folder holds, even if the build is no version of it
+    #[arg(long, conflicts_with_all = ["in_place", "preload"])]
+    replace: bool,
     /// Get it as its publisher, even before its release. A studio's or a named admin's folder always does
     #[arg(long, conflicts_with_all = ["token_file", "console"])]
     early: bool,
@@ -139,7 +142,7 @@ impl Get {
         interrupt: &Interrupt,
         tokens: &mut Tokens,
     ) -> Result<(Outcome, Duration)> {
-        let job = Job::new(way, self.options(tokens.token()?)?, self.reuse.as_deref(), self.wait)?;
+        let job = Job::new(way, self.options(tokens.token()?)?, self)?;
         let control = job.handle(self.max_rate.map(|rate| rate.0));
         let (tell, news) = mpsc::channel();
         let output = self.output.clone();
@@ -151,6 +154,7 @@ impl Get {
             let deadline = Instant::now() + LAST_WRITES;
             while news.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok() {}
         });
+        control.replaced().iter().for_each(|line| note!("{line}"));
         outcome.with_context(|| {
             format!(
                 "can't get {}{:?}",

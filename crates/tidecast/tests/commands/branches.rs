@@ -143,6 +143,7 @@ fn a_preload_opens_when_its_branch_moves_and_not_if_that_is_called_off() {
     assert_installed(&work, 2);
     damage(&work, "game/main.pak");
     assert!(matches!(install(&work, "live"), (0, ..4_000_000)));
+    crate::builds::remove_kept_pack(&work);
     assert_installed(&work, 2);
 }
 

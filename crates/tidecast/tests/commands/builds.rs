@@ -76,6 +76,14 @@ pub fn damage(work: &Workdir, path: &str) {
     file.write_all_at(b"damaged!", 5_000_000).unwrap();
 }
 
+/// Fails unless the damaged pack was kept, and deletes it.
+#[track_caller]
+pub fn remove_kept_pack(work: &Workdir) {
+    let kept = work.path("game/main.pak.yours-1");
+    assert_eq!(&fs::read(&kept).unwrap()[5_000_000..][..8], b"damaged!");
+    fs::remove_file(kept).unwrap();
+}
+
 #[test]
 fn a_folder_is_installed_updated_repaired_and_rolled_back() {
     let (work, _up) = Workdir::with_fleet();
@@ -89,6 +97,7 @@ fn a_folder_is_installed_updated_repaired_and_rolled_back() {
 
     damage(&work, "game/main.pak");
     assert!(matches!(install(&work, "game-2"), (0, ..4_000_000)));
+    remove_kept_pack(&work);
     assert_installed(&work, 2);
 
     work.run("withdraw --fleet fleet game-2");

@@ -1,0 +1,308 @@
+//! Clears the way for a build, in steps that can all be undone.
+//!
+//! The build's old files move into the work folder, where nothing else finds them, and the player's move
+//! aside. These real moves meet any mount, immutable file or missing right before a byte is lost.
+
+use std::collections::{BTreeSet, HashSet};
+
+use minicbor::{Decode, Encode};
+
+use super::claim::{KEPT_UP_TO, Refuge, Whose, claim, refuge};
+use super::guard::is_in_work;
+use super::journal::Journal;
+use super::site::{Hashes, Site};
+use super::source::Replaced;
+use super::survey::{Leaver, Standing, Survey};
+use super::work::{TAKEN, Work, make_folder, slot};
+use crate::disk::{Change, Disk, Stat, remove_all};
+use crate::error::{Error, Result};
+use crate::manifest::{Manifest, folded, join, name_of, parent};
+
+const OWNER_MAY_DO_ALL: u16 = 0o700;
+/// An empty file has this name for a moment in each folder that gains an entry.
+const TRIAL: &str = ".tidecast-trial";
+
+#[derive(Clone, Encode, Decode)]
+pub enum Action {
+    /// Sets a mode, from the first to the second.
+    #[n(0)]
+    SetMode(#[n(0)] String, #[n(1)] u16, #[n(2)] u16),
+    #[n(1)]
+    Move(#[n(0)] String, #[n(1)] String),
+    /// Removes an empty folder that has this mode.
+    #[n(2)]
+    RemoveFolder(#[n(0)] String, #[n(1)] u16),
+    /// Moves a file from the work folder to this path, and back.
+    #[n(3)]
+    Try(#[n(0)] String),
+}
+
+/// Something that leaves its place, as it was when that was decided.
+struct Departure {
+    from: String,
+    to: String,
+    found: Stat,
+    hashes: Hashes,
+}
+
+/// Afterwards every name that the target needs is free, and the journal is binding. If it fails, all is
+/// as it was. [`Error::Changed`] means that the survey no longer holds.
+pub fn clear(
+    site: &mut Site,
+    journal: &mut Journal,
+    survey: &mut Survey,
+    work: &Work,
+) -> Result<()> {
+    let (departures, replaced) = choose_destinations(site, journal, survey)?;
+    // A refusal should not take a running game's files away even for a moment.
+    check_users(site, &departures, |it| &it.from)?;
+    let mut cleared = journal.clone();
+    cleared.notes.is_binding = true;
+    cleared.notes.replaced.extend(replaced.iter().cloned());
+    journal.notes.pending = actions(site, (&journal.target, survey), &departures)?;
+
+    let outcome = (|| {
+        make_folder(&mut site.disk, TAKEN)?;
+        journal.write(&mut site.disk)?;
+        journal.notes.pending.iter().try_for_each(|action| action.perform(site, work))?;
+        check_users(site, &departures, |it| &it.to)?;
+        departures.iter().try_for_each(|departure| departure.confirm(site))?;
+        cleared.write(&mut site.disk)
+    })();
+    if let Err(error) = outcome {
+        return undo(site, journal).and(Err(error));
+    }
+    *journal = cleared;
+    for Departure { from, to, .. } in departures {
+        // The survey has counted on the file that left this place first.
+        survey.moved.entry(from).or_insert(to);
+    }
+    replaced.into_iter().for_each(|file| site.source.tell(file));
+    Ok(())
+}
+
+/// Undoes what the journal has pending. Unless it is binding, the folder is then the old build.
+pub fn undo(site: &mut Site, journal: &mut Journal) -> Result<()> {
+    for action in journal.notes.pending.iter().rev() {
+        // The player may take a name just after it was found to be free.
+        action.undo(site, journal).or_else(|_| action.undo(site, journal))?;
+    }
+    journal.notes.pending.clear();
+    match journal.notes.is_binding {
+        true => journal.write(&mut site.disk),
+        false => Journal::remove(&mut site.disk),
+    }
+}
+
+fn choose_destinations(
+    site: &mut Site,
+    journal: &Journal,
+    survey: &Survey,
+) -> Result<(Vec<Departure>, Vec<Replaced>)> {
+    let slots = site.disk.list(TAKEN)?;
+    let mut promised: HashSet<_> = slots.iter().map(|name| folded(&join(TAKEN, name))).collect();
+    let (mut departures, mut replaced) = (Vec::new(), Vec::new());
+    for (place, leaver) in &survey.leaving {
+        let is_promised = |path: &str| promised.contains(&folded(path));
+        let mut to = slot(place);
+        while is_promised(&to) {
+            to = slot(&to);
+        }
+        let changed = || Error::Changed(place.clone());
+        let found = site.disk.stat(place)?.ok_or_else(changed)?;
+        let whose = claim(site, journal, (place, place), &found)?;
+        let mut hashes = match found {
+            Stat::Folder(_) => return Err(changed()),
+            _ if Leaver::new(whose, &found) != *leaver => return Err(changed()),
+            Stat::File(file) => site.hashes(place, file)?,
+            _ => Hashes::default(),
+        };
+        let kept_as = match leaver.whose {
+            Whose::Player => match refuge(site, journal, (place, place), is_promised)? {
+                Refuge::Free(aside) => {
+                    to.clone_from(&aside);
+                    Some(aside)
+                }
+                Refuge::Copy(copy) => {
+                    // It may go only if it still has the copy's bytes once it has moved.
+                    hashes = site.hashes_if_file(&copy)?;
+                    Some(copy)
+                }
+            },
+            Whose::Build | Whose::Damaged => None,
+        };
+        let path = place.clone();
+        replaced.extend((leaver.whose != Whose::Build).then_some(Replaced { path, kept_as }));
+        promised.insert(folded(&to));
+        departures.push(Departure { from: place.clone(), to, found, hashes });
+    }
+    Ok((departures, replaced))
+}
+
+/// Fails if a folder that must change is another user's, as after an update by root.
+fn actions(
+    site: &mut Site,
+    (target, survey): (&Manifest, &Survey),
+    departures: &[Departure],
+) -> Result<Vec<Action>> {
+    let place_of = |path| site.disk.spelling.of(parent(path));
+    let gaining = BTreeSet::from_iter(survey.wrong(target).map(|entry| place_of(entry.path)));
+    let losing = survey.leaving.keys().chain(&survey.emptied).chain(&survey.dropped);
+    let changing = losing.map(|place| parent(place)).chain(gaining.iter().map(|it| &**it));
+    let (mut actions, mut trials) = (Vec::new(), Vec::new());
+    // Only its owner may set a mode, even to what it is.
+    for entry in target.entries().filter(|it| survey.standing[it.number] == Standing::WrongMode) {
+        let mode = match site.disk.stat(entry.path)? {
+            Some(Stat::Folder(mode)) => mode,
+            Some(Stat::File(file)) => file.mode,
+            _ => return Err(Error::Changed(entry.path.into())),
+        };
+        actions.push(Action::SetMode(entry.path.into(), mode, mode));
+    }
+    for folder in BTreeSet::from_iter(changing) {
+        let new = site.disk.spelling.entry_at(target, folder);
+        if new.is_some_and(|new| new.kind.is_folder() && survey.is_wrong(new)) {
+            continue;
+        } else if site.disk.is_barred(folder) {
+            return Err(Error::Barred(folder.into()));
+        }
+        if let Some(Stat::Folder(mode)) = site.disk.stat(folder)?
+            && mode & OWNER_MAY_DO_ALL != OWNER_MAY_DO_ALL
+            && !folder.is_empty()
+        {
+            actions.push(Action::SetMode(folder.into(), mode, mode | OWNER_MAY_DO_ALL));
+        }
+        trials.extend(gaining.contains(folder).then(|| Action::Try(join(folder, TRIAL))));
+    }
+    actions.extend(trials);
+    actions.extend(departures.iter().map(|it| Action::Move(it.from.clone(), it.to.clone())));
+    for folder in &survey.emptied {
+        let Some(Stat::Folder(mode)) = site.disk.stat(folder)? else { continue };
+        actions.push(Action::RemoveFolder(folder.clone(), mode));
+    }
+    Ok(actions)
+}
+
+/// Fails if one of the files is open, mapped or running.
+fn check_users(
+    site: &mut Site,
+    departures: &[Departure],
+    now_at: fn(&Departure) -> &String,
+) -> Result<()> {
+    let mut files = departures.iter().filter(|it| matches!(it.found, Stat::File(_)));
+    let paths = Vec::from_iter(files.clone().map(|it| now_at(it).as_str()));
+    let Some(user) = site.disk.user_of(&paths) else { return Ok(()) };
+    let path = files.find(|it| *now_at(it) == user.path).map_or(&user.path, |it| &it.from).clone();
+    Err(Error::InUse { path, program: user.program })
+}
+
+impl Departure {
+    /// Fails unless what has come into the work folder is what was claimed. Nothing can change it there.
+    fn confirm(&self, site: &mut Site) -> Result<()> {
+        let is_same = match (&self.found, site.disk.stat(&self.to)?) {
+            _ if !is_in_work(&self.to) => true,
+            // A file's times are too coarse to stake a save on.
+            (Stat::File(then), Some(Stat::File(now))) if then.is_shared == now.is_shared => {
+                let read = if now.size <= KEPT_UP_TO { Site::fresh_hashes } else { Site::hashes };
+                read(site, &self.to, now)? == self.hashes
+            }
+            (then, now) => Some(then) == now.as_ref(),
+        };
+        if is_same { Ok(()) } else { Err(Error::Changed(self.from.clone())) }
+    }
+}
+
+impl Action {
+    fn perform(&self, site: &mut Site, work: &Work) -> Result<()> {
+        site.advance(0)?;
+        match self {
+            Self::SetMode(path, _, mode) => site.rearrange(path, Change::SetMode(*mode)),
+            Self::Move(from, to) => match site.rearrange(from, Change::MoveTo(to)) {
+                Err(_) if site.disk.stat(from)?.is_none() || site.disk.stat(to)?.is_some() => {
+                    Err(Error::Changed(from.clone()))
+                }
+                outcome => outcome,
+            },
+            Self::RemoveFolder(path, _) => {
+                site.disk.change(path, Change::RemoveIfEmpty)?;
+                site.disk.stat(path)?.map_or(Ok(()), |_| Err(Error::Changed(path.clone())))
+            }
+            Self::Try(path) => {
+                remove_trial(&mut site.disk, path)?;
+                if site.disk.stat(path)?.is_some() {
+                    return Ok(());
+                }
+                site.disk.change(&work.trial_file(), Change::Resize(0))?;
+                site.disk.change(&work.trial_file(), Change::MoveTo(path)).map_err(
+                    |it| match it {
+                        Error::Disk { cause, .. } => {
+                            Error::Disk { action: "put files in", path: parent(path).into(), cause }
+                        }
+                        error => error,
+                    },
+                )?;
+                site.disk.change(path, Change::MoveTo(&work.trial_file()))
+            }
+        }
+    }
+
+    /// It may not have been performed, or may have been undone already.
+    fn undo(&self, site: &mut Site, journal: &Journal) -> Result<()> {
+        let disk = &mut site.disk;
+        match self {
+            Self::SetMode(path, old, new) => match disk.stat(path)? {
+                Some(Stat::Folder(now)) if now == *new && old != new => {
+                    disk.change(path, Change::SetMode(*old))
+                }
+                _ => Ok(()),
+            },
+            Self::RemoveFolder(path, mode) if is_free(disk, path)? => {
+                disk.change(path, Change::MakeFolder)?;
+                disk.change(path, Change::SetMode(mode | OWNER_MAY_DO_ALL))
+            }
+            Self::RemoveFolder(path, mode) => match disk.stat(path)? {
+                Some(Stat::Folder(OWNER_MAY_DO_ALL)) => {
+                    disk.change(path, Change::SetMode(mode | OWNER_MAY_DO_ALL))
+                }
+                _ => Ok(()),
+            },
+            Self::Try(path) => remove_trial(disk, path),
+            Self::Move(_, to) if disk.stat(to)?.is_none() => Ok(()),
+            Self::Move(from, to) if is_free(disk, from)? => {
+                site.rearrange(to, Change::MoveTo(from))
+            }
+            Self::Move(from, to) if is_in_work(to) => rehouse(site, journal, from, to),
+            Self::Move(..) => Ok(()),
+        }
+    }
+}
+
+fn remove_trial(disk: &mut dyn Disk, path: &str) -> Result<()> {
+    match disk.stat(path)? {
+        Some(Stat::File(file)) if file.size == 0 => disk.change(path, Change::Replace(&slot(path))),
+        _ => Ok(()),
+    }
+}
+
+fn is_folder(disk: &mut dyn Disk, path: &str) -> Result<bool> {
+    Ok(path.is_empty()
+        || is_folder(disk, parent(path))? && matches!(disk.stat(path)?, Some(Stat::Folder(_))))
+}
+
+fn is_free(disk: &mut dyn Disk, path: &str) -> Result<bool> {
+    Ok(is_folder(disk, parent(path))? && disk.stat(path)?.is_none())
+}
+
+/// Deals with a file that can't return, as the player has since used its name or removed its folder.
+fn rehouse(site: &mut Site, journal: &Journal, place: &str, slot: &str) -> Result<()> {
+    let Some(found) = site.disk.stat(slot)? else { return Ok(()) };
+    if claim(site, journal, (place, slot), &found)? != Whose::Build {
+        let is_reachable = is_folder(&mut site.disk, parent(place))?;
+        let place = if is_reachable { place } else { name_of(place) };
+        if let Refuge::Free(aside) = refuge(site, journal, (place, slot), |_| false)? {
+            site.disk.change(slot, Change::MoveTo(&aside))?;
+            site.source.tell(Replaced { path: place.into(), kept_as: Some(aside) });
+        }
+    }
+    remove_all(&mut site.disk, slot)
+}

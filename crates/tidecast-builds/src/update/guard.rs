@@ -1,0 +1,99 @@
+//! The disk as an update may use it. No byte can be written, freed or deleted outside the work folder.
+
+use super::spelling::Spelling;
+use crate::disk::{Change, Disk, Proven, Room, Stat, User};
+use crate::error::Result;
+use crate::manifest::WORK;
+
+pub struct Guard<'a> {
+    disk: &'a mut dyn Disk,
+    pub spelling: Spelling,
+}
+
+impl<'a> Guard<'a> {
+    pub fn new(disk: &'a mut dyn Disk) -> Self {
+        Self { disk, spelling: Spelling::default() }
+    }
+
+    /// Finds out afresh how the disk spells the paths of these builds.
+    pub fn learn<'b>(
+        &mut self,
+        mut builds: impl Iterator<Item = &'b crate::manifest::Manifest>,
+    ) -> Result<()> {
+        self.spelling = Spelling::default();
+        builds.try_for_each(|build| self.spelling.learn(self.disk, build))
+    }
+}
+
+pub fn is_in_work(path: &str) -> bool {
+    path.strip_prefix(WORK).is_some_and(|rest| rest.starts_with('/'))
+}
+
+impl Disk for Guard<'_> {
+    fn stat(&mut self, path: &str) -> Result<Option<Stat>> {
+        self.disk.stat(&self.spelling.of(path))
+    }
+
+    fn is_barred(&mut self, path: &str) -> bool {
+        self.disk.is_barred(&self.spelling.of(path))
+    }
+
+    fn shares_blocks(&mut self, path: &str) -> bool {
+        self.disk.shares_blocks(&self.spelling.of(path))
+    }
+
+    fn list(&mut self, path: &str) -> Result<Vec<String>> {
+        self.disk.list(&self.spelling.of(path))
+    }
+
+    fn read(&mut self, path: &str, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        self.disk.read(&self.spelling.of(path), offset, buffer)
+    }
+
+    fn prove(&mut self, path: &str) -> Result<Option<Proven>> {
+        self.disk.prove(&self.spelling.of(path))
+    }
+
+    fn adopt(&mut self, folder: &str) {
+        self.disk.adopt(&self.spelling.of(folder));
+    }
+
+    fn change(&mut self, path: &str, change: Change) -> Result<()> {
+        let (path, to) = (&*self.spelling.of(path), &mut String::new());
+        let (change, harmed) = match change {
+            Change::Write(..) | Change::Resize(_) | Change::Punch(_) | Change::Remove => {
+                (change, Some(path))
+            }
+            Change::Replace(replaced) => (change, Some(replaced)),
+            Change::MoveTo(new) => {
+                *to = self.spelling.of(new).into_owned();
+                (Change::MoveTo(to), None)
+            }
+            Change::SetMode(_) | Change::MakeFolder | Change::Link(_) | Change::RemoveIfEmpty => {
+                (change, None)
+            }
+        };
+        assert!(harmed.is_none_or(is_in_work), "{harmed:?} was not claimed");
+        self.disk.change(path, change)
+    }
+
+    fn sync(&mut self) -> Result<()> {
+        self.disk.sync()
+    }
+
+    fn room(&mut self) -> Result<Room> {
+        self.disk.room()
+    }
+
+    fn user_of(&mut self, places: &[&str]) -> Option<User> {
+        self.disk.user_of(places)
+    }
+
+    fn record(&mut self) -> Result<Vec<u8>> {
+        self.disk.record()
+    }
+
+    fn set_record(&mut self, record: &[u8]) -> Result<()> {
+        self.disk.set_record(record)
+    }
+}

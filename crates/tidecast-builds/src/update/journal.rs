@@ -1,0 +1,119 @@
+//! The file that exists while a folder is between two builds, and says how to go on or back.
+
+use std::rc::Rc;
+
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
+
+use super::clearing::Action;
+use super::record::{Record, pack, unpack};
+use super::source::Replaced;
+use super::work::JOURNAL;
+use crate::disk::{Change, Disk, Stat, remove_all};
+use crate::error::{Error, Result};
+use crate::index::{Part, Patch};
+use crate::manifest::{BuildId, Manifest};
+
+pub const DRAFT: &str = ".tidecast/journal.new";
+
+#[derive(Clone, Default)]
+pub struct Journal {
+    pub target: Rc<Manifest>,
+    /// The build that the route starts from.
+    pub base: Rc<Manifest>,
+    /// The targets that were given up, of which the folder may still have files.
+    pub abandoned: Vec<Rc<Manifest>>,
+    /// As in a record, since only the target's index lists the way back from it.
+    pub patches: Vec<Patch>,
+    pub notes: Notes,
+}
+
+#[derive(Clone, Default, Encode, Decode)]
+pub struct Notes {
+    /// Whether the old build may have lost bytes. The journal then stays until the folder is a build.
+    #[n(0)]
+    pub is_binding: bool,
+    /// Changes that may have been made, and that the next run undoes.
+    #[n(1)]
+    pub pending: Vec<Action>,
+    /// The downloads that lead to the target, each with the build that it gives.
+    #[n(2)]
+    pub route: Vec<(BuildId, Part)>,
+    #[n(3)]
+    pub replaced: Vec<Replaced>,
+    /// Whether no record names the base.
+    #[n(4)]
+    pub is_guess: bool,
+    /// Whether 0.5 began the update.
+    #[n(5)]
+    pub was_changed_in_place: bool,
+}
+
+impl Journal {
+    /// The target, and then the other builds whose files may be in the folder.
+    pub fn builds(&self) -> impl Iterator<Item = &Manifest> {
+        let others = [&self.base].into_iter().chain(&self.abandoned);
+        let others = others.filter(|other| !Rc::ptr_eq(other, &self.target));
+        [&self.target].into_iter().chain(others).map(|build| &**build)
+    }
+
+    /// Gives the target up, but keeps its hashes.
+    pub fn abandon(&mut self) {
+        let id = self.target.id();
+        self.abandoned.retain(|other| other.id() != id);
+        self.abandoned.push(self.target.clone());
+    }
+
+    /// `recorded` is the base of a journal that names none.
+    pub fn read(disk: &mut dyn Disk, recorded: &Rc<Manifest>) -> Result<Option<Self>> {
+        let mut bytes = match disk.stat(JOURNAL)? {
+            None => return Ok(None),
+            Some(Stat::File(file)) => vec![0; file.size as usize],
+            Some(_) => return Err(Error::InTheWay(JOURNAL.into())),
+        };
+        disk.read(JOURNAL, 0, &mut bytes)?;
+        // A damaged one still says that the folder may be no build.
+        let notes = Notes { is_binding: true, ..Notes::default() };
+        let mut journal =
+            Self { target: recorded.clone(), base: recorded.clone(), notes, ..Self::default() };
+        let Some(Record { manifest, title, extra, patches }) = Record::decode(&bytes) else {
+            return Ok(Some(journal));
+        };
+        (journal.target, journal.patches) = (manifest.into(), patches);
+        if extra.is_empty() {
+            journal.notes.was_changed_in_place = true;
+            journal.notes.route.extend(title.map(|title| (journal.target.id(), title)));
+        } else if let Ok((notes, builds)) = minicbor::decode::<(Notes, Vec<ByteVec>)>(&extra) {
+            let mut builds = builds.iter().map(|it| Rc::new(unpack(it).unwrap_or_default()));
+            journal.base = builds.next().unwrap_or_default();
+            (journal.abandoned, journal.notes) = (builds.collect(), notes);
+        }
+        Ok(Some(journal))
+    }
+
+    /// Makes every change so far durable, and then replaces the journal at once.
+    pub fn write(&self, disk: &mut dyn Disk) -> Result<()> {
+        let builds = [&self.base].into_iter().chain(&self.abandoned);
+        let builds = Vec::from_iter(builds.map(|build| ByteVec::from(pack(build))));
+        let extra = minicbor::to_vec((&self.notes, builds)).expect("a vector takes anything");
+        remove_all(disk, DRAFT)?;
+        disk.change(
+            DRAFT,
+            Change::Write(0, &Record::encode(&self.target, (&self.patches, None), &extra)),
+        )?;
+        disk.sync()?;
+        disk.change(DRAFT, Change::Replace(JOURNAL))?;
+        disk.sync()
+    }
+
+    /// The folder must be a whole build.
+    pub fn remove(disk: &mut dyn Disk) -> Result<()> {
+        if disk.stat(JOURNAL)?.is_none() {
+            return Ok(());
+        }
+        disk.sync()?;
+        disk.change(JOURNAL, Change::Remove)?;
+        // If it came back after a power cut, it would keep a launcher from starting the game.
+        disk.sync()
+    }
+}

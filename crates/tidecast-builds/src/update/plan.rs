@@ -1,0 +1,129 @@
+//! Works out which frames an update applies, so that all can be on the disk before the old build goes.
+
+use std::collections::HashSet;
+use std::rc::Rc;
+
+use super::route::Route;
+use super::site::Site;
+use super::source::Stage;
+use super::supply::{Needs, Title, pieces_of};
+use super::survey::Survey;
+use super::work::make_folder;
+use crate::disk::{Disk, remove_all};
+use crate::error::Result;
+use crate::manifest::Manifest;
+use crate::pack::Buffers;
+
+/// The frames of one title that are to be applied.
+pub struct Batch {
+    /// The leg whose pieces they give.
+    pub leg: usize,
+    pub build: Rc<Manifest>,
+    pub title: Rc<Title>,
+    pub needs: Needs,
+}
+
+/// For each build on the way and then the target, whether each of its pieces is staged.
+pub type Staged = Vec<Vec<bool>>;
+
+/// Finds what earlier runs have staged. `is_resumed` says that they may have freed some of it again.
+pub fn find_staged(
+    site: &mut Site,
+    route: &Route,
+    target: &Manifest,
+    is_resumed: bool,
+) -> Result<Staged> {
+    let builds = route.on_the_way().iter().map(|leg| &*leg.build).chain([target]);
+    let find = |(leg, build): (usize, &Manifest)| {
+        let work = route.stage_of(leg);
+        make_folder(&mut site.disk, work.path())?;
+        if is_resumed && site.disk.stat(&work.passed_mark())?.is_some() {
+            return Ok(Vec::from_iter(route.legs[leg].is_unchanged.iter().map(|it| !it)));
+        }
+        remove_all(&mut site.disk, &work.passed_mark())?;
+        let (mut is_staged, mut numbers) =
+            (vec![false; build.hashes().len()], work.staged_numbers(&mut site.disk)?);
+        numbers.retain(|number| *number < build.entries().len());
+        site.enter(Stage::Checking, numbers.iter().map(|it| build.entry(*it).kind.size()).sum());
+        for file in numbers.into_iter().map(|number| build.entry(number)) {
+            let mut staged = site.disk.prove(&work.staged(file))?;
+            for piece in file.pieces() {
+                let found = site.hash_at(&mut staged, piece.offset, piece.len)?;
+                is_staged[piece.number] = found == build.hashes()[piece.number];
+            }
+        }
+        Ok(is_staged)
+    };
+    builds.enumerate().map(find).collect()
+}
+
+/// What it takes to make these pieces of the target along the route.
+pub fn batches(
+    route: &Route,
+    staged: &Staged,
+    is_wanted: impl Fn(usize) -> bool,
+) -> Result<Vec<Batch>> {
+    let batch = |leg: usize, title: &Rc<Title>, is_wanted: &dyn Fn(usize) -> bool| {
+        let build = route.legs[leg].build.clone();
+        Batch {
+            leg,
+            needs: Needs::new(&title.table, &build, is_wanted),
+            build,
+            title: title.clone(),
+        }
+    };
+    let (number, Some(last)) = (route.on_the_way().len(), route.legs.last()) else {
+        return Ok(Vec::new());
+    };
+    let ending = match route.carried()? {
+        None => vec![batch(number, &last.title, &is_wanted)],
+        Some(carried) => vec![
+            batch(number, &carried.into(), &|it| is_wanted(it) && last.is_unchanged[it]),
+            batch(number, &last.title, &|it| is_wanted(it) && !last.is_unchanged[it]),
+        ],
+    };
+    if ending.iter().all(|batch| batch.needs.places.is_empty()) {
+        return Ok(Vec::new());
+    }
+    let on_the_way = route.on_the_way().iter().enumerate().map(|(number, leg)| {
+        batch(number, &leg.title, &|piece| !leg.is_unchanged[piece] && !staged[number][piece])
+    });
+    Ok(on_the_way.chain(ending).collect())
+}
+
+/// What will be staged once these batches are applied, given the damage that the base has.
+pub fn forecast(
+    (site, survey): (&mut Site, &Survey),
+    route: &Route,
+    (batches, mut made): (&[Batch], Staged),
+) -> Result<Staged> {
+    let (mut is_sound, buffers) = (Vec::new(), &mut Buffers::default());
+    for file in route.base.files().filter(|_| !batches.is_empty()) {
+        let found = site.hashes_if_file(&survey.old(site, file.path))?;
+        let known = &route.base.hashes()[file.piece_numbers()];
+        is_sound.extend(known.iter().zip(0..).map(|(hash, at)| found.get(at) == Some(hash)));
+    }
+    for Batch { leg, build, title, needs } in batches {
+        let mut given = HashSet::new();
+        for frame in needs.frames(&title.table) {
+            site.advance(0)?;
+            let mut read = frame.recipe.sources().flat_map(|it| route.trace(*leg, it.range()));
+            if read.all(|span| span.leg.map_or(&is_sound, |leg| &made[leg])[span.piece()]) {
+                given.extend(frame.recipe.piece_numbers());
+            } else if *leg == 0 {
+                // It may read only the sound bytes of a damaged piece, and the base is there to try.
+                let packed = title.frame(&mut site.disk, frame.at.clone())?;
+                let output =
+                    route.follow((site, survey), (0, build), (&frame.recipe, &packed), buffers)?;
+                given.extend(
+                    pieces_of(build, &frame.recipe, output).filter_map(|it| it.1.map(|_| it.0)),
+                );
+            }
+        }
+        given
+            .into_iter()
+            .flat_map(|it| needs.twins(build, it))
+            .for_each(|it| made[*leg][it] = true);
+    }
+    Ok(made)
+}

@@ -1,0 +1,290 @@
+//! Takes a folder along a whole route, as one change.
+//!
+//! Invariants:
+//! - A piece counts as present only by its hash.
+//! - The old build is whole until every frame is stored and checked, the room is there, and the way has
+//!   been [cleared](clear).
+//! - Bytes are freed only once every piece that is made from them is durable.
+
+use super::clearing::clear;
+use super::commit::{Commit, set_modes};
+use super::journal::Journal;
+use super::obstacles::check_disk_holds;
+use super::plan::{Batch, Staged, batches, find_staged, forecast};
+use super::room::{Budget, batch};
+use super::route::Route;
+use super::site::Site;
+use super::source::{Stage, read};
+use super::supply::{Title, pieces_of};
+use super::survey::{Standing, Survey};
+use crate::disk::{Change, Disk};
+use crate::error::{Error, Result};
+use crate::index::Part;
+use crate::pack::{Buffers, Frame};
+
+/// How often it looks at the folder afresh, if files keep changing, before it gives up.
+const MAX_ROUNDS: usize = 5;
+/// The room that a download may take besides its title, for coded rows.
+const DOWNLOAD_SCRATCH: u64 = 64 << 20;
+
+pub struct Transaction<'a, 's> {
+    site: &'a mut Site<'s>,
+    journal: &'a mut Journal,
+    route: Route,
+    /// The target's full title, which gives whatever the route does not.
+    full: Option<&'a Part>,
+    /// Whether an earlier run may have freed bytes of this route.
+    is_resumed: bool,
+    /// It is empty while that is not known.
+    staged: Staged,
+    buffers: Buffers,
+}
+
+impl<'a, 's> Transaction<'a, 's> {
+    /// `journal` names the target, and is written when the time comes.
+    pub fn new(
+        site: &'a mut Site<'s>,
+        journal: &'a mut Journal,
+        route: Route,
+        full: &'a Part,
+    ) -> Self {
+        journal.notes.route = route.legs.iter().map(|it| (it.id, it.title.part.clone())).collect();
+        let (staged, buffers) = Default::default();
+        Self { site, journal, route, full: Some(full), is_resumed: false, staged, buffers }
+    }
+
+    /// The one that a binding journal stands for.
+    pub fn resume(
+        site: &'a mut Site<'s>,
+        journal: &'a mut Journal,
+        full: Option<&'a Part>,
+    ) -> Self {
+        let (route, (staged, buffers)) =
+            (Route::stored(&mut site.disk, journal), Default::default());
+        Self { site, journal, is_resumed: !route.legs.is_empty(), route, full, staged, buffers }
+    }
+
+    /// Stages what it can without harm to the old build while the last title arrives, and waits for the rest.
+    pub fn stage_while_downloading(&mut self) -> Result<()> {
+        let survey = Survey::take(self.site, self.journal, Stage::Checking)?;
+        self.prepare(&survey)?;
+        let batches = batches(&self.route, &self.staged, |piece| self.is_missing(&survey, piece))?;
+        let download = batches.last().map_or(0, |last| 2 * last.title.part.length);
+        let count = self.budget(&survey, &batches)?.frames_beside(download + DOWNLOAD_SCRATCH);
+        self.site.enter(Stage::Applying, batches.iter().flat_map(|it| &it.needs.costs).sum());
+        for (batch, at, frame) in frames(&batches).take(count) {
+            let packed = match batches.last().is_some_and(|last| std::ptr::eq(last, batch)) {
+                true => read(self.site.source, &batch.title.part, frame.at.clone()),
+                false => batch.title.frame(&mut self.site.disk, frame.at.clone()),
+            };
+            self.apply(&survey, (batch, at), &frame, packed)?;
+        }
+        self.site.source.finish().map(|()| self.site.source.stop())
+    }
+
+    /// Afterwards the folder is the target. If that took a journal, it is still there.
+    pub fn run(mut self) -> Result<()> {
+        for _ in 1..MAX_ROUNDS {
+            match self.round() {
+                Err(Error::Changed(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        self.round()
+    }
+
+    fn round(&mut self) -> Result<()> {
+        let target = self.journal.target.clone();
+        let mut survey = Survey::take(self.site, self.journal, Stage::Checking)?;
+        let is_check = self.journal.builds().count() == 1;
+        if survey.first_fault(&target).is_none()
+            && (is_check
+                || survey.dropped.is_empty() && !survey.standing.contains(&Standing::WrongMode))
+        {
+            return set_modes(self.site, &target, &survey);
+        }
+        self.prepare(&survey)?;
+        let batches = self.secure(&survey)?;
+        let is_clear = self.stage(&mut survey, &batches)?;
+        // The route has given all that it can.
+        self.staged.drain(..self.route.on_the_way().len());
+        (self.route.legs, self.is_resumed) = (Vec::new(), false);
+        self.check_none_is_missing(&survey)?;
+        if is_clear {
+            self.site.disk.sync()?
+        } else {
+            self.begin(&mut survey)?
+        }
+
+        let batch = self.site.disk.room()?.can_punch.then(|| batch(target.size()));
+        let (is_staged, work) = (&std::mem::take(&mut self.staged)[0], &self.route.work);
+        Commit { site: self.site, target: &target, survey: &survey, is_staged, work, batch }.run()
+    }
+
+    fn prepare(&mut self, survey: &Survey) -> Result<()> {
+        if self.staged.is_empty() {
+            self.route.work.make(&mut self.site.disk)?;
+            check_disk_holds(self.site, (&self.journal.target, survey), &self.route.work)?;
+            self.staged =
+                find_staged(self.site, &self.route, &self.journal.target, self.is_resumed)?;
+        }
+        Ok(())
+    }
+
+    /// Sees to it that frames are stored for every piece that is missing.
+    fn secure(&mut self, survey: &Survey) -> Result<Vec<Batch>> {
+        let hoped = batches(&self.route, &self.staged, |piece| self.is_missing(survey, piece))?;
+        if self.is_resumed {
+            // Hashes can't tell what half-freed pieces will give. The next round makes up for any lack.
+            return Ok(hoped);
+        }
+        let made = forecast((self.site, survey), &self.route, (&hoped, self.staged.clone()))?;
+        let (is_made, build) =
+            (made.last().expect("it has the target"), self.journal.target.clone());
+        let mut batches =
+            batches(&self.route, &self.staged, |it| is_made[it] && self.is_missing(survey, it))?;
+        let is_lacking = |piece: usize| !is_made[piece] && !survey.is_kept[piece];
+        if (0..is_made.len()).any(is_lacking) {
+            let Some(full) = self.full else {
+                return self.check_none_is_missing(survey).map(|()| batches);
+            };
+            if self.journal.notes.is_binding && batches.is_empty() {
+                // What an abandoned update has left must not stand in the way of the download.
+                self.budget(survey, &[])?.reclaim.release(&mut self.site.disk, survey, 0)?;
+            }
+            let (title, needs) =
+                Title::fetch(self.site, (full, &build, &self.route.work), is_lacking)?;
+            batches.push(Batch { leg: self.staged.len() - 1, build, title: title.into(), needs });
+        }
+        Ok(batches)
+    }
+
+    /// Applies every frame. Returns whether it had to clear the way, to free old bytes.
+    fn stage(&mut self, survey: &mut Survey, batches: &[Batch]) -> Result<bool> {
+        let mut budget = self.budget(survey, batches)?;
+        let frees = budget.schedule(self.journal.notes.is_binding)?.frees;
+        // For each batch, how many of its frames have been discarded.
+        let (mut is_clear, mut discarded) = (false, vec![0; batches.len()]);
+        let mut left: u64 = batches.iter().flat_map(|it| &it.needs.costs).sum();
+        let total = left;
+        self.site.enter(Stage::Applying, total);
+        for (count, (batch, at, frame)) in frames(batches).enumerate() {
+            if frees[count] {
+                if !std::mem::replace(&mut is_clear, true) {
+                    frames(batches).skip(count).try_for_each(|it| self.check(it.0, &it.2))?;
+                    self.begin(survey)?;
+                    self.site.enter(Stage::Applying, total);
+                    self.site.advance(total - left)?;
+                }
+                self.site.disk.sync()?;
+                self.mark_passed(batch.leg)?;
+                budget.reclaim.release(&mut self.site.disk, survey, count)?;
+                let mut applied = count;
+                for (batch, discarded) in batches.iter().zip(&mut discarded) {
+                    let places = &batch.needs.places[..applied.min(batch.needs.places.len())];
+                    batch.title.discard(&mut self.site.disk, &places[*discarded..])?;
+                    (applied, *discarded) = (applied - places.len(), places.len());
+                }
+            }
+            let packed = batch.title.frame(&mut self.site.disk, frame.at.clone());
+            self.apply(survey, (batch, at), &frame, packed)?;
+            left -= batch.needs.costs[at];
+        }
+        Ok(is_clear)
+    }
+
+    /// Notes that the legs before this one are staged, since their hashes will not show it for long.
+    fn mark_passed(&mut self, leg: usize) -> Result<()> {
+        for mark in (0..leg).map(|leg| self.route.stage_of(leg).passed_mark()) {
+            if self.site.disk.stat(&mark)?.is_none() {
+                self.site.disk.change(&mark, Change::Resize(0))?;
+                self.site.disk.sync()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a frame is malformed, which must be known while the old build is whole.
+    fn check(&mut self, batch: &Batch, frame: &Frame) -> Result<()> {
+        self.site.advance(0)?;
+        if self.is_resumed {
+            return Ok(());
+        }
+        let packed = batch.title.frame(&mut self.site.disk, frame.at.clone())?;
+        frame.recipe.inflate(&packed, &batch.build, &mut self.buffers, |_, _| {}).map(drop)
+    }
+
+    /// Stages those of a frame's pieces that are wanted and come out right.
+    fn apply(
+        &mut self,
+        survey: &Survey,
+        (batch, at): (&Batch, usize),
+        Frame { recipe, .. }: &Frame,
+        packed: Result<Vec<u8>>,
+    ) -> Result<()> {
+        let Batch { leg, build, needs, .. } = batch;
+        let output = packed.and_then(|packed| {
+            self.route.follow(
+                (self.site, survey),
+                (*leg, build),
+                (recipe, &packed),
+                &mut self.buffers,
+            )
+        });
+        let output = match output {
+            // It was checked before the journal was written, so it has been freed or damaged since.
+            Err(_) if self.is_resumed => return self.site.advance(needs.costs[at]),
+            output => output?,
+        };
+        let work = self.route.stage_of(*leg);
+        for (number, bytes) in pieces_of(build, recipe, output) {
+            let Some(bytes) = bytes else { continue };
+            for piece in needs.twins(build, number).map(|twin| build.piece(twin)) {
+                self.site
+                    .disk
+                    .change(&work.staged(piece.file), Change::Write(piece.offset, bytes))?;
+                self.staged[*leg][piece.number] = true;
+            }
+        }
+        self.site.advance(needs.costs[at])
+    }
+
+    /// The player may have gone on playing since the survey, so it is taken once more.
+    fn begin(&mut self, survey: &mut Survey) -> Result<()> {
+        let now = Survey::take(self.site, self.journal, Stage::Checking)?;
+        match survey.first_change(&now, &self.journal.target) {
+            Some(path) => Err(Error::Changed(path)),
+            None => clear(self.site, self.journal, survey, &self.route.work),
+        }
+    }
+
+    fn budget(&mut self, survey: &Survey, batches: &[Batch]) -> Result<Budget> {
+        Budget::new(
+            (self.site, survey),
+            (&self.route, &self.journal.target),
+            (batches, &self.staged),
+        )
+    }
+
+    fn is_missing(&self, survey: &Survey, piece: usize) -> bool {
+        !survey.is_kept[piece] && !self.staged.last().expect("it has the target")[piece]
+    }
+
+    fn check_none_is_missing(&self, survey: &Survey) -> Result<()> {
+        let missing = (0..survey.is_kept.len()).find(|piece| self.is_missing(survey, *piece));
+        missing.map_or(Ok(()), |it| {
+            Err(Error::Changed(self.journal.target.piece(it).file.path.into()))
+        })
+    }
+}
+
+/// Every frame in order, with its batch and its number in that.
+fn frames(batches: &[Batch]) -> impl Iterator<Item = (&Batch, usize, Frame)> {
+    batches.iter().flat_map(|batch| {
+        batch
+            .needs
+            .frames(&batch.title.table)
+            .enumerate()
+            .map(move |(at, frame)| (batch, at, frame))
+    })
+}
