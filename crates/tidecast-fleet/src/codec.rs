@@ -22,14 +22,17 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
 ///
 /// This is for what the edges agree on. An edge that skipped a field there would serve from another
 /// catalogue than the others. The keys of maps must be strings or numbers.
-pub fn decode_exactly<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+///
+/// It returns the bytes that follow the value too.
+pub fn decode_exactly<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
     let mut unknown = None;
     let mut deserializer = minicbor_serde::Deserializer::new(bytes);
     let value = serde_ignored::deserialize(&mut deserializer, |path| {
         unknown.get_or_insert_with(|| path.to_string());
     })
     .map_err(|error| Malformed(error.to_string()))?;
-    unknown.map_or(Ok(value), |path| Err(Malformed(format!("unknown field `{path}`"))))
+    let rest = &bytes[deserializer.decoder().position()..];
+    unknown.map_or(Ok((value, rest)), |path| Err(Malformed(format!("unknown field `{path}`"))))
 }
 
 #[cfg(test)]
@@ -53,7 +56,7 @@ mod tests {
         let newer = encode(&Newer { groups: vec![("a".into(), 1)], rate: 7 });
         assert_eq!(decode::<Older>(&newer).unwrap(), Older { rate: 7 });
         let older = encode(&Older { rate: 7 });
-        assert_eq!(decode_exactly::<Newer>(&older).unwrap(), Newer { groups: vec![], rate: 7 });
+        assert_eq!(decode_exactly::<Newer>(&older).unwrap().0, Newer { groups: vec![], rate: 7 });
         let error = decode_exactly::<Older>(&newer).unwrap_err();
         assert_eq!(error.to_string(), "unknown field `groups`");
     }

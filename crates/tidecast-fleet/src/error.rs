@@ -133,7 +133,9 @@ pub enum Rejection {
     #[error("the fleet trusts the token key {0} with other settings: remove it first")]
     TokenKeyDiffers(Fingerprint),
     /// No console could be served without the key.
-    #[error("that is the fleet's only token key: add another first")]
+    #[error(
+        "that is the fleet's only token key: add another first, and wait until that is confirmed"
+    )]
     LastTokenKey,
     /// The ID was an edge's that has been removed, and whose certificate still names it.
     #[error("edge {0} was removed from the fleet, and a new edge needs a new ID")]

@@ -19,6 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::error::{Error, Rejection};
+use crate::history::command::Command;
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
 use crate::history::roster::Members;
@@ -131,12 +132,24 @@ impl Fleet {
     ///
     /// It waits up to 4 s for the archive. If an edge has missed the edit, it then waits until that edge has stopped
     /// answering consoles.
-    pub async fn edit(&self, stamp: Stamp, edit: Edit) -> Result<Outcome, Error> {
+    pub async fn edit(&self, stamp: Stamp, command: impl Into<Command>) -> Result<Outcome, Error> {
+        let Command { edit, intent } = command.into();
         let edit = match edit {
             Edit::Revoke(consoles) => Edit::Revoke(spelled_plainly(consoles)),
             other => other,
         };
-        Ok(self.node.call(Call::Edit(stamp, edit.into())).await?.expect("an edit has an outcome"))
+        let call = Call::Edit(stamp, Command { edit, intent }.into());
+        Ok(self.node.call(call).await?.expect("an edit has an outcome"))
+    }
+
+    /// The state with every change so far, confirmed or not. A command that changes things goes by this.
+    pub fn committed(&self) -> State {
+        self.node.view.borrow().committed.clone()
+    }
+
+    /// The bytes of a build's index or preview, if the history keeps them.
+    pub async fn index(&self, object: ObjectId) -> Result<Option<Bytes>, Error> {
+        self.inspect(move |node| node.chain().index(object)).await
     }
 
     /// Sets the map, unless the fleet has one.

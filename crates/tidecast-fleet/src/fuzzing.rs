@@ -39,8 +39,11 @@ pub fn messages(bytes: &[u8]) {
         host.now += TICK;
         node.handle(Input::Message(EdgeId(1), message), &mut host);
     }
-    let made = recode(bytes).and_then(|edit| chain.state().judge(edit, 0).ok());
-    let made = made.map(|edit| Body::Verdicts(vec![(0, Verdict::Made(edit))]));
+    let state = chain.state();
+    let made = recode(bytes)
+        .and_then(|edit| state.judge((edit, &Default::default()), 0, &state.catalogue).ok());
+    let made =
+        made.map(|edits| Body::Verdicts((0..).zip(edits.into_iter().map(Verdict::Made)).collect()));
     for body in recode::<Vec<Body>>(bytes).into_iter().flatten().chain(made) {
         chain.push(chain.seal_next(body, [0; 12])).unwrap();
     }

@@ -135,6 +135,11 @@ impl Name {
         self.whole() != self.0
     }
 
+    /// The build that this is a part of.
+    pub fn owner(&self) -> Option<Self> {
+        self.is_part().then(|| self.whole().parse().ok())?
+    }
+
     /// The name of the part that lists what to preload, for this build or this branch's next.
     pub fn preview(&self) -> Option<Self> {
         self.part(ObjectId([0; 32]))

@@ -3,12 +3,15 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use immutable_chunkmap::map::MapS;
 use tidecast_trust::ArchiveKey;
+use tidecast_wire::ids::ObjectId;
 
 use super::edit::Edit;
-use super::entry::{ArchiveId, Body, Entry, Genesis, Place, entry_name};
+use super::entry::{Appendix, ArchiveId, Body, Entry, Genesis, Place, entry_name};
 use super::seal::{Flaw, Seal};
 use super::state::State;
+use crate::codec;
 
 /// A page takes no further entry that would bring it over this size.
 const PAGE_BYTES: usize = 1 << 20;
@@ -19,6 +22,8 @@ pub struct Chain {
     seal: Seal,
     entries: Vec<(Place, Bytes)>,
     state: State,
+    /// The slot whose appendix was last seen to have each index.
+    indexes: MapS<ObjectId, u64>,
 }
 
 /// An entry that can't be added to a chain.
@@ -43,7 +48,12 @@ pub struct Summary {
 impl Chain {
     /// A chain with no entries.
     pub fn new(key: &ArchiveKey) -> Self {
-        Self { seal: Seal::new(key), entries: Vec::new(), state: State::default() }
+        Self {
+            seal: Seal::new(key),
+            entries: Vec::new(),
+            state: State::default(),
+            indexes: MapS::new(),
+        }
     }
 
     /// A new history. The nonce is random.
@@ -93,8 +103,11 @@ impl Chain {
 
     /// Adds the next entry. Nothing changes if that fails.
     pub fn push(&mut self, sealed: Bytes) -> Result<(), BadEntry> {
-        let body = self.open_after(self.head(), &sealed)?;
+        let (body, appendix) = self.open_after(self.head(), &sealed)?;
         let place = Place::of(self.head().slot + 1, &sealed);
+        for index in &appendix.indexes {
+            self.indexes.insert_cow(object_of(index), place.slot);
+        }
         self.state.apply(place, body);
         self.entries.push((place, sealed));
         Ok(())
@@ -109,6 +122,13 @@ impl Chain {
     pub fn place(&self, slot: u64) -> Option<Place> {
         let Some(index) = slot.checked_sub(1) else { return Some(Place::default()) };
         self.entries.get(index as usize).map(|(place, _)| *place)
+    }
+
+    /// The bytes of a build's index or preview, if an entry keeps them.
+    pub fn index(&self, object: ObjectId) -> Option<Bytes> {
+        let slot = *self.indexes.get(&object).filter(|slot| **slot <= self.head().slot)?;
+        let (_, appendix) = self.open_after(self.place(slot - 1)?, self.sealed(slot)).ok()?;
+        appendix.indexes.into_iter().find(|index| object_of(index) == object)
     }
 
     pub(crate) fn after(&self, slot: u64) -> impl Iterator<Item = Bytes> {
@@ -135,14 +155,30 @@ impl Chain {
 
     /// Seals what would be the next entry.
     pub(crate) fn seal_next(&self, body: Body, nonce: [u8; 12]) -> Bytes {
-        let Place { slot, hash: previous } = self.head();
-        self.seal.close(&entry_name(slot + 1), &Entry { previous, body }, nonce)
+        self.seal_with(body, Appendix::default(), nonce)
     }
 
-    pub(crate) fn open_after(&self, previous: Place, sealed: &[u8]) -> Result<Body, BadEntry> {
+    /// The same, with as much of an appendix as the chain lacks.
+    pub(crate) fn seal_with(&self, body: Body, mut appendix: Appendix, nonce: [u8; 12]) -> Bytes {
+        let Place { slot, hash: previous } = self.head();
+        let mut encoded = codec::encode(&Entry { previous, body });
+        appendix.indexes.retain(|index| self.index(object_of(index)).is_none());
+        if appendix != Appendix::default() {
+            encoded.extend(codec::encode(&appendix));
+        }
+        self.seal.close_encoded(&entry_name(slot + 1), encoded, nonce)
+    }
+
+    pub(crate) fn open_after(
+        &self,
+        previous: Place,
+        sealed: &[u8],
+    ) -> Result<(Body, Appendix), BadEntry> {
         let slot = previous.slot + 1;
-        match self.seal.open::<Entry>(&entry_name(slot), sealed) {
-            Ok(entry) if entry.previous == previous.hash => Ok(entry.body),
+        match self.seal.open_with_rest::<Entry>(&entry_name(slot), sealed) {
+            Ok((entry, rest)) if entry.previous == previous.hash => {
+                Ok((entry.body, codec::decode(&rest).unwrap_or_default()))
+            }
             Ok(_) => Err(BadEntry { slot, flaw: Flaw::Diverges }),
             Err(flaw) => Err(BadEntry { slot, flaw }),
         }
@@ -151,7 +187,8 @@ impl Chain {
     /// The same chain up to a slot.
     pub(crate) fn prefix(&self, slot: u64) -> Self {
         let entries = self.entries[..slot as usize].to_vec();
-        Self { seal: self.seal.clone(), entries, state: self.state_at(slot, State::default()) }
+        let state = self.state_at(slot, State::default());
+        Self { seal: self.seal.clone(), entries, state, indexes: self.indexes.clone() }
     }
 
     /// The state after a slot. It is reached from `earlier`, if that is on the way.
@@ -183,6 +220,10 @@ impl Chain {
             (*place, entry.expect("it opened when it was added").body)
         })
     }
+}
+
+fn object_of(bytes: &[u8]) -> ObjectId {
+    ObjectId(blake3::hash(bytes).into())
 }
 
 /// The first of some entries, and as many more as fit in `most` bytes.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use immutable_chunkmap::set::SetS;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::catalogue::Title;
@@ -87,6 +88,14 @@ pub struct Incarnation(pub u64);
 pub struct Entry {
     pub previous: [u8; 32],
     pub body: Body,
+}
+
+/// What may follow an [`Entry`] under the same seal. It changes no state, so a build that does not know it skips it.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Appendix {
+    /// Builds' indexes and previews, which nobody could make again once the edges' copies are gone.
+    pub indexes: Vec<Bytes>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,10 +1,12 @@
 //! The fleet's history: one chain of sealed entries, and the state that it leads to. Nothing here does I/O.
 
+mod builds;
 pub mod chain;
+pub mod command;
 pub mod edit;
 pub mod entry;
 mod guard;
-pub mod releases;
+mod releases;
 pub mod roster;
 mod rules;
 pub mod seal;

@@ -1,32 +1,65 @@
-//! The release times that follow from a branch's move.
+//! A branch's move, and the release times that follow from it.
 
-use tidecast_wire::catalogue::{Branch, Catalogue};
+use tidecast_wire::catalogue::{Branch, Catalogue, HELD};
 use tidecast_wire::ids::Name;
 
-/// The release time of a build that waits for a branch: the start of the year 9999.
-pub const HELD: u64 = 253_370_764_800;
+use super::builds::Builds;
+use super::edit::Edit;
 
-/// The titles' new times, if the branch `name` becomes `new`. An unreleased build that it goes to,
-/// or was going to, is released when the first branch comes to it.
-pub(super) fn after_move(
-    catalogue: &Catalogue,
-    name: &Name,
-    new: Option<&Branch>,
-    now: u64,
-) -> Vec<(Name, u64)> {
-    let others = catalogue.branches.iter().filter(|it| it.0 != name).map(|it| it.1);
-    let first_arrival = |build: &Name| {
-        others.clone().chain(new).filter_map(|it| it.arrival(build, now)).min().unwrap_or(HELD)
-    };
-    let target = new.and_then(|new| new.current(u64::MAX));
-    let called_off = catalogue.branches.get(name).and_then(|old| Some(&old.coming(now)?.build));
-    let mut releases = Vec::new();
-    for build in target.into_iter().chain(called_off.filter(|_| called_off != target)) {
-        let at = first_arrival(build);
-        let unreleased = catalogue.titles.iter().filter(|(name, title)| {
-            name.whole() == build.as_str() && !title.withdrawn && title.release_at > Some(now)
+impl Builds<'_> {
+    /// Makes the last move of `asked` on the branch as it is committed, or with `None`, removes the branch.
+    pub fn set_branch(&self, name: Name, asked: Option<Branch>, now: u64) -> Edit {
+        let branches = &self.committed.branches;
+        let old = branches.get(&name).cloned().unwrap_or_default().settled(now);
+        let branch = asked.map(|asked| {
+            let mut branch = Branch { next: None, ..old.clone() };
+            let Some(next) = asked.last_move() else { return branch };
+            // A move that has given players nothing yet can still be put off.
+            let is_put_off = next.at > now && self.is_unreleased(&next.build, now);
+            branch.builds.pop_if(|last| is_put_off && *last == next.build);
+            branch.with_move(next, now)
         });
-        releases.extend(unreleased.map(|(name, _)| (name.clone(), at)));
+        let target = branch.as_ref().and_then(Branch::last_move);
+        let called_off = old.next.iter().map(|next| &next.build);
+        let called_off = called_off.filter(|it| target.as_ref().is_none_or(|to| to.build != **it));
+        // A launch that waits for the archive is called off too, if the branch turns back from it.
+        let is_due = |it: &Name| release_time(self.committed, it) <= Some(now);
+        let is_dropped = |it: &Name| branch.as_ref().is_none_or(|branch| !branch.has(it));
+        let recalled = old.builds.iter().filter(|it| is_dropped(it) && is_due(it));
+        let times = (target.iter().map(|to| (&to.build, to.at.max(now))))
+            .chain(called_off.chain(recalled).map(|build| (build, HELD)));
+        let others = branches.iter().filter(|it| *it.0 != name).map(|it| it.1);
+        let releases =
+            times.flat_map(|(build, at)| self.releases(build, at, others.clone(), now)).collect();
+        Edit::SetBranch { name, branch, now, releases }
     }
-    releases
+
+    /// The new times of an unreleased build's titles, if one branch is to come to it at `at`. It is released
+    /// no sooner than that, unless it was to be already, and another branch has come to it.
+    pub fn releases<'a>(
+        &self,
+        build: &Name,
+        at: u64,
+        other_branches: impl Iterator<Item = &'a Branch>,
+        now: u64,
+    ) -> Vec<(Name, u64)> {
+        let present = release_time(self.committed, build);
+        let Some(present) = present.filter(|_| self.is_unreleased(build, now)) else {
+            return Vec::new();
+        };
+        let others = other_branches.filter_map(|it| it.arrival(build, now)).min().unwrap_or(HELD);
+        let time = at.min(present.max(others));
+        let time = if time <= now { time.min(present) } else { time };
+        let parts = self.committed.parts(build).filter(|it| !self.committed.is_open(build, it.1));
+        [build].into_iter().chain(parts.map(|it| it.0)).map(|name| (name.clone(), time)).collect()
+    }
+
+    /// Whether a build's time is still to come, or its release still waits for the archive.
+    pub fn is_unreleased(&self, build: &Name, now: u64) -> bool {
+        release_time(self.committed, build).max(release_time(self.served, build)) > Some(now)
+    }
+}
+
+fn release_time(catalogue: &Catalogue, build: &Name) -> Option<u64> {
+    catalogue.titles.get(build)?.release_at
 }

@@ -1,38 +1,58 @@
 //! Which edits the leader takes. Only its verdicts are stored, so these rules can change between builds.
 
-use tidecast_wire::catalogue::{Branch, MAX_CHANNELS, Title};
+use tidecast_wire::catalogue::{Branch, Catalogue, MAX_CHANNELS, Title};
 use tidecast_wire::ids::Name;
-use tidecast_wire::token::{MAX_TOKEN_KEYS, TokenKey};
+use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
+use super::builds::Builds;
+use super::command::Intent;
 use super::edit::Edit;
 use super::guard::{Subject, subjects};
-use super::releases;
 use super::state::State;
 use crate::error::Rejection;
 use crate::limits::{MAX_BRANCHES, MAX_REVOKED, MAX_TITLES};
 
 impl State {
-    /// The edit as it is to be made, for a command that had seen the slots up to `seen`.
-    pub(crate) fn judge(&self, edit: Edit, seen: u64) -> Result<Edit, Rejection> {
+    /// The edit as it is to be made, and then any that go with it, for a command that had seen the slots up to `seen`.
+    pub(crate) fn judge(
+        &self,
+        (edit, intent): (Edit, &Intent),
+        seen: u64,
+        served: &Catalogue,
+    ) -> Result<Vec<Edit>, Rejection> {
+        let builds = Builds { committed: &self.catalogue, served };
+        let is_newer = |it: &Subject| self.guard.last(it).any > seen;
         let edit = match edit {
-            Edit::Publish(name, title) => Edit::Publish(name.clone(), self.listing(name, title)?),
-            Edit::SetBranch { name, branch, now, .. } => {
-                let releases = releases::after_move(&self.catalogue, &name, branch.as_ref(), now);
-                Edit::SetBranch { name, branch, now, releases }
+            Edit::Publish(name, title) => {
+                let title = self.listing(name.clone(), title)?;
+                let title = match name.owner() {
+                    Some(it) => builds.part(&it, title, is_newer(&Subject::Title(it.clone())))?,
+                    None => builds.index(&name, title, intent.hold),
+                };
+                Edit::Publish(name, title)
             }
+            Edit::SetBranch { name, branch, now, .. } => builds.set_branch(name, branch, now),
             other => other,
         };
-        self.check(&edit)?;
-        let is_contested = |it: &Subject| self.guard.last(it).any > seen && self.alters(&edit, it);
-        match subjects(&edit).into_iter().find(is_contested) {
-            Some(subject) => Err(Rejection::Overtaken(subject.to_string())),
-            None => Ok(edit),
+        self.check(&edit, served)?;
+        // A move contends for a build's index alone, since other publishes add parts to that build.
+        let is_moved_part = |it: &Subject| matches!((&edit, it), (Edit::SetBranch { .. }, Subject::Title(name)) if name.is_part());
+        let is_contested =
+            |it: &Subject| is_newer(it) && !is_moved_part(it) && self.alters(&edit, it);
+        if let Some(subject) = subjects(&edit).into_iter().find(is_contested) {
+            return Err(Rejection::Overtaken(subject.to_string()));
         }
+        let following = builds.following(&edit, intent);
+        Ok([edit].into_iter().chain(following).collect())
     }
 
     /// What is left of a restriction that lost its slot, without what has been granted since `seen`.
     pub(crate) fn reinstate(&self, mut restriction: Edit, seen: u64) -> Result<Edit, Rejection> {
-        let is_granted = |subject: &Subject| self.guard.last(subject).grant > seen;
+        let is_granted = |subject: &Subject| {
+            let build = if let Subject::Title(name) = subject { name.owner() } else { None };
+            let both = [Some(subject.clone()), build.map(Subject::Title)];
+            both.iter().flatten().any(|it| self.guard.last(it).grant > seen)
+        };
         if let Edit::Revoke(consoles) = &mut restriction {
             consoles.retain(|console| !is_granted(&Subject::Console(console.clone())));
         }
@@ -58,7 +78,7 @@ impl State {
             != (&after.titles, &after.branches, &after.network, &after.token_keys)
     }
 
-    fn check(&self, edit: &Edit) -> Result<(), Rejection> {
+    fn check(&self, edit: &Edit, served: &Catalogue) -> Result<(), Rejection> {
         let catalogue = &self.catalogue;
         let title = |name: &Name| {
             catalogue.titles.get(name).ok_or_else(|| Rejection::UnknownTitle(name.clone()))
@@ -66,9 +86,12 @@ impl State {
         let refuse_if = |is_wrong, rejection| if is_wrong { Err(rejection) } else { Ok(()) };
         match edit {
             Edit::Publish(name, _) => {
-                refuse_if(catalogue.branches.contains_key(name), Rejection::IsABranch(name.clone()))
+                let whole = name.owner().unwrap_or_else(|| name.clone());
+                refuse_if(catalogue.branches.contains_key(&whole), Rejection::IsABranch(whole))
             }
             Edit::SetBranch { name, branch: Some(branch), .. } => self.check_branch(name, branch),
+            // An interrupted publish leaves parts with no index.
+            Edit::Withdraw(name) if catalogue.is_build(name) => Ok(()),
             Edit::Withdraw(name) => title(name).map(drop),
             Edit::Reschedule(name, _) => {
                 refuse_if(title(name)?.withdrawn, Rejection::Withdrawn(name.clone()))
@@ -80,8 +103,7 @@ impl State {
             }
             Edit::AddTokenKeys(added) => self.check_token_keys(added),
             Edit::RemoveTokenKey(key) => {
-                let is_last = catalogue.token_keys.as_ref().is_none_or(|it| it.keys().eq([key]));
-                refuse_if(is_last, Rejection::LastTokenKey)
+                refuse_if(self.is_last_token_key(key, served), Rejection::LastTokenKey)
             }
             Edit::AddEdge(new) => {
                 let id = new.peer.id;
@@ -98,7 +120,9 @@ impl State {
 
     fn check_branch(&self, name: &Name, branch: &Branch) -> Result<(), Rejection> {
         let (titles, branches) = (&self.catalogue.titles, &self.catalogue.branches);
-        if titles.contains_key(name) || name.is_part() || name.preview().is_none() {
+        let is_taken =
+            titles.contains_key(name) || self.catalogue.parts(name).any(|it| !it.1.withdrawn);
+        if is_taken && !branches.contains_key(name) || name.is_part() || name.preview().is_none() {
             return Err(Rejection::NoNameForBranch(name.clone()));
         }
         if branches.len() >= MAX_BRANCHES && !branches.contains_key(name) {
@@ -138,6 +162,14 @@ impl State {
             Some((other, _)) => Err(Rejection::GroupsTaken(other.clone())),
             None => Ok(title),
         }
+    }
+
+    /// A key that waits for the archive can't take this one's place yet.
+    fn is_last_token_key(&self, key: &Fingerprint, served: &Catalogue) -> bool {
+        let Some(keys) = &self.catalogue.token_keys else { return true };
+        let in_effect = served.token_keys.as_ref().unwrap_or(keys);
+        let mut usable = keys.keys().filter(|it| in_effect.contains_key(it));
+        keys.keys().eq([key]) || usable.next() == Some(key) && usable.next().is_none()
     }
 
     /// A key's settings never change while it is trusted, as sessions rest on those that they met.

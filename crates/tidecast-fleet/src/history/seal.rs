@@ -41,7 +41,10 @@ impl Seal {
     }
 
     pub fn close(&self, name: &str, value: &impl Serialize, nonce: [u8; NONCE_LEN]) -> Bytes {
-        let mut body = codec::encode(value);
+        self.close_encoded(name, codec::encode(value), nonce)
+    }
+
+    pub fn close_encoded(&self, name: &str, mut body: Vec<u8>, nonce: [u8; NONCE_LEN]) -> Bytes {
         (self.0)
             .seal_in_place_append_tag(
                 Nonce::assume_unique_for_key(nonce),
@@ -53,11 +56,21 @@ impl Seal {
     }
 
     pub fn open<T: DeserializeOwned>(&self, name: &str, sealed: &[u8]) -> Result<T, Flaw> {
+        self.open_with_rest(name, sealed).map(|(value, _)| value)
+    }
+
+    /// The first value, and the bytes that follow it.
+    pub fn open_with_rest<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        sealed: &[u8],
+    ) -> Result<(T, Vec<u8>), Flaw> {
         let (nonce, body) = sealed.split_first_chunk().ok_or(Flaw::Damaged)?;
         let mut body = body.to_vec();
         let plain =
             self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(name), &mut body);
         codec::decode_exactly(plain.or(Err(Flaw::Damaged))?)
+            .map(|(value, rest)| (value, rest.to_vec()))
             .map_err(|error| Flaw::TooNew(error.to_string()))
     }
 }

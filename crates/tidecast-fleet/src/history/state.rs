@@ -30,6 +30,8 @@ pub struct State {
     /// The highest epoch number that any group has been given.
     pub(crate) reserved: u64,
     pub(super) guard: Guard,
+    /// The slot of each branch's last rollback, unless it has gone forward since.
+    rollbacks: MapS<Name, u64>,
     /// The slot in which each edit was decided, by its stamp's ID, with any refusal.
     pub(crate) decided: MapS<u64, (u64, Option<Arc<Rejection>>)>,
 }
@@ -64,6 +66,7 @@ impl State {
         match verdict {
             Verdict::Made(edit) => {
                 self.guard.note(edit, slot, !edit.is_ban());
+                self.note_rollback(edit, slot);
                 self.make(edit);
             }
             Verdict::Reinstated(edit) => {
@@ -149,6 +152,23 @@ impl State {
         let Members { edges, removed, .. } = &*self.members;
         let gone = removed.iter().filter(|id| !edges.contains_key(id)).count();
         removed.len() + gone + self.revoked_certificates.len()
+    }
+
+    /// Whether a branch's last move was a rollback that came after this slot.
+    pub fn has_rolled_back_since(&self, branch: &Name, slot: u64) -> bool {
+        self.rollbacks.get(branch).is_some_and(|it| *it > slot)
+    }
+
+    fn note_rollback(&mut self, edit: &Edit, slot: u64) {
+        let Edit::SetBranch { name, branch, now, .. } = edit else { return };
+        let before = self.catalogue.branches.get(name).and_then(|old| old.current(*now));
+        match (before, branch) {
+            (Some(before), Some(new)) if new.current(*now) == Some(before) => {}
+            (Some(before), Some(new)) if !new.builds.contains(before) => {
+                self.rollbacks.insert_cow(name.clone(), slot);
+            }
+            _ => _ = self.rollbacks.remove_cow(name),
+        }
     }
 
     fn put_off(&mut self, name: &Name, at: u64) {

@@ -14,6 +14,7 @@ use super::reads::STOPPED_AFTER;
 use super::state::Node;
 use super::state::calls::{Sent, Shown, Waiting};
 use crate::error::{Error, Rejection, edge_list};
+use crate::history::command::{Command, Intent};
 use crate::history::edit::Edit;
 use crate::history::entry::Stamp;
 
@@ -50,15 +51,17 @@ impl Node {
             requests.extend(open.cloned().map(|(stamp, edit)| Request {
                 stamp,
                 edit,
+                intent: Intent::default(),
                 is_orphan: true,
             }));
         }
         for Waiting { call, sent, .. } in self.calls.waiting.values_mut() {
-            if let Call::Edit(stamp, edit) = call
+            if let Call::Edit(stamp, command) = call
                 && is_open(stamp)
                 && sent.renew(term, now)
             {
-                requests.push(Request { stamp: *stamp, edit: Edit::clone(edit), is_orphan: false });
+                let Command { edit, intent } = Command::clone(command);
+                requests.push(Request { stamp: *stamp, edit, intent, is_orphan: false });
             }
         }
         if !requests.is_empty() {
@@ -81,16 +84,18 @@ impl Node {
         let current_at = self.member.as_ref().and_then(|member| member.reads.current_at);
         let has_read = current_at >= Some(waiting.began);
         match &waiting.call {
-            Call::Edit(stamp, edit) => match self.progress(stamp, edit, &mut waiting.shown, now) {
-                Some(Ok((outcome, is_everywhere))) => {
-                    let is_final = outcome.standing == Standing::Confirmed
-                        || is_late
-                        || self.member.as_ref()?.progress.archive_is_down;
-                    (is_final && is_everywhere).then_some(Ok(Some(outcome)))
+            Call::Edit(stamp, it) => {
+                match self.progress(stamp, &it.edit, &mut waiting.shown, now) {
+                    Some(Ok((outcome, is_everywhere))) => {
+                        let is_final = outcome.standing == Standing::Confirmed
+                            || is_late
+                            || self.member.as_ref()?.progress.archive_is_down;
+                        (is_final && is_everywhere).then_some(Ok(Some(outcome)))
+                    }
+                    Some(Err(rejection)) => Some(Err(rejection.into())),
+                    None => is_late.then_some(Err(Error::NoQuorum)),
                 }
-                Some(Err(rejection)) => Some(Err(rejection.into())),
-                None => is_late.then_some(Err(Error::NoQuorum)),
-            },
+            }
             Call::CatchUp if has_read => Some(Ok(None)),
             Call::CatchUp => is_late.then_some(Err(Error::NoQuorum)),
             Call::LeaveArchive(_) if self.saver.are_notes_synced() => Some(Ok(None)),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::FleetTime;
 
-use crate::history::edit::Edit;
+use crate::history::command::Command;
 use crate::history::entry::{ArchiveId, Stamp};
 
 /// How long a call waits for a leader or the archive. It outlasts an election, and leaves time to ask another edge.
@@ -17,7 +17,7 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(4);
 #[derive(Clone, Debug)]
 pub enum Call {
     /// Makes an edit.
-    Edit(Stamp, Box<Edit>),
+    Edit(Stamp, Box<Command>),
     /// Ends once the catalogue shows every change that was in force before the call.
     CatchUp,
     /// Ends once the edge has synced that it must use no archive below this one.

@@ -9,6 +9,7 @@ use tidecast_wire::time::{FleetTime, Time};
 use super::agreed::{Agreed, Proposal, Version};
 use crate::clock::{Era, Reading};
 use crate::history::chain::Summary;
+use crate::history::command::Intent;
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Incarnation, Place, Stamp};
 
@@ -128,6 +129,8 @@ pub enum Ballot {
 pub struct Request {
     pub stamp: Stamp,
     pub edit: Edit,
+    #[serde(default, skip_serializing_if = "Intent::is_empty")]
+    pub intent: Intent,
     /// Whether it is a restriction from an entry that lost its slot.
     pub is_orphan: bool,
 }

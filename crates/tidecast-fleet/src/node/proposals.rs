@@ -1,6 +1,7 @@
 //! What the leader proposes next: operators' edits, and whatever else has fallen due.
 
 use rand::Rng;
+use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::time::Time;
 
 use super::agreed::Agreed;
@@ -9,7 +10,7 @@ use super::message::Request;
 use super::state::Node;
 use crate::error::Rejection;
 use crate::history::edit::Edit;
-use crate::history::entry::{Body, Place, Verdict};
+use crate::history::entry::{Appendix, Body, Place, Verdict};
 use crate::history::state::State;
 
 /// Edits that may wait for an entry. Later ones are dropped, and their edges send them again.
@@ -49,7 +50,7 @@ impl Node {
         let upkeep = |node: &Self, host: &dyn Host| {
             node.next_reservation(&last).or_else(|| node.next_change_of_members(host))
         };
-        let verdicts = self.next_verdicts(is_started, host);
+        let (verdicts, appendix) = self.next_verdicts(is_started, host).unzip();
         let body = verdicts.or_else(|| upkeep(self, host).filter(|_| is_started));
         let is_marked = self.leader.as_ref().is_some_and(|leader| leader.archiver.marked > 0);
         let serves = last.serves || is_marked || host.breaks(Rule::MarkEpochs);
@@ -62,18 +63,22 @@ impl Node {
         next.serves = serves;
         next.seats = seats.unwrap_or(next.seats);
         // It is sealed once, so that any leader writes the same bytes to the archive.
-        let entry = body.map(|body| self.chain.seal_next(body, host.random().random()));
+        let appendix = appendix.unwrap_or_default();
+        let entry = body.map(|body| self.chain.seal_with(body, appendix, host.random().random()));
         next.head = entry.as_ref().map_or(last.head, |entry| Place::of(last.head.slot + 1, entry));
         self.propose(next, entry, now);
         true
     }
 
     /// Until its `Start` is confirmed, a group may lack bans that a grant must not undo.
-    fn next_verdicts(&mut self, is_started: bool, host: &mut dyn Host) -> Option<Body> {
+    fn next_verdicts(&mut self, is_started: bool, host: &mut dyn Host) -> Option<(Body, Appendix)> {
         let queue = std::mem::take(&mut self.leader.as_mut()?.queue);
         queue.front()?;
         let (mut state, mut verdicts, mut weight) = (self.chain.state().clone(), Vec::new(), 0);
-        for request in queue {
+        let mut appendix = Appendix::default();
+        // What an edge shows is from an earlier group until then.
+        let served = if is_started { self.served.in_effect() } else { &state.catalogue }.clone();
+        for mut request in queue {
             let id = request.stamp.id;
             if weight >= ENTRY_WEIGHT || !(is_started || request.is_orphan || request.edit.is_ban())
             {
@@ -87,22 +92,44 @@ impl Node {
                 let seen = Some(request.stamp.seen).filter(|seen| self.chain.contains(*seen));
                 let seen = if host.breaks(Rule::GuardEdits) { Some(state.head) } else { seen };
                 let seen = seen.map_or(0, |seen| seen.slot);
-                let verdict = self.verdict(&state, request, seen, host.now());
-                state.decide(id, &verdict, state.head.slot + 1);
-                verdicts.push((id, verdict));
+                let indexes = std::mem::take(&mut request.intent.indexes);
+                let decided = (self.verdicts(&state, request, (seen, &served), host.now()))
+                    .inspect(|_| appendix.indexes.extend(indexes))
+                    .unwrap_or_else(|rejection| vec![Verdict::Refused(rejection)]);
+                for (id, verdict) in ids_from(id).zip(decided) {
+                    state.decide(id, &verdict, state.head.slot + 1);
+                    verdicts.push((id, verdict));
+                }
             }
         }
-        (!verdicts.is_empty()).then_some(Body::Verdicts(verdicts))
+        (!verdicts.is_empty()).then_some((Body::Verdicts(verdicts), appendix))
     }
 
-    fn verdict(&self, state: &State, request: Request, seen: u64, now: Time) -> Verdict {
-        let verdict = match request.edit {
-            edit if request.is_orphan => state.reinstate(edit, seen).map(Verdict::Reinstated),
+    fn verdicts(
+        &self,
+        state: &State,
+        request: Request,
+        (seen, served): (u64, &Catalogue),
+        now: Time,
+    ) -> Result<Vec<Verdict>, Rejection> {
+        match request.edit {
+            edit if request.is_orphan => {
+                Ok(vec![Verdict::Reinstated(state.reinstate(edit, seen)?)])
+            }
             Edit::RemoveEdge(edge) if !self.can_spare(&state.members, edge, now) => {
                 Err(Rejection::NeededForQuorum(edge))
             }
-            edit => state.judge(edit, seen).map(Verdict::Made),
-        };
-        verdict.unwrap_or_else(Verdict::Refused)
+            edit => {
+                let edits = state.judge((edit, &request.intent), seen, served)?;
+                Ok(edits.into_iter().map(Verdict::Made).collect())
+            }
+        }
     }
+}
+
+/// The IDs of one command's verdicts. They are hashed, since an orphan has the next ID after its edit's.
+fn ids_from(first: u64) -> impl Iterator<Item = u64> {
+    std::iter::successors(Some(first), |id| {
+        blake3::hash(&id.to_le_bytes()).as_bytes().first_chunk().copied().map(u64::from_le_bytes)
+    })
 }

@@ -72,11 +72,14 @@ impl Branch {
         Self { next: Some(next), ..self.settled(now) }.settled(now)
     }
 
-    /// Whether a token for the branch is good for a title. Earlier builds count, since an update may
-    /// go through them. Of the coming build only the parts do, which is what a preload needs.
-    fn covers(&self, title: &Name, now: u64) -> bool {
-        let next = self.next.iter().filter(|next| next.at <= now || title.is_part());
-        self.builds.iter().chain(next.map(|it| &it.build)).any(|it| it.as_str() == title.whole())
+    /// The move that made it what it is.
+    pub fn last_move(&self) -> Option<Move> {
+        self.next.clone().or_else(|| Some(Move { build: self.builds.last()?.clone(), at: 0 }))
+    }
+
+    /// Whether it has named a build or is to, and has not been rolled back from it.
+    pub fn has(&self, build: &Name) -> bool {
+        self.builds.contains(build) || self.next.as_ref().is_some_and(|next| next.build == *build)
     }
 }
 
@@ -100,26 +103,23 @@ impl Catalogue {
     /// Whether a token allows a name, by itself or through a branch that it lists.
     pub fn check_entitled(&self, claims: &Claims, name: &Name, now: u64) -> Result<(), Refusal> {
         claims.check_title(name).or_else(|refusal| {
-            let mut listed =
-                claims.titles.iter().flatten().filter_map(|it| it.parse::<Name>().ok());
-            let covers = |listed: Name| {
-                self.branches.get(&listed).is_some_and(|branch| branch.covers(name, now))
-                    && claims.check_title(&listed).is_ok()
-            };
-            if listed.any(covers) { Ok(()) } else { Err(refusal) }
+            let listed = claims.titles.iter().flatten().filter_map(|it| it.parse::<Name>().ok());
+            let allowed = listed.filter(|listed| claims.check_title(listed).is_ok());
+            let verdicts = allowed.filter_map(|it| self.cover(self.branches.get(&it)?, name, now));
+            verdicts.reduce(Result::or).unwrap_or(Err(refusal))
         })
     }
 
-    /// Whether a title is the index of a build.
-    pub fn is_build(&self, name: &Name) -> bool {
-        // The preview's name comes before that of any other part.
-        let first = name.preview().and_then(|first| self.titles.range(first..).next());
-        first.is_some_and(|(part, _)| part.whole() == name.as_str())
-    }
-
-    /// Whether a title is the index of a preload, and so has its keys.
-    pub fn has_preload_keys(&self, name: &Name) -> bool {
-        name.preview().is_some_and(|preview| self.titles.contains_key(&preview))
+    /// What a token for a branch makes of a title, if the branch has it. Earlier builds count, since an update
+    /// may go through them. The coming build may be out on another branch, so only its open parts come early.
+    fn cover(&self, branch: &Branch, name: &Name, now: u64) -> Option<Result<(), Refusal>> {
+        let is_its_build = |build: &Name| build.as_str() == name.whole();
+        if branch.builds.iter().chain(branch.current(now)).any(is_its_build) {
+            return Some(Ok(()));
+        }
+        let next = branch.coming(now).filter(|next| name.is_part() && is_its_build(&next.build))?;
+        let is_open = self.titles.get(name).is_some_and(|part| self.is_open(&next.build, part));
+        Some(if is_open { Ok(()) } else { Err(Refusal::NotReleased) })
     }
 }
 
@@ -170,7 +170,8 @@ mod tests {
         for (now, current) in [(49, "b"), (50, "c")] {
             assert_eq!(catalogue.through_branch(&name("live"), now), Some(name(current)));
             assert_eq!(allows(&name("c"), now), current == "c");
-            assert!(allows(&part("a"), now) && allows(&part("c"), now));
+            assert!(allows(&part("a"), now));
+            assert_eq!(allows(&part("c"), now), current == "c");
             assert!(!allows(&name("other"), now) && !allows(&part("other"), now));
         }
         let preview = catalogue.through_branch(&name("live").preview().unwrap(), 49);

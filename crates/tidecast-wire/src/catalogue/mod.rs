@@ -4,6 +4,7 @@ mod branch;
 mod channels;
 pub mod groups;
 mod layers;
+mod parts;
 mod plan;
 mod reserved;
 mod stored;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::branch::{Branch, Move};
 pub use self::channels::SWEEP_BPS;
+pub use self::parts::HELD;
 pub use self::plan::{MAX_CHANNELS, MAX_LAYERS, Plan, PlanError};
 pub use crate::ids::LayerIndex;
 use crate::ids::{ConsoleId, EdgeId, Name};

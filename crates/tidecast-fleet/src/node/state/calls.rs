@@ -50,7 +50,7 @@ impl Sent {
 impl Calls {
     pub fn has_bans(&self, state: &State) -> bool {
         self.waiting.values().any(|waiting| match &waiting.call {
-            Call::Edit(stamp, edit) => edit.is_ban() && state.decided.get(&stamp.id).is_none(),
+            Call::Edit(stamp, it) => it.edit.is_ban() && state.decided.get(&stamp.id).is_none(),
             _ => false,
         })
     }

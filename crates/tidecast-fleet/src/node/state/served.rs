@@ -29,6 +29,11 @@ impl Served {
         &self.confirmed
     }
 
+    /// What it shows once the edge has caught up, but for the epochs.
+    pub fn in_effect(&self) -> &Arc<Catalogue> {
+        &self.restricted.catalogue
+    }
+
     pub fn shown(&self) -> &Arc<Catalogue> {
         &self.shown
     }
@@ -62,8 +67,9 @@ impl Served {
         if !Arc::ptr_eq(catalogue, &self.shown_from) || self.shown.epochs != agreed.epochs {
             let (epochs, exposed_epoch) = (agreed.epochs.clone(), agreed.expulsions.1);
             self.last_epoch_end = epochs.last().map_or(self.last_epoch_end, |epoch| epoch.end);
-            self.shown =
-                Arc::new(Catalogue { epochs, exposed_epoch, ..Catalogue::clone(catalogue) });
+            let mut shown = Catalogue { epochs, exposed_epoch, ..Catalogue::clone(catalogue) };
+            shown.hold_parts_to_their_builds();
+            self.shown = shown.into();
             self.shown_from = catalogue.clone();
         }
     }

@@ -1,0 +1,102 @@
+//! A build is one thing: its parts follow its index, in the same entry.
+
+use tidecast_wire::catalogue::{Branch, Catalogue, HELD, Title};
+use tidecast_wire::ids::Name;
+
+use super::command::Intent;
+use super::edit::Edit;
+use crate::error::Rejection;
+
+/// What the leader decides by.
+#[derive(Clone, Copy)]
+pub(super) struct Builds<'a> {
+    /// With every change so far, confirmed or not.
+    pub committed: &'a Catalogue,
+    /// What consoles get, which lacks the grants that wait for the archive.
+    pub served: &'a Catalogue,
+}
+
+impl Builds<'_> {
+    /// A part as it is to be listed. `is_stale` says that its build has been edited since the command began.
+    pub fn part(&self, build: &Name, part: Title, is_stale: bool) -> Result<Title, Rejection> {
+        let catalogue = self.committed;
+        match catalogue.titles.get(build) {
+            Some(file) if !catalogue.is_build(build) => {
+                Err(Rejection::NameTaken { name: build.clone(), object: file.layout.object() })
+            }
+            Some(index) if !index.withdrawn => {
+                // All of a preload's encrypted parts are listed before its preview.
+                let is_plain =
+                    catalogue.preview_of(build).is_some_and(|it| part.number > it.number);
+                let old = catalogue.parts(build).find(|(_, old)| old.number == part.number);
+                let is_open = old.is_some_and(|(_, old)| catalogue.is_open(build, old));
+                let release_at = index.release_at.filter(|_| !is_open);
+                Ok(Title { withdrawn: is_plain, release_at, ..part })
+            }
+            // Edges hold it until the index is listed.
+            _ => Ok(Title { withdrawn: is_stale, ..part }),
+        }
+    }
+
+    /// An index as it is to be listed. A hold spares a build that is up or that a branch has, so that a
+    /// publish which is run again never stops a game that is out.
+    pub fn index(&self, build: &Name, index: Title, hold: bool) -> Title {
+        let is_up = |it: &Catalogue| it.titles.get(build).is_some_and(|old| !old.withdrawn);
+        let has_branch = self.committed.branches.values().any(|branch| branch.has(build));
+        let is_spared = is_up(self.committed) && is_up(self.served) || has_branch;
+        match hold && !is_spared {
+            true => Title { release_at: Some(HELD), ..index },
+            false => index,
+        }
+    }
+
+    /// The further edits that go with one of a build's index.
+    pub fn following(&self, edit: &Edit, intent: &Intent) -> Vec<Edit> {
+        match edit {
+            Edit::Withdraw(build) => {
+                let parts = self.committed.parts(build).filter(|(_, part)| !part.withdrawn);
+                let moves = intent.time.into_iter().flat_map(|(now, _)| self.call_off(build, now));
+                parts.map(|(name, _)| Edit::Withdraw(name.clone())).chain(moves).collect()
+            }
+            Edit::Reschedule(build, at) => self.align_parts(build, Some(*at), intent),
+            Edit::Publish(build, index) => self.align_parts(build, index.release_at, intent),
+            _ => Vec::new(),
+        }
+    }
+
+    fn call_off(&self, build: &Name, now: u64) -> Vec<Edit> {
+        let awaits = |branch: &Branch| branch.coming(now).is_some_and(|it| it.build == *build);
+        let others = self.committed.branches.values().filter(|branch| !awaits(branch));
+        let awaiting = self.committed.branches.iter().filter(|(_, branch)| awaits(branch));
+        let stay = |(name, branch): (&Name, &Branch)| Edit::SetBranch {
+            name: name.clone(),
+            branch: Some(Branch { next: None, ..branch.clone() }),
+            now,
+            releases: self.releases(build, HELD, others.clone(), now),
+        };
+        awaiting.map(stay).collect()
+    }
+
+    /// Gives the parts their index's new time, and withdraws what interrupted publishes have left.
+    fn align_parts(&self, build: &Name, time: Option<u64>, intent: &Intent) -> Vec<Edit> {
+        let is_new = !self.committed.titles.contains_key(build);
+        let named = intent.parts.as_ref().filter(|_| is_new);
+        // Players who have read the index have a preload's keys.
+        let keys_are_out = intent.time.is_some_and(|(earliest, latest)| {
+            !is_new && !self.is_unreleased(build, latest) && time > Some(earliest)
+        });
+        let align = |(name, part): (&Name, &std::sync::Arc<Title>)| {
+            if named.is_some_and(|named| !named.contains(name)) {
+                return (!part.withdrawn).then(|| Edit::Withdraw(name.clone()));
+            }
+            let stays_open = self.committed.is_open(build, part) && !keys_are_out;
+            (!stays_open && part.release_at != time).then(|| match time {
+                Some(at) => Edit::Reschedule(name.clone(), at),
+                None => {
+                    Edit::Publish(name.clone(), Title { release_at: None, ..Title::clone(part) })
+                }
+            })
+        };
+        self.committed.parts(build).filter_map(align).collect()
+    }
+}

@@ -1,0 +1,50 @@
+//! What a command asks of the leader.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidecast_wire::ids::Name;
+
+use super::edit::Edit;
+
+/// An edit, with what the leader must know to work out all that follows from it.
+#[derive(Clone, Debug)]
+pub struct Command {
+    /// A leader of 0.5 makes this alone.
+    pub edit: Edit,
+    /// It is never stored.
+    pub intent: Intent,
+}
+
+/// What an edit of a build does not say by itself.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Intent {
+    /// The earliest and the latest that the time of day can be, in seconds since 1970.
+    pub time: Option<(u64, u64)>,
+    /// Whether a build that is new or withdrawn is to wait for a branch.
+    pub hold: bool,
+    /// The parts that the index which is being published names.
+    pub parts: Option<BTreeSet<Name>>,
+    /// Indexes and previews for the history to keep.
+    pub indexes: Vec<Bytes>,
+}
+
+impl Intent {
+    pub(crate) fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl From<Edit> for Command {
+    fn from(edit: Edit) -> Self {
+        Self { edit, intent: Intent::default() }
+    }
+}
+
+impl From<Edit> for Box<Command> {
+    fn from(edit: Edit) -> Self {
+        Self::new(edit.into())
+    }
+}
