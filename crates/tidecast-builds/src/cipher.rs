@@ -2,9 +2,11 @@
 //! alone. It needs no tag, as the title's hash proves every byte.
 
 use std::fmt;
+use std::io::{self, Read};
 
 use aws_lc_rs::cipher::{AES_256, EncryptingKey, EncryptionContext, UnboundCipherKey};
 use minicbor::{Decode, Encode};
+use tidecast_wire::ids::Name;
 
 const BLOCK: u64 = 16;
 
@@ -13,11 +15,28 @@ const BLOCK: u64 = 16;
 #[cbor(transparent)]
 pub struct PartKey(#[cbor(with = "minicbor::bytes")] [u8; 32]);
 
+/// How a title's key comes from its plain bytes. No key encrypts two titles, and a publish that is run again
+/// makes the same one.
+#[derive(Clone, Copy)]
+pub(crate) enum Derivation {
+    /// From the build's name and the bytes themselves, so that no title's hash gives it.
+    FromBytes,
+    /// From their hash, which is public if another build has them. Only a preload of 0.5 is made again like this.
+    FromHash,
+}
+
 impl PartKey {
-    /// The key comes from the hash of the plain bytes, which is never published. So no key encrypts
-    /// two titles, and a publish that is run again makes the same one.
-    pub(crate) fn of_plain(hash: blake3::Hash) -> Self {
-        Self(blake3::derive_key("tidecast preload 1", hash.as_bytes()))
+    pub(crate) fn derive(how: Derivation, build: &Name, plain: impl Read) -> io::Result<Self> {
+        Ok(Self(match how {
+            Derivation::FromBytes => {
+                let key = blake3::derive_key("tidecast preload 2", build.as_str().as_bytes());
+                blake3::Hasher::new_keyed(&key).update_reader(plain)?.finalize().into()
+            }
+            Derivation::FromHash => {
+                let hash = blake3::Hasher::new().update_reader(plain)?.finalize();
+                blake3::derive_key("tidecast preload 1", hash.as_bytes())
+            }
+        }))
     }
 
     /// Encrypts or decrypts the bytes that are at `offset` in the title.

@@ -36,7 +36,7 @@ pub use in_place::InPlaceSink;
 pub use index::{Index, Part, Patch};
 pub use install::{Install, InstallControl, InstallProgress, Installed};
 pub use manifest::BuildId;
-pub use publish::{Build, OutwardLinks, Release, Report, Task};
+pub use publish::{Build, Listing, OutwardLinks, Release, Report, Task};
 pub use update::{Replaced, Stage};
 
 /// The formats, and the update apart from its disk and network. They are public for tests and

@@ -1,14 +1,17 @@
 //! `tidecast branch`: releases and rollbacks.
 
-use anyhow::{Context, Result};
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use jiff::Timestamp;
-use tidecast_edge::admin::Client;
+use tidecast_edge::admin::{self, Client};
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::Name;
 
 use crate::titles::Release;
-use crate::{FleetOption, print_json, print_table, say};
+use crate::{FleetOption, note, print_json, print_table, say};
 
 #[derive(Subcommand)]
 pub enum Branches {
@@ -44,20 +47,49 @@ pub struct OneBranch {
     name: Name,
 }
 
+/// A rollback that the fleet may yet make. Running `branch back` again could then go back twice.
+#[derive(Debug)]
+pub struct OpenRollback {
+    fleet: String,
+    branch: Name,
+    build: Name,
+}
+
+impl fmt::Display for OpenRollback {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [fleet, branch, build] =
+            [&self.fleet, self.branch.as_str(), self.build.as_str()].map(quoted);
+        write!(
+            f,
+            "the rollback may yet take effect, and another `branch back` could then go further. \
+             To finish it, use `tidecast branch set --fleet {fleet} {branch} {build}`"
+        )
+    }
+}
+
+/// A word as a shell needs it.
+fn quoted(word: &str) -> String {
+    match word.chars().all(|it| it.is_alphanumeric() || "-_./+".contains(it)) {
+        true => word.into(),
+        false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
+}
+
 impl Branches {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::Set { branch, build, release } => branch.change(|client, _| {
+            Self::Set { branch, build, release } => branch.change(|client, name| {
                 let at = release.time(client, &build)?.unwrap_or(0);
-                Ok(Some(Move { build: build.clone(), at }))
+                Ok(client.set_branch(name.clone(), Some(Move { build, at }))?)
             }),
-            Self::Back(branch) => branch.change(|_, old| {
-                let earlier = old.context("no branch has that name")?.builds.iter().nth_back(1);
-                Ok(Some(Move { build: earlier.context("it has no earlier build")?.clone(), at: 0 }))
+            Self::Back(branch) => branch.change(|client, _| branch.go_back(client)),
+            Self::Remove(branch) => branch.change(|client, name| {
+                // Its removal may be waiting for the archive.
+                let exists = client.committed_branches()?.0.contains_key(name)
+                    || client.branches()?.contains_key(name);
+                ensure!(exists, "no branch has that name");
+                Ok(client.set_branch(name.clone(), None)?)
             }),
-            Self::Remove(branch) => {
-                branch.change(|_, old| old.map(|_| None).context("no branch has that name"))
-            }
             Self::List { fleet, json: true } => print_json(&fleet.client()?.branches()?),
             Self::List { fleet, json: false } => {
                 let branches = fleet.client()?.branches()?;
@@ -69,20 +101,58 @@ impl Branches {
 }
 
 impl OneBranch {
-    /// `choose` gives the move, or `None` to remove the branch.
-    fn change(
-        &self,
-        choose: impl Fn(&Client, Option<&Branch>) -> Result<Option<Move>>,
-    ) -> Result<()> {
+    /// This is the one relative command, so it names its target whenever its outcome is open.
+    fn go_back(&self, client: &Client) -> Result<()> {
+        let (branches, rolling_back) = client.committed_branches()?;
+        let builds = &branches.get(&self.name).context("no branch has that name")?.builds;
+        let is_repeat = rolling_back.contains(&self.name);
+        let target = builds.iter().nth_back(usize::from(!is_repeat));
+        let build = target.context("it has no earlier build")?.clone();
+        let outcome = match is_repeat {
+            true => Err(admin::Error::Waiting),
+            false => {
+                client.set_branch(self.name.clone(), Some(Move { build: build.clone(), at: 0 }))
+            }
+        };
+        let (fleet, branch) = (self.fleet.fleet.display().to_string(), self.name.clone());
+        match outcome {
+            Err(error @ (admin::Error::Refused(_) | admin::Error::Overtaken(_))) => {
+                Err(error.into())
+            }
+            outcome => outcome.context(OpenRollback { fleet, branch, build }),
+        }
+    }
+
+    fn change(&self, edit: impl FnOnce(&Client, &Name) -> Result<()>) -> Result<()> {
         let name = &self.name;
         let changed = self.fleet.change(|client| {
-            let old = client.branches()?.remove(name);
-            client.set_branch(name.clone(), choose(client, old.as_ref())?)?;
+            edit(client, name)?;
             Ok(client.branches()?.remove(name))
         });
         match changed.with_context(|| format!("can't change the branch {name}"))? {
             Some(branch) => Ok(say!("{name} is {}", describe(&branch))?),
             None => Ok(say!("Removed {name}")?),
+        }
+    }
+}
+
+/// Says what the withdrawal of `build` means for the branches that had it `before`.
+pub fn report_withdrawal(client: &Client, build: &Name, mut before: BTreeMap<Name, Branch>) {
+    let awaits = |branch: &Branch| branch.next.as_ref().is_some_and(|next| next.build == *build);
+    let is_hit = |branch: &Branch| awaits(branch) || branch.builds.last() == Some(build);
+    before.retain(|_, branch| is_hit(branch));
+    if before.is_empty() {
+        return;
+    }
+    let after = client.committed_branches().map_or_else(|_| before.clone(), |it| it.0);
+    for (name, branch) in after.iter().filter(|(name, _)| before.contains_key(name)) {
+        if is_hit(branch) {
+            note!(
+                "Warning: {name} is {}. Its players are refused {build}, so move it with `tidecast branch`",
+                describe(branch)
+            );
+        } else if awaits(&before[name]) {
+            note!("Called off the move of {name} to {build}");
         }
     }
 }

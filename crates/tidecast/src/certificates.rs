@@ -244,7 +244,7 @@ impl IssueAdmin {
         let ((fleet, _lock), holder) =
             (self.fleet.open_to_change()?, format!("{}-{}", role.name(), self.name));
         if role == Role::Studio {
-            check_prefix(&fleet, &format!("{}-", self.name))?;
+            crate::studios::check_prefix(&fleet, &format!("{}-", self.name))?;
         }
         let is_empty = self.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
         let folder = FleetDir::open(&self.dir)
@@ -258,20 +258,6 @@ impl IssueAdmin {
         );
         report_renewal(fleet.issue_admin(&holder, &self.dir, self.life.checked()?)?.certificate())
     }
-}
-
-/// The studio `kestrel` would cover every name of the studio `kestrel-forge`.
-fn check_prefix(fleet: &FleetDir, own: &str) -> Result<()> {
-    let (revoked, all) = (fleet.revocations()?, fleet.certificates(&[])?);
-    let studios =
-        all.iter().filter(|it| it.role() == Some(Role::Studio) && !revoked.contains(&it.serial));
-    for (studio, other) in studios.map(|it| (&it.holder, it.prefix())) {
-        ensure!(
-            own.starts_with(&other) == other.starts_with(own),
-            "its names would overlap those of {studio}"
-        );
-    }
-    Ok(())
 }
 
 impl Revoke {

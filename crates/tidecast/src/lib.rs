@@ -38,6 +38,7 @@ mod secrets;
 mod source;
 mod status;
 mod stray_keys;
+mod studios;
 mod titles;
 mod token;
 mod token_file;
@@ -162,7 +163,12 @@ pub fn main() -> ExitCode {
     });
     command.run().unwrap_or_else(|error| {
         if error.downcast_ref().is_some_and(admin::Error::is_unconfirmed) {
-            note!("The fleet has the change: {}", error.root_cause());
+            match error.downcast_ref::<branches::OpenRollback>() {
+                Some(advice) => {
+                    note!("The fleet has the change, but it is not yet confirmed: {advice}")
+                }
+                None => note!("The fleet has the change: {}", error.root_cause()),
+            }
             return ExitCode::from(NOT_YET_CONFIRMED);
         }
         // `tidecast list | head` is no failure worth a message.

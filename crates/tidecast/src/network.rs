@@ -46,7 +46,7 @@ impl Network {
                 // Its own mistakes are named first, with any lines, so that they need no fleet.
                 parse_map(&file, &text, (1, u64::MAX))?;
                 let compare = |client: &Client| -> Result<_> {
-                    let present = client.network()?;
+                    let present = client.committed_network()?;
                     let lines = present.description();
                     let map =
                         parse_map(&file, &text, (lines.slowest_line_bps, lines.fastest_line_bps))?;
@@ -56,9 +56,8 @@ impl Network {
                     true => compare(&fleet.client()?)?,
                     false => fleet.change(|client| {
                         let (changes, map) = compare(client)?;
-                        if !changes.is_empty() {
-                            client.set_network(map.clone())?;
-                        }
+                        // Even the same map must be confirmed, and must defeat a command that is delayed.
+                        client.set_network(map.clone())?;
                         Ok((changes, map))
                     })?,
                 };

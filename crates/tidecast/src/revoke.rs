@@ -99,6 +99,8 @@ impl Revocations {
 
 /// Returns how many of the consoles were revoked.
 fn let_in(client: &Client, mut others: BTreeSet<ConsoleId>) -> Result<usize> {
+    // Even one that is not revoked is sent, so that a delayed `revoke` can't come after this.
+    let named = Vec::from_iter(others.iter().cloned());
     let mut revoked = client.revocations()?;
     revoked.retain(|console| others.remove(console));
     if let Some(first) = others.first() {
@@ -112,8 +114,8 @@ fn let_in(client: &Client, mut others: BTreeSet<ConsoleId>) -> Result<usize> {
         );
         note!("Warning: {others}");
     }
-    warn_of_parts(&revoked);
-    client.unrevoke(&revoked).with_context(|| match revoked.len() {
+    warn_of_parts(&named);
+    client.unrevoke(&named).with_context(|| match named.len() {
         ..=BATCH => "the fleet did not confirm it",
         _ => "the fleet did not confirm it all. Some may be back in",
     })?;

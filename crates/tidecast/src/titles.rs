@@ -86,9 +86,8 @@ impl Publish {
             return self.fleet.change(|client| {
                 let (fleet, source, name, options) =
                     (&self.fleet, &self.source, &self.name, self.options(client)?);
-                let put =
-                    &|path: &Path, name: &Name, options| put(client, (path, None), name, options);
-                builds::Publisher { fleet, source, name, options, put }.run(&self.folder, self.json)
+                builds::Publisher { fleet, source, name, options, client }
+                    .run(&self.folder, self.json)
             });
         }
         let published = self.fleet.change(|client| {
@@ -129,25 +128,29 @@ impl Publish {
         {
             return Err(admin::Error::NameTaken { name, object: title.object }.into());
         }
+        let titles = client.committed_titles(Some(&name))?;
+        ensure!(
+            titles.is_empty() || titles.iter().any(|title| title.name == name),
+            "an interrupted publish of a folder has taken the name {name}"
+        );
         let local = self.source.open(&mut Meter::new())?;
         crate::stray_keys::check_file(&self.fleet, client, &local.path())?;
         let outcome = put(client, (&local.path(), expected), &name, options);
-        let error = outcome.as_ref().err().map(|error| error.downcast_ref());
-        if matches!(error, None | Some(Some(admin::Error::UnexpectedHash { .. }))) {
+        if matches!(outcome, Ok(_) | Err(admin::Error::UnexpectedHash { .. })) {
             local.discard();
         }
-        outcome
+        Ok(outcome?)
     }
 }
 
-fn put(
+pub fn put(
     client: &Client,
     (path, expected): (&Path, Option<ObjectId>),
     name: &Name,
     options: PublishOptions,
-) -> Result<Published> {
+) -> Result<Published, admin::Error> {
     let mut meter = Meter::new();
-    let outcome = client.publish_expecting(path, expected, name.clone(), options, &mut |step| {
+    client.publish_expecting(path, expected, name.clone(), options, &mut |step| {
         let stage = match step.stage {
             Stage::Hashing => "hashing",
             Stage::Storing => "storing on the edges",
@@ -155,8 +158,12 @@ fn put(
             Stage::Listing => return,
         };
         meter.show(step.done_bytes, step.total_bytes, stage.into());
-    });
-    Ok(outcome?)
+    })
+}
+
+/// Fails unless the fleet has a change. Changes are confirmed in order, so a command's last speaks for all.
+pub fn check_taken<T>(outcome: Result<T, admin::Error>) -> Result<(), admin::Error> {
+    outcome.map(drop).or_else(|error| if error.is_unconfirmed() { Ok(()) } else { Err(error) })
 }
 
 impl Reschedule {
@@ -164,7 +171,7 @@ impl Reschedule {
         let name = &self.name;
         let title = self.fleet.change(|client| {
             let time = self.release.time(client, name)?.expect("one of the two is required");
-            with_parts(client, name, builds::timed_titles, |name| client.reschedule(name, time))
+            Ok(builds::parts::follow(client, name, client.reschedule(name.clone(), time))?)
         })?;
         Ok(say!("{name} is {}", state(&title, now(&self.fleet.client()?)))?)
     }
@@ -210,29 +217,17 @@ impl List {
 
 impl Withdraw {
     pub fn run(self) -> Result<()> {
+        let name = &self.name;
         self.fleet.change(|client| {
-            with_parts(client, &self.name, builds::titles_of, |name| client.withdraw(name))
+            let (before, _) = client.committed_branches()?;
+            let outcome = builds::parts::follow(client, name, client.withdraw(name.clone()));
+            if outcome.as_ref().err().is_none_or(admin::Error::is_unconfirmed) {
+                crate::branches::report_withdrawal(client, name, before);
+            }
+            Ok(outcome?)
         })?;
-        Ok(say!("Withdrew {}", self.name)?)
+        Ok(say!("Withdrew {name}")?)
     }
-}
-
-/// Changes a title, and then any parts that it has as a build, even if the archive is down.
-fn with_parts<T>(
-    client: &Client,
-    name: &Name,
-    titles: fn(&Client, &Name) -> Result<Vec<TitleStatus>>,
-    change: impl Fn(Name) -> Result<T, admin::Error>,
-) -> Result<T> {
-    let taken = |name| match change(name) {
-        Err(error) if !error.is_unconfirmed() => Err(error),
-        outcome => Ok(outcome),
-    };
-    let mut outcome = taken(name.clone())?;
-    for part in titles(client, name)?.into_iter().filter(|title| title.name != *name) {
-        outcome = taken(part.name)?.and(outcome);
-    }
-    Ok(outcome?)
 }
 
 /// What `status` shows a studio: its own titles, and how many consoles have or want each.
@@ -273,7 +268,7 @@ pub fn print_titles(titles: &[TitleStatus], client: &Client) -> Result<()> {
 }
 
 /// The fleet's time in seconds since 1970, for saying which titles are released.
-fn now(client: &Client) -> u64 {
+pub fn now(client: &Client) -> u64 {
     seconds(client.time_of_day_at_once().map_or_else(SystemTime::now, |time| time.earliest))
 }
 
@@ -281,7 +276,7 @@ pub fn seconds(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
-fn state(title: &TitleStatus, now: u64) -> String {
+pub fn state(title: &TitleStatus, now: u64) -> String {
     match held_until(title.release_at, now) {
         _ if title.withdrawn => "withdrawn".into(),
         _ if title.lost => "missing or lost: publish it again".into(),

@@ -109,7 +109,7 @@ impl Add {
 
     fn trust(&self, client: &Client, found: Vec<TokenKey>) -> Result<Vec<TokenKey>> {
         let platform = self.platform.clone().map(Name::try_from).transpose()?;
-        let trusted = client.token_keys()?;
+        let trusted = client.committed_token_keys()?;
         let keys = Vec::from_iter(found.into_iter().map(|key| TokenKey {
             platform: platform.clone(),
             audience: Some(self.audience.clone()).filter(|_| !self.no_audience),
@@ -162,7 +162,7 @@ fn rotate(option: &FleetOption) -> Result<()> {
 }
 
 fn remove(client: &Client, key: Fingerprint) -> Result<()> {
-    let mut others = client.token_keys()?;
+    let mut others = client.committed_token_keys()?;
     let removed = others.remove(&key);
     if let Some(renamed) = others.values().find(|other| other.shared_id() == key) {
         bail!("the key {key} has been added again as {}, so remove that", renamed.id());

@@ -8,5 +8,5 @@ mod signature;
 mod tally;
 
 pub use release::Release;
-pub use scan::{Build, OutwardLinks};
+pub use scan::{Build, Listing, OutwardLinks};
 pub use tally::{Report, Task};

@@ -13,7 +13,7 @@ use super::delta::Differ;
 use super::scan::Build;
 use super::signature::Signature;
 use super::tally::{Report, Tally, Task};
-use crate::cipher::PartKey;
+use crate::cipher::{Derivation, PartKey};
 use crate::compression::compress;
 use crate::disk::{Disk, read_stream};
 use crate::error::{Error, Result, cant};
@@ -32,7 +32,7 @@ const PATCH_LEVEL: i32 = 12;
 pub fn write(
     old: Option<&Build>,
     (new, owner): (&Build, &Name),
-    (path, is_encrypted): (&Path, bool),
+    (path, encryption): (&Path, Option<Derivation>),
     report: Report,
 ) -> Result<Part> {
     let nothing = Manifest::default();
@@ -69,11 +69,12 @@ pub fn write(
     // What no console would accept must not be published.
     Table::decode(&table, frames_at..length, base.size(), &new.manifest)?;
     prepend(&file, frames_len, &[manifest, table].concat()).map_err(cant_write())?;
-    let mut hash = blake3::Hasher::new().update_reader(&file).map_err(cant_write())?.finalize();
-    let key = is_encrypted.then(|| PartKey::of_plain(hash));
-    if let Some(key) = &key {
-        hash = encrypt(&file, length, key).map_err(cant_write())?;
-    }
+    let key = encryption.map(|how| PartKey::derive(how, owner, &file));
+    let key = key.transpose().map_err(cant_write())?;
+    let hash = match &key {
+        Some(key) => encrypt(&file, length, key).map_err(cant_write())?,
+        None => blake3::Hasher::new().update_reader(&file).map_err(cant_write())?.finalize(),
+    };
     Ok(Part {
         owner: owner.clone(),
         object: ObjectId(hash.into()),

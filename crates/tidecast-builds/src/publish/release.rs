@@ -9,6 +9,7 @@ use tidecast_wire::ids::Name;
 use super::packer;
 use super::scan::Build;
 use super::tally::Report;
+use crate::cipher::Derivation;
 use crate::error::{Error, Result, cant};
 use crate::index::{Index, Part, Patch};
 
@@ -19,13 +20,14 @@ pub struct Release<'a> {
     inherited: Vec<Patch>,
     parts: Vec<(Part, PathBuf)>,
     folder: TempDir,
+    encryption: Option<Derivation>,
     report: Report<'a>,
 }
 
 impl<'a> Release<'a> {
     /// Makes the full title, in a new folder inside `spool`.
     pub fn new(name: &Name, build: &'a Build, spool: &Path, report: Report<'a>) -> Result<Self> {
-        Self::make(name, build, (spool, false), report)
+        Self::make(name, build, (spool, None), report)
     }
 
     /// The same for a preload, whose full title and patches are encrypted. Their keys are in the
@@ -36,13 +38,33 @@ impl<'a> Release<'a> {
         spool: &Path,
         report: Report<'a>,
     ) -> Result<Self> {
-        Self::make(name, build, (spool, true), report)
+        Self::make(name, build, (spool, Some(Derivation::FromBytes)), report)
+    }
+
+    /// Makes again the full title of a build that has been published, which `is_listed` knows.
+    pub fn again(
+        (name, is_preload): (&Name, bool),
+        is_listed: impl Fn(&Part) -> bool,
+        build: &'a Build,
+        spool: &Path,
+        report: Report<'a>,
+    ) -> Result<Self> {
+        let ways = [None, Some(Derivation::FromBytes), Some(Derivation::FromHash)];
+        for encryption in ways.into_iter().filter(|it| it.is_some() == is_preload) {
+            let release = Self::make(name, build, (spool, encryption), report)?;
+            if is_listed(&release.index.full) {
+                return Ok(release);
+            }
+        }
+        let why =
+            "it was published with other files, or by a version that packs them differently".into();
+        Err(Error::Forbidden { path: name.to_string(), why })
     }
 
     fn make(
         name: &Name,
         build: &'a Build,
-        (spool, is_encrypted): (&Path, bool),
+        (spool, encryption): (&Path, Option<Derivation>),
         report: Report<'a>,
     ) -> Result<Self> {
         if name.as_str().len() > Part::MAX_OWNER_BYTES || name.is_part() {
@@ -55,12 +77,12 @@ impl<'a> Release<'a> {
         let folder = TempDir::with_prefix_in("build-", spool);
         let folder = folder.map_err(cant("write in", spool.display()))?;
         let path = folder.path().join("full");
-        let full = packer::write(None, (build, name), (&path, is_encrypted), report)?;
+        let full = packer::write(None, (build, name), (&path, encryption), report)?;
         let parts = vec![(full.clone(), path)];
         let (patches, earlier) = Default::default();
         let index =
             Index { build: build.id(), size: build.size(), serial: 1, full, patches, earlier };
-        Ok(Self { build, index, inherited: Vec::new(), parts, folder, report })
+        Ok(Self { build, index, inherited: Vec::new(), parts, folder, encryption, report })
     }
 
     /// Puts this build after an earlier one, whose patches then lead consoles here too. Call it for
@@ -96,8 +118,8 @@ impl<'a> Release<'a> {
             return Ok(Some(0));
         }
         let path = self.folder.path().join(format!("patch-{}", self.parts.len()));
-        let is_encrypted = self.index.full.key.is_some() && to.id() == self.index.build;
-        let part = packer::write(Some(from), (to, owner), (&path, is_encrypted), self.report)?;
+        let encryption = self.encryption.filter(|_| to.id() == self.index.build);
+        let part = packer::write(Some(from), (to, owner), (&path, encryption), self.report)?;
         let length = part.length;
         if to.id() == self.index.build && length >= self.index.full.length {
             return fs::remove_file(&path).map(|()| None).map_err(cant("remove", path.display()));
@@ -111,6 +133,18 @@ impl<'a> Release<'a> {
     /// no console hears of a title that is not there.
     pub fn parts(&self) -> &[(Part, PathBuf)] {
         &self.parts
+    }
+
+    /// The index for a preview that is published already. It lacks any of its own patches that were not made again.
+    pub fn index_for(&self, preview: &Index) -> Index {
+        let with_key = |patch: &Patch| match patch.part.owner == self.index.full.owner {
+            true => {
+                self.index.patches.iter().find(|it| it.part.object == patch.part.object).cloned()
+            }
+            false => Some(patch.clone()),
+        };
+        let patches = preview.patches.iter().filter_map(with_key).collect();
+        Index { full: self.index.full.clone(), patches, ..preview.clone() }
     }
 
     /// What to publish under the build's own name.

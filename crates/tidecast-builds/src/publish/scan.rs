@@ -1,6 +1,6 @@
 //! Reads a studio's folder into a manifest.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 
@@ -15,6 +15,52 @@ pub struct Build {
     pub(super) manifest: Manifest,
     id: BuildId,
     omitted: Vec<String>,
+    listing: Listing,
+}
+
+/// What a folder held at one moment.
+pub struct Listing {
+    path: PathBuf,
+    entries: Vec<(String, Stat)>,
+    leaves_out: fn(&str) -> bool,
+}
+
+impl Listing {
+    /// Lists a folder, without the entries whose own names `leaves_out` picks, and all below those.
+    pub fn of(path: &Path, leaves_out: fn(&str) -> bool) -> Result<Self> {
+        let entries = list_all(&mut Folder::open(path)?, leaves_out)?;
+        Ok(Self { path: path.into(), entries, leaves_out })
+    }
+
+    /// The paths of all its entries, from the top of the folder.
+    pub fn paths(&self) -> impl Iterator<Item = &str> {
+        self.entries.iter().map(|(path, _)| path.as_str())
+    }
+
+    /// The whole paths of its regular files.
+    pub fn files(&self) -> impl Iterator<Item = PathBuf> {
+        let files = self.entries.iter().filter(|(_, stat)| matches!(stat, Stat::File(_)));
+        files.map(|(path, _)| self.path.join(path))
+    }
+
+    /// Fails with [`Error::InUse`] if a program has one of its files open for writing.
+    pub fn check_finished(&self) -> Result<()> {
+        let mut writers = Folder::open(&self.path)?.users().into_iter().filter(|it| it.is_writing);
+        match writers.find(|user| self.paths().any(|path| path == user.path)) {
+            Some(user) => Err(Error::InUse { path: user.path, program: user.program }),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails with [`Error::Changed`] if anything has been added, removed or written since.
+    pub fn check_unchanged(&self) -> Result<()> {
+        let now = Self::of(&self.path, self.leaves_out)?.entries;
+        let same = self.entries.iter().zip(&now).take_while(|(old, new)| old == new).count();
+        match [self.entries.get(same), now.get(same)].into_iter().flatten().map(|it| &it.0).min() {
+            Some(path) => Err(Error::Changed(path.clone())),
+            None => Ok(()),
+        }
+    }
 }
 
 /// What to do about symbolic links that lead out of the folder.
@@ -29,10 +75,14 @@ pub enum OutwardLinks {
 impl Build {
     /// Reads all of a folder, on all cores.
     pub fn scan(path: &Path, links: OutwardLinks, report: Report) -> Result<Self> {
-        let mut folder = Folder::open(path)?;
-        let mut found = list_all(&mut folder)?;
-        let omitted = if links == OutwardLinks::Omit { outward_links(&found) } else { Vec::new() };
-        found.retain(|(path, _)| omitted.binary_search(path).is_err());
+        Self::read(Listing::of(path, |_| false)?, links, report)
+    }
+
+    /// The same, of what a listing has.
+    pub fn read(listing: Listing, links: OutwardLinks, report: Report) -> Result<Self> {
+        let (folder, all) = (Folder::open(&listing.path)?, &listing.entries);
+        let omitted = if links == OutwardLinks::Omit { outward_links(all) } else { Vec::new() };
+        let found = Vec::from_iter(all.iter().filter(|it| omitted.binary_search(&it.0).is_err()));
 
         let size = |stat: &Stat| if let Stat::File(file) = stat { file.size } else { 0 };
         let pieces = Vec::from_iter(found.iter().flat_map(|(path, stat)| {
@@ -62,7 +112,7 @@ impl Build {
             draft.push(path, kind, own.expect("each piece was hashed"))?;
         }
         let manifest = draft.finish()?;
-        Ok(Self { folder, id: manifest.id(), manifest, omitted })
+        Ok(Self { folder, id: manifest.id(), manifest, omitted, listing })
     }
 
     /// Its identity.
@@ -80,37 +130,32 @@ impl Build {
         self.manifest.files().count()
     }
 
-    /// The paths of its regular files, from the top of the folder.
-    pub fn paths(&self) -> impl Iterator<Item = &str> {
-        self.manifest.files().map(|file| file.path)
+    /// What the folder held before it was read.
+    pub fn listing(&self) -> &Listing {
+        &self.listing
     }
 
     /// The links that [`OutwardLinks::Omit`] left out.
     pub fn omitted(&self) -> &[String] {
         &self.omitted
     }
-
-    /// Fails with [`Error::InUse`] if a program has one of its files open for writing.
-    pub fn check_finished(&self) -> Result<()> {
-        let mut writers = self.folder.reader().users().into_iter().filter(|user| user.is_writing);
-        match writers.find(|user| self.manifest.find(&user.path).is_some()) {
-            Some(user) => Err(Error::InUse { path: user.path, program: user.program }),
-            None => Ok(()),
-        }
-    }
 }
 
 /// Everything in the folder, in a manifest's order.
-fn list_all(folder: &mut Folder) -> Result<Vec<(String, Stat)>> {
+fn list_all(folder: &mut Folder, leaves_out: fn(&str) -> bool) -> Result<Vec<(String, Stat)>> {
     let (mut found, mut unlisted) = (Vec::new(), vec![String::new()]);
     while let Some(parent) = unlisted.pop() {
-        for name in folder.list(&parent)? {
+        for name in folder.list(&parent)?.into_iter().filter(|name| !leaves_out(name)) {
             let path = join(&parent, &name);
             let why = match folder.stat(&path)? {
                 None if name.contains(char::REPLACEMENT_CHARACTER) => "its name is not UTF-8",
                 None => return Err(Error::Changed(path)),
                 Some(Stat::Special) => "it is not a file, a folder or a link to a path in UTF-8",
-                Some(stat) => {
+                Some(mut stat) => {
+                    if let Stat::File(file) = &mut stat {
+                        // This changes by itself, as the file is written back.
+                        file.allocated = 0;
+                    }
                     unlisted.extend(matches!(stat, Stat::Folder(_)).then(|| path.clone()));
                     found.push((path, stat));
                     continue;

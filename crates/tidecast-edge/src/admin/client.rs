@@ -1,6 +1,6 @@
 //! The operator's side.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,13 +23,13 @@ use tokio::time::{sleep, timeout};
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if};
 use super::maintenance::Locks;
 use super::protocol::{
-    Branches, Detail, Done, Edited, Failure, Head, Lockout, Network, Passed, Recognised, Report,
-    Request, Revocations, TimeOfDay, Titles, TrustedKeys,
+    Branches, Detail, Done, Edited, Failure, Head, Lockout, Network, Passed, Prepared, Recognised,
+    Report, Request, Revocations, TimeOfDay, Titles, TrustedKeys,
 };
 use super::roster::Roster;
 use super::{
-    Error, Health, Progress, PublishOptions, Published, Seed, Seeded, Status, Step, TitleStatus,
-    certificates, history, publish, seeding, status,
+    BuildIndex, Error, Health, Progress, PublishOptions, Published, Seed, Seeded, Status, Step,
+    TitleStatus, certificates, history, publish, seeding, status,
 };
 
 /// The most consoles in one edit. So many of the longest names fit one message.
@@ -176,8 +176,28 @@ impl Client {
         options: PublishOptions,
         progress: &mut dyn FnMut(Progress),
     ) -> Result<Published, Error> {
-        let options = (options, self.stamp()?);
+        let options = (options, None, self.stamp()?);
         self.runtime.block_on(publish::file(&self.fleet, file, expected, name, options, progress))
+    }
+
+    /// Publishes a file that is a build's index or preview. An index opens the parts that came before it.
+    pub fn publish_index(
+        &self,
+        (file, index): (&Path, BuildIndex),
+        name: Name,
+        release_at: Option<u64>,
+    ) -> Result<Published, Error> {
+        // Consoles fetch it by unicast.
+        let options =
+            (PublishOptions { channels: Some(1), release_at }, Some(index), self.stamp()?);
+        self.runtime.block_on(publish::file(&self.fleet, file, None, name, options, &mut |_| {}))
+    }
+
+    /// The bytes of an index or a preview, if the history keeps them. It may be withdrawn or lost.
+    pub fn kept_index(&self, title: &TitleStatus) -> Result<Option<Vec<u8>>, Error> {
+        let (name, length) = (title.name.clone(), title.bytes);
+        let Prepared { index, .. } = self.ask(Request::Prepare { name, length, channels: None })?;
+        Ok(index.map(Vec::from))
     }
 
     /// Publishes an object that one edge at least has, as after [`tidecast_store::import`].
@@ -225,7 +245,12 @@ impl Client {
 
     /// The map of the provider's network that is in effect.
     pub fn network(&self) -> Result<Arc<NetworkMap>, Error> {
-        self.ask(Request::Network {}).map(|Network { map }| map)
+        self.ask(Request::Network { committed: false }).map(|Network { map }| map)
+    }
+
+    /// The map that was set last, though it may wait for the archive.
+    pub fn committed_network(&self) -> Result<Arc<NetworkMap>, Error> {
+        self.ask(Request::Network { committed: true }).map(|Network { map }| map)
     }
 
     /// Replaces the map. Downloads in progress follow it within a second.
@@ -235,12 +260,17 @@ impl Client {
 
     /// The keys that may sign consoles' tokens.
     pub fn token_keys(&self) -> Result<TokenKeys, Error> {
-        self.ask(Request::TokenKeys {}).map(|TrustedKeys { keys }| keys)
+        self.ask(Request::TokenKeys { committed: false }).map(|TrustedKeys { keys }| keys)
     }
 
-    /// The same before a ban, which no one edge may hold up.
+    /// The same, with those that wait for the archive.
+    pub fn committed_token_keys(&self) -> Result<TokenKeys, Error> {
+        self.ask(Request::TokenKeys { committed: true }).map(|TrustedKeys { keys }| keys)
+    }
+
+    /// The same before a revocation, which waits for a fleet that is down.
     pub fn token_keys_patiently(&self) -> Result<TokenKeys, Error> {
-        self.ask_all(Request::TokenKeys {}).map(|TrustedKeys { keys }| keys)
+        self.ask_all(Request::TokenKeys { committed: true }).map(|TrustedKeys { keys }| keys)
     }
 
     /// Whether a key that a [`KeySearch`](tidecast_trust::KeySearch) found is trusted to sign tokens.
@@ -283,7 +313,7 @@ impl Client {
 
     /// Every title, withdrawn ones too, by name.
     pub fn list(&self) -> Result<Vec<TitleStatus>, Error> {
-        let Titles { titles } = self.ask(Request::Titles {})?;
+        let Titles { titles } = self.ask(Request::Titles { committed: false, of: None })?;
         // Any edge can count its copies, but only a majority can say what is published.
         let counted = self.status().titles;
         let with_copies = |title: TitleStatus| {
@@ -301,6 +331,15 @@ impl Client {
         Ok(titles.into_iter().map(with_copies).collect())
     }
 
+    /// Every title, or one and its parts, with the changes that wait for the archive. Copies are not counted.
+    pub fn committed_titles(&self, of: Option<&Name>) -> Result<Vec<TitleStatus>, Error> {
+        let Titles { mut titles } =
+            self.ask(Request::Titles { committed: true, of: of.cloned() })?;
+        // An edge of 0.5 sends them all.
+        titles.retain(|title| of.is_none_or(|of| title.name.whole() == of.as_str()));
+        Ok(titles)
+    }
+
     /// Whether its certificate is a studio's, which sees only its own titles and branches.
     pub fn is_studio(&self) -> bool {
         publish::is_studio(&self.fleet)
@@ -308,7 +347,14 @@ impl Client {
 
     /// The branches, each with the moves whose times have come among its builds.
     pub fn branches(&self) -> Result<BTreeMap<Name, Branch>, Error> {
-        self.ask(Request::Branches {}).map(|Branches { branches }| branches)
+        self.ask(Request::Branches { committed: false }).map(|it: Branches| it.branches)
+    }
+
+    /// The same with the moves that wait for the archive, and the branches whose last such move is a rollback.
+    pub fn committed_branches(&self) -> Result<(BTreeMap<Name, Branch>, BTreeSet<Name>), Error> {
+        let Branches { branches, rolling_back } =
+            self.ask(Request::Branches { committed: true })?;
+        Ok((branches, rolling_back))
     }
 
     /// Moves a branch, in place of any move that was still to come. With `None`, removes it.

@@ -3,6 +3,7 @@
 //! Each command connects afresh: a handshake is cheap, and a kept connection may lead to a dead edge.
 
 use std::collections::BTreeSet;
+use std::ops::ControlFlow::{Break, Continue};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -86,6 +87,7 @@ pub(super) async fn ask_edge<T: DeserializeOwned>(
 }
 
 /// Asks the first edge to say that it is ready, and the next whenever that comes to nothing.
+/// An [urgent](Request::is_urgent) request goes to each edge as soon as it says so.
 pub(super) async fn ask_fleet<T: DeserializeOwned>(
     fleet: &FleetDir,
     request: &Request,
@@ -93,7 +95,7 @@ pub(super) async fn ask_fleet<T: DeserializeOwned>(
     ask_fleet_if(fleet, request, || async { Ok(()) }).await
 }
 
-/// The same, with a check between each connection and its request.
+/// The same, with a check between each connection and a request that is not urgent.
 pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<(), Error>>>(
     fleet: &FleetDir,
     request: &Request,
@@ -112,7 +114,11 @@ pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<
         };
         let ready = async {
             let link = link.map(Link).map_err(failure)?;
-            link.ask(&Request::Ready {}, wait).await.map(|Done {}| link)
+            let Done {} = link.ask(&Request::Ready {}, wait).await?;
+            Ok(match request.is_urgent() {
+                true => Break(link.ask(request, FLEET_WAIT).await?),
+                false => Continue(link),
+            })
         };
         (edge, presence, ready.await)
     };
@@ -124,7 +130,8 @@ pub(super) async fn ask_fleet_if<T: DeserializeOwned, F: Future<Output = Result<
         timeout_at(started + FLEET_WAIT, probes.next()).await
     {
         let outcome = match ready {
-            Ok(link) => {
+            Ok(Break(answer)) => Ok(answer),
+            Ok(Continue(link)) => {
                 check().await?;
                 link.ask(request, FLEET_WAIT).await
             }

@@ -24,7 +24,7 @@ pub use disk_faults::watch_disk;
 pub use history::check_archive_of;
 pub use maintenance::Step;
 pub(crate) use protocol::WORST_LINKS;
-pub use protocol::{PublishOptions, TimeOfDay};
+pub use protocol::{BuildIndex, PublishOptions, TimeOfDay};
 pub use publish::{Progress, Published, Stage};
 pub use report::{EdgeReport, Health, TitleStatus};
 pub use seeding::{Seed, Seeded};

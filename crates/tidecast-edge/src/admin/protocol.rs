@@ -4,7 +4,7 @@
 //! stays possible, every call and answer is a struct, and a new field must have a default.
 //! `docs/internals/fleet.md` has the layouts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -28,7 +28,8 @@ pub(crate) const WORST_LINKS: usize = 50;
 
 /// Every call is safe to repeat. Each comment names the `T` of its [`Answer`].
 ///
-/// A call that edits the catalogue has a [`Stamp`], which says what its command knew.
+/// A call that edits the catalogue has a [`Stamp`], which says what its command knew. A read with
+/// `committed` also shows the changes that wait for the archive, as a command that changes things must see them.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Request {
     /// [`Done`], if the edge is current, and in touch with a leader.
@@ -54,13 +55,22 @@ pub(super) enum Request {
     /// [`Done`], once the edge has synced that it refuses every earlier archive.
     LeaveArchive { next: ArchiveId },
     /// [`Titles`].
-    Titles {},
+    Titles {
+        #[serde(default)]
+        committed: bool,
+        /// Only this title and its parts.
+        #[serde(default)]
+        of: Option<Name>,
+    },
     /// [`Report`], with only what a studio may know.
     Figures {},
     /// [`Copies`].
     Copies { edges: Vec<EdgeId> },
     /// [`Branches`].
-    Branches {},
+    Branches {
+        #[serde(default)]
+        committed: bool,
+    },
     /// [`Done`]. With no move, the branch is removed.
     SetBranch { stamp: Stamp, name: Name, to: Option<Move> },
     /// [`Passed`]. Passes with the same `serial` have the same identity.
@@ -76,7 +86,14 @@ pub(super) enum Request {
     /// [`Done`], if the edge has the whole object. It then keeps it for long enough to be listed.
     Keep { layout: Layout },
     /// [`Listed`].
-    Publish { stamp: Stamp, name: Name, layout: Layout, options: PublishOptions },
+    Publish {
+        stamp: Stamp,
+        name: Name,
+        layout: Layout,
+        options: PublishOptions,
+        #[serde(default)]
+        index: Option<BuildIndex>,
+    },
     /// [`TitleStatus`].
     Reschedule { stamp: Stamp, name: Name, release_at: u64 },
     /// [`Done`].
@@ -110,11 +127,17 @@ pub(super) enum Request {
     /// [`Done`], once the fleet has a leader.
     ContinueWithout { edges: Vec<EdgeId> },
     /// [`Network`].
-    Network {},
+    Network {
+        #[serde(default)]
+        committed: bool,
+    },
     /// [`Done`].
     SetNetwork { stamp: Stamp, map: Arc<NetworkMap> },
     /// [`TrustedKeys`].
-    TokenKeys {},
+    TokenKeys {
+        #[serde(default)]
+        committed: bool,
+    },
     /// [`Recognised`]. The signature is from a [`KeySearch`](tidecast_trust::KeySearch).
     IsByTokenKey { signature: Bytes },
     /// [`Done`].
@@ -135,9 +158,9 @@ impl Request {
                 | Self::Report { .. }
                 | Self::Figures {}
                 | Self::Copies { .. }
-                | Self::Titles {}
-                | Self::Network {}
-                | Self::TokenKeys {}
+                | Self::Titles { .. }
+                | Self::Network { .. }
+                | Self::TokenKeys { .. }
                 | Self::Hold { .. }
                 | Self::Upload { .. }
                 | Self::Keep { .. }
@@ -158,17 +181,35 @@ impl Request {
     pub fn reads_catalogue(&self) -> bool {
         matches!(
             self,
-            Self::Titles {}
-                | Self::Branches {}
+            Self::Titles { .. }
+                | Self::Branches { .. }
                 | Self::SetBranch { .. }
                 | Self::Pass { .. }
-                | Self::Network {}
-                | Self::TokenKeys {}
+                | Self::Network { .. }
+                | Self::TokenKeys { .. }
                 | Self::IsByTokenKey { .. }
                 | Self::Prepare { .. }
                 | Self::HasEdited { .. }
                 | Self::IsRevoked { .. }
                 | Self::Confirmed { .. }
+        )
+    }
+
+    /// Whether it may take access away, or comes before such a call. It then goes to every edge at once,
+    /// since one that has just been cut off still says that it is ready.
+    pub fn is_urgent(&self) -> bool {
+        matches!(
+            self,
+            Self::Head {}
+                | Self::TimeOfDay {}
+                | Self::Branches { .. }
+                | Self::TokenKeys { .. }
+                | Self::HasEdited { .. }
+                | Self::SetBranch { .. }
+                | Self::Reschedule { .. }
+                | Self::Withdraw { .. }
+                | Self::RemoveTokenKey { .. }
+                | Self::RevokeCertificates { .. }
         )
     }
 
@@ -256,6 +297,9 @@ pub(super) struct Copies {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Branches {
     pub branches: BTreeMap<Name, Branch>,
+    /// Those whose last move is a rollback that waits for the archive.
+    #[serde(default)]
+    pub rolling_back: BTreeSet<Name>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -295,6 +339,9 @@ pub(super) struct Prepared {
     pub edges: Vec<EdgeId>,
     /// The title, if the name has been published before.
     pub existing: Option<TitleStatus>,
+    /// Its bytes, if it is an index or a preview that the history keeps.
+    #[serde(default)]
+    pub index: Option<Bytes>,
     /// The revoked certificates that a majority knows of, in PEM. No edge that has one may get the object.
     pub revoked: String,
 }
@@ -376,4 +423,15 @@ pub struct PublishOptions {
     /// Seconds since 1970 before which consoles are told to come back. Without it, a title that
     /// is or was published keeps the time that it has.
     pub release_at: Option<u64>,
+}
+
+/// What a publisher says of a title that is a build's index or preview.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BuildIndex {
+    /// The title's bytes, which the history keeps.
+    pub bytes: Bytes,
+    /// The parts that it names. Any others that a new build has are left over, and are withdrawn.
+    pub parts: BTreeSet<Name>,
+    /// Whether a build that is new or withdrawn is to wait for a branch.
+    pub hold: bool,
 }

@@ -18,7 +18,7 @@ use tidecast_wire::layout::Layout;
 use tokio::time::timeout;
 
 use super::link::ask_fleet;
-use super::protocol::{Evidence, Listed, Prepared, PublishOptions, Request};
+use super::protocol::{BuildIndex, Evidence, Listed, Prepared, PublishOptions, Request};
 use super::spread::{Spread, is_kept};
 use super::{Error, TitleStatus};
 
@@ -64,7 +64,7 @@ pub(super) async fn file(
     path: &Path,
     expected: Option<ObjectId>,
     name: Name,
-    (options, stamp): (PublishOptions, Stamp),
+    (options, index, stamp): (PublishOptions, Option<BuildIndex>, Stamp),
     progress: &mut dyn FnMut(Progress),
 ) -> Result<Published, Error> {
     let length = SourceFile::length(path)?;
@@ -74,7 +74,7 @@ pub(super) async fn file(
     if let Some(expected) = expected.filter(|expected| *expected != found) {
         return Err(Error::UnexpectedHash { expected, found, length });
     }
-    publish.finish(stamp, source.layout(), Some(&source), progress).await
+    publish.finish((stamp, index), source.layout(), Some(&source), progress).await
 }
 
 pub(super) async fn held(
@@ -84,7 +84,7 @@ pub(super) async fn held(
     (options, stamp): (PublishOptions, Stamp),
 ) -> Result<Published, Error> {
     let publish = Publish::prepare(fleet, name, layout.length(), options).await?;
-    publish.finish(stamp, layout, None, &mut |_| {}).await
+    publish.finish((stamp, None), layout, None, &mut |_| {}).await
 }
 
 pub(super) fn is_studio(fleet: &FleetDir) -> bool {
@@ -147,7 +147,7 @@ impl Publish {
 
     async fn finish(
         self,
-        stamp: Stamp,
+        (stamp, index): (Stamp, Option<BuildIndex>),
         layout: Layout,
         source: Option<&SourceFile>,
         progress: &mut dyn FnMut(Progress),
@@ -171,8 +171,13 @@ impl Publish {
             spread = start(&self.prepared.edges);
             held_by = spread.to_majority(source, progress).await?;
         }
-        let request =
-            Request::Publish { stamp, name: self.name.clone(), layout, options: self.options };
+        let request = Request::Publish {
+            stamp,
+            name: self.name.clone(),
+            layout,
+            options: self.options,
+            index,
+        };
         let Listed { title, edges } = ask_fleet(&self.fleet, &request).await?;
         let title = as_asked(title, self.options)?;
         // The edges may have changed meanwhile, or the command may have been paused again.

@@ -81,6 +81,9 @@ pub enum Health {
 pub struct TitleStatus {
     /// Its name.
     pub name: Name,
+    /// Its place in the order of publishing. Only a list of committed titles has this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub number: Option<u32>,
     /// Its object's BLAKE3 hash, in hex.
     pub object: String,
     /// The object's length.
@@ -256,6 +259,7 @@ impl TitleStatus {
     pub(super) fn new(name: Name, title: &Title) -> Self {
         Self {
             name,
+            number: None,
             object: title.layout.object().to_string(),
             bytes: title.layout.length(),
             channels: title.plan.groups(),

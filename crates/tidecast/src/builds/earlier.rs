@@ -1,6 +1,7 @@
 //! Finds the builds to make patches from, and gets their files.
 
 use std::cmp::Reverse;
+use std::collections::HashSet;
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -8,15 +9,17 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tidecast_builds::{Build, Error, Index, Install, OutwardLinks, Report};
+use tidecast_builds::{Build, BuildId, Error, Index, Install, OutwardLinks, Report};
 use tidecast_console::{Event, Name, Options, Refusal};
-use tidecast_edge::admin::{Client, TitleStatus};
+use tidecast_edge::admin::{self, Client, TitleStatus};
 use tidecast_fabric::FabricSockets;
 use tidecast_trust::FleetDir;
 use tidecast_wire::catalogue::Branch;
 
 use super::FolderOptions;
 use crate::note;
+use crate::studios::Studios;
+use crate::titles::seconds;
 
 /// How many of the newest builds get a patch of their own, whether or not players are on them.
 const NEWEST: usize = 3;
@@ -27,7 +30,11 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Shelf<'a> {
     fleet: FleetDir,
     client: &'a Client,
-    titles: &'a [TitleStatus],
+    /// As edges serve them.
+    titles: Vec<TitleStatus>,
+    /// With the changes that wait for the archive, in order of name.
+    committed: Vec<TitleStatus>,
+    studios: Studios,
     /// In Unix seconds.
     now: u64,
     /// Each earlier build is installed here in turn, so all but the first come as patches.
@@ -40,6 +47,15 @@ pub struct Base {
     local: Option<(String, Build)>,
 }
 
+/// What the fleet has of a build that is published again, none of which can ever change.
+pub enum Own {
+    Index(Index),
+    /// That of a preload which was interrupted before its index.
+    Preview(Index),
+    /// Version 0.5 has freed or lost the index, so this publish must happen to make the same.
+    OnlyHash,
+}
+
 #[derive(Clone)]
 pub struct Known {
     pub name: Name,
@@ -50,33 +66,25 @@ pub struct Known {
 }
 
 impl<'a> Shelf<'a> {
-    pub fn new(
-        fleet: FleetDir,
-        client: &'a Client,
-        (titles, now): (&'a [TitleStatus], u64),
-        spool: &Path,
-    ) -> Self {
-        Self { fleet, client, titles, now, folder: spool.join("earlier") }
+    pub fn new(fleet: FleetDir, client: &'a Client, spool: &Path) -> Result<Self> {
+        let (titles, committed) = (client.list()?, client.committed_titles(None)?);
+        let (studios, now) = (Studios::known_to(&fleet)?, seconds(client.time_of_day()?.earliest));
+        Ok(Self { fleet, client, titles, committed, studios, now, folder: spool.join("earlier") })
     }
 
-    /// The bases for a new build, the newest first. `own` is its index, if it has been published before.
-    pub fn bases(
-        &self,
-        (name, own): (&Name, Option<&Index>),
-        choices: &FolderOptions,
-        report: Report,
-    ) -> Result<Vec<Base>> {
+    /// The bases for a new build, the newest first.
+    pub fn bases(&self, name: &Name, choices: &FolderOptions, report: Report) -> Result<Vec<Base>> {
         if choices.no_patches {
             return Ok(Vec::new());
         }
         let earlier = self
-            .series_before(name, own)
+            .series_before(name)
             .context("can't read the earlier builds. --no-patches does without them")?;
         let mut bases = match &choices.from[..] {
             [] => Vec::from_iter(closest(earlier, name).into_iter().map(Base::on_fleet)),
             named => {
                 let base = |from: &String| {
-                    let base = self.named(from, &earlier, choices, report);
+                    let base = self.named((name, from), &earlier, choices, report);
                     base.with_context(|| format!("can't patch from {from}"))
                 };
                 named.iter().map(base).collect::<Result<_>>()?
@@ -97,9 +105,39 @@ impl<'a> Shelf<'a> {
         Ok(bases)
     }
 
+    /// Those of a published build's bases that are still to be had, whatever has happened to the branches since.
+    pub fn bases_of(&self, own: &Index, choices: &FolderOptions, report: Report) -> Vec<Base> {
+        if choices.no_patches {
+            return Vec::new();
+        }
+        let name = &own.full.owner;
+        let is_named = |title: &TitleStatus| own.earlier.iter().any(|it| it.1.owner == title.name);
+        let likely = self.builds().filter(|it| is_named(it) || self.may_follow(name, &it.name));
+        let earlier = Vec::from_iter(likely.filter_map(|title| self.known(title).ok()));
+        let named = choices.from.iter();
+        let named =
+            named.filter_map(|from| self.named((name, from), &earlier, choices, report).ok());
+        let (mut bases, mut taken) = (Vec::new(), HashSet::new());
+        for mut base in named.chain(earlier.iter().cloned().map(Base::on_fleet)) {
+            let id = base.id();
+            let mut takes = |from, owner: &Name| {
+                let patch =
+                    own.patches.iter().find(|it| it.from == from && it.part.owner == *owner);
+                patch.is_some_and(|patch| taken.insert(patch.part.name()))
+            };
+            base.known
+                .iter_mut()
+                .for_each(|known| known.is_current = takes(own.build, &known.name));
+            if takes(id, name) || base.is_current() {
+                bases.push(base);
+            }
+        }
+        bases
+    }
+
     fn named(
         &self,
-        from: &str,
+        (new, from): (&Name, &str),
         earlier: &[Known],
         choices: &FolderOptions,
         report: Report,
@@ -111,6 +149,11 @@ impl<'a> Shelf<'a> {
             let title = self.builds().find(|title| title.name.as_str() == name);
             let title = title
                 .context("it is neither a folder nor a live build, nor a branch that names one")?;
+            ensure!(
+                self.studios.owner(&title.name) == self.studios.owner(new),
+                "{} and {new} don't belong to the same studio",
+                title.name
+            );
             return self.known(title).map(Base::on_fleet);
         }
         let old = choices.scan(from.as_ref(), report)?;
@@ -133,45 +176,81 @@ impl<'a> Shelf<'a> {
         if let Some((_, build)) = base.local {
             return Ok(build);
         }
-        let name = base.known.expect("it is one or the other").name;
+        let Known { name, index, .. } = base.known.expect("it is one or the other");
         note!("Downloading {name}, to make a patch from it");
         self.as_console(&name, |install, events| install.replacing().run(&self.folder, events))?;
-        Ok(Build::scan(&self.folder, OutwardLinks::Refuse, report)?)
+        let build = Build::scan(&self.folder, OutwardLinks::Refuse, report)?;
+        ensure!(
+            build.id() == index.build,
+            "the spool's disk does not keep its names or permissions, so no player could use the patch. \
+             --spool names another folder"
+        );
+        Ok(build)
     }
 
-    /// The builds whose names start like `name` and that came before it, the newest first.
-    fn series_before(&self, name: &Name, own: Option<&Index>) -> Result<Vec<Known>> {
-        let alike = self.builds().filter(|it| stem(&it.name) == stem(name) && it.name != *name);
+    /// The builds that `name` may follow, the newest first.
+    fn series_before(&self, name: &Name) -> Result<Vec<Known>> {
+        let alike = self.builds().filter(|title| self.may_follow(name, &title.name));
         let mut series = alike.map(|title| self.known(title)).collect::<Result<Vec<_>>>()?;
-        series.retain(|known| own.is_none_or(|own| known.index.serial < own.serial));
-        series.sort_by_key(|known| Reverse((known.index.serial, known.name.clone())));
+        // An edge of 0.5 gives no numbers.
+        let number = |known: &Known| self.committed(&known.name).and_then(|title| title.number);
+        series
+            .sort_by_key(|known| Reverse((number(known), known.index.serial, known.name.clone())));
         Ok(series)
     }
 
-    /// The index of `name`, if that is a live build. It must then be this one.
-    pub fn published(&self, name: &Name, build: &Build) -> Result<Option<Index>> {
-        if self.builds().all(|title| title.name != *name) {
-            return Ok(None);
+    fn may_follow(&self, name: &Name, other: &Name) -> bool {
+        other != name && stem(other) == stem(name) && self.studios.are_alike(name, other)
+    }
+
+    /// What `name` is bound to, even if it is withdrawn or lost. That must then be this build.
+    pub fn published(&self, name: &Name, build: &Build, is_preload: bool) -> Result<Option<Own>> {
+        let preview = name.preview().and_then(|preview| self.committed(&preview));
+        let Some(title) = self.committed(name).or(preview) else { return Ok(None) };
+        if !self
+            .committed
+            .iter()
+            .any(|part| part.name.is_part() && part.name.whole() == name.as_str())
+        {
+            let TitleStatus { name, object, .. } = title.clone();
+            return Err(admin::Error::NameTaken { name, object }.into());
         }
-        let index = self.index(name)?;
+        ensure!(
+            preview.is_some() == is_preload,
+            "{name} was published before, and can't change whether it is a preload"
+        );
+        let Some(index) = self.index(title)? else { return Ok(Some(Own::OnlyHash)) };
         ensure!(index.build == build.id(), "{name} is already the build {}", index.build);
-        Ok(Some(index))
+        ensure!(index.full.owner == *name, "{name} is a copy of the index of {}", index.full.owner);
+        Ok(Some(if title.name == *name { Own::Index(index) } else { Own::Preview(index) }))
+    }
+
+    pub fn committed(&self, name: &Name) -> Option<&TitleStatus> {
+        let at = self.committed.binary_search_by(|title| title.name.cmp(name));
+        at.ok().map(|at| &self.committed[at])
     }
 
     fn builds(&self) -> impl Iterator<Item = &TitleStatus> {
         let parts = self.titles.iter().filter(|title| title.name.is_part());
-        let owners: std::collections::HashSet<_> = parts.map(|part| part.name.whole()).collect();
+        let owners: HashSet<_> = parts.map(|part| part.name.whole()).collect();
         let live = self.titles.iter().filter(|title| !title.withdrawn && !title.lost);
         live.filter(move |title| owners.contains(title.name.as_str()))
     }
 
     fn known(&self, title: &TitleStatus) -> Result<Known> {
         let (name, is_held) = (title.name.clone(), title.release_at > Some(self.now));
-        Ok(Known { index: self.index(&name)?, name, is_held, is_current: false })
+        let index = self.index(title)?.with_context(|| format!("{name} is not served"))?;
+        Ok(Known { index, name, is_held, is_current: false })
     }
 
-    fn index(&self, name: &Name) -> Result<Index> {
-        self.as_console(name, Install::look_up)
+    /// From the history, or else from the edges' stores, if they have it.
+    fn index(&self, title: &TitleStatus) -> Result<Option<Index>> {
+        if let Some(bytes) = self.client.kept_index(title)? {
+            return Ok(Some(Index::decode(&bytes)?));
+        }
+        let is_served =
+            self.titles.iter().any(|it| it.name == title.name && !it.withdrawn && !it.lost);
+        is_served.then(|| self.as_console(&title.name, Install::look_up)).transpose()
     }
 
     /// Unlike a player's console, it need not wait for a release, and does not wait for a fleet that is down.
@@ -222,6 +301,13 @@ impl<'a> Shelf<'a> {
 impl Base {
     fn on_fleet(known: Known) -> Self {
         Self { known: Some(known), local: None }
+    }
+
+    fn id(&self) -> BuildId {
+        let local = self.local.as_ref().map(|(_, build)| build.id());
+        local
+            .or(self.known.as_ref().map(|known| known.index.build))
+            .expect("it is one or the other")
     }
 
     fn is_current(&self) -> bool {

@@ -1,28 +1,28 @@
 //! `tidecast publish FOLDER`: makes a build's titles, and puts them on the fleet.
 
 mod earlier;
+mod folder;
+pub mod parts;
 mod spool;
 mod summary;
+mod upload;
 
-use std::fs;
-use std::path::Path;
 use std::sync::Mutex;
-use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use tidecast_builds::{Build, Error, Index, OutwardLinks, Part, Release, Report, Task};
-use tidecast_edge::admin::{self, Client, PublishOptions, Published, TitleStatus};
+use tidecast_builds::{Part, Release, Report, Task};
+use tidecast_edge::admin::{Client, PublishOptions};
 use tidecast_fleet::HELD;
-use tidecast_wire::ids::{Name, ObjectId};
+use tidecast_wire::ids::Name;
 
-use self::earlier::Shelf;
+use self::earlier::{Own, Shelf};
 use self::spool::Spool;
 use self::summary::{Download, Summary};
 use crate::meter::Meter;
-use crate::output::counted;
-use crate::source::Source;
-use crate::{FleetOption, note, stray_keys};
+use crate::source::{Source, cant_write};
+use crate::titles::{now, state};
+use crate::{FleetOption, note};
 
 #[derive(Args)]
 #[command(next_help_heading = "For a folder")]
@@ -37,6 +37,12 @@ pub struct FolderOptions {
     /// Leave out symbolic links that lead out of the folder, which are otherwise refused
     #[arg(long)]
     omit_outward_links: bool,
+    /// Leave out folders such as .git, which are otherwise refused
+    #[arg(long)]
+    omit_version_control: bool,
+    /// Publish those folders too
+    #[arg(long, conflicts_with = "omit_version_control")]
+    keep_version_control: bool,
     /// Keep it from players until a branch moves to it
     #[arg(long, conflicts_with_all = ["release_at", "release_in"])]
     hold: bool,
@@ -53,8 +59,7 @@ pub struct Publisher<'a> {
     pub source: &'a Source,
     pub name: &'a Name,
     pub options: PublishOptions,
-    /// Publishes one file.
-    pub put: &'a dyn Fn(&Path, &Name, PublishOptions) -> Result<Published>,
+    pub client: &'a Client,
 }
 
 impl FolderOptions {
@@ -63,24 +68,17 @@ impl FolderOptions {
         let is_given = !self.from.is_empty()
             || self.no_patches
             || self.omit_outward_links
+            || self.omit_version_control
+            || self.keep_version_control
             || self.hold
             || self.preload
             || self.dry_run;
         ensure!(
             source.folder().is_some() || !is_given,
-            "--from, --no-patches, --omit-outward-links, --hold, --preload and --dry-run are for a folder, and {source} is none"
+            "--from, --no-patches, --omit-outward-links, --omit-version-control, --keep-version-control, \
+             --hold, --preload and --dry-run are for a folder, and {source} is none"
         );
         Ok(source.folder().is_some())
-    }
-
-    fn scan(&self, folder: &Path, report: Report) -> Result<Build> {
-        let links = if self.omit_outward_links { OutwardLinks::Omit } else { OutwardLinks::Refuse };
-        match Build::scan(folder, links, report) {
-            Err(error @ Error::LinkLeadsOut { .. }) => {
-                bail!("{error}. --omit-outward-links leaves such links out")
-            }
-            build => Ok(build?),
-        }
     }
 }
 
@@ -91,38 +89,53 @@ impl Publisher<'_> {
     }
 
     fn publish(&self, choices: &FolderOptions) -> Result<Summary> {
-        let client = self.fleet.client()?;
-        let (titles, now) =
-            (client.list()?, client.time_of_day()?.earliest.duration_since(UNIX_EPOCH)?.as_secs());
         let meter = Mutex::new(Meter::new());
         let report: Report = &|task, done, total| {
             if let Ok(mut meter) = meter.try_lock() {
                 meter.show(done, total, describe(task).into());
             }
         };
-        let build = self.read_folder(&client, choices, report)?;
-        let spool = Spool::new(&self.source.spool_folder()?)?;
-        let shelf = Shelf::new(self.fleet.open()?, &client, (&titles, now), spool.path());
-        let own = shelf.published(self.name, &build)?;
-        ensure!(
-            own.as_ref().is_none_or(|own| own.full.key.is_some() == choices.preload),
-            "{} was published before, and can't change whether it is a preload",
-            self.name
-        );
-        let bases = shelf.bases((self.name, own.as_ref()), choices, report)?;
-
-        let make = if choices.preload { Release::encrypted } else { Release::new };
-        let mut release = make(self.name, &build, spool.path(), report)?;
+        let build = self.read_folder(choices, report)?;
+        let parent = self.source.spool_folder()?;
+        let spool = Spool::new(&parent).with_context(|| cant_write(&parent))?;
+        let shelf = Shelf::new(self.fleet.open()?, self.client, spool.path())?;
+        let own = shelf.published(self.name, &build, choices.preload)?;
+        let bases = match &own {
+            Some(Own::Index(own) | Own::Preview(own)) => shelf.bases_of(own, choices, report),
+            Some(Own::OnlyHash) | None => shelf.bases(self.name, choices, report)?,
+        };
+        let mut release = match &own {
+            Some(_) => {
+                let is_listed = |part: &Part| shelf.committed(&part.name()).is_some();
+                Release::again(
+                    (self.name, choices.preload),
+                    is_listed,
+                    &build,
+                    spool.path(),
+                    report,
+                )?
+            }
+            None if choices.preload => Release::encrypted(self.name, &build, spool.path(), report)?,
+            None => Release::new(self.name, &build, spool.path(), report)?,
+        };
         let (mut patches, mut rollbacks) = (Vec::new(), Vec::new());
         for base in bases {
             let (from, known) = (base.to_string(), base.known.clone());
-            let old = shelf.open(base, report).with_context(|| format!("can't get {from}"))?;
+            let old = match shelf.open(base, report).with_context(|| format!("can't get {from}")) {
+                // A build can be published again without its patches.
+                Err(error) if own.is_some() => {
+                    note!("Warning: {error:#}");
+                    continue;
+                }
+                old => old?,
+            };
             match known {
                 // Neither its name nor its bytes may get out with this build.
                 Some(known) if known.is_held => release.come_after(&known.index),
                 Some(known) => {
                     release.follow(&known.index);
-                    if known.is_current {
+                    // A preload may be out on one branch, and still a secret on another.
+                    if known.is_current && known.index.full.key.is_none() {
                         let bytes = release.patch_back_to(&old, &known.name)?;
                         rollbacks.push(Download { build: from.clone(), bytes });
                     }
@@ -131,9 +144,25 @@ impl Publisher<'_> {
             }
             patches.push(Download { build: from, bytes: release.patch_from(&old)? });
         }
-        let index = own.unwrap_or_else(|| release.index());
-        let upload = || self.upload((&release, &index), choices, &titles, spool.path());
+        let index = match own {
+            Some(Own::Index(index)) => index,
+            Some(Own::Preview(preview)) => release.index_for(&preview),
+            Some(Own::OnlyHash) | None => release.index(),
+        };
+        let check = || self.check_unchanged(&build);
+        check()?;
+        let upload = || self.upload((&release, &index), choices, spool.path(), check);
         let published = (!choices.dry_run).then(upload).transpose()?;
+        if let Some(title) = published.as_ref().map(|published| &published.title)
+            && self.holds(choices)
+            && title.release_at != Some(HELD)
+        {
+            note!(
+                "Warning: {} was published before, and stays {}. To keep it from players, reschedule or withdraw it",
+                self.name,
+                state(title, now(self.client))
+            );
+        }
         Ok(Summary {
             name: self.name.clone(),
             build: build.id().to_string(),
@@ -145,98 +174,6 @@ impl Publisher<'_> {
             published,
         })
     }
-
-    fn read_folder(
-        &self,
-        client: &Client,
-        choices: &FolderOptions,
-        report: Report,
-    ) -> Result<Build> {
-        let Source { expect_hash, expect_size, unchecked, .. } = *self.source;
-        let folder = self.source.folder().context("it is gone")?.canonicalize()?;
-        let keys = self.fleet.open()?.path().canonicalize()?;
-        ensure!(
-            !keys.starts_with(&folder) && !folder.starts_with(&keys),
-            "it overlaps the fleet's folder, whose private keys every player would get"
-        );
-        let build = choices.scan(&folder, report)?;
-        stray_keys::check_build(self.fleet, client, build.paths().map(|it| folder.join(it)))?;
-        if let [first, ..] = build.omitted() {
-            let links = counted(build.omitted().len() as u64, "outward link");
-            note!("Left out {links}, such as {first:?}");
-        }
-        let (hash, size) = (ObjectId(build.id().0), build.size());
-        if let Some(expected) = expect_hash {
-            ensure!(hash == expected, "it is the build {hash}, and {expected} was expected");
-        } else if !unchecked {
-            ensure!(build.files() > 0, "it has no files. --unchecked publishes it all the same");
-            build.check_finished().context("it may not be whole. --unchecked takes that risk")?;
-            crate::source::writers::check_folder(&folder)?;
-        }
-        if let Some(expected) = expect_size {
-            ensure!(size == expected, "it has {size} bytes, and {expected} were expected");
-        }
-        Ok(build)
-    }
-
-    /// A repeat keeps the `index` that it had, and checks or mends the titles that this lists.
-    fn upload(
-        &self,
-        (release, index): (&Release, &Index),
-        choices: &FolderOptions,
-        titles: &[TitleStatus],
-        spool: &Path,
-    ) -> Result<Published> {
-        let listed = |name: &Name| titles.iter().find(|title| title.name == *name);
-        let release_at = match listed(self.name).cloned() {
-            Some(TitleStatus { name, object, .. })
-                if object != blake3::hash(&index.encode()).to_string() =>
-            {
-                return Err(admin::Error::NameTaken { name, object }.into());
-            }
-            Some(title) => self.options.release_at.or(title.release_at),
-            None => self.options.release_at.or((choices.hold || choices.preload).then_some(HELD)),
-        };
-        let is_listed =
-            |part: &Part| index.full == *part || index.patches.iter().any(|it| it.part == *part);
-        for (part, path) in release.parts().iter().filter(|(part, _)| is_listed(part)) {
-            let wanted = match part.owner == *self.name {
-                true => release_at.filter(|_| part.key.is_none()),
-                // A patch back has an earlier build's bytes, so it has that build's release time.
-                false => listed(&part.owner).and_then(|owner| owner.release_at),
-            };
-            // A publish that was cut short may have left it with another time.
-            let release_at =
-                wanted.or(listed(&part.name()).and_then(|it| it.release_at).map(|_| 0));
-            (self.put)(path, &part.name(), PublishOptions { release_at, ..self.options })?;
-        }
-        let put_index = |index: &Index, name: &Name, release_at| {
-            let path = spool.join("index");
-            fs::write(&path, index.encode())?;
-            // Consoles fetch it by unicast.
-            (self.put)(&path, name, PublishOptions { channels: Some(1), release_at })
-        };
-        // The preview comes first, since it is what keeps the index from relays.
-        if let Some(name) = self.name.preview().filter(|_| choices.preload) {
-            put_index(&index.preview(), &name, None)?;
-        }
-        put_index(index, self.name, release_at)
-    }
-}
-
-/// Those of a build's titles that wait for its release. A preload's encrypted ones don't.
-pub fn timed_titles(client: &Client, name: &Name) -> Result<Vec<TitleStatus>> {
-    let mut titles = titles_of(client, name)?;
-    if titles.iter().any(|title| title.name.is_preview()) {
-        titles.retain(|title| title.release_at.is_some());
-    }
-    Ok(titles)
-}
-
-/// The title `name` and any parts that it has, without those that are withdrawn.
-pub fn titles_of(client: &Client, name: &Name) -> Result<Vec<TitleStatus>> {
-    let live = client.list()?.into_iter().filter(|title| !title.withdrawn);
-    Ok(live.filter(|title| title.name.whole() == name.as_str()).collect())
 }
 
 fn describe(task: Task) -> &'static str {

@@ -5,11 +5,9 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use tempfile::TempDir;
-
 const PREFIX: &str = ".tidecast-build-";
 
-/// It is deleted when this is dropped.
+/// Only its owner can enter it. It is deleted when this is dropped.
 pub struct Spool {
     path: PathBuf,
     _lock: File,
@@ -28,8 +26,18 @@ impl Spool {
                 remove(&entry.path());
             }
         }
-        let path = TempDir::with_prefix_in(PREFIX, parent)?.keep();
-        Ok(Self { _lock: lock(&path)?, path })
+        let private = Permissions::from_mode(0o700);
+        let made = tempfile::Builder::new().prefix(PREFIX).permissions(private).tempdir_in(parent);
+        let path = made?.keep();
+        let spool = Self { _lock: lock(&path)?, path };
+        let is_shut =
+            |folder: &Path| folder.metadata().is_ok_and(|it| it.permissions().mode() & 0o011 == 0);
+        if !spool.path.canonicalize()?.ancestors().any(is_shut) {
+            return Err(io::Error::other(
+                "its disk keeps no permissions, so other users could read the build",
+            ));
+        }
+        Ok(spool)
     }
 
     pub fn path(&self) -> &Path {

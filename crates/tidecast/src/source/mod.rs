@@ -216,6 +216,6 @@ fn check_length(length: u64) -> Result<()> {
     Ok(())
 }
 
-fn cant_write(folder: &Path) -> String {
+pub fn cant_write(folder: &Path) -> String {
     format!("can't write in {} (--spool names another folder)", folder.display())
 }

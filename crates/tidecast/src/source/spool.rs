@@ -5,7 +5,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -48,9 +48,7 @@ impl Spool {
     /// Opens the copy that `key` names, with whatever an earlier attempt left in it.
     pub fn open(folder: &Path, key: &str) -> Result<Self> {
         let path = folder.join(key).with_extension("partial");
-        let mut options = File::options();
-        options.read(true).write(true).create(true).mode(0o600);
-        let file = options.open(&path).with_context(|| cant_write(folder))?;
+        let file = open_private(&path).with_context(|| cant_write(folder))?;
         file.try_lock().ok().context("another command is fetching it")?;
         let (version, held, checksum, checkpoint_at) = Default::default();
         let mut spool = Self { path, file, version, held, checksum, checkpoint_at };
@@ -130,11 +128,7 @@ impl Spool {
         let (version, held, checksum) = (self.version.clone(), self.held, self.checksum.digest());
         let text = serde_json::to_string(&Checkpoint { version, held, checksum })?;
         // Overwritten in place, since some file systems flush a file that is truncated and rewritten.
-        let file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(self.checkpoint_path())?;
+        let file = open_private(&self.checkpoint_path())?;
         file.write_all_at(format!("{text:4096}").as_bytes(), 0)
     }
 
@@ -144,6 +138,19 @@ impl Spool {
 
     fn cant_write(&self) -> String {
         cant_write(self.path.parent().unwrap_or(&self.path))
+    }
+}
+
+/// Its name can be guessed, so in a shared folder another user may have made it first.
+fn open_private(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    options.read(true).write(true).mode(0o600).custom_flags(libc::O_NOFOLLOW);
+    let file = options.create(true).open(path)?;
+    // Some file systems show every file as one user's.
+    let own = tempfile::tempfile_in(path.parent().unwrap_or(path))?;
+    match file.metadata()?.uid() == own.metadata()?.uid() {
+        true => Ok(file),
+        false => Err(io::Error::other(format!("{} is another user's", path.display()))),
     }
 }
 

@@ -1,9 +1,9 @@
 //! Whether a file is still being written, as by a copy or an upload that has paused.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::path::PathBuf;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -53,19 +53,12 @@ pub fn check_file(file: &File) -> Result<()> {
     }
 }
 
-/// The same for every file below a folder.
-pub fn check_folder(folder: &Path) -> Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let (path, kind) = (entry.path(), entry.file_type()?);
-        if kind.is_dir() {
-            check_folder(&path)?;
-        } else if kind.is_file() {
-            let check = || check_file(&File::open(&path)?);
-            check().with_context(|| format!("it holds {path:?}"))?;
-        }
-    }
-    Ok(())
+/// The same for a folder's files.
+pub fn check_files(mut paths: impl Iterator<Item = PathBuf>) -> Result<()> {
+    paths.try_for_each(|path| {
+        let check = || check_file(&File::open(&path)?);
+        check().with_context(|| format!("it holds {path:?}"))
+    })
 }
 
 /// A read lease is refused while there is a writer. Linux gives leases only to the file's owner and

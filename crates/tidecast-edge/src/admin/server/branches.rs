@@ -3,18 +3,21 @@
 use std::time::UNIX_EPOCH;
 
 use tidecast_fleet::{Edit, Stamp};
-use tidecast_wire::catalogue::Move;
+use tidecast_wire::catalogue::{Catalogue, Move};
 use tidecast_wire::ids::Name;
 
-use super::{Server, confirmed};
+use super::{Server, confirmed, refused};
 use crate::admin::protocol::{Answer, Branches, Done};
 
 impl Server {
     /// Those whose names start with `prefix`.
-    pub(super) fn branches(&self, prefix: &str) -> Branches {
-        let (catalogue, now) = (self.fleet.catalogue().borrow().clone(), self.seconds());
+    pub(super) fn branches(&self, committed: bool, prefix: &str) -> Branches {
+        let (catalogue, now) = (self.catalogue(committed), self.seconds());
+        let (state, confirmed) = (self.fleet.committed(), self.fleet.status().confirmed);
         let own = catalogue.branches.iter().filter(|(name, _)| name.as_str().starts_with(prefix));
+        let rolling_back = own.clone().filter(|it| state.has_rolled_back_since(it.0, confirmed));
         Branches {
+            rolling_back: rolling_back.map(|(name, _)| name.clone()).collect(),
             branches: own.map(|(name, it)| (name.clone(), it.clone().settled(now))).collect(),
         }
     }
@@ -26,8 +29,17 @@ impl Server {
         name: Name,
         to: Option<Move>,
     ) -> Answer<Done> {
-        let old = self.fleet.catalogue().borrow().branches.get(&name).cloned().unwrap_or_default();
+        let old = self.catalogue(true).branches.get(&name).cloned().unwrap_or_default();
         let now = self.seconds();
+        if let Some(Move { build, at }) = &to
+            && *at > now
+            && old.current(now) == Some(build)
+            && [true, false].iter().all(|it| is_released(&self.catalogue(*it), build, now))
+        {
+            return Err(refused(format_args!(
+                "it names {build} already, so that would put nothing off. Move it back first, or reschedule {build}"
+            )));
+        }
         let branch = to.clone().map(|next| old.with_move(next, now));
         let edit = Edit::SetBranch { name: name.clone(), branch, now, releases: Vec::new() };
         confirmed(self.edit(stamp, edit)).await?;
@@ -39,4 +51,8 @@ impl Server {
     pub(super) fn seconds(&self) -> u64 {
         self.fleet.wall_clock().start().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
     }
+}
+
+fn is_released(catalogue: &Catalogue, build: &Name, now: u64) -> bool {
+    catalogue.titles.get(build).is_none_or(|index| index.release_at <= Some(now))
 }

@@ -1,16 +1,18 @@
 //! The edge's side: answers admin calls, and hands other edges' requests to the store.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures_util::future::{BoxFuture, FutureExt};
 use quinn::{RecvStream, SendStream};
 use serde::Serialize;
-use tidecast_fleet::{Edit, Fleet, Outcome, Rejection, Service, Stamp, Standing, rpc};
+use tidecast_fleet::{
+    Command, Edit, Fleet, Intent, Outcome, Rejection, Service, Stamp, Standing, rpc,
+};
 use tidecast_store::Store;
 use tidecast_trust::{Certificate, EdgeConfig, KeySearch, Role};
-use tidecast_wire::catalogue::Provider;
 use tidecast_wire::catalogue::groups::GroupRange;
+use tidecast_wire::catalogue::{Catalogue, Provider};
 use tidecast_wire::mtu::Mtu;
 use tidecast_wire::token::TokenKeys;
 use tokio::sync::{Mutex, mpsc, watch};
@@ -28,6 +30,7 @@ use crate::Stats;
 mod branches;
 mod claims;
 mod copies;
+mod indexes;
 mod network;
 mod studios;
 mod titles;
@@ -69,6 +72,7 @@ pub async fn serve(
     });
     let mut tasks = JoinSet::new();
     tasks.spawn(server.clone().seed_log());
+    tasks.spawn(server.clone().keep_indexes());
     tasks.spawn(crate::totals::share(server.fleet.clone(), server.stats.clone()));
     while let Some((caller, service, send, receive)) = streams.recv().await {
         while tasks.try_join_next().is_some() {}
@@ -198,12 +202,16 @@ impl Server {
                 let (earliest, latest) = fleet.wall_clock().into_inner();
                 reply(send, Ok(TimeOfDay { earliest, latest })).await
             }
-            Request::Titles {} => reply(send, studios::visible(self.titles(), caller)).await,
+            Request::Titles { committed, of } => {
+                reply(send, studios::visible(self.titles(committed, of), caller)).await
+            }
             Request::Figures {} => reply(send, self.figures(caller)).await,
             Request::Copies { edges } => {
                 reply(send, Ok(self.copies.of(&edges, caller).await)).await
             }
-            Request::Branches {} => reply(send, Ok(self.branches(&caller.prefix()))).await,
+            Request::Branches { committed } => {
+                reply(send, Ok(self.branches(committed, &caller.prefix()))).await
+            }
             Request::SetBranch { stamp, name, to } => {
                 reply(send, self.set_branch(stamp, name, to).await).await
             }
@@ -215,13 +223,17 @@ impl Server {
             {
                 reply::<()>(send, Err(Failure::Refused(why))).await
             }
-            Request::Network {} => reply(send, self.network().map(|map| Network { map })).await,
+            Request::Network { committed } => {
+                reply(send, self.network(committed).map(|map| Network { map })).await
+            }
             Request::SetNetwork { stamp, map } => {
                 confirm(send, self.edit(stamp, Edit::SetNetwork(map))).await
             }
-            Request::TokenKeys {} => reply(send, Ok(TrustedKeys { keys: self.token_keys() })).await,
+            Request::TokenKeys { committed } => {
+                reply(send, Ok(TrustedKeys { keys: self.token_keys(committed) })).await
+            }
             Request::IsByTokenKey { signature } => {
-                let keys = self.token_keys();
+                let keys = self.token_keys(true);
                 let is_trusted = keys.values().any(|key| KeySearch::is_by(&signature, &key.public));
                 reply(send, Ok(Recognised { is_trusted })).await
             }
@@ -245,8 +257,9 @@ impl Server {
                 reply(send, done).await;
             }
             Request::Keep { layout } => reply(send, self.keep(layout).await).await,
-            Request::Publish { stamp, name, layout, options } => {
-                reply(send, self.publish(stamp, (name, caller), layout, options).await).await;
+            Request::Publish { stamp, name, layout, options, index } => {
+                reply(send, self.publish(stamp, (name, caller), layout, (options, index)).await)
+                    .await;
             }
             Request::Reschedule { stamp, name, release_at } => {
                 reply(send, self.reschedule(stamp, name, release_at).await).await;
@@ -326,7 +339,21 @@ impl Server {
     }
 
     fn edit(&self, stamp: Stamp, edit: Edit) -> Change<'_, Outcome> {
-        self.fleet.edit(stamp, edit).boxed()
+        self.edit_with(stamp, edit, Intent::default())
+    }
+
+    fn edit_with(&self, stamp: Stamp, edit: Edit, intent: Intent) -> Change<'_, Outcome> {
+        let latest = self.fleet.wall_clock().end().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let intent = Intent { time: Some((self.seconds(), latest.as_secs() + 1)), ..intent };
+        self.fleet.edit(stamp, Command { edit, intent }).boxed()
+    }
+
+    /// What consoles are served by, or with `committed`, what they will be once every change is confirmed.
+    fn catalogue(&self, committed: bool) -> Arc<Catalogue> {
+        match committed {
+            true => self.fleet.committed().catalogue,
+            false => self.fleet.catalogue().borrow().clone(),
+        }
     }
 
     /// The first leader puts its own config's rates and token key in the log, so that every edge

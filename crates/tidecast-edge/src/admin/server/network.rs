@@ -11,8 +11,8 @@ use crate::admin::protocol::Answer;
 
 impl Server {
     /// The map in the log. Until there is one, it is the simplest map of this edge's config.
-    pub(super) fn network(&self) -> Answer<Arc<NetworkMap>> {
-        match self.fleet.catalogue().borrow().network.clone() {
+    pub(super) fn network(&self, committed: bool) -> Answer<Arc<NetworkMap>> {
+        match self.catalogue(committed).network.clone() {
             Some(map) => Ok(map),
             None => NetworkMap::simplest(&self.provider).map(Arc::new).map_err(refused),
         }
@@ -20,12 +20,12 @@ impl Server {
 
     /// What a title that is published now is planned for.
     pub(super) fn planned_for(&self) -> Answer<Provider> {
-        Ok(self.network()?.provider(self.provider))
+        Ok(self.network(true)?.provider(self.provider))
     }
 
     pub(super) async fn seed_network(&self) -> Result<(), tidecast_fleet::Error> {
         let is_lacking = self.fleet.catalogue().borrow().network.is_none();
-        match self.network() {
+        match self.network(false) {
             Ok(map) if is_lacking => self.fleet.seed_network(map).boxed().await,
             _ => Ok(()),
         }

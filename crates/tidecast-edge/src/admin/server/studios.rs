@@ -30,10 +30,10 @@ impl Server {
                 Ok(())
             }
             // Their answers have only the studio's own.
-            Request::Titles {}
+            Request::Titles { .. }
             | Request::Figures {}
             | Request::Copies { .. }
-            | Request::Branches {}
+            | Request::Branches { .. }
             | Request::Pass { .. } => Ok(()),
             Request::Prepare { name, .. }
             | Request::Reschedule { name, .. }
@@ -64,7 +64,7 @@ impl Server {
 
     /// Edges store an object once, and a studio has no business with one that only others list.
     fn check_object(&self, prefix: &str, layout: &Layout) -> Answer<()> {
-        let catalogue = self.fleet.catalogue().borrow().clone();
+        let catalogue = self.catalogue(true);
         let same = catalogue.titles.iter().filter(|it| it.1.layout.object() == layout.object());
         let owned = Vec::from_iter(same.map(|(name, _)| name.as_str().starts_with(prefix)));
         match owned.is_empty() || owned.contains(&true) {

@@ -7,20 +7,24 @@ use std::time::Duration;
 
 use futures_util::future::OptionFuture;
 use quinn::{RecvStream, SendStream};
-use tidecast_fleet::{Edit, Error, Rejection, Stamp};
+use tidecast_fleet::{Edit, Error, Intent, Rejection, Stamp};
 use tidecast_sender::plan;
 use tidecast_store::Possession;
 use tidecast_trust::Certificate;
 use tidecast_wire::catalogue::{Provider, Title};
 use tidecast_wire::ids::{BlockIndex, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::{BLOCK_LOG2, Layout};
+use tidecast_wire::proof::lone_block_hash;
 use tidecast_wire::secret::Secret;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::{Server, confirmed, refused, reply};
+use super::indexes::MAX_INDEX_BYTES;
+use super::{Server, agreed, confirmed, refused, reply};
 use crate::admin::TitleStatus;
-use crate::admin::protocol::{Answer, Done, Failure, Listed, Prepared, PublishOptions, Queued};
+use crate::admin::protocol::{
+    Answer, BuildIndex, Done, Failure, Listed, Prepared, PublishOptions, Queued,
+};
 
 /// How often a held object's progress is looked at.
 const PROGRESS_GAP: Duration = Duration::from_millis(10);
@@ -37,9 +41,13 @@ impl Server {
             Some(title) if title.layout.length() == length => title.layout.block_log2(),
             _ => plan::block_log2(length, &self.provider_for(length, channels)?),
         };
+        let index = match &title {
+            Some(title) => agreed(Box::pin(self.fleet.index(title.layout.object()))).await?,
+            None => None,
+        };
         let existing = title.map(|title| TitleStatus::new(name, &title));
         let revoked = self.fleet.credentials().revocations();
-        Ok(Prepared { block_log2, edges: self.edges(), existing, revoked })
+        Ok(Prepared { block_log2, edges: self.edges(), existing, index, revoked })
     }
 
     pub(super) async fn hold(
@@ -112,8 +120,9 @@ impl Server {
         stamp: Stamp,
         (name, caller): (Name, &Certificate),
         layout: Layout,
-        options: PublishOptions,
+        (options, index): (PublishOptions, Option<BuildIndex>),
     ) -> Answer<Listed> {
+        let intent = index.map_or(Ok(Intent::default()), |index| intent_of(index, layout))?;
         let title = match self.title(&name) {
             // A repeat. The log still has the last word, since this edge's catalogue may lag.
             Some(title) if title.layout.stored() == layout => {
@@ -121,7 +130,7 @@ impl Server {
             }
             _ => self.new_title(layout, options).await?,
         };
-        let outcome = self.edit(stamp, Edit::Publish(name.clone(), title)).await;
+        let outcome = self.edit_with(stamp, Edit::Publish(name.clone(), title), intent).await;
         if let Err(Error::Rejected(Rejection::GroupsTaken(other))) = &outcome
             && !other.as_str().starts_with(&caller.prefix())
         {
@@ -131,7 +140,12 @@ impl Server {
         }
         confirmed(Box::pin(async { outcome })).await?;
         tracing::info!(name = name.as_str(), object = %layout.object(), "published");
-        Ok(Listed { title: self.edited(name)?, edges: self.edges() })
+        let mut title = self.edited(name)?;
+        // A part follows its build, whatever was asked, and a publisher must not take that for a failure.
+        if title.name.is_part() {
+            (title.withdrawn, title.release_at) = (false, options.release_at);
+        }
+        Ok(Listed { title, edges: self.edges() })
     }
 
     pub(super) async fn reschedule(
@@ -145,10 +159,15 @@ impl Server {
         self.edited(name)
     }
 
-    /// Every title, without its copies.
-    pub(super) fn titles(&self) -> Vec<TitleStatus> {
-        let catalogue = self.fleet.catalogue().borrow().clone();
-        catalogue.titles.iter().map(|(name, title)| TitleStatus::new(name.clone(), title)).collect()
+    /// Every title, or one and its parts, without their copies.
+    pub(super) fn titles(&self, committed: bool, of: Option<Name>) -> Vec<TitleStatus> {
+        let catalogue = self.catalogue(committed);
+        let is_asked = |name: &Name| of.as_ref().is_none_or(|of| name.whole() == of.as_str());
+        let status = |(name, title): (&Name, &Arc<Title>)| TitleStatus {
+            number: committed.then_some(title.number),
+            ..TitleStatus::new(name.clone(), title)
+        };
+        catalogue.titles.iter().filter(|(name, _)| is_asked(name)).map(status).collect()
     }
 
     fn edited(&self, name: Name) -> Answer<TitleStatus> {
@@ -168,7 +187,7 @@ impl Server {
         }
         let layout = layout.with_mtu(self.mtu);
         let plan = plan::derive(&layout, &provider, options.channels);
-        let catalogue = self.fleet.catalogue().borrow().clone();
+        let catalogue = self.catalogue(true);
         let others = catalogue.titles.values().map(|title| &**title);
         let first_group =
             self.groups.place(plan.channels.len(), others, rand::random()).map_err(refused)?;
@@ -194,6 +213,13 @@ impl Server {
     }
 
     fn title(&self, name: &Name) -> Option<Arc<Title>> {
-        self.fleet.catalogue().borrow().titles.get(name).cloned()
+        self.catalogue(true).titles.get(name).cloned()
     }
+}
+
+fn intent_of(BuildIndex { bytes, parts, hold }: BuildIndex, layout: Layout) -> Answer<Intent> {
+    if bytes.len() as u64 > MAX_INDEX_BYTES || lone_block_hash(&bytes) != layout.object() {
+        return Err(refused("the index is too long, or its bytes are not the title's"));
+    }
+    Ok(Intent { hold, parts: Some(parts), indexes: vec![bytes], ..Intent::default() })
 }

@@ -8,8 +8,8 @@ use super::{Change, Server};
 
 impl Server {
     /// The keys in the log. Until there are any, it is the one in this edge's config.
-    pub(super) fn token_keys(&self) -> TokenKeys {
-        let catalogue = self.fleet.catalogue().borrow().clone();
+    pub(super) fn token_keys(&self, committed: bool) -> TokenKeys {
+        let catalogue = self.catalogue(committed);
         catalogue.token_keys.as_deref().unwrap_or(&self.first_token_keys).clone()
     }
 

@@ -1,0 +1,65 @@
+//! Gives the history the indexes of builds that were published without their bytes, as 0.5 did.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidecast_fleet::{Edit, Intent, Place, Stamp};
+use tidecast_store::StoredObject;
+use tidecast_wire::layout::Layout;
+
+use super::{SEED_INTERVAL, Server};
+
+/// No index is longer.
+pub(super) const MAX_INDEX_BYTES: u64 = 16 << 10;
+/// The indexes that go in one entry.
+const AT_ONCE: usize = 32;
+
+impl Server {
+    pub(super) async fn keep_indexes(self: Arc<Self>) {
+        // A leader of 0.5 keeps none, so each leader is offered each index once.
+        let (mut offered, mut to_leader) = (HashSet::new(), None);
+        loop {
+            tokio::time::sleep(5 * SEED_INTERVAL).await;
+            let (status, catalogue) = (self.fleet.status(), self.catalogue(false));
+            let serving = status.leader.filter(|leader| catalogue.edges.contains_key(leader));
+            if !status.current
+                || serving.as_ref().or(catalogue.edges.keys().next()) != Some(&status.edge)
+            {
+                continue;
+            }
+            if to_leader.replace((status.group, status.term)) != to_leader {
+                offered.clear();
+            }
+            let mut indexes = Vec::new();
+            for (name, title) in catalogue.titles.iter().filter(|it| !it.1.withdrawn) {
+                let (layout, object) = (title.layout.stored(), title.layout.object());
+                if layout.length() > MAX_INDEX_BYTES
+                    || offered.contains(&object)
+                    || indexes.len() == AT_ONCE
+                    || !(name.is_preview() || catalogue.is_build(name))
+                {
+                    continue;
+                }
+                if let Ok(Some(_)) = self.fleet.index(object).await {
+                    offered.insert(object);
+                } else if let Some(bytes) = self.read_whole(layout).await {
+                    indexes.push((object, bytes));
+                }
+            }
+            let (objects, indexes): (Vec<_>, Vec<_>) = indexes.into_iter().unzip();
+            let (no_change, stamp) = (Edit::Unrevoke(Vec::new()), Stamp::new(Place::default()));
+            let intent = Intent { indexes, ..Intent::default() };
+            if !objects.is_empty() && self.edit_with(stamp, no_change, intent).await.is_ok() {
+                offered.extend(objects);
+            }
+        }
+    }
+
+    async fn read_whole(&self, layout: Layout) -> Option<Bytes> {
+        let copy: Arc<StoredObject> = self.store.object(&layout)?;
+        let read = move |block| Some(copy.read(block, Vec::new()).ok()?.data().to_vec());
+        let all = move || (0..layout.blocks()).map(read).collect::<Option<Vec<_>>>();
+        Some(tokio::task::spawn_blocking(all).await.ok()??.concat().into())
+    }
+}

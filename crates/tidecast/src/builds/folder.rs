@@ -1,0 +1,106 @@
+//! Reads the folder that is to be published, and refuses one that is unfinished or has what players must not get.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use tidecast_builds::{Build, Error, Listing, OutwardLinks, Report};
+use tidecast_wire::ids::ObjectId;
+
+use super::{FolderOptions, Publisher};
+use crate::output::counted;
+use crate::source::writers;
+use crate::{note, stray_keys};
+
+/// Where systems of version control keep their history, which may have passwords and removed files.
+const VERSION_CONTROL: [&str; 12] = [
+    ".git",
+    ".hg",
+    ".svn",
+    ".bzr",
+    ".jj",
+    ".sl",
+    ".pijul",
+    "_darcs",
+    ".fslckout",
+    "_fossil_",
+    ".plastic",
+    "$tf",
+];
+
+impl FolderOptions {
+    pub(super) fn scan(&self, folder: &Path, report: Report) -> Result<Build> {
+        self.read(self.list(folder)?, report)
+    }
+
+    fn list(&self, folder: &Path) -> Result<Listing> {
+        Ok(Listing::of(
+            folder,
+            if self.omit_version_control { is_version_control } else { |_| false },
+        )?)
+    }
+
+    fn read(&self, listing: Listing, report: Report) -> Result<Build> {
+        let links = if self.omit_outward_links { OutwardLinks::Omit } else { OutwardLinks::Refuse };
+        match Build::read(listing, links, report) {
+            Err(error @ Error::LinkLeadsOut { .. }) => {
+                bail!("{error}. --omit-outward-links leaves such links out")
+            }
+            build => Ok(build?),
+        }
+    }
+}
+
+impl Publisher<'_> {
+    pub(super) fn read_folder(&self, choices: &FolderOptions, report: Report) -> Result<Build> {
+        let folder = self.source.folder().context("it is gone")?.canonicalize()?;
+        let keys = self.fleet.open()?.path().canonicalize()?;
+        ensure!(
+            !keys.starts_with(&folder) && !folder.starts_with(&keys),
+            "it overlaps the fleet's folder, whose private keys every player would get"
+        );
+        let listing = choices.list(&folder)?;
+        if !choices.keep_version_control
+            && let Some(path) = listing.paths().find(|it| it.split('/').any(is_version_control))
+        {
+            bail!(
+                "it holds {path:?}, whose history and passwords every player would get. \
+                 --omit-version-control leaves it out, and --keep-version-control publishes it"
+            );
+        }
+        // A writer that comes later, or that is between two files now, changes what a second listing shows.
+        if self.source.expect_hash.is_none() && !self.source.unchecked {
+            ensure!(
+                listing.files().next().is_some(),
+                "it has no files. --unchecked publishes it all the same"
+            );
+            listing.check_finished().context("it may not be whole. --unchecked takes that risk")?;
+            writers::check_files(listing.files())?;
+        }
+        let build = choices.read(listing, report)?;
+        stray_keys::check_build(self.fleet, self.client, build.listing().files())?;
+        if let [first, ..] = build.omitted() {
+            let links = counted(build.omitted().len() as u64, "outward link");
+            note!("Left out {links}, such as {first:?}");
+        }
+        let (hash, size) = (ObjectId(build.id().0), build.size());
+        if let Some(expected) = self.source.expect_hash {
+            ensure!(hash == expected, "it is the build {hash}, and {expected} was expected");
+        }
+        if let Some(expected) = self.source.expect_size {
+            ensure!(size == expected, "it has {size} bytes, and {expected} were expected");
+        }
+        self.check_unchanged(&build).map(|()| build)
+    }
+
+    /// Fails unless the build is still what its folder holds, or has the hash that was asked for.
+    pub(super) fn check_unchanged(&self, build: &Build) -> Result<()> {
+        match self.source.expect_hash {
+            Some(_) => Ok(()),
+            None => build.listing().check_unchanged().context("a program is still writing it"),
+        }
+    }
+}
+
+fn is_version_control(name: &str) -> bool {
+    VERSION_CONTROL.iter().any(|known| known.eq_ignore_ascii_case(name))
+}

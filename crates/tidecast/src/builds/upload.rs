@@ -1,0 +1,86 @@
+//! Puts a build's titles on the fleet. Edges hold the parts until the index, which comes last, is listed.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use tidecast_builds::{Index, Release};
+use tidecast_edge::admin::{self, BuildIndex, PublishOptions, Published, TitleStatus};
+use tidecast_fleet::HELD;
+use tidecast_wire::ids::Name;
+
+use super::{FolderOptions, Publisher, parts};
+use crate::note;
+use crate::titles::{check_taken, put};
+
+impl Publisher<'_> {
+    /// A repeat keeps the `index` that it had, and checks or mends the titles that this lists.
+    /// `last_check` comes before the step that binds the name.
+    pub(super) fn upload(
+        &self,
+        (release, index): (&Release, &Index),
+        choices: &FolderOptions,
+        spool: &Path,
+        last_check: impl Fn() -> Result<()>,
+    ) -> Result<Published> {
+        let titles = self.client.committed_titles(Some(self.name))?;
+        let old = titles.into_iter().find(|title| title.name == *self.name);
+        if let Some(TitleStatus { name, object, .. }) = old.clone()
+            && object != blake3::hash(&index.encode()).to_string()
+        {
+            return Err(admin::Error::NameTaken { name, object }.into());
+        }
+        let hold = self.holds(choices);
+        let release_at = self.options.release_at.or((hold && old.is_none()).then_some(HELD));
+        let named = [&index.full].into_iter().chain(index.patches.iter().map(|patch| &patch.part));
+        let preview = self.name.preview().filter(|_| choices.preload);
+        let named = BTreeSet::from_iter(named.map(|part| part.name()).chain(preview.clone()));
+        let mut sent = BTreeSet::from_iter(preview.clone());
+        for (part, path) in release.parts().iter().filter(|it| named.contains(&it.0.name())) {
+            // The leader gives a part its build's time. This one is for edges of 0.5.
+            let release_at = release_at.filter(|_| part.owner == *self.name && part.key.is_none());
+            let options = PublishOptions { release_at, ..self.options };
+            check_taken(put(self.client, (path, None), &part.name(), options))?;
+            sent.insert(part.name());
+        }
+        last_check()?;
+        let put_index = |index: &Index, name: &Name, release_at| -> Result<_> {
+            let (path, bytes) = (spool.join("index"), index.encode());
+            fs::write(&path, &bytes)?;
+            let index = BuildIndex { bytes: bytes.into(), parts: named.clone(), hold };
+            Ok(self.client.publish_index((&path, index), name.clone(), release_at))
+        };
+        // The preview comes first, since it is what keeps the index from relays.
+        if let Some(name) = &preview {
+            check_taken(put_index(&index.preview(), name, None)?)?;
+        }
+        let published = put_index(index, self.name, release_at)?;
+        let published = parts::follow(self.client, self.name, published)?;
+        if old.is_some() {
+            self.give_up_lost_patches(index, &sent)?;
+        }
+        Ok(published)
+    }
+
+    pub(super) fn holds(&self, choices: &FolderOptions) -> bool {
+        (choices.hold || choices.preload) && self.options.release_at.is_none()
+    }
+
+    /// Players do without a withdrawn patch, while a lost one would keep the fleet from being ready.
+    fn give_up_lost_patches(&self, index: &Index, sent: &BTreeSet<Name>) -> Result<()> {
+        let back = index.patches.iter().filter(|patch| patch.from == index.build);
+        let back = BTreeSet::from_iter(back.map(|patch| patch.part.name()));
+        let is_own = |name: &Name| name.owner().as_ref() == Some(self.name) || back.contains(name);
+        for TitleStatus { name, .. } in self.client.list()?.into_iter().filter(|title| title.lost) {
+            if is_own(&name) && !sent.contains(&name) {
+                check_taken(self.client.withdraw(name.clone()))?;
+                note!(
+                    "Withdrew the lost patch {name}, which can't be made without its other build. \
+                     To bring it back, publish both builds again, the older first"
+                );
+            }
+        }
+        Ok(())
+    }
+}

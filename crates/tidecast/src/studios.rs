@@ -1,0 +1,104 @@
+//! Which studio a name belongs to. A studio has every name that starts with its own and a hyphen.
+
+use anyhow::{Context, Result, ensure};
+use tidecast_edge::admin::Client;
+use tidecast_trust::{Certificate, FleetDir, Role};
+use tidecast_wire::ids::Name;
+
+use crate::plain_name;
+
+/// The studios that a folder knows of, revoked ones too.
+pub struct Studios {
+    prefixes: Vec<String>,
+    /// Only the fleet's own folder has a record of them all.
+    is_complete: bool,
+}
+
+impl Studios {
+    pub fn known_to(fleet: &FleetDir) -> Result<Self> {
+        let prefixes = certificates(fleet)?.iter().map(Certificate::prefix).collect();
+        Ok(Self { prefixes, is_complete: fleet.has_archive_key() })
+    }
+
+    /// The prefix of the studio that is known to have a name.
+    pub fn owner(&self, name: &Name) -> Option<&str> {
+        let prefixes = self.prefixes.iter().map(String::as_str);
+        prefixes.filter(|prefix| name.as_str().starts_with(prefix)).max()
+    }
+
+    /// Whether two names can be taken for one studio's, though it may have no certificate.
+    pub fn are_alike(&self, one: &Name, other: &Name) -> bool {
+        self.likely_owner(one) == self.likely_owner(other)
+    }
+
+    /// With no known owner, it is the name's first word, or in doubt, as many words as a studio's name may have.
+    fn likely_owner<'a>(&'a self, name: &'a Name) -> Option<&'a str> {
+        let text = name.as_str();
+        let ends = text.match_indices('-').map(|it| it.0);
+        let mut prefixes =
+            ends.filter(|end| plain_name(&text[..*end]).is_ok()).map(|end| &text[..=end]);
+        self.owner(name)
+            .or_else(|| if self.is_complete { prefixes.next() } else { prefixes.next_back() })
+    }
+}
+
+/// The studio `kestrel` would cover every name of the studio `kestrel-forge`. One that is revoked keeps
+/// its names for as long as a title or a branch has one.
+pub fn check_prefix(fleet: &FleetDir, own: &str) -> Result<()> {
+    let (revoked, studios) = (fleet.revocations()?, certificates(fleet)?);
+    let last_own = studios.iter().rposition(|studio| studio.prefix() == own);
+    for (nth, studio) in studios.iter().enumerate() {
+        let (holder, other) = (&studio.holder, studio.prefix());
+        if own.starts_with(&other) == other.starts_with(own) {
+            continue;
+        }
+        ensure!(revoked.contains(&studio.serial), "its names would overlap those of {holder}");
+        // The names were found free when this studio got its last certificate.
+        if last_own > Some(nth) {
+            continue;
+        }
+        let names = names_in_use(fleet)
+            .with_context(|| format!("can't tell whether {holder} has titles"))?;
+        let was_own =
+            |name: &str| last_own.is_some() && own.len() > other.len() && name.starts_with(own);
+        ensure!(
+            names.iter().map(Name::as_str).all(|name| !name.starts_with(&other) || was_own(name)),
+            "its names would overlap those of {holder}, which is revoked, but has titles or branches"
+        );
+    }
+    Ok(())
+}
+
+/// The oldest first.
+fn certificates(fleet: &FleetDir) -> Result<Vec<Certificate>> {
+    Ok(fleet.certificates(&[])?.into_iter().filter(|it| it.role() == Some(Role::Studio)).collect())
+}
+
+fn names_in_use(fleet: &FleetDir) -> Result<Vec<Name>> {
+    let client = Client::new(fleet)?;
+    let titles = client.committed_titles(None)?.into_iter().map(|title| title.name);
+    Ok(titles.chain(client.committed_branches()?.0.into_keys()).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_digit_in_a_studios_name_does_not_make_two_studios_one() {
+        let known = ["team-6-", "team-17-"].map(String::from).to_vec();
+        let folders = [(known, true), (Vec::new(), false)];
+        for studios in folders.map(|(prefixes, is_complete)| Studios { prefixes, is_complete }) {
+            for (one, other, are_alike) in [
+                ("team6-race-1.0", "team17-secret-1.0", false),
+                ("team-6-race-1.0", "team-17-race-1.0", false),
+                ("2k-race", "4a-race", false),
+                ("team-6-race-1.0", "team-6-race-1.1-rc", true),
+                ("v1", "v2", true),
+            ] {
+                let found = studios.are_alike(&one.parse().unwrap(), &other.parse().unwrap());
+                assert_eq!(found, are_alike, "{one} and {other}");
+            }
+        }
+    }
+}
