@@ -1,53 +1,77 @@
 //! Finds private keys in files that are about to be published, and tells Tidecast's from a game's own.
 
+mod forms;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, Read};
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use aws_lc_rs::encoding::AsBigEndian;
 use aws_lc_rs::signature::{self, Ed25519KeyPair, RsaPublicKeyComponents, UnparsedPublicKey};
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use rustls::SignatureScheme::{ECDSA_NISTP256_SHA256, ED25519, RSA_PKCS1_SHA256};
 use rustls::pki_types::PrivateKeyDer;
 use tidecast_wire::token::PublicKey;
 
-use crate::{Error, FleetDir, authority, decode_text, key_mark};
+use self::forms::Found;
+use crate::{FleetDir, authority, key_mark};
 
-const CHUNK_BYTES: u64 = 1 << 20;
-/// No key or certificate is longer, even in UTF-16.
-const LONGEST: usize = 16 << 10;
 /// What a key signs to show which it is. It has spaces, so it is no token.
 const CHALLENGE: &[u8] = b"tidecast: is this a key of the fleet?";
 
-/// The keys and certificates in the files that it has read.
+/// The keys and certificates in the files that it has been shown.
 #[derive(Default)]
 pub struct KeySearch {
-    /// Archive keys and the seeds of Ed25519 keys, each with the first file that has it.
-    secrets: BTreeMap<[u8; 32], PathBuf>,
+    /// The archive key and the seeds of the Ed25519 keys in the publisher's folder.
+    own_secrets: BTreeSet<[u8; 32]>,
+    /// The first file with one of those, or with a key that has Tidecast's mark.
+    with_secret: Option<PathBuf>,
     /// Each signing key's signature of the challenge.
     signatures: BTreeMap<Vec<u8>, PathBuf>,
-    /// The public keys in certificates of any fleet.
+    /// The public keys of the publisher's fleet, and those in certificates of any fleet.
     certified: BTreeSet<Vec<u8>>,
 }
 
 impl KeySearch {
-    /// Looks for PEM anywhere in the first `most` bytes of a file, and for a file that is one key in DER or hex.
-    pub fn read(&mut self, path: &Path, most: u64) -> Result<(), Error> {
-        let read = File::open(path).and_then(|file| self.read_from(file.take(most), path));
-        read.map_err(|cause| Error::io(path, cause))
+    /// No key or certificate is longer, even in UTF-16. Stretches of one file must overlap by this much.
+    pub const LONGEST: usize = 16 << 10;
+
+    /// A search that knows the keys in a fleet's folder and those of its edges, as far as this user may read them.
+    pub fn new(fleet: &FleetDir) -> Self {
+        let list = |folder: &Path| {
+            Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path()))
+        };
+        let (mut own_secrets, top) = (BTreeSet::new(), list(fleet.path()));
+        for path in top.iter().flat_map(|folder| list(folder)).chain(top.iter().cloned()) {
+            if path.extension().is_some_and(|it| it == "key") && path.is_file() {
+                let bytes = fs::read(path).unwrap_or_default();
+                forms::search(&bytes, &mut |found| own_secrets.extend(secret(found)));
+            }
+        }
+        Self { own_secrets, certified: BTreeSet::from_iter(fleet.public_keys()), ..Self::default() }
+    }
+
+    /// Looks through a stretch of the file at `path`.
+    pub fn note(&mut self, bytes: &[u8], path: &Path) {
+        forms::search(bytes, &mut |found| {
+            if secret(found)
+                .is_some_and(|it| key_mark::is_marked(&it) || self.own_secrets.contains(&it))
+            {
+                self.with_secret.get_or_insert_with(|| path.into());
+            }
+            if let Found::Der(der) = found {
+                self.certified.extend(authority::certified_key(der));
+                if let Some(signature) = sign(der) {
+                    self.signatures.entry(signature).or_insert_with(|| path.into());
+                }
+            }
+        });
     }
 
     /// A file with a key that Tidecast made. One from before 0.5 has no mark, so it must be known to
-    /// `fleet`, or have its certificate among the files.
-    pub fn made_by_tidecast(&self, fleet: &FleetDir) -> Option<&Path> {
-        let own = if self.secrets.is_empty() { Self::default() } else { Self::of_folder(fleet) };
-        let is_ours = |key| key_mark::is_marked(key) || own.secrets.contains_key(key);
-        let known = self.certified.iter().cloned().chain(fleet.public_keys());
-        let known = Vec::from_iter(known.map(PublicKey::EdDSA));
-        let by_secret = self.secrets.iter().find(|it| is_ours(it.0)).map(|it| it.1.as_path());
-        by_secret.or_else(|| {
+    /// the publisher's folder, or have its certificate among the files.
+    pub fn made_by_tidecast(&self) -> Option<&Path> {
+        let known = Vec::from_iter(self.certified.iter().cloned().map(PublicKey::EdDSA));
+        self.with_secret.as_deref().or_else(|| {
             let is_known = |signature| known.iter().any(|key| Self::is_by(signature, key));
             self.signatures().find(|it| is_known(it.0)).map(|it| it.1)
         })
@@ -72,62 +96,12 @@ impl KeySearch {
         };
         verdict.is_ok()
     }
+}
 
-    /// The keys in a fleet's folder and those of its edges, as far as this user may read them.
-    fn of_folder(fleet: &FleetDir) -> Self {
-        let list = |folder: &Path| {
-            Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path()))
-        };
-        let (mut search, top) = (Self::default(), list(fleet.path()));
-        for path in top.iter().flat_map(|folder| list(folder)).chain(top.iter().cloned()) {
-            if path.extension().is_some_and(|it| it == "key") && path.is_file() {
-                let _may_be_unreadable = search.read(&path, CHUNK_BYTES);
-            }
-        }
-        search
-    }
-
-    fn read_from(&mut self, mut file: impl Read, path: &Path) -> io::Result<()> {
-        let mut bytes = Vec::with_capacity(LONGEST);
-        while file.by_ref().take(CHUNK_BYTES).read_to_end(&mut bytes)? > 0 {
-            if bytes.len() > LONGEST {
-                self.note_pem(&bytes, path);
-                bytes.drain(..bytes.len() - LONGEST);
-            } else if let Ok(text) = decode_text(&bytes) {
-                self.note_pem(text.as_bytes(), path);
-                self.note_secret(hex::FromHex::from_hex(text.trim()).ok(), path);
-            } else {
-                self.note_pem(&bytes, path);
-                self.note_der(&bytes, path);
-            }
-        }
-        Ok(())
-    }
-
-    /// A PEM parser would miss a key that is indented in YAML, or quoted in JSON.
-    fn note_pem(&mut self, bytes: &[u8], path: &Path) {
-        for start in memchr::memmem::find_iter(bytes, "-----BEGIN ") {
-            let text = String::from_utf8_lossy(&bytes[start..bytes.len().min(start + LONGEST)]);
-            let body = text.split("-----").nth(2).unwrap_or_default();
-            let body = body.replace("\\n", "").replace("\\r", "").replace(char::is_whitespace, "");
-            if let Ok(der) = STANDARD.decode(body) {
-                self.note_der(&der, path);
-            }
-        }
-    }
-
-    fn note_der(&mut self, der: &[u8], path: &Path) {
-        self.certified.extend(authority::certified_key(der));
-        if let Some(signature) = sign(der) {
-            self.signatures.entry(signature).or_insert_with(|| path.into());
-            self.note_secret(seed(der), path);
-        }
-    }
-
-    fn note_secret(&mut self, secret: Option<[u8; 32]>, path: &Path) {
-        if let Some(secret) = secret {
-            self.secrets.entry(secret).or_insert_with(|| path.into());
-        }
+fn secret(found: Found) -> Option<[u8; 32]> {
+    match found {
+        Found::Hex(secret) => Some(secret),
+        Found::Der(der) => seed(der),
     }
 }
 

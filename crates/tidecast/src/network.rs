@@ -50,7 +50,9 @@ impl Network {
                     let lines = present.description();
                     let map =
                         parse_map(&file, &text, (lines.slowest_line_bps, lines.fastest_line_bps))?;
-                    Ok((changes(&present, &map), map))
+                    let changes = changes(&present, &map);
+                    let map = if changes.is_empty() { present.as_ref().clone() } else { map };
+                    Ok((changes, map))
                 };
                 let (changes, map) = match dry_run {
                     true => compare(&fleet.client()?)?,

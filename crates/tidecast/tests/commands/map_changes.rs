@@ -11,7 +11,7 @@ fn link(name: &str, rate: &str, prefixes: &str) -> String {
 }
 
 #[test]
-fn a_dry_run_lists_the_changes_and_neither_it_nor_an_unchanged_map_enters_the_history() {
+fn a_dry_run_lists_the_changes_and_makes_no_entry_while_an_unchanged_map_makes_one() {
     let (work, _up) = Workdir::with_fleet();
     let set = |links: [&str; 3], option: &str| {
         fs::write(work.path("map.toml"), links.concat()).unwrap();
@@ -29,6 +29,8 @@ fn a_dry_run_lists_the_changes_and_neither_it_nor_an_unchanged_map_enters_the_hi
 
     assert!(set([ROOT, &north, &south], "").contains("nothing changes"));
     assert!(set([&south, &north, ROOT], "").contains("nothing changes"));
+    assert!(entries() >= before.0 + 2);
+    let before = (entries(), before.1);
     let wider = link("north", "2Gbit", "'10.4.0.0/16', '10.1.0.0/16'");
     assert_eq!(
         set([ROOT, &wider, &link("west", "1Gbit", "'10.5.0.0/16'")], "--dry-run"),

@@ -26,9 +26,19 @@ fn a_key_that_tidecast_made_is_refused_under_any_name_and_in_any_form() {
         "openssl pkey -in ci/admin.key -outform DER -out build/x",
         r"sed -z 's/\n/\\n/g' ci/admin.key >build/x",
         "sed 's/^/    /' ci/admin.key >build/x",
+        "tar cf build/x ci",
         // It straddles two of the search's reads.
         "(head -c 2097100 /dev/zero; cat ci/admin.key; head -c 99999 /dev/zero) >build/x",
-        "tar cf build/x ci",
+        "tar cf build/x fleet/archive.key",
+        "(printf abc; cat fleet/archive.key; head -c 99999 /dev/zero) >build/x",
+        "openssl pkey -in ci/admin.key -outform DER -out der; tar cf build/x der",
+        "(head -c 99999 /dev/zero; iconv -t UTF-16LE ci/admin.key) >build/x",
+        r"(seq 9999; tr -d '\n' <fleet/archive.key | iconv -t UTF-16BE) >build/x",
+        r"sed -z 's/\n/\\r\\n/g; s,/,\\/,g; s/MC4/\\u004DC4/; s/+/\\u002B/g' ci/admin.key >build/x",
+        "echo key: $(base64 -w0 ci/admin.key) >build/x",
+        "seq 999999 >first; tar czf build/x first ci",
+        "python3 -m zipfile -c inner.zip ci; tar czf build/x inner.zip",
+        "truncate -s 70M build/x; cat ci/admin.key >>build/x",
     ] {
         build_with(&work, script);
         println!("{script}");
