@@ -141,7 +141,7 @@ impl Relays {
             let stored = BTreeSet::from_iter(numbers.clone());
             let allowed = titles.values().rev().filter(|(name, title)| {
                 !title.withdrawn
-                    && relay.may_hold(name)
+                    && catalogue.may_relay(relay, name)
                     && origin.is_none_or(|it| it.may_hold(name))
             });
             let missing =

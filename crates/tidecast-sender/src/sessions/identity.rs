@@ -272,9 +272,5 @@ fn relay_for<'a>(
 ) -> Result<&'a Relay, Refusal> {
     let relay =
         catalogue.network.as_ref().and_then(|map| map.relay(key)).ok_or(Refusal::BadToken)?;
-    if relay.may_hold(title) && !catalogue.has_preload_keys(title) {
-        Ok(relay)
-    } else {
-        Err(Refusal::NotEntitled)
-    }
+    if catalogue.may_relay(relay, title) { Ok(relay) } else { Err(Refusal::NotEntitled) }
 }

@@ -234,9 +234,8 @@ fn listed<'a>(credential: &str, catalogue: &'a Catalogue) -> Option<&'a Relay> {
 }
 
 fn titles_for(relay: &Relay, catalogue: &Catalogue, wall_clock: u64) -> Vec<ListedTitle> {
-    let allowed = |(name, title): &(&Name, &Arc<Title>)| {
-        !title.withdrawn && relay.may_hold(name) && !catalogue.has_preload_keys(name)
-    };
+    let allowed =
+        |(name, title): &(&Name, &Arc<Title>)| !title.withdrawn && catalogue.may_relay(relay, name);
     let mut titles: Vec<_> = catalogue.titles.iter().filter(allowed).collect();
     titles.sort_by_key(|(_, title)| std::cmp::Reverse(title.number));
     let titles = titles.into_iter().take(MAX_RELAY_TITLES).map(|(name, title)| ListedTitle {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::{Catalogue, Title};
 use crate::ids::Name;
+use crate::network_map::Relay;
 
 /// The release time of a build that waits for a branch: the start of the year 9999.
 pub const HELD: u64 = 253_370_764_800;
@@ -32,9 +33,9 @@ impl Catalogue {
         self.titles.get(&build.preview()?)
     }
 
-    /// Whether a title is the index of a preload, and so has its keys.
-    pub fn has_preload_keys(&self, name: &Name) -> bool {
-        self.preview_of(name).is_some()
+    /// Whether a relay may have a title. None may have the index of a preload, which has its keys.
+    pub fn may_relay(&self, relay: &Relay, name: &Name) -> bool {
+        relay.may_hold(name) && self.preview_of(name).is_none()
     }
 
     /// Whether a part is *open*: one of a preload's that consoles may have before the release. Such a part
