@@ -35,7 +35,7 @@ pub async fn serve(
     let server = Arc::new(Server {
         tls: Arc::new(tls).into(),
         folder: Folder::new(&config.archive_dir),
-        revoked: config.revocations()?.into(),
+        revoked: config.revocations().map(|it| (it, true))?.into(),
         config,
     });
     let handshakes = Arc::new(Semaphore::new(MAX_HANDSHAKES));
@@ -56,7 +56,8 @@ pub async fn serve(
 struct Server {
     tls: TlsAcceptor,
     folder: Folder,
-    revoked: Mutex<Revocations>,
+    /// With whether they are all on disk.
+    revoked: Mutex<(Revocations, bool)>,
     config: ArchiveConfig,
 }
 
@@ -95,12 +96,17 @@ impl Server {
     }
 
     fn admit(&self, caller: &Certificate, heard: &str) -> Result<(), &'static str> {
-        let mut revoked = self.revoked.lock().unwrap();
-        if let Err(error) = self.config.learn_revocations(&mut revoked, heard) {
-            tracing::warn!(%error, "can't keep the revoked certificates");
+        let (revoked, is_saved) = &mut *self.revoked.lock().unwrap();
+        let is_news = revoked.merge(&self.config.parse_revocations(heard));
+        if is_news || !*is_saved {
+            let saved = self.config.save_revocations(revoked);
+            *is_saved = saved.is_ok();
+            if is_news && let Err(error) = saved {
+                tracing::warn!(%error, "can't keep the revoked certificates, and will try at each call");
+            }
         }
         match () {
-            () if revoked.contains(&caller.serial) => Err("is revoked"),
+            () if revoked.contains(caller) => Err("is revoked"),
             () if caller.time_left(SystemTime::now()).is_none() => Err("has expired"),
             // A named admin or a studio has no key to the entries, and could only spoil a slot.
             () if !matches!(caller.role(), Some(Role::Edge(_)))

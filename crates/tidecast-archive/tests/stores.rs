@@ -103,6 +103,20 @@ async fn the_server_learns_of_a_revoked_edge_from_any_caller_and_never_forgets()
 }
 
 #[tokio::test]
+async fn a_revocation_that_could_not_be_saved_is_saved_at_a_later_call() {
+    let mut served = Served::start().await;
+    let (stolen, obstacle) = (served.edge(1), served.config.archive_dir.join("revoked.crl"));
+    assert_eq!(stolen.get("log/1").await, Ok(None));
+    std::fs::create_dir(&obstacle).unwrap();
+    served.fleet.revoke(&[served.credentials(1).certificate().serial]).unwrap();
+    assert_eq!(served.edge(0).get("log/1").await, Ok(None));
+    std::fs::remove_dir(obstacle).unwrap();
+    assert_eq!(served.edge(0).get("log/1").await, Ok(None));
+    served.restart().await;
+    assert_refused(stolen.get("log/1").await, "edge-1 is revoked");
+}
+
+#[tokio::test]
 async fn the_server_refuses_named_admins_expired_certificates_and_other_fleets() {
     let (served, other) = (Served::start().await, Served::start().await);
     let ana = served.scratch.path().join("ana");

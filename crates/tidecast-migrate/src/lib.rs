@@ -146,7 +146,8 @@ fn check_is_whole(fleet: &FleetDir, state: &State, admins: &[PathBuf]) -> Result
     let lost = state.unmarked(marks).len();
     ensure!(lost == 0, "the edges' logs lack {lost} of the recorded changes. {RESTORE}");
 
-    let holders = fleet.certificates(&[])?.into_iter().map(|certificate| certificate.holder);
+    let record = fleet.record()?;
+    let holders = record.all().map(|certificate| certificate.holder.as_str());
     let mut admins = holders.filter(|holder| Role::of_holder(holder) == Some(Role::Admin));
     match state.hold() {
         None => {}

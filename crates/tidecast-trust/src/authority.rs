@@ -12,6 +12,7 @@ use rcgen::{
     ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
     RevokedCertParams, SanType, date_time_ymd,
 };
+use tidecast_wire::serials::Age;
 use time::OffsetDateTime;
 use zeroize::Zeroizing;
 
@@ -50,9 +51,9 @@ impl Signer {
         &self,
         holder: &str,
         role: Option<Role>,
-        life: Duration,
+        (age, life): (Age, Duration),
     ) -> Result<KeyAndCertificate, Error> {
-        let mut params = params_named(holder);
+        let mut params = params_named(holder, age);
         params.use_authority_key_identifier_extension = true;
         let end = life.try_into().ok().and_then(|life| OffsetDateTime::now_utc().checked_add(life));
         params.not_after = end.map_or(never(), |end| end.min(never()));
@@ -116,20 +117,19 @@ pub(crate) fn public_key(authority: &Authority) -> Vec<u8> {
 }
 
 fn authority_params() -> CertificateParams {
-    let mut params = params_named(NAME);
+    let mut params = params_named(NAME, Age::default());
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
     params
 }
 
-fn params_named(name: &str) -> CertificateParams {
+fn params_named(name: &str, age: Age) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, name);
     // Serial numbers of one length give every handshake the same length.
-    let mut serial = [0; 16];
-    aws_lc_rs::rand::fill(&mut serial).expect("the system has random numbers");
-    serial[0] = 1;
-    params.serial_number = Some(serial.to_vec().into());
+    let mut random = [0; 5];
+    aws_lc_rs::rand::fill(&mut random).expect("the system has random numbers");
+    params.serial_number = Some(age.serial(random).into());
     params.not_before = date_time_ymd(1970, 1, 1);
     params.not_after = never();
     params

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
+use tidecast_wire::serials::Age;
 use time::OffsetDateTime;
 
 use crate::{Role, role_of};
@@ -68,6 +69,17 @@ impl Certificate {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Serial(#[serde(with = "hex")] pub(crate) Vec<u8>);
+
+impl Serial {
+    /// The number, with its highest byte first.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub(crate) fn age(&self) -> Age {
+        Age::of(&self.0)
+    }
+}
 
 impl fmt::Display for Serial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use crate::files::{folder_of, read_text, write_private};
 use crate::revocations::{self, ForeignList};
 use crate::tls::{self, Identity, Shown};
-use crate::{Certificate, EdgeConfig, Error, KeyAndCertificate, Revocations, Role, Serial};
+use crate::{Certificate, EdgeConfig, Error, KeyAndCertificate, Revocations, Role};
 
 const RENEWED: &str = "renewed.pem";
 
@@ -76,7 +76,7 @@ impl Credentials {
     pub fn install(&self, new: &KeyAndCertificate) -> Result<(), Error> {
         let path = self.config.data_dir.join(RENEWED);
         let identity = check(&self.config, new, &path)?;
-        if self.is_revoked(&identity.certificate.serial) {
+        if self.is_revoked(&identity.certificate) {
             return Err(Error::invalid(&path, "the new certificate is revoked"));
         }
         let _writing = self.writing.lock().unwrap();
@@ -90,8 +90,8 @@ impl Credentials {
     }
 
     /// Whether a certificate is known to be revoked.
-    pub fn is_revoked(&self, serial: &Serial) -> bool {
-        self.revoked.read().unwrap().contains(serial)
+    pub fn is_revoked(&self, certificate: &Certificate) -> bool {
+        self.revoked.read().unwrap().contains(certificate)
     }
 
     /// The revocations that it knows of, in PEM.

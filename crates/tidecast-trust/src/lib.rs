@@ -35,7 +35,7 @@ pub use credentials::Credentials;
 pub use edge_config::{EdgeConfig, Peer};
 pub use error::Error;
 pub use files::{parse_toml, read_text, read_toml, write_private};
-pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec};
+pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec, Heard, Record};
 pub use identity::console_id;
 pub use key_search::KeySearch;
 pub use map_file::{parse_map, spell_map, spell_relay};

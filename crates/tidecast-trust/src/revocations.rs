@@ -8,17 +8,22 @@ use std::io;
 use std::path::Path;
 
 use pem::{EncodeConfig, LineEnding, Pem};
+use tidecast_wire::serials::RevokedSerials;
 use time::OffsetDateTime;
+use x509_parser::revocation_list::CertificateRevocationList;
 
 use crate::files::{read_text, write_private};
-use crate::{Authority, Error, Serial};
+use crate::{Authority, Certificate, Error, Serial};
 
 /// The file's name, in a fleet's folder, an edge's folder and a `data_dir`.
 pub(crate) const FILE_NAME: &str = "revoked.crl";
 
 /// The certificates that are known to be revoked.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Revocations(Vec<SignedList>);
+pub struct Revocations {
+    lists: Vec<SignedList>,
+    serials: RevokedSerials,
+}
 
 #[derive(Clone, Debug, PartialEq)]
 struct SignedList {
@@ -40,7 +45,7 @@ impl Revocations {
         }
         let mut all = Self::default();
         for block in blocks {
-            all.merge(&Self(vec![SignedList::verify(block, authority).ok_or(ForeignList)?]));
+            all.add(&SignedList::verify(block, authority).ok_or(ForeignList)?);
         }
         Ok(all)
     }
@@ -78,36 +83,58 @@ impl Revocations {
 
     /// Adds what `other` has, and returns whether any of it is news.
     pub fn merge(&mut self, other: &Self) -> bool {
-        let mut is_news = false;
-        for list in &other.0 {
-            if !self.0.iter().any(|own| own.covers(list)) {
-                self.0.retain(|own| !list.covers(own));
-                self.0.push(list.clone());
-                is_news = true;
-            }
+        other.lists.iter().fold(false, |is_news, list| self.add(list) | is_news)
+    }
+
+    fn add(&mut self, list: &SignedList) -> bool {
+        let is_news = !self.lists.iter().any(|own| own.covers(list));
+        if is_news {
+            self.lists.retain(|own| !list.covers(own));
+            self.lists.push(list.clone());
+            self.serials.extend(list.revoked.keys().map(|serial| serial.0.clone()));
         }
         is_news
     }
 
-    /// Whether a certificate is revoked.
-    pub fn contains(&self, serial: &Serial) -> bool {
-        self.0.iter().any(|list| list.revoked.contains_key(serial))
+    /// Whether a certificate is revoked, by its number or by its holder.
+    pub fn contains(&self, certificate: &Certificate) -> bool {
+        self.serials.covers(&certificate.holder, &certificate.serial.0)
+    }
+
+    /// The generation that a new certificate of this holder's must have.
+    pub(crate) fn generation_of(&self, holder: &str) -> u32 {
+        self.serials.generation_of(holder)
+    }
+
+    /// The serial numbers in lists whose signatures have been checked before.
+    pub fn serials_in(text: &str) -> impl Iterator<Item = Vec<u8>> {
+        let read =
+            |pem: Pem| Some(entries_of(&x509_parser::parse_x509_crl(pem.contents()).ok()?.1));
+        let lists = pem::parse_many(text).unwrap_or_default().into_iter().filter_map(read);
+        lists.flat_map(BTreeMap::into_keys).map(|serial| serial.0)
     }
 
     /// The lists, in the form that [`parse`](Self::parse) reads.
     pub fn to_pem(&self) -> String {
         let config = EncodeConfig::new().set_line_ending(LineEnding::LF);
-        self.0.iter().map(|list| pem::encode_config(&list.pem, config)).collect()
+        self.lists.iter().map(|list| pem::encode_config(&list.pem, config)).collect()
     }
 
     /// Each revoked certificate, with when it was revoked.
     pub(crate) fn entries(&self) -> BTreeMap<Serial, OffsetDateTime> {
-        self.0.iter().flat_map(|list| list.revoked.clone()).collect()
+        self.lists.iter().flat_map(|list| list.revoked.clone()).collect()
     }
 }
 
 fn split_appended(text: &str) -> (&str, &str) {
     text.split_at(text.find("-----BEGIN X509 CRL-----").unwrap_or(text.len()))
+}
+
+fn entries_of(list: &CertificateRevocationList<'_>) -> BTreeMap<Serial, OffsetDateTime> {
+    let entries = list.iter_revoked_certificates();
+    entries
+        .map(|it| (Serial(it.serial().to_bytes_be()), it.revocation_date.to_datetime()))
+        .collect()
 }
 
 impl SignedList {
@@ -116,11 +143,7 @@ impl SignedList {
         let (_, issuer) = x509_parser::parse_x509_certificate(issuer.contents()).ok()?;
         let (rest, list) = x509_parser::parse_x509_crl(pem.contents()).ok()?;
         list.verify_signature(issuer.public_key()).ok().filter(|()| rest.is_empty())?;
-        let revoked = (list.iter_revoked_certificates())
-            .map(|entry| {
-                (Serial(entry.serial().to_bytes_be()), entry.revocation_date.to_datetime())
-            })
-            .collect();
+        let revoked = entries_of(&list);
         Some(Self { pem: Pem::new("X509 CRL", pem.contents()), revoked })
     }
 

@@ -3,10 +3,10 @@
 //! No one machine's wall clock is trusted, so TLS checks here only that the authority signed a
 //! certificate. An edge judges expiry by the fleet's clock, along with revocation, once it knows the peer.
 
-use std::fmt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
+use std::{fmt, fs};
 
 use rustls::client::ResolvesClientCert;
 use rustls::pki_types::pem::PemObject;
@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_profile::tls::provider;
 use zeroize::Zeroizing;
 
+use crate::authority::certified_key;
 use crate::files::{read_text, write_private};
 use crate::key_file::load_key;
 use crate::{Authority, Certificate, Error, Role};
@@ -42,10 +43,34 @@ impl KeyAndCertificate {
         Certificate::from_der(&CertificateDer::from_pem_slice(self.certificate.as_bytes()).ok()?)
     }
 
+    /// Replaces the two files. Wherever that is cut short, the certificate's key is in its own file
+    /// or in the next one, and [`Identity::load`] tries both.
     pub(crate) fn write(&self, certificate: &Path, key: &Path) -> Result<(), Error> {
-        write_private(key, &self.key)?;
-        write_private(certificate, &self.certificate)
+        let next = next_of(key);
+        let adopt = || {
+            write_private(key, &Zeroizing::new(read_text(&next)?))?;
+            fs::remove_file(&next).map_err(|cause| Error::io(&next, cause))
+        };
+        let certified =
+            CertificateDer::from_pem_file(certificate).ok().and_then(|it| certified_key(&it));
+        if load_key(&next).is_ok_and(|it| certified.as_deref() == Some(it.public_key_raw())) {
+            adopt()?;
+        }
+        write_private(&next, &self.key)?;
+        write_private(certificate, &self.certificate)?;
+        adopt()
     }
+}
+
+fn next_of(key: &Path) -> PathBuf {
+    key.with_extension("next.key")
+}
+
+/// The certificate in a file, if this authority has issued it.
+pub(crate) fn issued_by(authority: &Authority, path: &Path) -> Option<Certificate> {
+    let der = CertificateDer::from_pem_file(path).ok()?;
+    member_verifier(authority).verify_client_cert(&der, &[], DAWN).ok()?;
+    Certificate::from_der(&der)
 }
 
 impl fmt::Debug for KeyAndCertificate {
@@ -68,10 +93,19 @@ impl Identity {
         certificate_path: &Path,
         key_path: &Path,
     ) -> Result<Self, Error> {
-        let certificate = read_text(certificate_path)?;
-        let key = Zeroizing::new(load_key(key_path)?.serialize_pem());
-        Self::check(authority, role, &KeyAndCertificate { key, certificate }, &key_path.display())
+        let with = |key_path: &Path| {
+            let certificate = read_text(certificate_path)?;
+            let key = Zeroizing::new(load_key(key_path)?.serialize_pem());
+            Self::check(
+                authority,
+                role,
+                &KeyAndCertificate { key, certificate },
+                &key_path.display(),
+            )
             .map_err(|cause| Error::invalid(certificate_path, cause))
+        };
+        // The first may have met a renewal that has finished since.
+        with(key_path).or_else(|_| with(&next_of(key_path))).or_else(|_| with(key_path))
     }
 
     pub(crate) fn check(

@@ -6,7 +6,7 @@ use std::fs;
 
 use fixture::fleet;
 use tidecast_trust::{
-    CERTIFICATE_LIFE, Credentials, EdgeConfig, FleetDir, ForeignList, Role, Serial,
+    CERTIFICATE_LIFE, Certificate, Credentials, EdgeConfig, FleetDir, ForeignList, Role, Serial,
 };
 use tidecast_wire::ids::EdgeId;
 
@@ -86,7 +86,9 @@ fn lists_that_were_signed_apart_add_up_and_an_older_or_foreign_one_undoes_nothin
     assert_eq!(credentials.learn(""), Ok(false));
     assert_eq!(credentials.learn(&signed(&theirs, "124f")), Err(ForeignList));
     assert_eq!(credentials.learn("nonsense"), Err(ForeignList));
-    let revoked = |digit| credentials.is_revoked(&serial(digit));
+    let revoked = |digit| {
+        credentials.is_revoked(&Certificate { serial: serial(digit), ..credentials.certificate() })
+    };
     assert_eq!(['1', '2', '4', 'f'].map(revoked), [true, true, false, true]);
 
     let covering = signed(&ours, "123f");

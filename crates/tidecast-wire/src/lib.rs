@@ -28,6 +28,7 @@ pub mod refusal;
 pub mod relay;
 pub mod schedule;
 pub mod secret;
+pub mod serials;
 pub mod sweep;
 pub mod tagged;
 pub mod tesla;

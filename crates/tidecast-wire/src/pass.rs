@@ -28,6 +28,28 @@ pub struct Pass {
     /// further one. So a pass starts or renews a session only while the edges keep this epoch.
     #[n(3)]
     pub epoch: u64,
+    /// Whose certificate it was given for. An edge of 0.5 does not say.
+    #[n(4)]
+    pub bearer: Option<Box<Bearer>>,
+}
+
+/// The certificate on which a pass rests.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Bearer {
+    /// Its holder.
+    #[n(0)]
+    pub holder: String,
+    /// Its serial number.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    pub serial: Vec<u8>,
+}
+
+impl Bearer {
+    /// Refuses a certificate that is revoked. Its holder may have a newer one, and get another pass.
+    pub fn check(&self, catalogue: &Catalogue) -> Result<(), Refusal> {
+        let is_revoked = catalogue.revoked_serials.covers(&self.holder, &self.serial);
+        if is_revoked { Err(Refusal::BadToken) } else { Ok(()) }
+    }
 }
 
 impl Pass {
@@ -48,7 +70,10 @@ impl Pass {
         let pass: Self = minicbor::decode(body).map_err(|_| Refusal::BadToken)?;
         match pass.tag(body, catalogue) {
             // This comparison takes constant time.
-            Some(right) if right == *tag => Ok(Some(pass)),
+            Some(right) if right == *tag => {
+                pass.bearer.iter().try_for_each(|it| it.check(catalogue))?;
+                Ok(Some(pass))
+            }
             Some(_) => Err(Refusal::BadToken),
             None if catalogue.epochs.iter().any(|it| pass.epoch < it.sequence) => {
                 Err(Refusal::TokenExpired)
@@ -76,8 +101,13 @@ mod tests {
 
     #[test]
     fn a_pass_is_good_only_with_the_secret_of_an_epoch_that_the_edge_has() {
-        let pass =
-            Pass { console: "den".parse().unwrap(), prefix: "a-".into(), expires: 9, epoch: 5 };
+        let pass = Pass {
+            console: "den".parse().unwrap(),
+            prefix: "a-".into(),
+            expires: 9,
+            epoch: 5,
+            bearer: None,
+        };
         let token = pass.seal(&with_epoch(5, 1)).unwrap();
         assert_eq!(Pass::open(&token, &with_epoch(5, 1)), Ok(Some(pass)));
         assert_eq!(Pass::open(&token, &with_epoch(5, 2)), Err(Refusal::BadToken));

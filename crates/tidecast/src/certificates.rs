@@ -78,12 +78,12 @@ pub struct Revoke {
     /// Every certificate whose holder has a newer one that is good. An edge must be seen to use a newer one
     #[arg(long)]
     superseded: bool,
-    /// Go on even if the fleet can't spare an edge that this shuts out
+    /// Go on even if the fleet can't spare an edge that this shuts out, or no certificate of a holder is known
     #[arg(long)]
     force: bool,
 }
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 enum Target {
     Serial(Serial),
     Holder(String),
@@ -94,14 +94,17 @@ struct Listed {
     #[serde(flatten)]
     certificate: Certificate,
     state: State,
+    /// Whether nothing shows if it is its holder's newest.
+    #[serde(skip)]
+    is_in_doubt: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 enum State {
-    /// An edge shows it or may still do so, or it is an admin's newest.
+    /// An edge shows it or may still do so, or no good one of the same admin is known to be newer.
     Current,
-    /// It is newer than the one that its edge shows.
+    /// Its edge shows another, which is not known to be newer.
     NotInstalled,
     /// It is the newest of an edge that has left.
     Left,
@@ -113,7 +116,7 @@ enum State {
 impl Certificates {
     pub fn run(self) -> Result<()> {
         match self {
-            Self::List { fleet, json } => list(&fleet.open()?, json),
+            Self::List { fleet, json } => list(&fleet.client()?.informed_folder(), json),
             Self::Renew(renew) => renew.run(),
             Self::IssueAdmin(issue) => issue.run(Role::Admin),
             Self::IssueStudio(issue) => issue.run(Role::Studio),
@@ -127,7 +130,7 @@ fn list(fleet: &FleetDir, json: bool) -> Result<()> {
     if json {
         return print_json(&all);
     }
-    let rows = all.iter().map(|Listed { certificate, state }| {
+    let rows = all.iter().map(|Listed { certificate, state, .. }| {
         let state = match state {
             State::Current => "current",
             State::NotInstalled => "not installed",
@@ -146,41 +149,38 @@ fn list(fleet: &FleetDir, json: bool) -> Result<()> {
     print_table(["HOLDER", "SERIAL", "EXPIRES", "STATE"], rows)
 }
 
-/// Every certificate that the folder or an edge knows of, by holder and then oldest first.
+/// Every certificate that the folder or an edge knows of, by holder and then in the order of its record.
 fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
     let reports = Vec::from_iter(
         Client::new(fleet)?.status().edges.into_iter().filter_map(|edge| edge.report),
     );
     let shown = Vec::from_iter(reports.iter().filter_map(|report| report.certificate.clone()));
-    let admins = reports.into_iter().flat_map(|report| report.admins);
-    let all = fleet.certificates(&Vec::from_iter(admins.chain(shown.clone())))?;
-    let (revoked, own) = (fleet.revocations()?, fleet.admin_certificate()?);
-    let is_good = |it: &Certificate| {
-        !revoked.contains(&it.serial) && it.time_left(SystemTime::now()).is_some()
-    };
-    let state = |place: usize, certificate: &Certificate| {
+    let (record, revoked, own) =
+        (fleet.record()?, fleet.revocations()?, fleet.admin_certificate()?);
+    let is_good =
+        |it: &&Certificate| !revoked.contains(it) && it.time_left(SystemTime::now()).is_some();
+    let listed = |certificate: &Certificate| {
         let is_sibling = |other: &&Certificate| other.holder == certificate.holder;
-        let newer = || all[place + 1..].iter().filter(is_sibling);
-        match (certificate.role(), shown.iter().find(is_sibling)) {
-            _ if revoked.contains(&certificate.serial) => State::Revoked,
-            _ if certificate.time_left(SystemTime::now()).is_none() => State::Expired,
+        let others =
+            || record.all().filter(is_sibling).filter(is_good).filter(|it| *it != certificate);
+        let has_newer = others().any(|other| record.is_newer(other, certificate));
+        let state = match (edge_of(certificate), shown.iter().find(is_sibling)) {
+            _ if revoked.contains(certificate) => State::Revoked,
+            _ if !is_good(&certificate) => State::Expired,
             (_, Some(shown)) if shown == certificate => State::Current,
-            (_, Some(_)) if newer().next().is_none() => State::NotInstalled,
-            (Some(Role::Edge(id)), None) if is_listed(fleet, id) => State::Current,
-            (Some(Role::Edge(_)), None) if !newer().any(is_good) => State::Left,
-            (Some(Role::Admin | Role::Studio), _)
-                if *certificate == own || !newer().any(is_good) =>
-            {
-                State::Current
-            }
-            _ => State::Superseded,
-        }
+            (_, Some(shown)) if record.is_newer(shown, certificate) => State::Superseded,
+            (_, Some(_)) => State::NotInstalled,
+            (Some(id), None) if is_listed(fleet, id) => State::Current,
+            _ if has_newer && *certificate != own => State::Superseded,
+            (Some(_), None) => State::Left,
+            (None, None) => State::Current,
+        };
+        let is_in_doubt = is_good(&certificate)
+            && !has_newer
+            && others().any(|other| !record.is_newer(certificate, other));
+        Listed { certificate: certificate.clone(), state, is_in_doubt }
     };
-    let listed = |(place, certificate): (_, &Certificate)| Listed {
-        certificate: certificate.clone(),
-        state: state(place, certificate),
-    };
-    let mut listed = Vec::from_iter(all.iter().enumerate().map(listed));
+    let mut listed = Vec::from_iter(record.all().map(listed));
     listed.sort_by_key(|Listed { certificate, .. }| {
         (edge_of(certificate), certificate.holder.clone())
     });
@@ -189,7 +189,7 @@ fn survey(fleet: &FleetDir) -> Result<Vec<Listed>> {
 
 impl Renew {
     fn run(self) -> Result<()> {
-        let ((fleet, _lock), life) = (self.fleet.open_with_edges()?, self.life.checked()?);
+        let ((mut fleet, _lock), life) = (self.fleet.open_with_edges()?, self.life.checked()?);
         let edges = Vec::from_iter(fleet.edges().iter().map(|edge| Role::Edge(edge.id)));
         if let Some(stranger) =
             self.holders.iter().find(|role| **role != Role::Admin && !edges.contains(role))
@@ -200,17 +200,12 @@ impl Renew {
         // The admin comes first, since the edges may no longer accept the old certificate.
         if is_wanted(&Role::Admin) {
             report_renewal(fleet.renew(Role::Admin, life)?.certificate())?;
+            fleet = Client::new(&fleet)?.informed_folder();
         }
         let mut missed = Vec::new();
         let edges = Vec::from_iter(
             fleet.edges().iter().map(|edge| edge.id).filter(|id| is_wanted(&Role::Edge(*id))),
         );
-        if edges.is_empty() {
-            return Ok(());
-        }
-        fleet.note_found(&Vec::from_iter(
-            survey(&fleet)?.into_iter().map(|listed| listed.certificate),
-        ))?;
         let client = Client::new(&fleet)?;
         for id in edges {
             let new = fleet.renew(Role::Edge(id), life)?;
@@ -242,17 +237,12 @@ fn report_renewal(certificate: Option<Certificate>) -> Result<()> {
 impl IssueAdmin {
     fn run(self, role: Role) -> Result<()> {
         let ((fleet, _lock), holder) =
-            (self.fleet.open_to_change()?, format!("{}-{}", role.name(), self.name));
+            (self.fleet.open_with_edges()?, format!("{}-{}", role.name(), self.name));
         if role == Role::Studio {
             crate::studios::check_prefix(&fleet, &format!("{}-", self.name))?;
         }
-        let is_empty = self.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
-        let folder = FleetDir::open(&self.dir)
-            .ok()
-            .filter(|it| it.authority_fingerprint() == fleet.authority_fingerprint());
-        let old = folder.and_then(|folder| folder.admin_certificate().ok());
         ensure!(
-            is_empty || old.as_ref().is_some_and(|old| old.holder == holder),
+            fleet.may_issue_into(&holder, &self.dir),
             "{} is neither empty nor the folder of {holder} in this fleet",
             self.dir.display()
         );
@@ -269,7 +259,7 @@ impl Revoke {
         let all = survey(fleet)?;
         let mut serials = Vec::new();
         for target in &self.targets {
-            serials.extend(target.serials(&all)?);
+            serials.extend(target.serials(fleet, self.force)?);
         }
         let superseded =
             all.iter().filter(|listed| self.superseded && listed.state == State::Superseded);
@@ -282,6 +272,13 @@ impl Revoke {
         let chosen = || all.iter().filter(|listed| serials.contains(&listed.certificate.serial));
         let in_use = chosen().filter(|listed| listed.state == State::Current);
         let mut shut_out = Vec::from_iter(in_use.filter_map(|listed| edge_of(&listed.certificate)));
+        let is_unknown = |id: &EdgeId| all.iter().all(|it| edge_of(&it.certificate) != Some(*id));
+        let named = fleet
+            .edges()
+            .iter()
+            .map(|edge| edge.id)
+            .filter(|id| self.targets.contains(&Target::Holder(Role::Edge(*id).name())));
+        shut_out.extend(named.filter(is_unknown));
         shut_out.dedup();
 
         let client = Client::new(fleet)?;
@@ -294,11 +291,19 @@ impl Revoke {
             })?,
             _ => bail!("that would shut out several edges. Renew them first, revoke one at a time, or use --force"),
         }?;
-        for serial in &serials {
-            let holder = chosen().find(|listed| listed.certificate.serial == *serial);
-            let holder =
-                holder.map_or("a holder that this folder doesn't know", |l| &l.certificate.holder);
+        for Listed { certificate: Certificate { serial, holder, .. }, .. } in chosen() {
             say!("Revoked the certificate {serial} of {holder}")?;
+        }
+        for target in &self.targets {
+            match target {
+                Target::Holder(holder) => {
+                    say!("Any other that {holder} has been given is revoked too")?
+                }
+                Target::Serial(serial) if chosen().any(|it| it.certificate.serial == *serial) => {}
+                Target::Serial(serial) => say!(
+                    "Revoked the certificate {serial} of a holder that this folder doesn't know"
+                )?,
+            }
         }
         if serials.is_empty() {
             say!("No certificate is superseded")?;
@@ -313,6 +318,13 @@ impl Revoke {
                 note!(
                     "Edge {} does not answer and may still need its old certificate, so that stays good",
                     edge.id
+                );
+            }
+            if let Some(doubt) = all.iter().find(|listed| listed.is_in_doubt) {
+                bail!(
+                    "nothing shows which certificate of {} is the newest, so those stay good. Renew it \
+                     and run this again, or revoke by serial number",
+                    doubt.certificate.holder
                 );
             }
         }
@@ -362,16 +374,26 @@ impl Life {
 }
 
 impl Target {
-    fn serials(&self, all: &[Listed]) -> Result<Vec<Serial>> {
+    fn serials(&self, fleet: &FleetDir, force: bool) -> Result<Vec<Serial>> {
         let holder = match self {
             Self::Serial(serial) => return Ok(vec![serial.clone()]),
             Self::Holder(holder) => holder,
         };
-        let held = all.iter().filter(|listed| listed.certificate.holder == *holder);
-        let serials = Vec::from_iter(held.map(|listed| listed.certificate.serial.clone()));
-        ensure!(!serials.is_empty(), "no certificate of {holder} is known here");
-        Ok(serials)
+        let was_edge =
+            (0..fleet.next_edge_id().0).any(|id| Role::Edge(EdgeId(id)).name() == *holder);
+        ensure!(
+            force || was_edge || fleet.record()?.all().any(|it| it.holder == *holder),
+            "no certificate of {holder} is known here. If that name is right, add --force"
+        );
+        all_of(fleet, holder)
     }
+}
+
+/// What revokes every certificate of a holder's. The known ones are listed too, for tools that know no cutoff.
+pub fn all_of(fleet: &FleetDir, holder: &str) -> Result<Vec<Serial>> {
+    let record = fleet.record()?;
+    let known = record.all().filter(|it| it.holder == holder).map(|it| it.serial.clone());
+    Ok(known.chain([fleet.cutoff(holder)?]).collect())
 }
 
 impl FromStr for Target {

@@ -34,10 +34,11 @@ impl FleetOption {
         Ok((self.open()?, lock))
     }
 
-    /// The same, with the edges that were added and removed without it. That needs no majority.
+    /// The same, with what running edges know of edges and certificates. That needs no majority.
     pub fn open_with_edges(&self) -> Result<(FleetDir, File)> {
         let (fleet, lock) = self.open_to_change()?;
-        Ok((Client::new(&fleet)?.folder_with_later_edges(), lock))
+        // A folder whose own key is lost can still renew it.
+        Ok((Client::new(&fleet).map_or(fleet, |client| client.informed_folder()), lock))
     }
 
     pub fn client(&self) -> Result<Client> {

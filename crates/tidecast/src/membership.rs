@@ -62,7 +62,7 @@ impl ContinueWithout {
     pub fn run(self) -> Result<()> {
         let edges = self.edges.into_iter().map(EdgeId).collect();
         // It only reads the folder, which may be a snapshot.
-        let client = Client::new(&self.fleet.client()?.folder_with_later_edges())?;
+        let client = Client::new(&self.fleet.client()?.informed_folder())?;
         client.continue_without(edges)?;
         self.fleet.witness(&client, Ok(say!("The other edges go on as the fleet.")?))
     }
@@ -96,9 +96,7 @@ impl ReplaceEdge {
         host: &Host<'_>,
     ) -> Result<()> {
         self.old.take_out(fleet, Step::Stop, |fleet, client, old| {
-            let held =
-                fleet.certificates(&[])?.into_iter().filter(|c| c.role() == Some(Role::Edge(old)));
-            let serials = Vec::from_iter(held.map(|certificate| certificate.serial));
+            let serials = certificates::all_of(fleet, &Role::Edge(old).name())?;
             check_new(fleet, old, spec)?;
             client.still_spare()?;
             if host.site.is_some() || !host.serves {
@@ -107,6 +105,8 @@ impl ReplaceEdge {
                 fleet.set_serves(old, edge.serves);
                 client.add_edge(edge)?;
             }
+            // This comes first, as it covers every certificate that was issued before it.
+            fleet.revoke(&serials)?;
             write_folder(fleet, old, spec)?;
             explain_install(old, spec)?;
             // The old machine's disk may end up anywhere.
@@ -147,7 +147,7 @@ impl OneEdge {
     }
 
     pub fn drain(self) -> Result<()> {
-        let mut fleet = self.fleet.client()?.folder_with_later_edges();
+        let mut fleet = self.fleet.client()?.informed_folder();
         self.take_out(&mut fleet, Step::Stop, |_, client, id| {
             client.drain(id)?;
             Ok(say!("Edge {id} is sending its consoles to other edges, and will then stop")?)

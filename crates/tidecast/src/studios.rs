@@ -52,7 +52,7 @@ pub fn check_prefix(fleet: &FleetDir, own: &str) -> Result<()> {
         if own.starts_with(&other) == other.starts_with(own) {
             continue;
         }
-        ensure!(revoked.contains(&studio.serial), "its names would overlap those of {holder}");
+        ensure!(revoked.contains(studio), "its names would overlap those of {holder}");
         // The names were found free when this studio got its last certificate.
         if last_own > Some(nth) {
             continue;
@@ -71,7 +71,7 @@ pub fn check_prefix(fleet: &FleetDir, own: &str) -> Result<()> {
 
 /// The oldest first.
 fn certificates(fleet: &FleetDir) -> Result<Vec<Certificate>> {
-    Ok(fleet.certificates(&[])?.into_iter().filter(|it| it.role() == Some(Role::Studio)).collect())
+    Ok(fleet.record()?.all().filter(|it| it.role() == Some(Role::Studio)).cloned().collect())
 }
 
 fn names_in_use(fleet: &FleetDir) -> Result<Vec<Name>> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
-use tidecast_trust::{Certificate, EXPIRY_WARNING, FleetDir, Revocations, Role};
+use tidecast_trust::{Certificate, EXPIRY_WARNING, FleetDir, Heard, Revocations, Role};
 use tidecast_wire::ids::EdgeId;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -55,25 +55,35 @@ pub(super) async fn spread(fleet: &FleetDir, shut_out: &[EdgeId]) -> Result<Vec<
     }
 }
 
-/// Keeps the revocations that edges know of, and returns what the operator should hear.
-pub(super) fn review(fleet: &FleetDir, reports: &[&Report]) -> Vec<String> {
+/// What edges say of certificates, without the time.
+pub(super) fn heard(fleet: &FleetDir, reports: &[&Report]) -> Heard {
     let mut revoked = Revocations::default();
     let lists = BTreeSet::from_iter(reports.iter().map(|report| &report.revoked));
     for heard in lists.into_iter().filter_map(|list| fleet.parse_revocations(list)) {
         revoked.merge(&heard);
     }
-    let unkept = fleet.is_own().then(|| fleet.learn_revocations(&revoked).err()).flatten();
+    let named = reports.iter().flat_map(|it| it.edge.admins.iter().chain(&it.edge.certificate));
+    Heard { revoked, certificates: named.cloned().collect(), time: None }
+}
+
+/// Keeps the revocations that edges know of, and returns what the operator should hear.
+pub(super) fn review(fleet: &FleetDir, heard: &Heard, reports: &[&Report]) -> Vec<String> {
+    let (mut fleet, revoked) = (fleet.clone(), &heard.revoked);
+    fleet.hear(heard.clone());
+    let unkept = fleet.is_own().then(|| fleet.learn_revocations(revoked).err()).flatten();
     let mut warnings =
         Vec::from_iter(unkept.map(|e| format!("can't keep the revoked certificates: {e}")));
 
     // Each holder's newest certificate, unless an edge or this folder is seen to use another.
-    let admins = Vec::from_iter(reports.iter().flat_map(|report| report.edge.admins.clone()));
     let is_current = |role| match role {
         Role::Edge(id) => fleet.edges().iter().any(|edge| edge.id == id),
         Role::Admin | Role::Studio => true,
     };
-    let known = fleet.certificates(&admins).unwrap_or_default().into_iter();
-    let known = known.filter(|c| c.role().is_some_and(is_current) && !revoked.contains(&c.serial));
+    let record = fleet.record().unwrap_or_default();
+    let good = || record.all().filter(|c| c.role().is_some_and(is_current) && !revoked.contains(c));
+    let is_newest =
+        |c: &&Certificate| !good().any(|it| it.holder == c.holder && record.is_newer(it, c));
+    let known = good().filter(is_newest).cloned();
     let shown = reports.iter().filter_map(|report| report.edge.certificate.clone());
     let in_use = known.chain(shown).chain(fleet.admin_certificate().ok());
     let by_holder = BTreeMap::from_iter(in_use.map(|c| (c.holder.clone(), c)));

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use tidecast_fleet::{
     Chain, Edge, Edit, Genesis, LocalCopy, Members, Outcome, Place, Position, Stamp, Standing,
 };
-use tidecast_trust::{ArchiveAddress, FleetDir, KeyAndCertificate};
+use tidecast_trust::{ArchiveAddress, FleetDir, Heard, KeyAndCertificate};
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
@@ -34,6 +34,8 @@ use super::{
 
 /// The most consoles in one edit. So many of the longest names fit one message.
 pub const BATCH: usize = 16_384;
+/// If the edges' clocks leave more doubt than this, no certificate is dated by them.
+const SURE_TIME: Duration = Duration::from_secs(10);
 
 /// Runs admin commands against a fleet. Calls block, and several threads may make them at once.
 ///
@@ -98,11 +100,17 @@ impl Client {
         }
     }
 
-    /// Its folder, with the later additions and removals that running edges know of. That needs no
-    /// majority, and undoes nothing that the folder has and the fleet has lost.
-    pub fn folder_with_later_edges(&self) -> FleetDir {
+    /// Its folder, with the certificates and the later additions and removals that running edges know
+    /// of. That needs no majority, and undoes nothing that the folder has and the fleet has lost.
+    pub fn informed_folder(&self) -> FleetDir {
         let (status, mut fleet) = (self.brief_status(), self.fleet.clone());
+        let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
+        let current = reports.find(|it| it.fleet.current).map(|it| it.fleet.edge);
         Roster { is_current: false, ..status.roster }.apply_to(&mut fleet);
+        let ask = |edge| self.runtime.block_on(ask_edge(&fleet, edge, &Request::TimeOfDay {})).ok();
+        let is_sure = |it: &TimeOfDay| it.latest < it.earliest + SURE_TIME;
+        let time = current.and_then(ask).filter(is_sure).map(|time| time.earliest);
+        fleet.hear(Heard { time, ..status.heard });
         fleet
     }
 

@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::Serialize;
 use tidecast_fleet::FleetStatus;
 use tidecast_sender::faults::Fault;
-use tidecast_trust::FleetDir;
+use tidecast_trust::{FleetDir, Heard};
 use tidecast_wire::ids::{EdgeId, Name};
 use tokio::time::{Instant, timeout_at};
 
@@ -73,6 +73,8 @@ pub struct Status {
     pub links: Option<Vec<LinkStatus>>,
     #[serde(skip)]
     pub(super) roster: Roster,
+    #[serde(skip)]
+    pub(super) heard: Heard,
 }
 
 /// One edge, as the operator finds it.
@@ -289,7 +291,9 @@ pub(super) fn assemble(
     replies: &BTreeMap<EdgeId, Answer<Report>>,
     links: bool,
 ) -> Status {
-    let warnings = certificates::review(fleet, &Vec::from_iter(replies.values().flatten()));
+    let reports = Vec::from_iter(replies.values().flatten());
+    let heard = certificates::heard(fleet, &reports);
+    let warnings = certificates::review(fleet, &heard, &reports);
     let titles = merge_titles(replies.values().flatten().collect());
     let relays = best_known_relays(replies.values().flatten());
     let lists = replies.values().flatten().map(|report| report.links.clone());
@@ -303,7 +307,7 @@ pub(super) fn assemble(
         EdgeStatus { id, address, report, error }
     });
     let mut status =
-        Status { links, roster: roster(replies), ..summarise(edges.collect(), titles) };
+        Status { links, heard, roster: roster(replies), ..summarise(edges.collect(), titles) };
     status.warnings.extend(warnings);
     status.add_relays(relays);
     status
@@ -411,6 +415,7 @@ fn summarise(edges: Vec<EdgeStatus>, titles: Vec<TitleStatus>) -> Status {
         relays: Vec::new(),
         links: None,
         roster: Roster::default(),
+        heard: Heard::default(),
     };
     let (waiting_for, warnings) = (status.shortcomings(), status.risks());
     Status { ready: can_serve && waiting_for.is_empty(), waiting_for, warnings, ..status }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use immutable_chunkmap::map::MapS;
+use tidecast_trust::Revocations;
 use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::Name;
 
@@ -129,6 +130,7 @@ impl State {
                 self.catalogue().token_keys.get_or_insert(keys.clone().into());
             }
             Edit::RevokeCertificates(lists) => {
+                self.catalogue().revoked_serials.extend(Revocations::serials_in(lists));
                 Arc::make_mut(&mut self.revoked_certificates).insert(lists.clone());
             }
             Edit::AddEdge(edge) => self.edit_members(|members| {

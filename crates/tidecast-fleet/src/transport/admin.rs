@@ -79,7 +79,7 @@ async fn connect(
     } else {
         dialer.dial_briefly().await?
     };
-    match fleet.revocations()?.contains(&peer_certificate(&connection)?.serial) {
+    match fleet.revocations()?.contains(&peer_certificate(&connection)?) {
         true => Err(Error::ShutOut("its certificate is revoked".into())),
         false => Ok(AdminConnection(connection)),
     }

@@ -54,7 +54,7 @@ impl Gatekeeper {
             |why| Err(Error::ShutOut(format!("the certificate of {} {why}", certificate.holder)));
         // One clock that is ahead must not cut its edge off from those that would correct it.
         let knows_time = self.is_alone.load(Relaxed) || self.clocks.wall.has_heard_another();
-        if self.credentials.is_revoked(&certificate.serial) {
+        if self.credentials.is_revoked(certificate) {
             shut_out("is revoked")
         } else if knows_time && certificate.time_left(self.time_of_day()).is_none() {
             shut_out(HAS_EXPIRED)
@@ -88,11 +88,7 @@ impl Gatekeeper {
     /// The admins' certificates that it has admitted since it started, but for those since revoked.
     pub fn admins_seen(&self) -> Vec<Certificate> {
         let admins = self.admins.lock().unwrap();
-        admins
-            .values()
-            .filter(|admin| !self.credentials.is_revoked(&admin.serial))
-            .cloned()
-            .collect()
+        admins.values().filter(|admin| !self.credentials.is_revoked(admin)).cloned().collect()
     }
 
     fn time_of_day(&self) -> SystemTime {

@@ -11,7 +11,7 @@ use tidecast_wire::key_pass::{Seat, Terms};
 use tidecast_wire::message::{Notice, ToConsole};
 use tidecast_wire::network_map::Relay;
 use tidecast_wire::pacer::Pacer;
-use tidecast_wire::pass::Pass;
+use tidecast_wire::pass::{Bearer, Pass};
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayKey;
 use tidecast_wire::time::TimeOfDay;
@@ -52,7 +52,7 @@ enum Voucher {
     /// The map, which lists it as a relay.
     Map(Box<RelayKey>),
     /// An edge, which has seen its publisher's certificate.
-    Pass,
+    Pass(Option<Box<Bearer>>),
 }
 
 impl Identity {
@@ -72,7 +72,11 @@ impl Identity {
                 return Err(Refusal::NotEntitled);
             }
             // Whoever steals an epoch's secret could write any time.
-            (pass.console, Voucher::Pass, pass.expires.min(time.latest + Pass::LIFE.as_secs()))
+            (
+                pass.console,
+                Voucher::Pass(pass.bearer),
+                pass.expires.min(time.latest + Pass::LIFE.as_secs()),
+            )
         } else {
             let mut claims = connections.verify(token, catalogue).ok_or(Refusal::BadToken)?;
             let key = catalogue.token_keys.as_ref().and_then(|keys| keys.get(&claims.key));
@@ -235,7 +239,9 @@ impl Identity {
         let is_in_time =
             || time.judge(|now| (now < self.lapses()).then_some(()).ok_or(Refusal::TokenExpired));
         let (key, then) = match &self.voucher {
-            Voucher::Pass => return is_in_time(),
+            Voucher::Pass(bearer) => {
+                return bearer.iter().try_for_each(|it| it.check(catalogue)).and(is_in_time());
+            }
             Voucher::TokenKey(key, then) => (key, then),
             Voucher::Map(key) => return relay_for(**key, &self.name, catalogue).map(drop),
         };

@@ -78,11 +78,13 @@ impl ArchiveConfig {
         Revocations::load(&self.archive_dir, &self.authority)
     }
 
-    /// Adds to `known` the lists in `heard`, if the authority signed them, and syncs any news.
-    pub fn learn_revocations(&self, known: &mut Revocations, heard: &str) -> Result<(), Error> {
-        match known.merge(&Revocations::parse(heard, &self.authority).unwrap_or_default()) {
-            true => known.save(&self.archive_dir),
-            false => Ok(()),
-        }
+    /// The lists in `heard`, if the authority signed them.
+    pub fn parse_revocations(&self, heard: &str) -> Revocations {
+        Revocations::parse(heard, &self.authority).unwrap_or_default()
+    }
+
+    /// Syncs the revoked certificates to disk.
+    pub fn save_revocations(&self, revoked: &Revocations) -> Result<(), Error> {
+        revoked.save(&self.archive_dir)
     }
 }

@@ -79,7 +79,8 @@ impl FleetDir {
         folder: &Path,
         listen: SocketAddr,
     ) -> Result<ArchiveConfig, Error> {
-        let identity = self.signer()?.issue(ARCHIVE_SERVER_NAME, None, Duration::MAX)?;
+        let identity =
+            self.signer()?.issue(ARCHIVE_SERVER_NAME, None, (Default::default(), Duration::MAX))?;
         let (draft, authority) = (unfinished(folder)?, self.manifest.authority.clone());
         create_private_folder(&draft)?;
         let config = ArchiveConfig::create(&draft, listen, authority, &identity)?;

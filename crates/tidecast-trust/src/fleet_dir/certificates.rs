@@ -1,11 +1,11 @@
 //! Issuing, renewing and revoking certificates in the operator's folder. The running fleet is not told.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use serde::{Deserialize, Serialize};
+use tidecast_wire::serials::{self, Age};
 use time::OffsetDateTime;
 
 use super::{
@@ -13,23 +13,24 @@ use super::{
     create_private_folder,
 };
 use crate::authority::Signer;
-use crate::files::{read_toml, write_private, write_toml};
+use crate::files::{write_private, write_toml};
 use crate::key_file::convert_key;
 use crate::tls::{self, Identity, Shown};
-use crate::{
-    Certificate, Error, KeyAndCertificate, Revocations, Role, Serial, Version, revocations,
-};
+use crate::{Certificate, Error, KeyAndCertificate, Revocations, Role, Serial, revocations};
 
 const AUTHORITY_CERTIFICATE: &str = "authority.pem";
-const RECORD: &str = "certificates.toml";
-pub(super) const FILES: [&str; 3] = [AUTHORITY_CERTIFICATE, RECORD, revocations::FILE_NAME];
+pub(super) const FILES: [&str; 3] =
+    [AUTHORITY_CERTIFICATE, super::record::FILE_NAME, revocations::FILE_NAME];
 
-/// Every certificate that was issued, oldest first, so that one can be revoked after its file is gone.
-#[derive(Default, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Record {
-    version: Version,
-    issued: Vec<Certificate>,
+/// What the running fleet has said. It holds for one [`FleetDir`], whether or not the folder has it.
+#[derive(Clone, Debug, Default)]
+pub struct Heard {
+    /// The revocations that edges know of.
+    pub revoked: Revocations,
+    /// The certificates that they show, or have been shown.
+    pub certificates: Vec<Certificate>,
+    /// The fleet's time of day. One machine's clock is not good enough to tell certificates' order by.
+    pub time: Option<SystemTime>,
 }
 
 impl FleetDir {
@@ -43,36 +44,42 @@ impl FleetDir {
         Ok(self.admin_identity()?.certificate)
     }
 
-    /// The certificates that this folder knows of, and those in `seen`, oldest first. Any that its
-    /// record lacks were issued before it was begun, or from another folder.
-    pub fn certificates(&self, seen: &[Certificate]) -> Result<Vec<Certificate>, Error> {
-        let path = self.path.join(RECORD);
-        let Record { issued, .. } =
-            if path.exists() { read_toml(path)? } else { Record::default() };
-        let roles = self.edges().iter().map(|edge| Role::Edge(edge.id)).chain([Role::Admin]);
-        let in_file = |role| {
-            Certificate::from_der(&CertificateDer::from_pem_file(self.files_of(role).0).ok()?)
-        };
-        let mut all = Vec::new();
-        for found in seen.iter().cloned().chain(roles.filter_map(in_file)) {
-            if !issued.contains(&found) && !all.contains(&found) {
-                all.push(found);
-            }
-        }
-        all.extend(issued);
-        Ok(all)
+    /// Takes in what the fleet has said. It writes nothing, so the folder may be read-only.
+    pub fn hear(&mut self, heard: Heard) {
+        self.heard = heard;
     }
 
-    /// Records certificates that the folder did not issue, so that they can be revoked by name.
-    pub fn note_found(&self, seen: &[Certificate]) -> Result<(), Error> {
-        self.write_record(self.certificates(seen)?)
+    /// The serial number that revokes every certificate which a holder has been given so far, from
+    /// any copy of the folder.
+    pub fn cutoff(&self, holder: &str) -> Result<Serial, Error> {
+        let known = self.ages_of(holder)?.into_iter().map(|age| age.generation);
+        let last = known.fold(self.revocations()?.generation_of(holder), Ord::max);
+        // The clock only helps to outrank a cutoff that neither the folder nor an edge in reach has.
+        let minutes = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 60;
+        let by_clock = minutes.min(u64::from(u32::MAX / 2)) as u32;
+        Ok(Serial(serials::cutoff(holder, last.saturating_add(1).max(by_clock))))
+    }
+
+    /// Whether [`Self::issue_admin`] may write to a folder: it is empty, is that holder's in this fleet,
+    /// or has only what a command wrote before it was killed.
+    pub fn may_issue_into(&self, holder: &str, folder: &Path) -> bool {
+        let (certificate, own) = (folder.join(ADMIN_CERTIFICATE), self.authority_fingerprint());
+        if certificate.exists() {
+            let found = tls::issued_by(&self.manifest.authority, &certificate);
+            return found.is_some_and(|it| it.holder == holder);
+        }
+        let is_begun = Self::open(folder).is_ok_and(|it| {
+            it.authority_fingerprint() == own && !it.console_profile_path().exists()
+        });
+        let mut names = folder.read_dir().into_iter().flatten().flatten().map(|it| it.file_name());
+        is_begun || names.all(|name| name.as_encoded_bytes().starts_with(b".tmp"))
     }
 
     /// Makes a new key and certificate for an edge or for this folder's admin, and writes them in
     /// place of the old ones, which stay good. An edge's folder that was moved away is not written.
     pub fn renew(&self, role: Role, life: Duration) -> Result<KeyAndCertificate, Error> {
         let signer = self.signer()?;
-        self.note_found(&[])?;
+        self.note_found()?;
         self.convert_old_files(&signer)?;
         let issued = self.issue(&signer, role, life)?;
         self.note_issued(std::slice::from_ref(&issued)).map(|()| issued)
@@ -85,24 +92,30 @@ impl FleetDir {
         folder: &Path,
         life: Duration,
     ) -> Result<KeyAndCertificate, Error> {
-        let issued = self.signer()?.issue(holder, Role::of_holder(holder), life)?;
-        self.note_issued(std::slice::from_ref(&issued))?;
+        let issued = self.signer()?.issue(
+            holder,
+            Role::of_holder(holder),
+            (self.next_age(holder)?, life),
+        )?;
         create_private_folder(folder)?;
-        issued.write(&folder.join(ADMIN_CERTIFICATE), &folder.join(ADMIN_KEY))?;
+        // The manifest shows a second try that the folder is this fleet's.
+        write_toml(&folder.join(MANIFEST), &self.manifest)?;
         self.revocations()?.save(folder)?;
-        write_toml(&folder.join(MANIFEST), &self.manifest).map(|()| issued)
+        issued.write(&folder.join(ADMIN_CERTIFICATE), &folder.join(ADMIN_KEY))?;
+        self.note_issued(std::slice::from_ref(&issued)).map(|()| issued)
     }
 
     /// The revocations that this folder knows of.
     pub fn revocations(&self) -> Result<Revocations, Error> {
         let mut known = Revocations::load(&self.path, &self.manifest.authority)?;
-        known.merge(&self.heard);
+        known.merge(&self.heard.revoked);
         Ok(known)
     }
 
     /// The same folder, knowing of these revocations in PEM too. It writes nothing, so it may be read-only.
     pub fn having_heard(&self, revoked: &str) -> Self {
-        Self { heard: self.parse_revocations(revoked).unwrap_or_default(), ..self.clone() }
+        let revoked = self.parse_revocations(revoked).unwrap_or_default();
+        Self { heard: Heard { revoked, ..self.heard.clone() }, ..self.clone() }
     }
 
     /// Reads revocations in PEM that an edge has sent.
@@ -112,7 +125,7 @@ impl FleetDir {
 
     /// Adds revocations to this folder's, and to those of each edge's folder in it.
     pub fn learn_revocations(&self, heard: &Revocations) -> Result<(), Error> {
-        let mut revoked = self.revocations()?;
+        let mut revoked = Revocations::load(&self.path, &self.manifest.authority)?;
         if !revoked.merge(heard) {
             return Ok(());
         }
@@ -147,7 +160,8 @@ impl FleetDir {
         life: Duration,
     ) -> Result<KeyAndCertificate, Error> {
         let (certificate, key) = self.files_of(role);
-        let issued = signer.issue(&role.name(), Some(role), life)?;
+        let issued =
+            signer.issue(&role.name(), Some(role), (self.next_age(&role.name())?, life))?;
         if certificate.parent().is_some_and(Path::exists) {
             issued.write(&certificate, &key)?;
             if role != Role::Admin {
@@ -157,11 +171,22 @@ impl FleetDir {
         Ok(issued)
     }
 
-    pub(super) fn note_issued(&self, new: &[KeyAndCertificate]) -> Result<(), Error> {
-        let new = Vec::from_iter(new.iter().filter_map(KeyAndCertificate::certificate));
-        let mut all = self.certificates(&[])?;
-        all.retain(|certificate| !new.contains(certificate));
-        self.write_record([all, new].concat())
+    fn next_age(&self, holder: &str) -> Result<Age, Error> {
+        let known = self.ages_of(holder)?.into_iter().filter_map(|age| Some(age.issued? + 1));
+        let now = self.heard.time.and_then(|now| now.duration_since(SystemTime::UNIX_EPOCH).ok());
+        Ok(Age {
+            generation: self.revocations()?.generation_of(holder),
+            issued: now.map(|now| known.fold(now.as_millis() as u64, Ord::max)),
+        })
+    }
+
+    fn ages_of(&self, holder: &str) -> Result<Vec<Age>, Error> {
+        Ok(self
+            .record()?
+            .all()
+            .filter(|it| it.holder == holder)
+            .map(|it| it.serial.age())
+            .collect())
     }
 
     pub(super) fn write_authority(&self, pem: String) -> Result<(), Error> {
@@ -186,10 +211,6 @@ impl FleetDir {
         let stated =
             CertificateDer::from_pem_file(&certificate).ok().and_then(|it| crate::role_of(&it));
         load(stated.filter(|role| *role == Role::Studio).unwrap_or(Role::Admin))
-    }
-
-    fn write_record(&self, issued: Vec<Certificate>) -> Result<(), Error> {
-        write_toml(&self.path.join(RECORD), &Record { version: Version, issued })
     }
 
     /// Version 1 wrote keys that OpenSSL can't read, and no file with the authority's certificate.

@@ -32,7 +32,7 @@ impl FleetDir {
         model: Option<EdgeConfig>,
     ) -> Result<(), Error> {
         let signer = self.signer()?;
-        self.note_found(&[])?;
+        self.note_found()?;
         self.list(edge.peer(id))?;
         self.note_issued(&[self.write_edge(&signer, id, edge, model)?])?;
         self.save_edges()

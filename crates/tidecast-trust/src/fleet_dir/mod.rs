@@ -14,6 +14,7 @@
 mod archive;
 mod certificates;
 mod edges;
+mod record;
 
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File};
@@ -30,13 +31,15 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::token::PublicKey;
 use zeroize::Zeroizing;
 
+pub use self::certificates::Heard;
+pub use self::record::Record;
 use crate::authority::{self, Signer};
 use crate::edge_config::check_peers;
 use crate::files::{create_private, folder_of, read_text, read_toml, write_private, write_toml};
 use crate::key_file::{create_key, load_key};
 use crate::{
     ArchiveAddress, ArchiveKey, Authority, CERTIFICATE_LIFE, ChannelSettings, ConsoleProfile,
-    Error, Peer, Revocations, Role, TokenIssuer, Version, config_edits, provider,
+    Error, Peer, Role, TokenIssuer, Version, config_edits, provider,
 };
 
 const MANIFEST: &str = "fleet.toml";
@@ -88,8 +91,7 @@ impl EdgeSpec {
 pub struct FleetDir {
     path: PathBuf,
     manifest: Manifest,
-    /// Revocations that hold for this value, whether or not the folder has them.
-    heard: Revocations,
+    heard: Heard,
     manifest_name: &'static str,
 }
 
@@ -180,7 +182,7 @@ impl FleetDir {
             channels,
             edges,
         };
-        let fleet = Self { path, manifest, heard: Revocations::default(), manifest_name: DRAFT };
+        let fleet = Self { path, manifest, heard: Heard::default(), manifest_name: DRAFT };
         fleet.save()?;
         fleet.make_archive_key()?;
         fleet.write_authority(fleet.manifest.authority.clone().into())?;
@@ -213,7 +215,8 @@ impl FleetDir {
         if let Ok(draft) = Self::open_by(dir, DRAFT) {
             draft.discard_archive_server()?;
             for folder in draft.edges().iter().map(|edge| draft.edge_folder(edge.id)) {
-                let names = ["edge.toml", "edge.pem", "edge.key", ArchiveKey::FILE_NAME];
+                let names =
+                    ["edge.toml", "edge.pem", "edge.key", "edge.next.key", ArchiveKey::FILE_NAME];
                 names.iter().try_for_each(|name| remove(folder.join(name)))?;
                 fs::remove_dir(folder).ok();
             }
@@ -239,7 +242,7 @@ impl FleetDir {
         Ok(Self {
             path: folder_of(&manifest_path)?,
             manifest,
-            heard: Revocations::default(),
+            heard: Heard::default(),
             manifest_name,
         })
     }

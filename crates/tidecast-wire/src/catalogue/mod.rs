@@ -27,6 +27,7 @@ use crate::layout::Layout;
 use crate::network_map::NetworkMap;
 use crate::packet::reference_digest;
 use crate::secret::Secret;
+use crate::serials::RevokedSerials;
 use crate::time::FleetTime;
 use crate::token::TokenKeys;
 
@@ -60,6 +61,9 @@ pub struct Catalogue {
     /// The last epoch whose secret an edge may have that has since been removed or revoked, or else 0.
     #[serde(skip)]
     pub exposed_epoch: u64,
+    /// The certificates that are revoked, whose holders' passes are void.
+    #[serde(skip)]
+    pub revoked_serials: RevokedSerials,
     /// Consoles that get no further key. Copies share what they have in common, so a change to a
     /// million costs as little as one to a few, both to make and to free.
     pub revoked: SetS<ConsoleId>,

@@ -305,3 +305,74 @@ fn a_revoked_certificate_supersedes_no_other() {
     work.run("certificate revoke --fleet fleet --superseded");
     work.run("list --fleet ana");
 }
+
+#[test]
+fn an_old_copy_of_the_folder_revokes_a_holders_unknown_certificate_and_no_later_one() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    copy_folder(&work, "safe");
+    for name in ["ana", "bo"] {
+        work.run(&format!("certificate issue-admin --fleet fleet {name} --dir {name}"));
+    }
+    work.run("certificate revoke --fleet safe admin-ana");
+    work.refuse("certificate revoke --fleet safe admin-bo", "add --force");
+    work.run("certificate revoke --fleet safe admin-bo --force");
+    for name in ["ana", "bo"] {
+        work.refuse(&format!("revocations --fleet {name}"), "is revoked");
+    }
+    work.run("certificate issue-admin --fleet fleet ana --dir ana");
+    work.run("revocations --fleet ana");
+}
+
+/// Copies the fleet's folder without its edges, which are running.
+fn copy_folder(work: &Workdir, to: &str) {
+    fs::create_dir(work.path(to)).unwrap();
+    work.tool("find", &["fleet", "-maxdepth", "1", "-type", "f", "-exec", "cp", "{}", to, ";"]);
+}
+
+#[test]
+fn only_a_certificate_that_is_known_to_be_older_is_superseded() {
+    let (work, mut up) = Workdir::with_fleet();
+    let issue =
+        |name, dir| work.run(&format!("certificate issue-admin --fleet fleet {name} --dir {dir}"));
+    issue("ana", "old-ana");
+    issue("bo", "old-bo");
+    issue("cy", "cy");
+    copy_folder(&work, "safe");
+    issue("ana", "ana");
+    // With no fleet to date it by, nothing tells the other copy that this one is the newer.
+    up.stop(Signal::INT);
+    issue("bo", "bo");
+    let _up = work.start_fleet();
+    let works = |dir| _ = work.run(&format!("revocations --fleet {dir}"));
+    ["ana", "bo"].into_iter().for_each(works);
+    work.refuse(
+        "certificate issue-admin --fleet safe cy --dir cy/admin.pem/new",
+        "Not a directory",
+    );
+    work.refuse("certificate revoke --fleet safe --superseded", "which certificate of admin-bo");
+    work.refuse("revocations --fleet old-ana", "is revoked");
+    ["ana", "bo", "old-bo", "cy"].into_iter().for_each(works);
+}
+
+#[test]
+fn a_renewal_that_is_killed_at_any_sync_leaves_a_folder_that_works() {
+    let (work, _up) = Workdir::with_fleet();
+    let issue = "certificate issue-admin --fleet fleet ana --dir ana";
+    assert!((1..).take_while(|sync| work.kill_at_sync(issue, *sync)).count() > 4);
+    for _ in (1..).take_while(|sync| work.kill_at_sync(issue, *sync)) {
+        work.run("revocations --fleet ana");
+    }
+}
+
+#[test]
+fn a_revoked_studio_gets_no_more_of_a_download_that_it_has_begun() {
+    let (work, _up) = Workdir::with_fleet();
+    work.run("certificate issue-studio --fleet fleet kestrel --dir ci");
+    work.publish("kestrel-sequel", 20_000_000);
+    let _get = work.start("get --fleet ci kestrel-sequel -o copy --max-rate 1Mbit");
+    wait_for("its download", || work.status()["titles"][0]["consoles"] == 1);
+    work.run("certificate revoke --fleet fleet studio-kestrel");
+    let log = |edge| fs::read_to_string(work.path(&format!("fleet/edge-{edge}/edge.log"))).unwrap();
+    wait_for("its refusal", || (0..3).any(|edge| log(edge).contains("does not accept")));
+}

@@ -3,7 +3,7 @@
 use tidecast_trust::Certificate;
 use tidecast_wire::ids::{Name, ObjectId};
 use tidecast_wire::layout::Layout;
-use tidecast_wire::pass::Pass;
+use tidecast_wire::pass::{Bearer, Pass};
 use tidecast_wire::proof::ProvenBlock;
 
 use super::{Server, refused};
@@ -91,8 +91,11 @@ impl Server {
         // The newest may not have reached the other edges.
         let epoch = catalogue.epochs.iter().nth_back(1).or(catalogue.epochs.last());
         let expires = self.seconds() + Pass::LIFE.as_secs();
-        let token = epoch
-            .and_then(|it| Pass { console, prefix, expires, epoch: it.sequence }.seal(&catalogue));
+        let (holder, serial) = (caller.holder.clone(), caller.serial.as_bytes().into());
+        let bearer = Some(Box::new(Bearer { holder, serial }));
+        let token = epoch.and_then(|it| {
+            Pass { console, prefix, expires, epoch: it.sequence, bearer }.seal(&catalogue)
+        });
         Ok(Passed { token: token.ok_or_else(|| Failure::NotNow("it has no key epoch".into()))? })
     }
 }
