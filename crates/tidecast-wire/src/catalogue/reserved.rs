@@ -7,6 +7,8 @@ use crate::secret::Secret;
 
 /// No hash has this value.
 const UNKNOWN: [u8; 32] = [0; 32];
+/// What such a title has in place of its digest.
+const MARK: [u8; 32] = *b"a name that a migration reserved";
 
 impl Title {
     /// A withdrawn title of which only the release time is known, and perhaps the object.
@@ -17,7 +19,7 @@ impl Title {
             layout: layout.expect("any block holds one byte"),
             plan: Plan::default(),
             incarnation: Secret::new(UNKNOWN),
-            reference: UNKNOWN,
+            reference: MARK,
             first_group: None,
             release_at,
             withdrawn: true,
@@ -26,7 +28,7 @@ impl Title {
 
     /// Whether it is such a title, which the next publish under its name replaces.
     pub fn is_reserved(&self) -> bool {
-        self.withdrawn && self.reference == UNKNOWN && self.plan == Plan::default()
+        self.reference == MARK
     }
 
     /// What a reserved name becomes when `new` is published, unless it is bound to another object.
