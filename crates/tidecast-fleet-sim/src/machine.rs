@@ -65,10 +65,11 @@ pub struct Disk {
     /// The entries.
     pub history: Vec<u8>,
     pub(crate) notes: Bytes,
+    pub(crate) synced: Option<u64>,
 }
 
 impl Disk {
-    /// Makes the first steps of a write: the notes, the cut, and then each byte.
+    /// Makes the first steps of a write: the notes, the cut, each byte, and then the length.
     pub(crate) fn write(&mut self, write: &CopyWrite, steps: usize) {
         if let Some(notes) = write.notes.as_ref().filter(|_| steps > 0) {
             self.notes = notes.clone();
@@ -76,6 +77,8 @@ impl Disk {
         if steps > 1 {
             self.history.resize(write.offset as usize, 0);
             self.history.extend(write.entries.iter().take(steps - 2));
+            let is_whole = steps - 2 > write.entries.len();
+            self.synced = Some(if is_whole { self.history.len() as u64 } else { write.offset });
         }
     }
 }

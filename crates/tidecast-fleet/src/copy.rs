@@ -1,28 +1,35 @@
 //! A copy of the history on a local disk, as each edge and the fleet's own folder keep one.
 //!
-//! The file `history` has each sealed entry after its length, in four bytes. It ends at the first entry that does not
-//! open, so a torn or damaged file counts as an old one. The file `history-notes` is replaced as a whole.
+//! The file `history` has each sealed entry after its length, in four bytes. Its chain ends at the first entry that
+//! does not open. A damaged length looks like a write that was cut short, so `history-length` says how many bytes were
+//! synced at least. The file `history-notes` is replaced as a whole.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::io::{self, BufReader, ErrorKind, Read};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidecast_trust::ArchiveKey;
 
 use crate::error::Error;
 use crate::history::chain::Chain;
 use crate::history::edit::Edit;
-use crate::history::entry::{ArchiveId, Stamp};
+use crate::history::entry::{ArchiveId, Place, Stamp};
+use crate::number_file;
 
 /// The name of the file that holds the entries.
 pub const COPY_FILE: &str = "history";
 const NOTES_FILE: &str = "history-notes";
+const NEXT_NOTES_FILE: &str = "history-notes.next";
+const LENGTH_FILE: &str = "history-length";
 /// Room that an edge keeps for entries, so that bans can be synced after titles have filled its disk.
 const SPARE_ROOM: u64 = 4 << 20;
+/// The same for its next notes.
+const NOTES_ROOM: u64 = 64 << 10;
 
 /// An open copy. Another process that opens it waits until this is dropped.
 pub struct LocalCopy {
@@ -30,13 +37,15 @@ pub struct LocalCopy {
     file: File,
 }
 
-/// What a copy's two files hold.
+/// What a copy's files hold.
 #[derive(Clone, Debug, Default)]
 pub struct CopyBytes {
     /// The entries.
     pub history: Bytes,
     /// The notes.
     pub notes: Bytes,
+    /// How many bytes of entries were synced at least, if that is known.
+    pub synced: Option<u64>,
 }
 
 /// A change to a copy's files. The notes are synced first.
@@ -80,6 +89,7 @@ impl CopyBytes {
         goes_on: impl Fn(&Chain) -> bool,
     ) -> (Chain, Notes, bool) {
         let (mut chain, mut is_damaged) = (Chain::new(key), false);
+        let (expected, mut taken) = (self.synced.unwrap_or(self.history.len() as u64), 0);
         while goes_on(&chain)
             && let Ok(length) = self.history.try_get_u32()
             && length as usize <= self.history.len()
@@ -90,6 +100,11 @@ impl CopyBytes {
                 is_damaged = true;
                 break;
             }
+            taken += 4 + u64::from(length);
+        }
+        if taken < expected && !is_damaged && goes_on(&chain) {
+            tracing::warn!(taken, expected, "the local copy of the history ends early");
+            is_damaged = true;
         }
         let notes = chain.seal().open(NOTES_FILE, &self.notes).unwrap_or_default();
         let has_lost_entries = is_damaged || chain.head().slot == 0;
@@ -119,17 +134,8 @@ impl Notes {
 impl LocalCopy {
     /// Opens the copy in a folder, or begins an empty one.
     pub fn open(folder: &Path) -> Result<Self, Error> {
-        let opened = || {
-            fs::create_dir_all(folder)?;
-            let mut options = File::options();
-            let file = options.write(true).create(true).mode(0o600).open(folder.join(COPY_FILE))?;
-            file.lock()?;
-            // The last process may have died between a write and its sync.
-            file.sync_data()?;
-            File::open(folder)?.sync_all()?;
-            Ok(Self { folder: folder.to_owned(), file })
-        };
-        opened().map_err(|cause| disk_error(folder, &cause))
+        let file = open_history(folder).map_err(|cause| disk_error(folder, &cause))?;
+        Ok(Self { folder: folder.to_owned(), file })
     }
 
     /// The chain in a folder, which may be read-only.
@@ -148,7 +154,8 @@ impl LocalCopy {
 
     /// Syncs the entries of a chain that follow the first `kept`, which the copy must have already.
     pub fn save(&mut self, chain: &Chain, kept: u64) -> Result<(), Error> {
-        self.write(&CopyWrite::of(chain, kept))
+        let written = self.write_entries(&CopyWrite::of(chain, kept));
+        written.map_err(|cause| disk_error(&self.folder, &cause))
     }
 
     pub(crate) fn read(&self) -> Result<CopyBytes, Error> {
@@ -156,34 +163,106 @@ impl LocalCopy {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Bytes::new()),
             other => other.map(Bytes::from).map_err(|cause| disk_error(&self.folder, &cause)),
         };
-        Ok(CopyBytes { history: read(COPY_FILE)?, notes: read(NOTES_FILE)? })
+        let synced = number_file::read(&self.folder.join(LENGTH_FILE));
+        Ok(CopyBytes { history: read(COPY_FILE)?, notes: read(NOTES_FILE)?, synced })
     }
 
     pub(crate) fn write(&mut self, write: &CopyWrite) -> Result<(), Error> {
-        let written = || {
-            if let Some(notes) = &write.notes {
-                let mut file = tempfile::NamedTempFile::new_in(&self.folder)?;
-                file.write_all(notes)?;
-                file.as_file().sync_all()?;
-                file.persist(self.folder.join(NOTES_FILE))?;
-                File::open(&self.folder)?.sync_all()?;
-            }
-            // Cutting a file also frees the room that was kept for it.
-            if self.file.metadata()?.len() > write.offset {
-                self.file.set_len(write.offset)?;
-            }
-            self.file.write_all_at(&write.entries, write.offset)?;
-            self.file.sync_data()
+        // A length that stays too low or too high is safe, so a failure to note it fails no ban.
+        let length_file = self.folder.join(LENGTH_FILE);
+        let note_length = |length| _ = number_file::write(&length_file, length);
+        let mut written = || {
+            write.notes.iter().try_for_each(|notes| self.replace_notes(notes))?;
+            note_length(write.offset);
+            self.write_entries(write)
         };
-        written().map_err(|cause| disk_error(&self.folder, &cause))
+        written().map_err(|cause| disk_error(&self.folder, &cause))?;
+        note_length(write.offset + write.entries.len() as u64);
+        Ok(())
     }
 
-    /// Keeps room for later entries, as far as the disk allows.
+    /// Keeps room for later entries and notes, as far as the disk allows.
     pub(crate) fn keep_room(&self) {
+        self.next_notes().ok();
         if let Ok(metadata) = self.file.metadata() {
             fallocate(&self.file, FallocateFlags::KEEP_SIZE, metadata.len(), SPARE_ROOM).ok();
         }
     }
+
+    fn write_entries(&mut self, write: &CopyWrite) -> io::Result<()> {
+        if self.file.metadata()?.nlink() == 0 {
+            self.file = open_history(&self.folder)?;
+        }
+        let length = self.file.metadata()?.len();
+        if length < write.offset {
+            return Err(io::Error::other("it has lost entries that were synced"));
+        } else if length > write.offset {
+            // Cutting a file also frees the room that was kept for it.
+            self.file.set_len(write.offset)?;
+        }
+        self.file.write_all_at(&write.entries, write.offset)?;
+        self.file.sync_data()
+    }
+
+    fn replace_notes(&self, notes: &[u8]) -> io::Result<()> {
+        let file = self.next_notes()?;
+        if file.metadata()?.len() > notes.len() as u64 {
+            file.set_len(notes.len() as u64)?;
+        }
+        file.write_all_at(notes, 0)?;
+        file.sync_all()?;
+        fs::rename(self.folder.join(NEXT_NOTES_FILE), self.folder.join(NOTES_FILE))?;
+        File::open(&self.folder)?.sync_all()
+    }
+
+    fn next_notes(&self) -> io::Result<File> {
+        let file = open_private(&self.folder.join(NEXT_NOTES_FILE))?;
+        fallocate(&file, FallocateFlags::KEEP_SIZE, 0, NOTES_ROOM).ok();
+        Ok(file)
+    }
+}
+
+/// The first of the `synced` entries that the copy in a folder does not give back from the disk.
+pub fn first_damaged(folder: &Path, synced: &[Bytes]) -> Option<Place> {
+    File::open(folder.join(LENGTH_FILE)).and_then(|file| file.sync_data()).ok();
+    let mut sound = 0;
+    let mut compare = || -> io::Result<()> {
+        let file = File::open(folder.join(COPY_FILE))?;
+        fadvise(&file, 0, None, Advice::DontNeed).ok();
+        let (mut file, mut buffer) = (BufReader::new(file), [0; 4096]);
+        for sealed in synced {
+            let length = (sealed.len() as u32).to_be_bytes();
+            for expected in [&length[..]].into_iter().chain(sealed.chunks(buffer.len())) {
+                let found = &mut buffer[..expected.len()];
+                file.read_exact(found)?;
+                if found != expected {
+                    return Ok(());
+                }
+            }
+            sound += 1;
+        }
+        Ok(())
+    };
+    let shows_damage = |cause: io::Error| {
+        matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
+            || Errno::from_io_error(&cause) == Some(Errno::IO)
+    };
+    let is_conclusive = compare().err().is_none_or(shows_damage);
+    synced.get(sound).filter(|_| is_conclusive).map(|sealed| Place::of(sound as u64 + 1, sealed))
+}
+
+fn open_history(folder: &Path) -> io::Result<File> {
+    fs::create_dir_all(folder)?;
+    let file = open_private(&folder.join(COPY_FILE))?;
+    file.lock()?;
+    // The last process may have died between a write and its sync.
+    file.sync_data()?;
+    File::open(folder)?.sync_all()?;
+    Ok(file)
+}
+
+fn open_private(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 
 fn disk_error(folder: &Path, cause: &io::Error) -> Error {

@@ -25,7 +25,7 @@ use crate::history::entry::{ArchiveId, Place, Stamp};
 use crate::history::roster::Members;
 use crate::history::state::State;
 use crate::node::{CALL_TIMEOUT, Call, Node, Outcome, Position, Standing, TICK};
-use crate::runtime::handle::{Event, Running, View};
+use crate::runtime::handle::{Running, View};
 use crate::runtime::thread;
 use crate::status::FleetStatus;
 use crate::transport::certificates;
@@ -251,7 +251,7 @@ impl Fleet {
 
     /// A [page](crate::Chain::page_after) of this edge's chain. It needs no other edge.
     pub async fn copy_after(&self, slot: u64) -> Result<Vec<Bytes>, Error> {
-        self.inspect(move |node| node.chain().page_after(slot)).await
+        self.node.inspect(move |node| node.chain().page_after(slot)).await
     }
 
     /// The same, of only the entries that are confirmed.
@@ -260,7 +260,7 @@ impl Fleet {
             let confirmed = node.confirmed().head.slot.saturating_sub(slot);
             node.chain().page_after(slot).into_iter().take(confirmed as usize).collect()
         };
-        self.inspect(page).await
+        self.node.inspect(page).await
     }
 
     /// This edge's certificate, and the revocations that it knows of.
@@ -322,15 +322,6 @@ impl Fleet {
     pub async fn shutdown(&self) {
         self.stop.send_replace(true);
         self.stop.closed().await;
-    }
-
-    pub(crate) async fn inspect<T: Send + 'static>(
-        &self,
-        look: impl FnOnce(&Node) -> T + Send + 'static,
-    ) -> Result<T, Error> {
-        self.node
-            .ask(|reply| Event::Inspect(Box::new(move |node| _ = reply.send(look(node)))))
-            .await
     }
 
     /// Nothing is proposed again while it only waits for the archive.

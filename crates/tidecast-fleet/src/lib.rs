@@ -12,6 +12,7 @@ pub mod fuzzing;
 mod history;
 mod limits;
 pub mod node;
+mod number_file;
 pub mod rpc;
 mod runtime;
 mod status;

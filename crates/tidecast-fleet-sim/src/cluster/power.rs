@@ -32,11 +32,11 @@ impl Cluster {
     }
 
     pub(crate) fn node_from_disk(&self, index: usize) -> Node {
-        let Disk { history, notes } = self.machines[index].disk.clone();
+        let Disk { history, notes, synced } = self.machines[index].disk.clone();
         Node::new(
             self.machines[index].edge,
             &self.key,
-            CopyBytes { history: history.into(), notes },
+            CopyBytes { history: history.into(), notes, synced },
         )
     }
 

@@ -13,6 +13,7 @@ use crate::archive::{ArchiveError, ArchiveReply, ArchiveRequest};
 use crate::clock::Era;
 use crate::copy::CopyWrite;
 use crate::error::Error;
+use crate::history::entry::Place;
 
 /// A node's clock, peers, disk and archive. No method may block.
 pub trait Host {
@@ -53,6 +54,8 @@ pub enum Input {
     ClockJumped(Duration),
     /// The last write to the local copy is synced, or has failed.
     Written(Result<(), String>),
+    /// The local copy no longer gives back this entry, which it had synced.
+    CopyDamaged(Place),
     /// The last request to the archive has ended. After an error, it may still take effect.
     Archive(Result<ArchiveReply, ArchiveError>),
     /// The application wants something, under a number of its choice.

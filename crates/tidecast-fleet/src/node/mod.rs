@@ -95,6 +95,8 @@ impl Node {
             Input::Clock(from, time) => return self.hear_clock(from, time, host.now()),
             Input::ClockJumped(gap) => self.notice_jump(gap, host),
             Input::Written(outcome) => self.saver.finish(outcome, host.now()),
+            Input::CopyDamaged(entry) if self.chain.contains(entry) => self.saver.mend(entry.slot),
+            Input::CopyDamaged(_) => {}
             Input::Archive(reply) => self.hear_archive(reply.map(|reply| reply.0), host),
             Input::Call(number, call) => self.begin_call(number, call, host.now()),
             Input::Stopping => self.is_stopping = true,

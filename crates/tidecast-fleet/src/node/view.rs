@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
@@ -70,6 +71,11 @@ impl Node {
     /// Every entry that the edge knows to be committed.
     pub fn chain(&self) -> &Chain {
         &self.chain
+    }
+
+    /// Those that its local copy should hold.
+    pub fn synced(&self) -> Vec<Bytes> {
+        self.chain.after(0).take(self.saver.synced() as usize).collect()
     }
 
     /// The state after the last entry that it knows to be confirmed.

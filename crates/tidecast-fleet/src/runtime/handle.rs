@@ -24,6 +24,13 @@ impl Running {
         self.ask(|reply| Event::Call(call, reply)).await?
     }
 
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.ask(|reply| Event::Inspect(Box::new(move |node| _ = reply.send(look(node))))).await
+    }
+
     /// A node that has stopped reaches no quorum.
     pub async fn ask<T>(
         &self,

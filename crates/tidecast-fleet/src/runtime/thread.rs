@@ -83,6 +83,7 @@ fn start(
     tokio::spawn(upkeep::remember_time(mesh.clocks.clone()));
     let running = Running { events, catalogue, view, mesh };
     tokio::spawn(upkeep::announce_addresses(running.clone(), config.clone()));
+    tokio::spawn(upkeep::check_copy(running.clone(), config.data_dir.as_path().into()));
     Ok((running, inbox))
 }
 

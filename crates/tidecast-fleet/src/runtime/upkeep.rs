@@ -1,5 +1,6 @@
 //! Small duties beside the node's.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,13 +8,16 @@ use tidecast_trust::{EdgeConfig, Peer};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-use super::handle::{Running, View};
+use super::handle::{Event, Running, View};
+use crate::copy::first_damaged;
 use crate::history::edit::Edit;
 use crate::history::entry::{Place, Stamp};
-use crate::node::Call;
+use crate::node::{Call, Input, Node};
 use crate::transport::datagram::Clocks;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// The local copy is read back this often, and a second later for each megabyte that it has.
+const READ_BACK_EVERY: Duration = Duration::from_secs(2);
 
 /// Keeps the history's addresses for this edge as its config has them, if consoles are to find it elsewhere.
 pub async fn announce_addresses(running: Running, config: EdgeConfig) -> Option<()> {
@@ -42,6 +46,19 @@ pub async fn remember_time(clocks: Arc<Clocks>) {
         if clocks.wall.has_unsaved_memory() {
             let clocks = clocks.clone();
             spawn_blocking(move || clocks.wall.save_memory()).await.ok();
+        }
+    }
+}
+
+/// Reads the local copy back, so that damage is mended while the node still has the entries in memory.
+pub async fn check_copy(running: Running, folder: Arc<Path>) -> Option<()> {
+    let mut bytes = 0;
+    loop {
+        sleep(READ_BACK_EVERY + Duration::from_micros(bytes)).await;
+        let (synced, folder) = (running.inspect(Node::synced).await.ok()?, folder.clone());
+        bytes = synced.iter().map(|sealed| sealed.len() as u64).sum();
+        if let Some(entry) = spawn_blocking(move || first_damaged(&folder, &synced)).await.ok()? {
+            running.events.send(Event::Input(Input::CopyDamaged(entry))).await.ok()?;
         }
     }
 }

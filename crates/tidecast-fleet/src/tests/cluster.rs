@@ -122,7 +122,7 @@ impl Cluster {
             frozen.send(()).unwrap();
             resumed.recv().ok()
         };
-        tokio::spawn(async move { fleet.inspect(freeze).await });
+        tokio::spawn(async move { fleet.node.inspect(freeze).await });
         freezing.await.unwrap();
         resume
     }

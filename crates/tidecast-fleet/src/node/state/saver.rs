@@ -85,6 +85,13 @@ impl Saver {
         self.are_notes_new = true;
     }
 
+    /// Has the copy written again from a slot on. It must not count toward seeding if that is cut short.
+    pub fn mend(&mut self, slot: u64) {
+        tracing::warn!(slot, "the local copy of the history is damaged; writing it again");
+        self.notes.vouches = false;
+        self.cut(slot - 1, std::iter::empty());
+    }
+
     pub fn save(&mut self, chain: &Chain, host: &mut dyn Host) {
         let (now, orphans) = (host.now(), self.notes.orphans.len());
         let slot_of = |stamp: &Stamp| chain.state().decided.get(&stamp.id).map(|(slot, _)| *slot);
