@@ -55,7 +55,8 @@ impl Access {
         }
     }
 
-    pub(crate) fn grant(&self) -> Edit {
+    /// The edit that opens it.
+    pub fn grant(&self) -> Edit {
         match self.clone() {
             Self::Console(console) => Edit::Unrevoke(vec![console]),
             Self::Listing(title) => Edit::Publish(title, TITLE.clone()),

@@ -41,6 +41,7 @@ pub enum Fault {
     SlowDisks,
     FailingDisks,
     ArchiveDown,
+    ReadOnlyArchive,
     /// Late puts and lost replies.
     FlakyArchive,
     /// Each round trip to it takes up to a second.
@@ -177,6 +178,7 @@ impl Episode {
                 Fault::SlowDisks => machine.disk_delay = Duration::from_millis(3),
                 Fault::FailingDisks => machine.disk_fails = false,
                 Fault::ArchiveDown => machine.reaches_archive = true,
+                Fault::ReadOnlyArchive => machine.writes_archive = true,
                 Fault::FlakyArchive => cluster.mishaps = 0.0,
                 Fault::FarArchive => cluster.archive_latency = Duration::ZERO,
                 Fault::Crash
@@ -217,18 +219,21 @@ fn afflict(fault: Fault, victim: usize, cluster: &mut Cluster, backup: Option<&B
         Fault::Pause | Fault::Suspend | Fault::StoppedClocks => cluster.pause(victim),
         Fault::ClockStep => {
             let step = Duration::from_secs(cluster.rng.random_range(2..20));
-            cluster.deliver(victim, Duration::ZERO, Input::ClockJumped(step));
+            cluster.deliver(victim, Duration::ZERO, Input::ClockSet(step));
         }
         Fault::SlowDisks => {
             machine.disk_delay = Duration::from_millis(cluster.rng.random_range(50..3000))
         }
         Fault::FailingDisks => machine.disk_fails = true,
         Fault::ArchiveDown => machine.reaches_archive = false,
+        Fault::ReadOnlyArchive => machine.writes_archive = false,
         Fault::Crash | Fault::PowerCut => cluster.stop(victim),
         Fault::EmptyDisks | Fault::OldDisks => {
             cluster.stop(victim);
             let old = image.filter(|_| fault == Fault::OldDisks);
             cluster.machines[victim].disk = old.map_or_else(Disk::default, |old| old.disk.clone());
+            // Its config goes back too.
+            cluster.machines[victim].configured = old.and(backup).map(|it| it.machines.len());
         }
         Fault::DamagedDisks => {
             cluster.stop(victim);

@@ -17,7 +17,7 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Whether a fault would leave every confirmed entry in the archive, or in the copies of most voters.
+    /// Whether a fault would leave every confirmed entry in the archive, in the copies of most voters, or in one that is in reach.
     pub fn allow(
         &mut self,
         fault: Fault,
@@ -55,7 +55,12 @@ impl Limits {
         let is_keeper =
             |edge: EdgeId| keepers.iter().any(|(it, _)| cluster.machines[*it].edge == edge);
         let is_quorum = |node: &Node| node.chain().state().members.voters.is_quorum(is_keeper);
-        if keepers.is_empty() || !keepers.iter().all(|(_, node)| is_quorum(node)) {
+        let are_most = keepers.iter().all(|(_, node)| is_quorum(node));
+        // Fewer will do for a start, but not for seeding, so the other copies must count.
+        let vouches = |index| cluster.node_from_disk(index).status(Time::default()).vouches;
+        let will_do = matches!(fault, Fault::OldArchive | Fault::OldDisks)
+            && (0..cluster.machines.len()).all(vouches);
+        if keepers.is_empty() || !(are_most || will_do) {
             return false;
         }
         // Former voters would start from an old archive, unless an edge that has the entries answers them.
@@ -65,15 +70,12 @@ impl Limits {
             .map(|node| node.chain().state().members.voters.clone())
             .filter(|voters| voters.is_quorum(|edge| !is_keeper(edge)));
         let former = Vec::from_iter(former);
-        let answers = |(index, node): &(usize, Node)| {
-            let mut shunned = node.chain().state().members.removed.iter();
-            cluster.machines[*index].running().is_some()
-                && !shunned.any(|edge| former.iter().any(|voters| voters.contains(*edge)))
-        };
-        let is_allowed = former.is_empty()
+        let answers = |(index, _): &(usize, Node)| cluster.machines[*index].running().is_some();
+        let needs_reach = !former.is_empty() || !are_most;
+        let is_allowed = !needs_reach
             || keepers.iter().all(answers)
                 && episodes.iter().map(|it| it.fault).chain([fault]).all(leaves_edges_in_reach);
-        self.needs_reach |= is_allowed && !former.is_empty();
+        self.needs_reach |= is_allowed && needs_reach;
         is_allowed
     }
 }

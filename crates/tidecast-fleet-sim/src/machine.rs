@@ -34,6 +34,8 @@ pub struct Machine {
     pub store: Arc<MemoryStore>,
     /// Whether that answers it.
     pub reaches_archive: bool,
+    /// Whether that takes its writes.
+    pub writes_archive: bool,
     /// What it adds to each message that it sends or gets.
     pub distance: Duration,
     /// Whether its messages are lost if they hold much.
@@ -93,6 +95,7 @@ impl Machine {
             configured: None,
             store,
             reaches_archive: true,
+            writes_archive: true,
             distance: Duration::ZERO,
             loses_large_messages: false,
             fleet: 0,
@@ -129,6 +132,7 @@ impl Machine {
 /// Collects what a node does in one turn.
 pub(crate) struct Turn<'a> {
     pub now: Time,
+    pub time_of_day: Option<Duration>,
     pub rng: &'a mut SmallRng,
     pub broken: Option<Rule>,
     pub answers: &'a mut std::collections::BTreeMap<u64, Result<Answer, Error>>,
@@ -151,6 +155,10 @@ impl Process {
 impl Host for Turn<'_> {
     fn now(&self) -> Time {
         self.now
+    }
+
+    fn time_of_day(&self) -> Option<Duration> {
+        self.time_of_day
     }
 
     fn random(&mut self) -> &mut dyn RngCore {

@@ -87,6 +87,7 @@ impl Kind {
             PowerCut,
             FailingDisks,
             ArchiveDown,
+            ReadOnlyArchive,
             FarArchive,
             AddEdge,
             RemoveEdge,

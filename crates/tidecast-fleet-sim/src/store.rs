@@ -33,6 +33,8 @@ pub enum Mishap {
     LostReply,
     /// Its caller gets an error, and it lands later.
     LatePut,
+    /// Its caller gets an error, and it never lands.
+    Refused,
 }
 
 impl MemoryStore {
@@ -80,7 +82,7 @@ impl Store for MemoryStore {
                 if contents.objects.contains_key(key) { Created::Exists } else { Created::New };
             if contents.mishap == Some(Mishap::LatePut) {
                 contents.late.push((key.into(), bytes));
-            } else {
+            } else if contents.mishap != Some(Mishap::Refused) {
                 contents.objects.entry(key.into()).or_insert(bytes);
             }
             contents.mishap.map_or(Ok(created), |_| Err(Error("it timed out".into())))

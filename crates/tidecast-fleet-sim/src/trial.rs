@@ -95,6 +95,7 @@ impl Trial {
         let mut cluster = Cluster::new(rng.random(), genesis, Time(Duration::from_secs(1000)));
         let distance = Duration::from_millis(if rng.random() { 15 } else { 0 });
         cluster.machines.iter_mut().for_each(|machine| machine.distance = distance);
+        cluster.wall_clock = rng.random_bool(0.7).then_some(Duration::from_secs(1_800_000_000));
         let mut checks = Checks::default();
         checks.grace = if kind == Kind::Clones { CLONE_GRACE } else { Duration::ZERO };
         Self { kind, cluster, operators: Operators::default(), checks, tally: Tally::default() }

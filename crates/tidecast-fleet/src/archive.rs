@@ -99,6 +99,8 @@ pub enum Job {
     Write { after: Place, entries: Vec<Bytes>, may_batch: bool },
     /// Claims an epoch's number for the secret with this hash.
     Mark(u64, u64),
+    /// Creates an object that nobody reads, with this random number in its name.
+    Trial(u64),
 }
 
 /// The answer to an [`ArchiveRequest`].
@@ -217,6 +219,11 @@ impl Archive {
                 }
                 self.write(after.slot, &entries, held, may_batch).await?
             }
+            Job::Trial(random) => {
+                is_meant().await?;
+                self.try_a_write(random).await?;
+                Found::Same
+            }
             Job::Mark(epoch, hash) => {
                 if !request.is_checked {
                     is_meant().await?;
@@ -229,6 +236,11 @@ impl Archive {
             }
         };
         Ok(ArchiveReply(found))
+    }
+
+    async fn try_a_write(&self, random: u64) -> Result<(), ArchiveError> {
+        let name = format!("epochs/trial-{random:016x}");
+        Ok(self.store.create(&name, Bytes::from_static(b"trial\n")).await.map(drop)?)
     }
 
     /// It takes one round trip if the archive has the `expected` ID, no batch, and at most one entry past the `known`.

@@ -64,7 +64,7 @@ pub struct CopyWrite {
 pub struct Notes {
     /// The latest archive that it has heard of.
     pub archive: ArchiveId,
-    /// Restrictions from entries that lost their slots, until the chain has them again.
+    /// Restrictions and publishes from entries that lost their slots, until the chain has them again.
     pub orphans: Vec<(Stamp, Edit)>,
     /// Whether the copy has been level with a leader or an archive since it was last empty or damaged.
     #[serde(default)]

@@ -92,9 +92,9 @@ impl Fleet {
     /// Whether the catalogue has every change that was in force over two seconds before `now`.
     pub fn is_current(&self, now: Time) -> bool {
         let mesh = &self.node.mesh;
-        // One machine's wall clock may be wrong.
+        // Any minority of the wall clocks may be wrong.
         mesh.clocks.timing().is_current(now)
-            && (mesh.gatekeeper.is_alone.load(Relaxed) || mesh.clocks.wall.hears_another(now))
+            && (mesh.gatekeeper.is_alone.load(Relaxed) || mesh.clocks.wall.is_borne_out(now))
     }
 
     /// Sends 1 to [`MAX_DATAGRAM`](crate::MAX_DATAGRAM) bytes to every other edge, unreliably. It never blocks.

@@ -102,6 +102,10 @@ impl Host for Alone {
         self.now
     }
 
+    fn time_of_day(&self) -> Option<std::time::Duration> {
+        None
+    }
+
     fn random(&mut self) -> &mut dyn RngCore {
         self.rng.get_or_insert_with(|| SmallRng::seed_from_u64(0))
     }

@@ -1,7 +1,8 @@
 //! The time of day, for tokens, certificates and release times.
 //!
 //! The time is no earlier than a majority of the edges' wall clocks have reached, and no later than a majority
-//! have yet to pass. An edge that is silent bears out neither bound. Each decision takes the safe one.
+//! have yet to pass. An edge that is silent bears out neither bound, even if it has never been heard. With no majority
+//! in reach, it takes every clock that is. Each decision takes the safe bound.
 //!
 //! Each edge also remembers the last time that was settled, and carries it forward by its boot clock. That shows a
 //! step of its wall clock, but not a pause or a slew, which move both. So a memory can only speak against its
@@ -17,6 +18,9 @@ use tidecast_trust::EdgeConfig;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
+use crate::history::roster::{Members, majority};
+use crate::number_file;
+
 /// How long a reading of this edge's own wall clock is carried forward by the boot clock.
 const OWN_READING_LASTS: Duration = Duration::from_millis(200);
 /// Two clocks that are closer than this agree.
@@ -25,6 +29,8 @@ const AGREEMENT: Duration = Duration::from_secs(1);
 const SILENT_AFTER: Duration = Duration::from_secs(3);
 /// The file in `data_dir` that carries the memory to the next process. It names the machine's boot, and lasts no longer.
 pub const MEMORY_FILE: &str = "settled-time";
+/// The file that holds the last time that was settled, in seconds, through a reboot.
+pub const REACHED_FILE: &str = "reached-time";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub struct WallClock {
@@ -35,6 +41,10 @@ pub struct WallClock {
     booted: Mutex<Option<Duration>>,
     /// What its file says of that.
     saved: Mutex<Option<Duration>>,
+    /// How many clocks are most of the edges', and how many are most of the voters'.
+    majorities: Mutex<(usize, usize)>,
+    /// The last time that was settled, so that a clock which is reset undoes no earlier release.
+    reached: Mutex<Duration>,
 }
 
 /// What an edge says of the time of day, since 1970.
@@ -73,7 +83,34 @@ impl WallClock {
             millis.ok().map(Duration::from_millis)
         };
         let saved = read();
-        Self { config, readings: Mutex::default(), booted: saved.into(), saved: saved.into() }
+        let reached = number_file::read(&config.data_dir.join(REACHED_FILE)).unwrap_or(0);
+        Self {
+            config,
+            readings: Mutex::default(),
+            booted: saved.into(),
+            saved: saved.into(),
+            majorities: Mutex::default(),
+            reached: Duration::from_secs(reached).into(),
+        }
+    }
+
+    pub fn count(&self, members: &Members) {
+        let voters = members.voters.sets().map(|set| set.len()).max().unwrap_or(0);
+        *self.majorities.lock().unwrap() = (majority(members.settled().count()), majority(voters));
+    }
+
+    /// An edge that can't write the file only lacks that bound after a restart.
+    pub fn save_reached(&self, now: Time) {
+        if let Some(time) = self.agreed(now).filter(|_| self.is_borne_out(now)) {
+            number_file::write(&self.config.data_dir.join(REACHED_FILE), time.as_secs()).ok();
+            *self.reached.lock().unwrap() = Duration::from_secs(time.as_secs());
+        }
+    }
+
+    /// The time since 1970, unless the bounds are apart.
+    pub fn agreed(&self, now: Time) -> Option<Duration> {
+        let (earliest, latest) = self.bounds(now).into_inner();
+        earliest.duration_since(UNIX_EPOCH).ok().filter(|_| latest < earliest + AGREEMENT)
     }
 
     pub fn has_unsaved_memory(&self) -> bool {
@@ -110,31 +147,29 @@ impl WallClock {
         self.readings.lock().unwrap().keys().any(|edge| *edge != self.config.id)
     }
 
-    /// Whether the bounds rest on another machine's clocks too.
     pub fn hears_another(&self, now: Time) -> bool {
-        let readings = self.readings.lock().unwrap();
-        readings.iter().any(|(edge, (_, at))| *edge != self.config.id && now - *at <= SILENT_AFTER)
+        self.heard(now, SILENT_AFTER).len() > 1
+    }
+
+    /// Whether the bounds rest on the clocks of as many edges as make a quorum, or on a memory of those.
+    pub fn is_borne_out(&self, now: Time) -> bool {
+        let (heard, (_, quorum)) =
+            (self.heard(now, SILENT_AFTER), *self.majorities.lock().unwrap());
+        heard.len() > 1 && (heard.len() >= quorum || heard.iter().any(|it| it.settled.is_some()))
     }
 
     /// The earliest and the latest that the time can be.
     pub fn bounds(&self, now: Time) -> RangeInclusive<SystemTime> {
-        let own = WallReading { own: self.own(now), settled: self.settled(now) };
-        let (mut all, mut heard) = (vec![own], vec![own]);
-        for (edge, (reading, taken)) in self.readings.lock().unwrap().iter() {
-            if *edge != self.config.id {
-                let age = now - *taken;
-                all.push(reading.after(age));
-                heard.extend((age <= SILENT_AFTER).then(|| reading.after(age)));
-            }
-        }
-        let majority = all.len() / 2 + 1;
+        let (heard, all) = (self.heard(now, SILENT_AFTER), self.heard(now, Duration::MAX));
+        let (own, (most_edges, quorum)) = (heard[0], *self.majorities.lock().unwrap());
         let (earliest, latest) = match heard.len() {
             _ if all.len() == 1 => (own.own, own.own),
             // It admits no console now, but must not shut out the edges that it will need.
-            1 => middle(all.iter().map(WallReading::remembered)),
-            few if few < majority => middle(heard.iter().map(WallReading::remembered)),
+            1 => borne_out(all.iter().map(WallReading::remembered), majority(all.len())),
+            few if few < quorum => borne_out(heard.iter().map(WallReading::remembered), few),
             _ => {
-                let (earliest, latest) = by_majority(&heard, majority);
+                let needed = most_edges.max(majority(all.len()));
+                let (earliest, latest) = by_majority(&heard, needed);
                 // Its own clock if that will do, so that one which slows can't drag the memory along.
                 let time = if own.own.abs_diff(earliest) < AGREEMENT { own.own } else { earliest };
                 *self.booted.lock().unwrap() =
@@ -142,6 +177,7 @@ impl WallClock {
                 (earliest, latest)
             }
         };
+        let earliest = earliest.max(latest.min(*self.reached.lock().unwrap()));
         UNIX_EPOCH + earliest..=UNIX_EPOCH + latest
     }
 
@@ -161,6 +197,15 @@ impl WallClock {
         if most >= -least { most } else { least }
     }
 
+    /// This edge's reading, and then those of the others that were heard within a span.
+    fn heard(&self, now: Time, span: Duration) -> Vec<WallReading> {
+        let own = WallReading { own: self.own(now), settled: self.settled(now) };
+        let readings = self.readings.lock().unwrap();
+        let others =
+            readings.iter().filter(|(id, it)| **id != self.config.id && now - it.1 <= span);
+        [own].into_iter().chain(others.map(|(_, (it, taken))| it.after(now - *taken))).collect()
+    }
+
     fn settled(&self, now: Time) -> Option<Duration> {
         self.booted.lock().unwrap().map(|booted| booted + now.0)
     }
@@ -176,24 +221,21 @@ impl WallClock {
     }
 }
 
-/// The bounds that a majority of the clocks bear out. If those are apart, the edges' votes may narrow them.
-fn by_majority(heard: &[WallReading], majority: usize) -> (Duration, Duration) {
-    let clocks = sorted(heard.iter().map(|reading| reading.own));
-    let (earliest, latest) = (clocks[clocks.len() - majority], clocks[majority - 1]);
+/// The bounds that so many of the clocks bear out. If those are apart, the edges' votes may narrow them.
+fn by_majority(heard: &[WallReading], needed: usize) -> (Duration, Duration) {
+    let clocks = Vec::from_iter(heard.iter().map(|reading| reading.own));
+    let (earliest, latest) = borne_out(clocks.iter().copied(), needed);
     if latest - earliest < AGREEMENT {
         return (earliest, latest);
     }
-    let (first, second) = middle(heard.iter().map(|reading| reading.vote(&clocks)));
+    let (first, second) = borne_out(heard.iter().map(|reading| reading.vote(&clocks)), needed);
     (first.clamp(earliest, latest), second.clamp(earliest, latest))
 }
 
-fn sorted(times: impl Iterator<Item = Duration>) -> Vec<Duration> {
+/// The latest of some times that so many of them have reached, and the earliest that so many have yet to pass.
+fn borne_out(times: impl Iterator<Item = Duration>, needed: usize) -> (Duration, Duration) {
     let mut times = Vec::from_iter(times);
     times.sort_unstable();
-    times
-}
-
-fn middle(times: impl Iterator<Item = Duration>) -> (Duration, Duration) {
-    let times = sorted(times);
-    (times[(times.len() - 1) / 2], times[times.len() / 2])
+    let needed = needed.clamp(majority(times.len()), times.len());
+    (times[times.len() - needed], times[needed - 1])
 }

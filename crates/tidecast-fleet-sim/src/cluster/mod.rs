@@ -41,6 +41,8 @@ pub struct Cluster {
     pub mishaps: f64,
     /// What each round trip to the archive takes.
     pub archive_latency: Duration,
+    /// The time since 1970 at which the true time was zero, if the wall clocks agree on one.
+    pub wall_clock: Option<Duration>,
     /// The rule that every node breaks, if any.
     pub broken: Option<Rule>,
     /// The answers to calls, by their numbers, until they are taken.
@@ -97,6 +99,7 @@ impl Cluster {
             store,
             mishaps,
             archive_latency: Duration::ZERO,
+            wall_clock: None,
             broken,
             answers,
             rng,
@@ -182,7 +185,9 @@ impl Cluster {
         let (now, (messages, write, request)) = (machine.clock(self.now), Default::default());
         let Some(process) = &mut machine.process else { return };
         let (rng, answers) = (&mut self.rng, &mut self.answers);
-        let mut turn = Turn { now, rng, broken: self.broken, answers, messages, write, request };
+        let time_of_day = self.wall_clock.map(|zero| zero + self.now.0);
+        let mut turn =
+            Turn { now, time_of_day, rng, broken: self.broken, answers, messages, write, request };
         if !matches!(input, Input::Tick | Input::Clock(..)) {
             tracing::trace!(?input);
         }
@@ -242,7 +247,10 @@ impl Cluster {
     fn perform(&mut self, index: usize, process: u64, request: ArchiveRequest) {
         let store = self.machines[index].store.clone();
         let mishap = if self.rng.random() { Mishap::LatePut } else { Mishap::LostReply };
-        store.contents().mishap = self.rng.random_bool(self.mishaps).then_some(mishap);
+        store.contents().mishap = match self.machines[index].writes_archive {
+            true => self.rng.random_bool(self.mishaps).then_some(mishap),
+            false => Some(Mishap::Refused),
+        };
         let (reply, round_trips) = match self.machines[index].reaches_archive {
             true => store.finish(Archive::new(store.clone(), &self.key).perform(request)),
             false => (Err(ArchiveError::Store("it is down".into())), 1),

@@ -411,3 +411,57 @@ fn a_new_edge_whose_disk_fails_serves_and_gets_no_vote() {
     fleet.holds_for(10.0, |it| it.status(0).voters == [EdgeId(0)]);
     assert!(fleet.serves(new));
 }
+
+#[test]
+fn a_copy_that_ends_early_counts_toward_seeding_only_if_a_write_was_torn() {
+    let counts = |harm: fn(&mut Vec<u8>, usize)| {
+        let mut fleet = fleet(3);
+        fleet.stop(2);
+        let entry = fleet.machines[1].disk.history.len();
+        fleet.confirm(revoke("thief"));
+        fleet.stop_all();
+        fleet.store.contents().objects.clear();
+        harm(&mut fleet.machines[1].disk.history, entry);
+        (1..3).for_each(|index| fleet.start(index));
+        fleet.seed_archive(&[1, 2], None)
+    };
+    assert!(!counts(|history, entry| history[entry + 1] ^= 1));
+    assert!(!counts(|history, entry| history.truncate(entry)));
+    assert!(counts(|history, _| history.extend([0, 0, 0, 9, 1])));
+}
+
+#[test]
+fn a_full_archive_ends_no_group_that_could_go_on() {
+    let mut fleet = fleet(3);
+    fleet.machines.iter_mut().for_each(|machine| machine.writes_archive = false);
+    fleet.run_for(s(4.0));
+    fleet.isolate(&[2]);
+    fleet.restart(1);
+    fleet.run_for(s(8.0));
+    fleet.network.cuts.clear();
+    fleet.settle();
+}
+
+#[test]
+fn an_edge_that_can_only_read_the_archive_keeps_no_group_from_starting() {
+    for (restarted, stopped) in [(2..4, 4..5), (0..3, 3..5)] {
+        let mut fleet = fleet(5);
+        fleet.run_for(s(4.0));
+        fleet.machines[0].writes_archive = false;
+        stopped.for_each(|index| fleet.stop(index));
+        restarted.for_each(|index| fleet.restart(index));
+        fleet.settle();
+    }
+}
+
+#[test]
+fn the_lead_passes_straight_to_an_edge_that_can_write_the_archive() {
+    for (edges, writer, down) in [(9, 1, 9), (3, 1, 2)] {
+        let mut fleet = fleet(edges);
+        fleet.confirm(revoke("pardoned"));
+        (0..edges).for_each(|index| fleet.machines[index].writes_archive = index == writer);
+        (down..edges).for_each(|index| fleet.stop(index));
+        fleet.edit(0, unrevoke("pardoned")).unwrap();
+        assert!(fleet.run_until(s(6.0), |it| !it.is_revoked(0, "pardoned")));
+    }
+}

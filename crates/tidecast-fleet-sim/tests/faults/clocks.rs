@@ -253,7 +253,7 @@ fn a_clone_that_is_displaced_while_its_start_waits_for_a_disk_never_serves() {
     fleet.start(1);
     fleet.run_for(s(0.3));
     fleet.start(0);
-    assert!(fleet.run_until(s(1.0), |it| it.serves(0)));
+    assert!(fleet.run_until(s(LISTENS + 1.0), |it| it.serves(0)));
     fleet.edit(0, revoke("thief")).unwrap();
     assert!(!fleet.run_until(s(4.0), |it| it.serves(1) && it.status(1).group < it.status(0).group));
 }
@@ -411,4 +411,26 @@ fn one_follower_that_loses_the_time_while_the_other_is_slow_starts_no_era() {
     fleet.run_for(s(0.8));
     fleet.resume(slow);
     fleet.holds_for(5.0, |it| it.serves(leader) && it.epoch(leader) == 1);
+}
+
+#[test]
+fn a_step_of_the_wall_clocks_ends_no_group_while_the_archive_is_down() {
+    for edges in [1, 3] {
+        let mut fleet = fleet(edges);
+        fleet.set_archive_up(false);
+        fleet.run_for(s(5.0));
+        (0..edges).for_each(|index| fleet.deliver(index, s(0.0), Input::ClockSet(s(15.0))));
+        fleet.run_for(s(1.0));
+        fleet.settle();
+    }
+}
+
+#[test]
+fn an_edge_that_is_cut_off_from_the_leader_alone_loses_its_lease() {
+    let mut fleet = fleet(3);
+    let [leader, cut, _] = fleet.roles();
+    fleet.network.cut(&[leader], &[cut]);
+    fleet.confirm(revoke("thief"));
+    fleet.run_for(s(2.0));
+    fleet.holds_for(20.0, |it| it.machines[cut].lease(it.now).is_none());
 }

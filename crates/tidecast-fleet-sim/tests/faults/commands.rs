@@ -116,11 +116,14 @@ fn an_edge_that_a_cold_start_left_behind_has_stopped_when_the_first_ban_returns(
     let admits_thief = |broken| {
         let mut fleet = fleet(3);
         fleet.broken = broken;
-        // An edge's first reads keep it current for less than the full 2 s.
-        fleet.run_for(s(1.0));
+        // The founder has done its listening by the time that the group ends.
+        fleet.isolate(&[0]);
+        fleet.restart(0);
+        fleet.run_for(s(LISTENS + 3.0));
+        fleet.network.cuts.clear();
         fleet.isolate(&[2]);
         fleet.machines[2].reaches_archive = false;
-        (0..2).for_each(|index| fleet.restart(index));
+        fleet.restart(1);
         fleet.confirm(revoke("thief"));
         fleet.machines[2].is_current(fleet.now)
     };

@@ -1,5 +1,7 @@
 //! Power cuts, and disks that come back old, empty or damaged.
 
+use tidecast_fleet_sim::Access;
+
 use crate::support::*;
 
 #[test]
@@ -175,4 +177,73 @@ fn an_empty_disk_gets_a_history_of_many_pages_from_its_peers() {
     fleet.restart_with(2, Disk::default());
     fleet.settle();
     assert_eq!(fleet.node(2).catalogue().revoked.len(), 32_000);
+}
+
+fn publish(title: &str) -> Edit {
+    Access::Listing(title.parse().unwrap()).grant()
+}
+
+fn withdraw(title: &str) -> Edit {
+    Edit::Withdraw(title.parse().unwrap())
+}
+
+#[test]
+fn voters_that_return_bring_back_the_publishes_that_nothing_has_overtaken() {
+    for order in [[3, 4], [4, 3]] {
+        let mut fleet = fleet(5);
+        fleet.confirm(publish("back"));
+        let (old, archive) = (fleet.machines.clone(), fleet.store.contents().clone());
+        fleet.confirm(withdraw("back"));
+        ["back", "new", "pulled", "overtaken"].iter().for_each(|it| fleet.confirm(publish(it)));
+        fleet.run_for(s(1.0));
+        fleet.stop(3);
+        fleet.confirm(withdraw("pulled"));
+        fleet.stop_all();
+        fleet.run_for(s(1.0));
+        *fleet.store.contents() = archive;
+        (0..3).for_each(|index| fleet.restart_with(index, old[index].disk.clone()));
+        fleet.confirm(publish("overtaken"));
+        fleet.confirm(withdraw("overtaken"));
+        for index in order {
+            fleet.start(index);
+            fleet.run_for(s(10.0));
+        }
+        let titles = fleet.node(0).catalogue().titles.iter();
+        let listed = titles.filter(|(_, it)| !it.withdrawn).map(|(name, _)| name.as_str());
+        assert_eq!(Vec::from_iter(listed), ["back", "new"]);
+    }
+}
+
+#[test]
+fn epoch_numbers_rise_through_a_restore_of_the_edges_with_their_archive() {
+    let mut fleet = fleet(3);
+    fleet.wall_clock = Some(s(1.8e9));
+    let (old, archive) = (fleet.machines.clone(), fleet.store.contents().clone());
+    for is_restored in [false, false, true, false, true] {
+        fleet.run_for(s(40.0));
+        let last = fleet.node(0).catalogue().epochs.last().unwrap().sequence;
+        fleet.stop_all();
+        if is_restored {
+            *fleet.store.contents() = archive.clone();
+            (0..3).for_each(|index| fleet.machines[index].disk = old[index].disk.clone());
+        }
+        fleet.start_all();
+        fleet.settle();
+        assert!(fleet.epoch(0) > last);
+    }
+}
+
+#[test]
+fn no_epoch_number_is_used_again_when_every_clock_goes_back() {
+    for seconds in (0..120).map(f64::from) {
+        let mut fleet = fleet(1);
+        fleet.wall_clock = Some(s(1.8e9));
+        fleet.restart(0);
+        fleet.run_for(s(100.0));
+        let last = fleet.node(0).catalogue().epochs.last().unwrap().sequence;
+        fleet.wall_clock = Some(s(1.8e9 - seconds));
+        fleet.restart(0);
+        fleet.settle();
+        assert!(fleet.epoch(0) > last, "{seconds}");
+    }
 }

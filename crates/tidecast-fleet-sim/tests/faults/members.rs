@@ -159,11 +159,103 @@ fn a_founder_that_is_rolled_back_with_the_archive_consults_the_edges_that_came_s
     [false, true].into_iter().for_each(|power_fails| roll_back_the_founder(power_fails, false));
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it failed after")]
 fn so_does_a_founder_whose_config_is_rolled_back_too() {
-    roll_back_the_founder(false, true);
+    [false, true].into_iter().for_each(|power_fails| roll_back_the_founder(power_fails, true));
+}
+
+/// A fleet of one grows to four and bans a console. Its first edge is stopped, and goes back with the archive.
+fn with_founder_restored(is_removed: bool, configured: Option<usize>) -> Cluster {
+    let mut fleet = fleet(1);
+    let (disk, archive) = (fleet.machines[0].disk.clone(), fleet.store.contents().clone());
+    (0..3).for_each(|_| add(&mut fleet));
+    if is_removed {
+        remove(&mut fleet, 0);
+    }
+    fleet.confirm(revoke("thief"));
+    fleet.stop(0);
+    fleet.run_for(s(30.0));
+    (fleet.machines[0].disk, fleet.machines[0].configured) = (disk, configured);
+    *fleet.store.contents() = archive;
+    // Otherwise the leader would fill it again in time.
+    (1..4).for_each(|index| fleet.machines[index].writes_archive = false);
+    fleet
+}
+
+#[test]
+fn a_removed_edge_that_is_restored_with_the_archive_is_told_and_founds_nothing() {
+    for configured in [None, Some(1)] {
+        let serves = |broken| {
+            let mut fleet = with_founder_restored(true, configured);
+            fleet.broken = broken;
+            fleet.start(0);
+            let at_first = fleet.run_until(s(20.0), |it| it.serves(0));
+            fleet.isolate(&[0]);
+            fleet.restart(0);
+            at_first || fleet.run_until(s(20.0), |it| it.serves(0))
+        };
+        assert!(!serves(None) && serves(Some(Rule::TellRemoved)));
+    }
+}
+
+#[test]
+fn a_removed_edge_gets_no_entry_from_after_its_removal() {
+    let mut fleet = with_founder_restored(true, None);
+    fleet.start(0);
+    fleet.run_for(s(10.0));
+    let state = fleet.node(0).chain().state();
+    assert!(state.members.removed.contains(&EdgeId(0)) && state.catalogue.revoked.len() == 0);
+}
+
+#[test]
+fn a_founder_waits_for_edges_that_take_2_s_to_dial_it() {
+    let serves_thief = |broken| {
+        let mut fleet = with_founder_restored(false, Some(1));
+        fleet.broken = broken;
+        fleet.isolate(&[0]);
+        fleet.start(0);
+        let serves_thief = |it: &Cluster| it.serves(0) && !it.is_revoked(0, "thief");
+        let at_first = fleet.run_until(s(2.1), serves_thief);
+        fleet.network.cuts.clear();
+        at_first || fleet.run_until(s(20.0), serves_thief)
+    };
+    assert!(!serves_thief(None) && serves_thief(Some(Rule::ListenFirst)));
+}
+
+#[test]
+fn edges_that_a_second_history_has_left_out_give_it_their_bans() {
+    for has_restarted in [false, true] {
+        let mut fleet = fleet(1);
+        let (disk, archive) = (fleet.machines[0].disk.clone(), fleet.store.contents().clone());
+        (0..2).for_each(|_| add(&mut fleet));
+        (0..3).filter(|_| has_restarted).for_each(|index| fleet.restart(index));
+        fleet.confirm(revoke("thief"));
+        fleet.stop_all();
+        fleet.run_for(s(1.0));
+        *fleet.store.contents() = archive;
+        fleet.restart_with(0, disk);
+        fleet.settle();
+        fleet.start_all();
+        assert!(fleet.run_until(s(5.0), |it| it.is_revoked(0, "thief")));
+    }
+}
+
+#[test]
+fn edges_with_no_vote_go_on_when_every_voter_is_lost() {
+    let without = |edges: std::ops::Range<u16>| Call::ContinueWithout(edges.map(EdgeId).collect());
+    let mut fleet = fleet(12);
+    fleet.confirm(revoke("thief"));
+    let unknown = fleet.call(0, without(77..78)).unwrap_err();
+    assert_eq!(unknown.to_string(), "the fleet has no edge 77");
+    (0..8).for_each(|index| fleet.stop(index));
+    fleet.run_for(s(3.0));
+    assert_eq!(fleet.call(9, without(0..9)).unwrap_err().to_string(), "turn off edge 8 first");
+    fleet.stop(8);
+    fleet.run_for(s(1.0));
+    for call in [9, 10, 11].map(|index| fleet.begin(index, without(0..9))) {
+        fleet.wait(call).unwrap();
+    }
+    fleet.keeps_out("thief");
 }
 
 #[test]

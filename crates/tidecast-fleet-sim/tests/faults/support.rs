@@ -7,6 +7,9 @@ pub use tidecast_fleet_sim::{Cluster, Disk, edge};
 pub use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
+/// How many seconds an edge that has just started listens before it founds a group.
+pub const LISTENS: f64 = 2.5;
+
 pub fn s(seconds: f64) -> Duration {
     Duration::from_secs_f64(seconds)
 }

@@ -8,7 +8,7 @@ use tidecast_trust::ArchiveKey;
 use tidecast_wire::ids::ObjectId;
 
 use super::edit::Edit;
-use super::entry::{Appendix, ArchiveId, Body, Entry, Genesis, Place, entry_name};
+use super::entry::{Appendix, ArchiveId, Body, Entry, Genesis, Place, Verdict, entry_name};
 use super::seal::{Flaw, Seal};
 use super::state::State;
 use crate::codec;
@@ -206,11 +206,17 @@ impl Chain {
 
     /// What the entries in these slots take away, each with its stamp's ID.
     pub(crate) fn restrictions(&self, slots: RangeInclusive<u64>) -> Vec<(u64, Edit)> {
-        let verdicts = self.bodies(slots).flat_map(|(_, body)| match body {
+        self.verdicts(slots).filter_map(|(id, it)| Some((id, it.restriction()?))).collect()
+    }
+
+    pub(super) fn verdicts(
+        &self,
+        slots: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = (u64, Verdict)> {
+        self.bodies(slots).flat_map(|(_, body)| match body {
             Body::Verdicts(verdicts) => verdicts,
             _ => Vec::new(),
-        });
-        verdicts.filter_map(|(id, verdict)| Some((id, verdict.restriction()?))).collect()
+        })
     }
 
     fn bodies(&self, slots: RangeInclusive<u64>) -> impl Iterator<Item = (Place, Body)> {

@@ -150,7 +150,7 @@ pub struct Start {
 pub enum Verdict {
     /// The edit as it was made. A title has its final number and release time.
     Made(Edit),
-    /// A restriction from an entry that lost its slot. It takes access away, and grants none.
+    /// A restriction or a publish from an entry that lost its slot. Neither overtakes a ban that is still on its way.
     Reinstated(Edit),
     /// It is kept so that a late copy of the edit can't succeed after its command has reported the refusal.
     Refused(Rejection),

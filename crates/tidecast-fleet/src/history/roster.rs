@@ -9,6 +9,11 @@ use tidecast_wire::ids::{EdgeId, Name};
 /// The most edges that vote. With nine, any four can be down.
 pub const MAX_VOTERS: usize = 9;
 
+/// The fewest of so many edges that are more than half.
+pub fn majority(edges: usize) -> usize {
+    edges / 2 + 1
+}
+
 /// An edge, as the history records it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edge {
@@ -42,7 +47,7 @@ impl Voters {
 
     /// Whether the edges that `counts` picks are a quorum.
     pub fn is_quorum(&self, counts: impl Fn(EdgeId) -> bool) -> bool {
-        self.sets().all(|set| 2 * set.iter().filter(|edge| counts(**edge)).count() > set.len())
+        self.sets().all(|set| set.iter().filter(|it| counts(**it)).count() >= majority(set.len()))
     }
 
     /// Whether an edge is in either set.
@@ -94,6 +99,16 @@ impl Members {
     pub(crate) fn settled(&self) -> impl Iterator<Item = &Edge> {
         let is_settled = |id| !self.joining.contains(id) && !self.removed.contains(id);
         self.edges.values().filter(move |edge| is_settled(&edge.peer.id))
+    }
+
+    /// The voters that go on when some edges are given up. If none is left, other edges get the votes.
+    pub(crate) fn voters_without(&self, given_up: &BTreeSet<EdgeId>) -> BTreeSet<EdgeId> {
+        let stays = |edge: &EdgeId| !given_up.contains(edge);
+        let left = BTreeSet::from_iter(self.voters.sets().flatten().copied().filter(stays));
+        match left.is_empty() {
+            true => self.settled().map(|it| it.peer.id).filter(stays).take(MAX_VOTERS).collect(),
+            false => left,
+        }
     }
 
     /// The voters after one edge has gained a vote, lost one or passed one on, if that improves them.

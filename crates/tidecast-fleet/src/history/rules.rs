@@ -62,6 +62,21 @@ impl State {
         }
     }
 
+    /// A publish that lost its slot, unless its title has been edited since `seen`.
+    pub(crate) fn list_again(
+        &self,
+        name: Name,
+        title: Title,
+        seen: u64,
+    ) -> Result<Edit, Rejection> {
+        let subject = Subject::Title(name.clone());
+        if self.guard.last(&subject).any > seen {
+            return Err(Rejection::Overtaken(subject.to_string()));
+        }
+        let edit = Edit::Publish(name.clone(), self.listing(name, title)?);
+        self.check(&edit, &self.catalogue).map(|()| edit)
+    }
+
     pub(crate) fn has_edited(&self, edit: &Edit) -> bool {
         subjects(edit).iter().all(|subject| self.guard.last(subject).any > 0)
     }

@@ -1,12 +1,13 @@
 //! What the chain's entries do. The leader has checked each edit, so applying one can't fail.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use immutable_chunkmap::map::MapS;
 use tidecast_trust::Revocations;
 use tidecast_wire::catalogue::{Catalogue, Title};
-use tidecast_wire::ids::Name;
+use tidecast_wire::ids::{EdgeId, Name};
 
 use super::edit::Edit;
 use super::entry::{Body, Place, Start, Verdict};
@@ -23,6 +24,8 @@ pub struct State {
     pub catalogue: Arc<Catalogue>,
     /// The edges.
     pub members: Arc<Members>,
+    /// Those that have left.
+    pub(crate) former: Arc<BTreeMap<EdgeId, Former>>,
     /// Lists of revoked certificates, in PEM.
     pub revoked_certificates: Arc<BTreeSet<String>>,
     /// The last `Start`, whose place names the present group.
@@ -35,6 +38,14 @@ pub struct State {
     rollbacks: MapS<Name, u64>,
     /// The slot in which each edit was decided, by its stamp's ID, with any refusal.
     pub(crate) decided: MapS<u64, (u64, Option<Arc<Rejection>>)>,
+}
+
+/// An edge that was removed, and has no vote.
+#[derive(Clone, Copy, Debug)]
+pub struct Former {
+    pub address: SocketAddr,
+    /// The entry with which it left.
+    pub slot: u64,
 }
 
 impl State {
@@ -190,7 +201,11 @@ impl State {
     fn edit_members(&mut self, edit: impl FnOnce(&mut Members)) {
         let members = Arc::make_mut(&mut self.members);
         edit(members);
-        members.edges.retain(|id, _| !members.removed.contains(id) || members.voters.contains(*id));
+        let has_left = |id: &EdgeId| members.removed.contains(id) && !members.voters.contains(*id);
+        for (id, edge) in members.edges.extract_if(.., |id, _| has_left(id)) {
+            let former = Former { address: edge.peer.peer_address, slot: self.head.slot };
+            Arc::make_mut(&mut self.former).insert(id, former);
+        }
         let catalogue = Arc::make_mut(&mut self.catalogue);
         let serving = || members.settled().filter(|edge| edge.serves).map(|edge| edge.peer);
         catalogue.edges = serving().map(|peer| (peer.id, peer.console_address)).collect();

@@ -9,14 +9,15 @@ use tidecast_wire::time::Time;
 
 use super::call::{Answer, CALL_TIMEOUT, Call, Outcome, Position, Standing};
 use super::host::{Host, within};
-use super::message::{GroupMessage, Request};
+use super::message::{GroupMessage, Message, Request};
 use super::reads::STOPPED_AFTER;
 use super::state::Node;
 use super::state::calls::{Sent, Shown, Waiting};
 use crate::error::{Error, Rejection, edge_list};
-use crate::history::command::{Command, Intent};
+use crate::history::command::Command;
 use crate::history::edit::Edit;
 use crate::history::entry::Stamp;
+use crate::history::state::State;
 
 /// Edits that follow each other more closely share a message.
 const BATCH_FOR: Duration = Duration::from_millis(10);
@@ -26,6 +27,19 @@ const ORPHANS_AT_ONCE: usize = 64;
 const LISTEN_FOR_GIVEN_UP: Duration = Duration::from_secs(1);
 /// How long the rest then get to start a group.
 const GO_ON_TIMEOUT: Duration = Duration::from_secs(8);
+
+fn undecided(orphans: &[(Stamp, Edit)], state: &State) -> Vec<Request> {
+    let open = orphans.iter().filter(|(stamp, _)| state.decided.get(&stamp.id).is_none());
+    open.take(ORPHANS_AT_ONCE).cloned().map(Request::orphan).collect()
+}
+
+/// Offers orphans to the group of a history in which this edge has no part. Any of its voters may lead.
+pub(super) fn offer_orphans(orphans: &[(Stamp, Edit)], state: &State, host: &mut dyn Host) {
+    let requests = undecided(orphans, state);
+    for voter in state.members.voters.new.iter().filter(|_| !requests.is_empty()) {
+        host.send(*voter, Message::Group(state.group, GroupMessage::Propose(requests.clone())));
+    }
+}
 
 impl Node {
     pub(super) fn begin_call(&mut self, number: u64, call: Call, now: Time) {
@@ -39,29 +53,29 @@ impl Node {
     }
 
     pub(super) fn send_edits(&mut self, host: &mut dyn Host) {
+        let (state, orphans) = (self.chain.state(), &self.saver.notes().orphans);
+        // Its own addition may have been lost with them.
+        if !orphans.is_empty()
+            && !state.members.knows(self.id)
+            && self.calls.orphans_sent.renew(0, host.now())
+        {
+            offer_orphans(orphans, state, host);
+        }
         let (Some(member), Some(_)) = (&self.member, self.known_leader()) else { return };
         let (term, now, mut requests) = (member.term, host.now(), Vec::new());
         if within(self.calls.sent_at, BATCH_FOR, now) {
             return;
         }
-        let is_open = |stamp: &Stamp| self.chain.state().decided.get(&stamp.id).is_none();
-        let orphans = &self.saver.notes().orphans;
+        let is_open = |stamp: &Stamp| state.decided.get(&stamp.id).is_none();
         if !orphans.is_empty() && self.calls.orphans_sent.renew(term, now) {
-            let open = orphans.iter().filter(|(stamp, _)| is_open(stamp)).take(ORPHANS_AT_ONCE);
-            requests.extend(open.cloned().map(|(stamp, edit)| Request {
-                stamp,
-                edit,
-                intent: Intent::default(),
-                is_orphan: true,
-            }));
+            requests = undecided(orphans, state);
         }
         for Waiting { call, sent, .. } in self.calls.waiting.values_mut() {
             if let Call::Edit(stamp, command) = call
                 && is_open(stamp)
                 && sent.renew(term, now)
             {
-                let Command { edit, intent } = Command::clone(command);
-                requests.push(Request { stamp: *stamp, edit, intent, is_orphan: false });
+                requests.push(Request::new(*stamp, Command::clone(command)));
             }
         }
         if !requests.is_empty() {
@@ -103,23 +117,28 @@ impl Node {
                 self.saver.fault(now).map(|cause| Err(Error::NotSynced(cause)))
             }
             Call::ContinueWithout(edges) => {
-                let voters = &self.chain.state().members.voters;
+                let members = &self.chain.state().members;
+                let (voters, is_level) = (&members.voters, has_read || waited > GO_ON_TIMEOUT);
                 let runs =
                     |edge: &EdgeId| *edge == self.id || self.cold_start.report(*edge).is_some();
                 let running = Vec::from_iter(edges.iter().copied().filter(runs));
-                let refusal = if !edges.iter().any(|edge| voters.contains(*edge)) && has_read {
-                    return Some(Ok(None));
-                } else if has_read {
-                    "the fleet has a quorum, so use `tidecast remove-edge` instead".into()
-                } else if !running.is_empty() {
-                    format!("turn off {} first", edge_list(&running))
-                } else if waited > GO_ON_TIMEOUT {
-                    format!("the fleet is still waiting for {}", self.waiting_for(now)?)
-                } else {
-                    let is_sure = waited > LISTEN_FOR_GIVEN_UP;
-                    self.cold_start.given_up.extend(edges.iter().filter(|_| is_sure));
-                    return None;
-                };
+                let refusal =
+                    if let Some(edge) = edges.iter().find(|it| is_level && !members.knows(**it)) {
+                        format!("the fleet has no edge {edge}")
+                    } else if !edges.iter().any(|edge| voters.contains(*edge)) && has_read {
+                        return Some(Ok(None));
+                    } else if has_read {
+                        "the fleet has a quorum, so use `tidecast remove-edge` instead".into()
+                    } else if !running.is_empty() {
+                        format!("turn off {} first", edge_list(&running))
+                    } else if waited > GO_ON_TIMEOUT {
+                        format!("the fleet is still waiting for {}", self.waiting_for(now)?)
+                    } else {
+                        let is_sure = waited > LISTEN_FOR_GIVEN_UP
+                            && edges.iter().all(|it| members.knows(*it));
+                        self.cold_start.given_up.extend(edges.iter().filter(|_| is_sure));
+                        return None;
+                    };
                 Some(Err(Error::CantGoOn(refusal)))
             }
         }

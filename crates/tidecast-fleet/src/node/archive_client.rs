@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use rand::Rng;
 use tidecast_wire::time::Time;
 
 use super::host::{Host, Rule, within};
@@ -22,6 +23,9 @@ const RECHECK_EVERY: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(500);
 /// The same after a bad entry was found, which takes many reads and seldom mends itself.
 const RETRY_BAD_ENTRY: Duration = Duration::from_secs(3);
+/// The pause after a write has failed, before a trial. One that works leaves an object, so those are rare.
+const RETRY_WRITE: Duration = Duration::from_secs(1);
+const TRIAL_LASTS: Duration = Duration::from_secs(600);
 
 impl Node {
     pub(super) fn use_archive(&mut self, host: &mut dyn Host) {
@@ -35,8 +39,12 @@ impl Node {
         let next = match self.archive.suspect {
             Some(slot) => Some(read(slot.min(head))),
             None if self.leader.is_some() => self.next_archive_duty(host),
-            None if self.has_leader(now) => self.next_verification(now),
-            None => self.write_start(host).or_else(|| (!is_fresh).then(|| read(head))),
+            None if self.has_leader(now) => {
+                self.next_verification(now).or_else(|| self.next_trial(host))
+            }
+            None => self
+                .write_start(host)
+                .or_else(|| if is_fresh { self.next_trial(host) } else { Some(read(head)) }),
         };
         if let Some((purpose, job)) = next {
             let archive = match host.breaks(Rule::RefuseOldArchive) {
@@ -47,6 +55,9 @@ impl Node {
             let is_starting = self.member.as_ref().is_none_or(|it| !it.applied.serves)
                 && matches!(purpose, Purpose::Start(_) | Purpose::Mark(..));
             let is_checked = is_starting && self.archive.has_just_answered_as(archive, now);
+            if !matches!(purpose, Purpose::Trial) {
+                self.archive.checked_at = now;
+            }
             (self.archive.pending, self.archive.asked_at) = (Some(purpose), now);
             (self.archive.named, self.archive.answered_at) = (archive, None);
             host.ask_archive(ArchiveRequest { archive, job, is_checked });
@@ -60,8 +71,21 @@ impl Node {
             slot > self.archived() && self.chain.state().members.voters.contains(self.id);
         let is_in_doubt = self.archive.fault.is_some() || progress.archive_is_down;
         let period = if is_in_doubt { RECHECK_EVERY } else { CHECK_EVERY };
-        (is_awaited || now - self.archive.asked_at >= period)
+        (is_awaited || now - self.archive.checked_at >= period)
             .then_some((Purpose::Verify, Job::Get(slot)))
+    }
+
+    fn next_trial(&self, host: &mut dyn Host) -> Option<(Purpose, Job)> {
+        let (now, archive) = (host.now(), &self.archive);
+        let may_inherit = self.member.as_ref().is_some_and(|it| it.progress.archive_is_down)
+            && self.chain.state().members.voters.contains(self.id)
+            && !within(archive.wrote_at, TRIAL_LASTS, now);
+        let is_due = match &archive.write_fault {
+            Some((at, _)) => now - *at >= RETRY_WRITE,
+            None => may_inherit || self.must_try_a_write(now),
+        };
+        (is_due && archive.fault.is_none())
+            .then(|| (Purpose::Trial, Job::Trial(host.random().random())))
     }
 
     /// The last slot of its chain that this edge has found in its own archive.
@@ -72,6 +96,17 @@ impl Node {
     pub(super) fn hear_archive(&mut self, reply: Result<Found, ArchiveError>, host: &mut dyn Host) {
         let Some(purpose) = self.archive.pending.take() else { return };
         self.archive.last_ended = Some(self.archive.asked_at);
+        match &reply {
+            Ok(Found::Same) => self.archive.note_write(&purpose, None, host.now()),
+            Err(error @ ArchiveError::Store(_)) => {
+                self.archive.note_write(&purpose, Some(error), host.now());
+                // An edge that can only read may still pledge and verify, and a quorum may need it to.
+                if matches!(purpose, Purpose::Trial) {
+                    return;
+                }
+            }
+            _ => {}
+        }
         let (now, last) = (host.now(), self.archive.fault.take());
         match reply.and_then(|found| self.act_on(purpose, found, host)) {
             Ok(()) => {

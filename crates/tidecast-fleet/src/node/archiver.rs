@@ -38,11 +38,12 @@ impl Node {
             || confirmed < member.progress.in_force && self.archive.fault().is_some();
         waiting.take_if(|(_, then)| !is_stuck || *then != confirmed);
         let is_overdue = is_stuck && now - waiting.get_or_insert((now, confirmed)).0 > PATIENCE;
-        let reaches = |edge| {
-            edge != self.id
-                && leader.recent(edge, LOOK_EVERY, now).is_some_and(|it| it.holds.reaches_archive)
-        };
-        is_overdue && self.chain.state().members.voters.is_quorum(reaches)
+        let holds = |edge| leader.recent(edge, LOOK_EVERY, now).map(|ack| ack.holds);
+        // A leader whose writes fail makes no read, and may well be able to.
+        let reaches = |edge| edge == self.id || holds(edge).is_some_and(|it| it.reaches_archive);
+        let is_heir = |edge| edge != self.id && holds(edge).is_some_and(|it| it.could_archive());
+        let voters = &self.chain.state().members.voters;
+        is_overdue && voters.is_quorum(reaches) && voters.new.iter().copied().any(is_heir)
     }
 
     pub(super) fn next_archive_duty(&mut self, host: &dyn Host) -> Option<(Purpose, Job)> {
@@ -76,9 +77,8 @@ impl Node {
             // While entries wait for slow disks, another group may take their slots and no later one.
             _ if reaches < head => reaches.max(found) + 1,
             // The last entry shows a rollback, and the others are checked for damage in turn.
-            2 => reaches,
             6 => reaches - archiver.looks / 8 % reaches,
-            _ => return None,
+            _ => reaches,
         };
         let job = if slot > reaches { Job::Probe(slot) } else { Job::Get(slot) };
         Some((Purpose::Look { may_be_empty: slot > reaches }, job))

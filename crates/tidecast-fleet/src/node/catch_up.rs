@@ -8,12 +8,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidecast_wire::ids::EdgeId;
 
+use super::answers::offer_orphans;
 use super::host::{Host, Rule, within};
 use super::message::Message;
 use super::state::Node;
 use crate::archive::Tail;
 use crate::history::chain::BadEntry;
-use crate::history::entry::{Place, Stamp};
+use crate::history::entry::Place;
 use crate::history::seal::Flaw;
 
 /// How long an edge waits for entries before it asks again.
@@ -34,9 +35,13 @@ impl Node {
         self.archive.suspect(self.chain.head().slot);
     }
 
-    pub(super) fn hear_fetch(&self, from: EdgeId, after: Place, host: &mut dyn Host) {
+    pub(super) fn hear_fetch(&self, from: EdgeId, after: Place, up_to: u64, host: &mut dyn Host) {
         let answer = match self.chain.contains(after) {
-            true => Message::Entries(after, self.chain.page_after(after.slot)),
+            true => {
+                let mut page = self.chain.page_after(after.slot);
+                page.truncate(up_to.saturating_sub(after.slot) as usize);
+                Message::Entries(after, page)
+            }
             false => Message::Lacks(after, self.chain.head()),
         };
         host.send(from, answer);
@@ -89,13 +94,12 @@ impl Node {
             && self.chain.archive() >= tail.archive
             && !host.breaks(Rule::StopAtConflict)
         {
+            offer_orphans(&self.chain.orphans(seen), chain.state(), host);
             return Err(fork);
         }
         let lost = fork.slot..=self.chain.head().slot;
         tracing::warn!(?lost, "giving up entries whose slots the archive holds differently");
-        // Under its own ID, a restriction could be mistaken for a retry of its edit that was refused.
-        let orphan = |(id, edit): (u64, _)| (Stamp { seen, id: id.wrapping_add(1) }, edit);
-        self.saver.cut(seen.slot, self.chain.restrictions(lost).into_iter().map(orphan));
+        self.saver.cut(seen.slot, self.chain.orphans(seen).into_iter());
         self.chain = chain;
         Ok(())
     }

@@ -4,6 +4,9 @@
 //! that any edge in reach has, invites them. Each leaves its old group for good and pledges a new incarnation, so the
 //! old group can commit nothing more. The founder then creates a `Start` in the archive's next slot, and whoever wins
 //! that slot has formed the group.
+//!
+//! A founder's chain, its config and the archive may all be from before other edges were added. Only those edges can
+//! tell it so, and it first gives them time to call.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,9 +15,8 @@ use rand::Rng;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-use super::epochs::FIRST_RESERVATION;
 use super::host::{Host, Rule, within};
-use super::message::{Message, Report, Stance};
+use super::message::{Message, Report, Stance, Writes};
 use super::state::Node;
 use super::state::archive_client::Purpose;
 use super::state::cold_start::{ColdStart, Founding, Pledge};
@@ -34,30 +36,39 @@ const GATHER_FOR: Duration = Duration::from_millis(700);
 const PLEDGE_LASTS: Duration = Duration::from_millis(1200);
 /// How long a group whose quorum is in reach gets to elect a leader.
 const REVIVAL_TIMEOUT: Duration = Duration::from_secs(10);
-/// An archive may be seeded from a copy that lacks reservations, so its first group skips at least so many numbers.
-const LEAP: u64 = 1 << 22;
+/// Other edges dial one that is down every 2 s.
+const LISTEN_FIRST: Duration = Duration::from_millis(2500);
+/// How long an edge that has called is consulted.
+const CALLER_LASTS: Duration = Duration::from_secs(5);
+/// How often an edge with no vote asks.
+const ASK_SELDOM: Duration = Duration::from_millis(450);
 
 impl Node {
     pub(super) fn consider_cold_start(&mut self, host: &mut dyn Host) {
         let now = host.now();
+        let listened = now - *self.cold_start.listening_since.get_or_insert(now);
         self.end_lapsed_attempt(now);
         self.cold_start.reports.retain(|_, (at, _)| now - *at < REPORT_LASTS);
-        if self.has_leader(now) || !self.chain.state().members.voters.contains(self.id) {
+        if self.has_leader(now) || self.has_left() {
             (self.cold_start.revivable_since, self.cold_start.founder_since) = (None, None);
             return;
         }
+        self.cold_start.callers.retain(|_, at| now - *at < CALLER_LASTS);
         let since = |is: bool, since: Option<Time>| is.then(|| since.unwrap_or(now));
-        let is_revivable = self.is_revivable() && !host.breaks(Rule::StayIfRevivable);
+        let votes = self.next_voters().contains(self.id);
+        let is_revivable = votes && self.is_revivable() && !host.breaks(Rule::StayIfRevivable);
         self.cold_start.revivable_since = since(is_revivable, self.cold_start.revivable_since);
-        self.cold_start.founder_since = since(self.can_found(host), self.cold_start.founder_since);
-        if self.is_due_to_found(now) {
+        self.cold_start.founder_since =
+            since(votes && self.can_found(host), self.cold_start.founder_since);
+        let has_listened = listened >= LISTEN_FIRST || host.breaks(Rule::ListenFirst);
+        if has_listened && self.is_due_to_found(now) && !self.must_try_a_write(now) {
             let invited = self.ready_voters();
             let (attempt, pledges) = (host.random().random(), BTreeMap::new());
             self.cold_start.founding =
                 Some(Founding { attempt, began: now, invited, pledges, is_written: false });
             self.cold_start.asked_at = None;
         }
-        if within(self.cold_start.asked_at, ASK_EVERY, now) {
+        if within(self.cold_start.asked_at, if votes { ASK_EVERY } else { ASK_SELDOM }, now) {
             return;
         }
         self.cold_start.asked_at = Some(now);
@@ -69,18 +80,35 @@ impl Node {
         }
     }
 
+    pub(super) fn report(&self, host: &dyn Host) -> Report {
+        let leads_the_way = self.cold_start.founder_since.is_some()
+            && self.archive.writes(host.now()) == Writes::Work;
+        Report {
+            chain: self.chain.summary(),
+            archive: self.saver.notes().archive,
+            member: self.member.as_ref().map(|member| member.incarnation),
+            stance: match self.stance(host) {
+                Stance::Ready if leads_the_way => Stance::Founder,
+                other => other,
+            },
+            is_led: self.has_leader(host.now()) && self.timing().is_current(host.now()),
+        }
+    }
+
     pub(super) fn hear_hello(&mut self, from: EdgeId, theirs: Summary, host: &mut dyn Host) {
-        let stance = match self.stance(host) {
-            Stance::Ready if self.cold_start.founder_since.is_some() => Stance::Founder,
-            other => other,
-        };
-        let member = self.member.as_ref().map(|member| member.incarnation);
-        let (chain, archive) = (self.chain.summary(), self.saver.notes().archive);
-        host.send(from, Message::Report(Report { chain, archive, member, stance }));
-        // Those entries may make this edge a voter.
-        if !self.chain.state().members.voters.contains(self.id) && !self.has_leader(host.now()) {
+        let report = self.report(host);
+        host.send(from, Message::Report(report));
+        if !self.has_leader(host.now()) {
             self.fetch_if_longer(from, &theirs, host);
         }
+    }
+
+    /// Whether this founder would have a voter leave its group, with nothing to show that another can start.
+    pub(super) fn must_try_a_write(&self, now: Time) -> bool {
+        let is_seated = |edge| self.cold_start.report(edge).is_some_and(|it| it.member.is_some());
+        self.cold_start.founder_since.is_some()
+            && !self.archive.has_just_written(now)
+            && (self.member.is_some() || self.ready_voters().into_iter().any(is_seated))
     }
 
     pub(super) fn hear_report(&mut self, from: EdgeId, report: Report, host: &mut dyn Host) {
@@ -155,16 +183,13 @@ impl Node {
     /// The edges that may have entries which this one lacks. Its chain and the archive may both be from before
     /// some of them were added.
     pub(super) fn consulted(&self) -> BTreeSet<EdgeId> {
-        let configured = self.configured.iter().copied();
-        configured
-            .filter(|edge| *edge != self.id && !self.shuns(*edge))
-            .chain(self.others())
-            .collect()
+        let named = self.configured.iter().chain(self.cold_start.callers.keys()).copied();
+        named.filter(|edge| *edge != self.id && !self.shuns(*edge)).chain(self.others()).collect()
     }
 
     /// The voters that are ready to start a group, with this one.
     fn ready_voters(&self) -> BTreeSet<EdgeId> {
-        let voters = &self.chain.state().members.voters;
+        let voters = self.next_voters();
         let reports = self.cold_start.reports.iter();
         let ready =
             reports.filter(|(edge, (_, it))| it.stance >= Stance::Ready && voters.contains(**edge));
@@ -178,30 +203,28 @@ impl Node {
         }
     }
 
+    /// The voters that a group would have if it started now.
+    pub(super) fn next_voters(&self) -> Voters {
+        let present = || self.chain.state().members.voters.clone();
+        self.remaining_voters().map_or_else(present, Voters::of)
+    }
+
     /// The voters that are left, if the operator has given some up.
     fn remaining_voters(&self) -> Option<BTreeSet<EdgeId>> {
         let given_up = Some(&self.cold_start.given_up).filter(|edges| !edges.is_empty())?;
-        let voters = self.chain.state().members.voters.sets().flatten();
-        Some(voters.copied().filter(|edge| !given_up.contains(edge)).collect())
+        Some(self.chain.state().members.voters_without(given_up))
     }
 
     fn start(&self, pledged: BTreeMap<EdgeId, Incarnation>, host: &dyn Host) -> Start {
         let (state, archive) = (self.chain.state(), self.saver.notes().archive);
-        // It is random, as the same copy may seed another archive.
-        let leap = LEAP + u64::from(archive.random) % (3 * LEAP);
-        let first_epoch = match host.breaks(Rule::ReserveEpochs) {
-            true => state.start.first_epoch + 1,
-            false => state.reserved + 1 + if archive == state.start.archive { 0 } else { leap },
-        };
+        let (first_epoch, last_epoch) = self.first_reservation(host).into_inner();
         let mut known = state.members.edges.keys().chain(&state.members.removed);
         Start {
             archive,
             founder: Some(self.id),
-            voters: self
-                .remaining_voters()
-                .map_or_else(|| state.members.voters.clone(), Voters::of),
+            voters: self.next_voters(),
             first_epoch,
-            last_epoch: first_epoch + FIRST_RESERVATION - 1,
+            last_epoch,
             has_stragglers: state.reserved > 0 && known.any(|edge| !pledged.contains_key(edge)),
             pledged,
         }
@@ -232,6 +255,7 @@ impl Node {
             report.stance != Stance::Against && self.has_all_of(*edge, &report.chain, host)
         };
         self.stance(host) == Stance::Ready
+            && self.archive.writes(host.now()) != Writes::Fail
             && !self.cold_start.is_backing_off(host.now())
             && self.cold_start.reports.iter().all(allows)
             && {
@@ -250,7 +274,8 @@ impl Node {
             Some(Stance::Ready | Stance::Founder) => SETTLE,
             Some(_) => WAIT_FOR_ABSENT,
         };
-        now - since >= wait && !stances.iter().any(|it| it.0 < self.id && it.1 == Stance::Founder)
+        let goes_first = |edge| edge < self.id || self.archive.writes(now) != Writes::Work;
+        now - since >= wait && !stances.iter().any(|it| goes_first(it.0) && it.1 == Stance::Founder)
     }
 
     fn end_lapsed_attempt(&mut self, now: Time) {
@@ -269,7 +294,7 @@ impl Node {
     }
 
     fn fetch_if_longer(&mut self, from: EdgeId, theirs: &Summary, host: &mut dyn Host) {
-        if self.may_extend(from, theirs) && !host.breaks(Rule::ConsultCopies) {
+        if self.may_extend(from, theirs) && !self.has_left() && !host.breaks(Rule::ConsultCopies) {
             self.fetch(from, host);
         }
     }

@@ -5,6 +5,7 @@
 //! group uses only numbers that a confirmed entry has reserved for it.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::Rng;
@@ -21,7 +22,15 @@ use crate::clock::{Era, NOTICE_JUMP, TimedReading};
 use crate::history::entry::Body;
 
 /// The numbers that a `Start` reserves. They are few, so that a fleet which keeps starting does not use up all 2^32.
-pub const FIRST_RESERVATION: u64 = 1024;
+const FIRST_RESERVATION: u64 = 1024;
+/// A group's first number counts these spans since the start of 2025. A group uses one number in twenty of them.
+const NUMBER_EVERY: Duration = Duration::from_millis(500);
+const NUMBERS_BEGAN: Duration = Duration::from_secs(1_735_689_600);
+/// A later time of day, in 2076 or after, is taken to be wrong, as it would leave too few numbers.
+const LAST_BY_CLOCK: u64 = 3 << 30;
+/// An archive may be seeded from a copy that lacks reservations. With no clock to go by, its first group skips at
+/// least so many numbers.
+const LEAP: u64 = 1 << 22;
 /// A group that has lasted for this many epochs reserves more.
 const PROBATION: u64 = 3;
 /// It then keeps between half of this and all of it in hand, which lasts a week.
@@ -38,6 +47,28 @@ const BANS_AT_MOST: Duration = Duration::from_secs(2);
 const SEARCH_AT_MOST: Duration = Duration::from_secs(1);
 
 impl Node {
+    /// The numbers for a group that starts now.
+    ///
+    /// A restored fleet has only the time of day to tell it which numbers it has used since its backup. So each group
+    /// begins at the clock's number, which no earlier group has reached, even if one had reserved it. If the clock
+    /// is in doubt, or the last group came to grief, it begins after every reservation as well.
+    pub(super) fn first_reservation(&self, host: &dyn Host) -> RangeInclusive<u64> {
+        let (state, archive) = (self.chain.state(), self.saver.notes().archive);
+        let spans = host.time_of_day().and_then(|time| time.checked_sub(NUMBERS_BEGAN));
+        let by_clock = spans.map(|it| (it.as_millis() / NUMBER_EVERY.as_millis()) as u64);
+        let by_clock = by_clock.filter(|number| *number <= LAST_BY_CLOCK).unwrap_or(0);
+        let used = (state.start.first_epoch + PROBATION).max(self.served.last_epoch());
+        // It is random, as the same copy may seed another archive.
+        let leap = LEAP + u64::from(archive.random) % (3 * LEAP);
+        let first = match () {
+            () if host.breaks(Rule::ReserveEpochs) => state.start.first_epoch + 1,
+            () if by_clock > used && self.dissolved != Some(state.group) => by_clock,
+            () if archive == state.start.archive => by_clock.max(state.reserved + 1),
+            () => by_clock.max(state.reserved + 1 + leap),
+        };
+        first..=state.reserved.max(first + FIRST_RESERVATION - 1)
+    }
+
     /// The group's value with its next epoch, if that is due.
     pub(super) fn next_epoch(&mut self, host: &mut dyn Host) -> Option<Agreed> {
         let (now, time) = (host.now(), self.leaders_time(host.now())?);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
 
 use super::agreed::{Agreed, Proposal};
 use super::election::LEADER_TIMEOUT_MS;
@@ -67,7 +68,7 @@ impl Node {
         }
         if let Some(member) = &self.member
             && let Some(Following { leader, told, .. }) = member.following
-            && Some(self.holds(member)) != told
+            && Some(self.holds(member, host.now())) != told
         {
             self.acknowledge(leader, host);
         }
@@ -100,22 +101,25 @@ impl Node {
         true
     }
 
-    pub(super) fn holds(&self, member: &Member) -> Holds {
+    pub(super) fn holds(&self, member: &Member, now: Time) -> Holds {
         Holds {
             accepted: member.accepted.agreed.version,
             applied: member.applied.version.index,
             head: self.chain.head(),
             // So a group confirms nothing until it has the bans that were in force before it.
-            synced: if self.saver.notes().orphans.is_empty() { self.saver.synced() } else { 0 },
+            synced: if self.saver.has_lost_bans() { 0 } else { self.saver.synced() },
             vouches: self.saver.has_vouched(),
             archived: self.archived(),
             reaches_archive: self.archive.answers(),
+            writes: self.archive.writes(now),
             has_bans: self.calls.has_bans(self.chain.state()),
         }
     }
 
     pub(super) fn acknowledge(&mut self, to: EdgeId, host: &mut dyn Host) {
-        let Some(holds) = self.member.as_ref().map(|member| self.holds(member)) else { return };
+        let Some(holds) = self.member.as_ref().map(|member| self.holds(member, host.now())) else {
+            return;
+        };
         let Some(member) = &mut self.member else { return };
         let Member { term, incarnation, .. } = *member;
         let archive = self.saver.notes().archive;

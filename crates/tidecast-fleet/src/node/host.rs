@@ -20,6 +20,9 @@ pub trait Host {
     /// The boot clock.
     fn now(&self) -> Time;
 
+    /// The time since 1970, if most edges' wall clocks agree on it.
+    fn time_of_day(&self) -> Option<Duration>;
+
     /// A generator that is fit for secrets, and that a clone of the machine does not share.
     fn random(&mut self) -> &mut dyn RngCore;
 
@@ -50,8 +53,10 @@ pub enum Input {
     Message(EdgeId, Message),
     /// Another edge's datagram shows a fleet time that it had reached, if it knew the time.
     Clock(EdgeId, Option<(Era, FleetTime)>),
-    /// The wall clock or the hardware clock has gained so much on the boot clock.
+    /// The hardware clock has gained so much on the boot clock, so the machine has stood still.
     ClockJumped(Duration),
+    /// The wall clock has, which may only have been set.
+    ClockSet(Duration),
     /// The last write to the local copy is synced, or has failed.
     Written(Result<(), String>),
     /// The local copy no longer gives back this entry, which it had synced.
@@ -85,6 +90,10 @@ pub enum Rule {
     ConsultCopies,
     /// That includes the edges which only the config names.
     ConsultConfigured,
+    /// And those that it does not know of, which get time to call.
+    ListenFirst,
+    /// A removed edge is told so.
+    TellRemoved,
     /// An edge gives up a tail whose first slot the archive holds differently.
     DropLosingTail,
     /// It stops instead if that tail has a `Start`.

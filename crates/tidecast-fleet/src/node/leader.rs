@@ -118,7 +118,9 @@ impl Node {
         let fit = self.chain.state().members.voters.new.iter().filter_map(|&edge| {
             let ack = leader.recent(edge, QUORUM_TIMEOUT, host.now())?;
             let is_fit = edge != self.id && member.accepted.agreed.seats(edge, ack.incarnation);
-            is_fit.then_some((ack.holds.accepted, ack.holds.reaches_archive, ack.round, edge))
+            let Holds { accepted, reaches_archive, writes, .. } = ack.holds;
+            let is_useful = self.is_stopping || ack.holds.could_archive();
+            is_fit.then_some((is_useful, accepted, reaches_archive, writes, ack.round, edge))
         });
         if let Some((.., heir)) = fit.max() {
             host.send(heir, Message::Group(member.group, GroupMessage::TakeOver(member.term)));
@@ -128,7 +130,7 @@ impl Node {
 
     fn count_answers(&mut self, host: &mut dyn Host) {
         let Some(member) = &self.member else { return };
-        let (holds, now) = (self.holds(member), host.now());
+        let (holds, now) = (self.holds(member, host.now()), host.now());
         let Some(leader) = &mut self.leader else { return };
         let (term, round, incarnation) = (member.term, leader.round, member.incarnation);
         let archive = self.saver.notes().archive;

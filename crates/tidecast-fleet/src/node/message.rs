@@ -9,7 +9,7 @@ use tidecast_wire::time::{FleetTime, Time};
 use super::agreed::{Agreed, Proposal, Version};
 use crate::clock::{Era, Reading};
 use crate::history::chain::Summary;
-use crate::history::command::Intent;
+use crate::history::command::{Command, Intent};
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Incarnation, Place, Stamp};
 
@@ -18,7 +18,7 @@ use crate::history::entry::{ArchiveId, Incarnation, Place, Stamp};
 pub enum Message {
     /// For the members of one group.
     Group(Place, GroupMessage),
-    /// From a voter that has no leader, which asks for a [`Message::Report`].
+    /// From an edge that has no leader, or to a removed one. It asks for a [`Message::Report`].
     Hello(Summary),
     /// How an edge stands.
     Report(Report),
@@ -102,8 +102,27 @@ pub struct Holds {
     /// The last slot that it has found in its own archive, and whether that still answers.
     pub archived: u64,
     pub reaches_archive: bool,
+    #[serde(default)]
+    pub writes: Writes,
     /// Whether it has a ban that the leader has yet to decide.
     pub has_bans: bool,
+}
+
+impl Holds {
+    pub fn could_archive(&self) -> bool {
+        self.reaches_archive && self.writes != Writes::Fail
+    }
+}
+
+/// How an edge's writes to its archive have fared, from worst to best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Writes {
+    Fail,
+    /// Only a trial has worked since, and that may fit where an entry does not.
+    FailedLately,
+    /// As far as it knows.
+    #[default]
+    Work,
 }
 
 /// A request for a vote.
@@ -133,6 +152,20 @@ pub struct Request {
     pub intent: Intent,
     /// Whether it is a restriction from an entry that lost its slot.
     pub is_orphan: bool,
+    /// Whether it is a publish from such an entry. A leader that does not know this field takes it for a new one.
+    #[serde(default)]
+    pub is_lost_publish: bool,
+}
+
+impl Request {
+    pub fn new(stamp: Stamp, Command { edit, intent }: Command) -> Self {
+        Self { stamp, edit, intent, is_orphan: false, is_lost_publish: false }
+    }
+
+    pub fn orphan((stamp, edit): (Stamp, Edit)) -> Self {
+        let is_lost_publish = matches!(edit, Edit::Publish(..));
+        Self { is_orphan: !is_lost_publish, is_lost_publish, ..Self::new(stamp, edit.into()) }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -151,6 +184,9 @@ pub struct Report {
     /// Its incarnation in its chain's last group.
     pub member: Option<Incarnation>,
     pub stance: Stance,
+    /// Whether it hears a leader, and is current.
+    #[serde(default)]
+    pub is_led: bool,
 }
 
 /// What an edge makes of a cold start.

@@ -16,6 +16,7 @@ mod cold_start;
 mod election;
 mod epochs;
 mod follower;
+mod former;
 mod group;
 mod host;
 mod leader;
@@ -74,6 +75,7 @@ impl Node {
             led_at: None,
             dissolved: None,
             cold_start: ColdStart::default(),
+            former: Default::default(),
             calls: Calls::default(),
             fetched_at: None,
             unreadable: None,
@@ -90,10 +92,14 @@ impl Node {
     pub fn handle(&mut self, input: Input, host: &mut dyn Host) {
         match input {
             Input::Tick => {}
-            Input::Message(from, _) | Input::Clock(from, _) if self.shuns(from) => return,
+            Input::Clock(from, _) if self.shuns(from) => return,
+            Input::Message(from, message) if self.shuns(from) => {
+                return self.hear_former(from, &message, host);
+            }
             Input::Message(from, message) => self.hear(from, message, host),
             Input::Clock(from, time) => return self.hear_clock(from, time, host.now()),
             Input::ClockJumped(gap) => self.notice_jump(gap, host),
+            Input::ClockSet(gap) => self.notice_step(gap, host),
             Input::Written(outcome) => self.saver.finish(outcome, host.now()),
             Input::CopyDamaged(entry) if self.chain.contains(entry) => self.saver.mend(entry.slot),
             Input::CopyDamaged(_) => {}
@@ -108,6 +114,7 @@ impl Node {
             self.configured.clear();
         }
         self.consider_cold_start(host);
+        self.call_former(host);
         self.campaign_if_due(host);
         self.send_edits(host);
         self.follow(host);
@@ -140,6 +147,7 @@ impl Node {
     }
 
     fn hear(&mut self, from: EdgeId, message: Message, host: &mut dyn Host) {
+        self.cold_start.callers.insert(from, host.now());
         match message {
             Message::Group(group, message) => self.hear_group(from, group, message, host),
             Message::Hello(theirs) => self.hear_hello(from, theirs, host),
@@ -148,7 +156,7 @@ impl Node {
             Message::Pledge(attempt, incarnation, theirs) => {
                 self.hear_pledge(from, attempt, (incarnation, theirs), host.now());
             }
-            Message::Fetch(after) => self.hear_fetch(from, after, host),
+            Message::Fetch(after) => self.hear_fetch(from, after, u64::MAX, host),
             Message::Entries(after, entries) => self.hear_entries(after, entries, host),
             Message::Lacks(own, theirs) => self.cold_start.note_fork(from, own, theirs),
         }

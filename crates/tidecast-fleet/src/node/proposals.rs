@@ -80,8 +80,9 @@ impl Node {
         let served = if is_started { self.served.in_effect() } else { &state.catalogue }.clone();
         for mut request in queue {
             let id = request.stamp.id;
-            if weight >= ENTRY_WEIGHT || !(is_started || request.is_orphan || request.edit.is_ban())
-            {
+            let undoes_no_ban =
+                request.is_orphan || request.is_lost_publish || request.edit.is_ban();
+            if weight >= ENTRY_WEIGHT || !(is_started || undoes_no_ban) {
                 self.leader.as_mut()?.queue.push_back(request);
             } else if state.decided.get(&id).is_none() {
                 weight += match &request.edit {
@@ -115,6 +116,9 @@ impl Node {
         match request.edit {
             edit if request.is_orphan => {
                 Ok(vec![Verdict::Reinstated(state.reinstate(edit, seen)?)])
+            }
+            Edit::Publish(name, title) if request.is_lost_publish => {
+                Ok(vec![Verdict::Reinstated(state.list_again(name, title, seen)?)])
             }
             Edit::RemoveEdge(edge) if !self.can_spare(&state.members, edge, now) => {
                 Err(Rejection::NeededForQuorum(edge))

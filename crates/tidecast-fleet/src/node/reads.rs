@@ -101,12 +101,28 @@ impl Node {
         // This needs no leader, so channels flow through an election however long it takes.
         let agrees = |edge| edge == self.id || self.clock.agrees_with(edge, now);
         let voters = &self.chain.state().members.voters;
-        if voters.is_quorum(agrees) && self.clock.agrees_with(from, now) {
+        if voters.is_quorum(agrees)
+            && self.clock.agrees_with(from, now)
+            && !self.is_left_behind(now)
+        {
             self.clock.trust_until(now + BORNE_OUT_FOR);
             if voters.is_quorum(|edge| edge == self.id || self.clock.still_agrees_with(edge)) {
                 self.clock.season();
             }
         }
+    }
+
+    /// Whether other edges follow a leader that this one can't hear, and so may have bans that it lacks.
+    fn is_left_behind(&self, now: Time) -> bool {
+        !self.timing().is_current(now) && self.cold_start.reports.values().any(|it| it.1.is_led)
+    }
+
+    /// On a machine with no hardware clock, a step of the wall clock is the only sign of a rollback. But no new group
+    /// can start while the archive is down, so an edge that knew it to be down takes the step for what it seems.
+    pub(super) fn notice_step(&mut self, gap: Duration, host: &mut dyn Host) {
+        let is_down = self.archive.any_fault().is_some()
+            || self.member.as_ref().is_some_and(|member| member.progress.archive_is_down);
+        self.notice_jump(if is_down { Duration::ZERO } else { gap }, host);
     }
 
     pub(super) fn notice_pause(&mut self, now: Time) {
@@ -121,6 +137,7 @@ impl Node {
         if gap >= ROLLBACK && !host.breaks(Rule::RetireAfterJump) {
             self.leave();
             self.cold_start.forget();
+            self.cold_start.listening_since = None;
             self.archive.forget();
         }
     }

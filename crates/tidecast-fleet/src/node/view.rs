@@ -135,7 +135,7 @@ impl Node {
             confirmed: self.confirmed().head.slot,
             vouches: self.saver.notes().vouches,
             archive: self.saver.notes().archive,
-            archive_fault: self.archive.fault().map(ToString::to_string),
+            archive_fault: self.archive.any_fault().map(ToString::to_string),
             log_fault: self.saver.fault(now),
             clock_fault: None,
         }
@@ -157,14 +157,14 @@ impl Node {
             format!("an upgrade or a restart, since {entry}")
         } else if self.has_leader(now) {
             "its leader to bring it up to date".into()
-        } else if let Some(fault) = self.archive.fault() {
+        } else if let Some(fault) = self.archive.any_fault() {
             format!("a leader or the archive ({fault})")
         } else if self.chain.head().slot == 0 {
             "a leader or the archive".into()
         } else if self.archive.unbroken(now).is_some_and(|slots| slots < start) {
             format!("the right archive ({})", ArchiveError::Lacks(start))
-        } else if !self.can_start_with(is_heard) && members.voters.contains(self.id) {
-            let awaited = &members.voters.new - &self.cold_start.given_up;
+        } else if !self.can_start_with(is_heard) && self.next_voters().contains(self.id) {
+            let awaited = self.next_voters().new;
             let absent = Vec::from_iter(awaited.into_iter().filter(|edge| !is_heard(*edge)));
             format!("a leader, or for more of the voters: {}", edge_list(&absent))
         } else if let Some(edge) = self.consulted().into_iter().find(conflicts) {

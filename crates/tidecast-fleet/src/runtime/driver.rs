@@ -98,6 +98,8 @@ impl Driver {
         self.mesh
             .retain(|edge| peers.contains_key(&edge) || !status.current && !self.node.shuns(edge));
         self.mesh.include(peers);
+        self.mesh.call_former(self.node.former_peers(tidecast_net::now()).collect());
+        self.mesh.clocks.wall.count(&self.node.chain().state().members);
         let is_alone = status.voters == [status.edge];
         self.mesh.gatekeeper.is_alone.store(is_alone, Relaxed);
         if is_alone && !self.mesh.clocks.wall.hears_another(tidecast_net::now()) {

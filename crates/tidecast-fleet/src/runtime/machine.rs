@@ -1,6 +1,7 @@
 //! The real clock, disk and archive, as a node's host.
 
-use std::sync::mpsc as blocking;
+use std::sync::{Arc, mpsc as blocking};
+use std::time::Duration;
 
 use rand::rand_core::UnwrapErr;
 use rand::rngs::OsRng;
@@ -14,11 +15,13 @@ use crate::archive::{Archive, ArchiveRequest};
 use crate::copy::{CopyWrite, LocalCopy};
 use crate::error::Error;
 use crate::node::{Answer, Host, Input, Message};
+use crate::transport::datagram::Clocks;
 
 pub struct Machine {
     /// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.
     random: UnwrapErr<OsRng>,
     archive: Archive,
+    clocks: Arc<Clocks>,
     writes: blocking::Sender<CopyWrite>,
     events: mpsc::Sender<Event>,
     /// These wait until the application can see the state that they tell of.
@@ -31,10 +34,12 @@ impl Machine {
     pub fn new(
         mut copy: LocalCopy,
         archive: Archive,
+        clocks: Arc<Clocks>,
         events: mpsc::Sender<Event>,
     ) -> std::io::Result<Self> {
         let ((writes, queue), written) = (blocking::channel(), events.clone());
         std::thread::Builder::new().name("fleet-disk".into()).spawn(move || {
+            copy.keep_room();
             for write in queue {
                 let outcome = copy.write(&write).map_err(|error| error.to_string());
                 written.blocking_send(Event::Input(Input::Written(outcome))).ok();
@@ -42,13 +47,17 @@ impl Machine {
             }
         })?;
         let (messages, answers) = Default::default();
-        Ok(Self { random: OsRng.unwrap_err(), archive, writes, events, messages, answers })
+        Ok(Self { random: OsRng.unwrap_err(), archive, clocks, writes, events, messages, answers })
     }
 }
 
 impl Host for Machine {
     fn now(&self) -> Time {
         tidecast_net::now()
+    }
+
+    fn time_of_day(&self) -> Option<Duration> {
+        self.clocks.wall.agreed(self.now())
     }
 
     fn random(&mut self) -> &mut dyn RngCore {

@@ -42,19 +42,33 @@ const CLOCKS: [ReadClock; 2] = [
 /// Tells the node whenever one of the clocks jumps ahead, for as long as it runs. This has a thread of its own,
 /// as a hardware clock can take milliseconds to read.
 pub fn start(node: mpsc::Sender<Event>) -> std::io::Result<()> {
-    let mut clocks = CLOCKS.map(|read| (read, Lead::default()));
+    let mut leads = <[Lead; 2]>::default();
     let watch = move || {
         while !node.is_closed() {
-            for (read, lead) in &mut clocks {
-                let (before, reading, after) = (tidecast_net::now(), read(), tidecast_net::now());
-                if let Some(gap) = reading.and_then(|reading| lead.jump(before, reading, after)) {
-                    node.blocking_send(Event::Input(Input::ClockJumped(gap))).ok();
-                }
+            let [hardware, wall] = [0, 1].map(|clock| {
+                let (before, reading) = (tidecast_net::now(), CLOCKS[clock]()?);
+                Some((reading, leads[clock].jump(before, reading, tidecast_net::now())))
+            });
+            for input in news(hardware, wall) {
+                node.blocking_send(Event::Input(input)).ok();
             }
             std::thread::sleep(LOOK_EVERY);
         }
     };
     std::thread::Builder::new().name("pause-watch".into()).spawn(watch).map(drop)
+}
+
+/// A clock's reading, and how far it has jumped.
+type Look = Option<(f64, Option<Duration>)>;
+
+/// A hardware clock that only catches up with the wall clock has been set from it, as Linux does every 11 minutes.
+fn news(hardware: Look, wall: Look) -> impl Iterator<Item = Input> {
+    let follows = |(hardware, _): (f64, _), (wall, jump): (f64, Option<_>)| {
+        jump.is_none() && (hardware - wall).abs() < JUMP
+    };
+    let was_set = hardware.zip(wall).is_some_and(|(hardware, wall)| follows(hardware, wall));
+    let kinds = [if was_set { Input::ClockSet } else { Input::ClockJumped }, Input::ClockSet];
+    kinds.into_iter().zip([hardware, wall]).filter_map(|(kind, look)| look?.1.map(kind))
 }
 
 impl Lead {
@@ -89,6 +103,17 @@ mod tests {
         assert_eq!(jumps(|now| if now < 60.0 { 0.0 } else { 2.5 }), [600]);
         assert_eq!(jumps(|now| now * 0.0005), [0; 0]);
         assert_eq!(jumps(|now| if now < 60.0 { 0.0 } else { -3600.0 }), [0; 0]);
+    }
+
+    #[test]
+    fn a_hardware_clock_shows_a_pause_unless_it_was_set_from_the_wall_clock() {
+        let jump = Some(Duration::from_secs(20));
+        let is_pause =
+            |hardware, wall| news(hardware, wall).any(|it| matches!(it, Input::ClockJumped(_)));
+        assert!(is_pause(Some((120.0, jump)), Some((120.0, jump))));
+        assert!(is_pause(Some((120.0, jump)), Some((100.0, None))));
+        assert!(!is_pause(Some((120.0, jump)), Some((120.4, None))));
+        assert!(!is_pause(None, Some((120.0, jump))));
     }
 
     #[test]

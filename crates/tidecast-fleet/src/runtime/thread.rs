@@ -72,7 +72,8 @@ fn start(
     let store = tidecast_archive::for_edge(&config.archive, mesh.gatekeeper.credentials.clone());
     let archive = Archive::new(with_deadlines(store.map_err(cant_start)?), &key);
     let (events, queue) = mpsc::channel(EVENT_QUEUE);
-    let machine = Machine::new(copy, archive, events.clone()).map_err(cant_start)?;
+    let machine =
+        Machine::new(copy, archive, mesh.clocks.clone(), events.clone()).map_err(cant_start)?;
     let driver = Driver::new(node, machine, mesh.clone());
     let (catalogue, view) = (driver.catalogue.subscribe(), driver.view.subscribe());
     let (arrivals, inbox) = listen(mesh.clone());

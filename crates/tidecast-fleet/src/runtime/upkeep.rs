@@ -39,13 +39,16 @@ pub async fn announce_addresses(running: Running, config: EdgeConfig) -> Option<
     }
 }
 
-/// Keeps the settled time of day in its file.
+/// Keeps the settled time of day in its files.
 pub async fn remember_time(clocks: Arc<Clocks>) {
-    loop {
+    for looks in 0u64.. {
         sleep(LOOK_EVERY).await;
+        let (clocks, now) = (clocks.clone(), tidecast_net::now());
+        let is_due = looks % 4 == 0;
         if clocks.wall.has_unsaved_memory() {
-            let clocks = clocks.clone();
             spawn_blocking(move || clocks.wall.save_memory()).await.ok();
+        } else if is_due {
+            spawn_blocking(move || clocks.wall.save_reached(now)).await.ok();
         }
     }
 }

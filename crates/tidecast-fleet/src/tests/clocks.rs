@@ -7,6 +7,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
 use super::cluster::{Cluster, until};
+use crate::Members;
 use crate::wall_clock::{WallClock, WallReading};
 
 pub const TWO_DAYS: i64 = 2 * 24 * 3600;
@@ -167,6 +168,38 @@ async fn a_short_pause_does_not_undo_the_memory_of_a_long_step() {
     let stepped = WallReading { own: paused + Duration::from_hours(2), settled: Some(paused) };
     clock.hear(EdgeId(1), stepped, now);
     assert!(*clock.bounds(now).end() < UNIX_EPOCH + right + Duration::from_hours(1));
+}
+
+/// Edge 0 of five, which has just booted with a right clock, hears two others. Gives its bounds in days ahead.
+fn bounds_among_three_of_five(cluster: &Cluster, days: [i64; 2]) -> [i64; 2] {
+    let (clock, now, right) =
+        (booted(cluster, 0), tidecast_net::now(), UNIX_EPOCH.elapsed().unwrap());
+    clock.count(&Members::first(cluster.dir.edges().iter().map(|peer| (*peer).into())));
+    for (edge, days) in (1..).zip(days) {
+        assert!(!clock.is_borne_out(now));
+        let own = Duration::from_secs_f64(right.as_secs_f64() + days as f64 * 86_400.0);
+        clock.hear(EdgeId(edge), WallReading { own, settled: None }, now);
+    }
+    clock.save_reached(now);
+    <[_; 2]>::from(clock.bounds(now).into_inner()).map(|time| {
+        let time = time.duration_since(UNIX_EPOCH).unwrap();
+        ((time.as_secs_f64() - right.as_secs_f64()) / 86_400.0).round() as i64
+    })
+}
+
+#[tokio::test]
+async fn two_wrong_clocks_of_five_move_no_bound_past_the_truth_while_two_edges_are_unheard() {
+    let cluster = Cluster::prepare(5);
+    assert_eq!(bounds_among_three_of_five(&cluster, [2, 2]), [0, 2]);
+    assert_eq!(bounds_among_three_of_five(&cluster, [-2, -2]), [-2, 0]);
+}
+
+#[tokio::test]
+async fn a_clock_that_is_reset_undoes_no_release_from_before_the_power_cut() {
+    let cluster = Cluster::prepare(5);
+    std::fs::create_dir_all(&cluster.configs[&0].data_dir).unwrap();
+    assert_eq!(bounds_among_three_of_five(&cluster, [0, 0]), [0, 0]);
+    assert_eq!(bounds_among_three_of_five(&cluster, [-9000, 2]), [0, 2]);
 }
 
 /// A known issue: this looks just as if the other machine had been paused for a day.

@@ -19,7 +19,7 @@ use tidecast_wire::secret::Secret;
 use tokio::time::sleep;
 
 use super::relay::{Cuts, relay};
-use crate::wall_clock::MEMORY_FILE;
+use crate::wall_clock::{MEMORY_FILE, REACHED_FILE};
 use crate::{
     Archive, ArchiveId, COPY_FILE, Chain, Edit, Error, Fleet, Genesis, Inbox, Members, Position,
     Stamp, Standing,
@@ -177,11 +177,11 @@ impl Cluster {
         }
     }
 
-    /// Empties the memory of stopped edges' machines.
+    /// Makes stopped edges' machines forget all that they knew of the time.
     pub fn reboot(&self, edges: &[u16]) {
-        edges
-            .iter()
-            .for_each(|it| _ = fs::remove_file(self.configs[it].data_dir.join(MEMORY_FILE)));
+        for file in [MEMORY_FILE, REACHED_FILE] {
+            edges.iter().for_each(|it| _ = fs::remove_file(self.configs[it].data_dir.join(file)));
+        }
     }
 
     pub fn wipe(&self, edges: &[u16]) {

@@ -113,3 +113,18 @@ async fn a_revocation_from_afar_takes_15_s_at_most() {
     edge.await_lockout(cluster.revoke(0, &["thief"]).await.unwrap()).await.unwrap();
     assert!(now() - began <= Duration::from_secs(15), "revoke took too long");
 }
+
+#[tokio::test]
+async fn a_running_edge_mends_a_copy_that_is_damaged_shortened_or_deleted() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.publish(0).await.unwrap();
+    let path = cluster.log_file(0);
+    let whole = std::fs::read(&path).unwrap();
+    let mut flipped = whole.clone();
+    flipped[50] ^= 1;
+    for harmed in [Some(&flipped[..]), Some(&whole[..50]), None] {
+        harmed.map_or_else(|| std::fs::remove_file(&path), |it| std::fs::write(&path, it)).unwrap();
+        until("it is mended", || std::fs::read(&path).is_ok_and(|it| it.starts_with(&whole))).await;
+    }
+    until("it counts again", || cluster.edge(0).status().vouches).await;
+}

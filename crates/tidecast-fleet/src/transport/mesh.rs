@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::sync::{Arc, RwLock};
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -38,6 +38,8 @@ pub struct Mesh {
     /// Where this edge's config says that the others are. It overrides the history.
     configured: BTreeMap<EdgeId, SocketAddr>,
     peers: RwLock<BTreeMap<EdgeId, Arc<PeerConnections>>>,
+    /// Removed edges, which get the messages that are sent to them and count for nothing else.
+    former: Mutex<BTreeMap<EdgeId, PeerConnections>>,
     pub clocks: Arc<Clocks>,
     pub gatekeeper: Arc<Gatekeeper>,
 }
@@ -66,6 +68,7 @@ impl Mesh {
             bulk_client: Kind::Bulk.client(client),
             configured: config.peers.iter().map(|peer| (peer.id, peer.peer_address)).collect(),
             peers: RwLock::default(),
+            former: Mutex::default(),
             gatekeeper: Gatekeeper::new(credentials, clocks.clone()).into(),
             clocks,
         };
@@ -81,18 +84,31 @@ impl Mesh {
             if edge == self.own || peers.get(&edge).is_some_and(|peer| peer.address() == address) {
                 continue;
             }
-            let dialer = |endpoint: &Endpoint, config: &ClientConfig| Dialer {
-                endpoint: endpoint.clone(),
-                config: config.clone(),
-                edge,
-                address,
-                is_back: Arc::default(),
-            };
-            let control = dialer(&self.listening, &self.control_client);
-            let bulk = dialer(&self.fetching, &self.bulk_client);
-            let (clocks, gatekeeper) = (self.clocks.clone(), self.gatekeeper.clone());
-            peers.insert(edge, Arc::new(PeerConnections::start(control, bulk, clocks, gatekeeper)));
+            peers.insert(edge, Arc::new(self.connect(edge, address)));
         }
+    }
+
+    /// Keeps connections to just these removed edges.
+    pub fn call_former(&self, edges: BTreeMap<EdgeId, SocketAddr>) {
+        let mut former = self.former.lock().unwrap();
+        former.retain(|edge, _| edges.contains_key(edge));
+        for (edge, logged) in edges {
+            let address = self.configured.get(&edge).copied().unwrap_or(logged);
+            former.entry(edge).or_insert_with(|| self.connect(edge, address));
+        }
+    }
+
+    fn connect(&self, edge: EdgeId, address: SocketAddr) -> PeerConnections {
+        let dialer = |endpoint: &Endpoint, config: &ClientConfig| Dialer {
+            endpoint: endpoint.clone(),
+            config: config.clone(),
+            edge,
+            address,
+            is_back: Arc::default(),
+        };
+        let control = dialer(&self.listening, &self.control_client);
+        let bulk = dialer(&self.fetching, &self.bulk_client);
+        PeerConnections::start(control, bulk, self.clocks.clone(), self.gatekeeper.clone())
     }
 
     /// Ends the connections to all other edges, whose datagrams and streams are then turned away.
@@ -126,6 +142,8 @@ impl Mesh {
     pub fn send(&self, edge: EdgeId, message: &impl Serialize) {
         if let Ok(peer) = self.peer(edge) {
             peer.send(codec::encode(message));
+        } else if let Some(former) = self.former.lock().unwrap().get(&edge) {
+            former.send(codec::encode(message));
         }
     }
 
@@ -176,6 +194,7 @@ impl Mesh {
     /// Takes note that an edge has connected to this one, and so is worth dialling now.
     pub fn note_caller(&self, edge: EdgeId) {
         self.peer(edge).iter().for_each(|peer| peer.note_caller());
+        self.former.lock().unwrap().get(&edge).inspect(|former| former.note_caller());
     }
 
     /// See [`PeerConnections::redial`].

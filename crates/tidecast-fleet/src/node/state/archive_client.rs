@@ -8,20 +8,34 @@ use tidecast_wire::time::Time;
 use crate::archive::ArchiveError;
 use crate::history::entry::{ArchiveId, Place};
 use crate::node::call::CALL_TIMEOUT;
+use crate::node::host::within;
+use crate::node::message::Writes;
 
 /// For how long a read shows that the archive answers.
 pub const READ_LASTS: Duration = Duration::from_secs(3);
+/// For how long a write shows that it takes them.
+const WRITE_LASTS: Duration = Duration::from_secs(3);
+/// For how long after a write has failed an edge lets others lead and found.
+const FAILURE_LASTS: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Default)]
 pub struct ArchiveClient {
     pub pending: Option<Purpose>,
     pub asked_at: Time,
+    /// The same, of the last request that was no trial.
+    pub checked_at: Time,
     /// The archive that the last request named, and when its answer came, if that was as expected.
     pub named: ArchiveId,
     pub answered_at: Option<Time>,
     pub retry_at: Time,
     /// Since when requests have failed, and why the last one did.
     pub fault: Option<(Time, ArchiveError)>,
+    /// When its last write failed, and why, unless one has worked since. No read clears this.
+    pub write_fault: Option<(Time, ArchiveError)>,
+    /// When a write last worked.
+    pub wrote_at: Option<Time>,
+    /// When an entry or a mark last failed, unless one has worked since.
+    pub failed_at: Option<Time>,
     /// A slot from which the archive must be read before anything else is asked of it.
     pub suspect: Option<u64>,
     /// When it was last found to agree with the chain, and how many slots it then had with no gap.
@@ -48,6 +62,8 @@ pub enum Purpose {
     Mark(Place, u64),
     /// This `Start`.
     Start(Bytes),
+    /// Whether a write works.
+    Trial,
     /// It was asked before the machine may have been rolled back.
     Forgotten,
 }
@@ -55,6 +71,35 @@ pub enum Purpose {
 impl ArchiveClient {
     pub fn fault(&self) -> Option<&ArchiveError> {
         self.fault.as_ref().map(|(_, error)| error)
+    }
+
+    /// The same, or else why its writes fail.
+    pub fn any_fault(&self) -> Option<&ArchiveError> {
+        self.fault().or(self.write_fault.as_ref().map(|(_, error)| error))
+    }
+
+    pub fn writes(&self, now: Time) -> Writes {
+        match self.write_fault {
+            Some(_) => Writes::Fail,
+            None if within(self.failed_at, FAILURE_LASTS, now) => Writes::FailedLately,
+            None => Writes::Work,
+        }
+    }
+
+    pub fn has_just_written(&self, now: Time) -> bool {
+        within(self.wrote_at, WRITE_LASTS, now)
+    }
+
+    pub fn note_write(&mut self, purpose: &Purpose, failure: Option<&ArchiveError>, now: Time) {
+        match purpose {
+            Purpose::Store(..) | Purpose::Mark(..) | Purpose::Start(_) => {
+                self.failed_at = failure.map(|_| now);
+            }
+            Purpose::Trial => {}
+            _ => return,
+        }
+        self.wrote_at = failure.is_none().then_some(now);
+        self.write_fault = failure.map(|error| (now, error.clone()));
     }
 
     pub fn is_down(&self, now: Time) -> bool {
@@ -88,7 +133,7 @@ impl ArchiveClient {
     }
 
     pub fn forget(&mut self) {
-        (self.agreed, self.answered_at) = (None, None);
+        (self.agreed, self.answered_at, self.wrote_at) = (None, None, None);
         self.pending = self.pending.take().map(|_| Purpose::Forgotten);
     }
 }

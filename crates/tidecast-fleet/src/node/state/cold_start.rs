@@ -17,6 +17,10 @@ pub const LONGEST_BACK_OFF_S: u64 = 16;
 #[derive(Clone, Default)]
 pub struct ColdStart {
     pub reports: BTreeMap<EdgeId, (Time, Report)>,
+    /// Since when other edges have been able to reach this one.
+    pub listening_since: Option<Time>,
+    /// When each edge was last heard, whether or not the chain or the config names it.
+    pub callers: BTreeMap<EdgeId, Time>,
     /// For each edge, a head of this chain and a head of its own which does not follow from that.
     pub forks: BTreeMap<EdgeId, (Place, Place)>,
     pub asked_at: Option<Time>,
@@ -27,6 +31,16 @@ pub struct ColdStart {
     pub setbacks: Option<(Time, u32)>,
     /// The voters that the operator has said are off.
     pub given_up: BTreeSet<EdgeId>,
+}
+
+/// Its dealings with removed edges.
+#[derive(Clone, Default)]
+pub struct FormerEdges {
+    /// When the archive last gave reason to think that it has gone back.
+    pub alarmed_at: Option<Time>,
+    pub called_at: Option<Time>,
+    /// When each last asked something.
+    pub asked: BTreeMap<EdgeId, Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,7 +77,8 @@ impl ColdStart {
     }
 
     pub fn forget(&mut self) {
-        *self = Self { setbacks: self.setbacks, ..Self::default() };
+        let Self { setbacks, listening_since, .. } = *self;
+        *self = Self { setbacks, listening_since, ..Self::default() };
     }
 
     pub fn back_off(&mut self, now: Time) {

@@ -13,7 +13,7 @@ use tidecast_wire::time::Time;
 
 use self::archive_client::ArchiveClient;
 use self::calls::Calls;
-use self::cold_start::ColdStart;
+use self::cold_start::{ColdStart, FormerEdges};
 use self::leader::Leader;
 use self::member::Member;
 use self::saver::Saver;
@@ -42,6 +42,7 @@ pub struct Node {
     /// A group that it will not enter again.
     pub(super) dissolved: Option<Place>,
     pub(super) cold_start: ColdStart,
+    pub(super) former: FormerEdges,
     pub(super) calls: Calls,
     pub(super) fetched_at: Option<Time>,
     /// The last entry that another edge sent, if the chain would not take it.

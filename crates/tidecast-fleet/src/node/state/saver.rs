@@ -67,6 +67,10 @@ impl Saver {
         }
     }
 
+    pub fn has_lost_bans(&self) -> bool {
+        self.notes.orphans.iter().any(|(_, edit)| !matches!(edit, Edit::Publish(..)))
+    }
+
     pub fn has_vouched(&self) -> bool {
         self.notes.vouches && self.are_notes_synced()
     }

@@ -21,6 +21,7 @@ pub struct Served {
     shown: Arc<Catalogue>,
     /// The catalogue that `shown` adds the epochs to.
     shown_from: Arc<Catalogue>,
+    last_epoch: u64,
     last_epoch_end: FleetTime,
 }
 
@@ -36,6 +37,10 @@ impl Served {
 
     pub fn shown(&self) -> &Arc<Catalogue> {
         &self.shown
+    }
+
+    pub fn last_epoch(&self) -> u64 {
+        self.last_epoch
     }
 
     pub fn last_epoch_end(&self) -> FleetTime {
@@ -66,7 +71,9 @@ impl Served {
         let catalogue = &self.restricted.catalogue;
         if !Arc::ptr_eq(catalogue, &self.shown_from) || self.shown.epochs != agreed.epochs {
             let (epochs, exposed_epoch) = (agreed.epochs.clone(), agreed.expulsions.1);
-            self.last_epoch_end = epochs.last().map_or(self.last_epoch_end, |epoch| epoch.end);
+            if let Some(last) = epochs.last() {
+                (self.last_epoch, self.last_epoch_end) = (last.sequence, last.end);
+            }
             let mut shown = Catalogue { epochs, exposed_epoch, ..Catalogue::clone(catalogue) };
             shown.hold_parts_to_their_builds();
             self.shown = shown.into();
