@@ -51,7 +51,7 @@ planted! {
     a_start_from_the_archive_alone_loses_a_change:
         ConsultCopies, HarmedArchive, 3, [Crash, PowerCut, OldArchive] => LostBan(..) | SecondHistory(..),
     a_founder_that_asks_only_the_edges_of_its_history_loses_a_change:
-        ConsultConfigured, HarmedBoth, 1, [AddEdge, EmptyDisks, EmptyDisks, OldArchive, OldArchive, OldArchive, OldArchive]
+        ConsultLaterEdges, HarmedBoth, 1, [AddEdge, EmptyDisks, EmptyDisks, OldArchive, OldArchive, OldArchive, OldArchive]
             => SecondHistory(..),
     an_edge_that_keeps_a_losing_tail_never_rejoins:
         DropLosingTail, Crashes, 3, [Crash, FailingDisks, PowerCut] => Stuck(_),

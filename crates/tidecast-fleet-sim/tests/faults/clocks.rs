@@ -250,10 +250,11 @@ fn a_clone_that_is_displaced_while_its_start_waits_for_a_disk_never_serves() {
     fleet.clone_fleet();
     (0..2).for_each(|index| fleet.stop(index));
     fleet.machines[1].disk_delay = s(3.5);
-    fleet.start(1);
-    fleet.run_for(s(0.3));
-    fleet.start(0);
-    assert!(fleet.run_until(s(LISTENS + 1.0), |it| it.serves(0)));
+    fleet.machines[0].reaches_archive = false;
+    fleet.start_all();
+    fleet.run_for(s(LISTENS + 0.3));
+    fleet.set_archive_up(true);
+    assert!(fleet.run_until(s(1.0), |it| it.serves(0)));
     fleet.edit(0, revoke("thief")).unwrap();
     assert!(!fleet.run_until(s(4.0), |it| it.serves(1) && it.status(1).group < it.status(0).group));
 }

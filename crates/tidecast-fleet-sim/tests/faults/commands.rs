@@ -124,6 +124,7 @@ fn an_edge_that_a_cold_start_left_behind_has_stopped_when_the_first_ban_returns(
         fleet.isolate(&[2]);
         fleet.machines[2].reaches_archive = false;
         fleet.restart(1);
+        assert!(fleet.run_until(s(10.0), |it| it.serves(0)));
         fleet.confirm(revoke("thief"));
         fleet.machines[2].is_current(fleet.now)
     };

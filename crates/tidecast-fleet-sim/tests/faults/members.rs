@@ -219,7 +219,7 @@ fn a_founder_waits_for_edges_that_take_2_s_to_dial_it() {
         fleet.network.cuts.clear();
         at_first || fleet.run_until(s(20.0), serves_thief)
     };
-    assert!(!serves_thief(None) && serves_thief(Some(Rule::ListenFirst)));
+    assert!(!serves_thief(None) && serves_thief(Some(Rule::ConsultLaterEdges)));
 }
 
 #[test]

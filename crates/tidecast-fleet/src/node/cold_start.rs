@@ -60,7 +60,7 @@ impl Node {
         self.cold_start.revivable_since = since(is_revivable, self.cold_start.revivable_since);
         self.cold_start.founder_since =
             since(votes && self.can_found(host), self.cold_start.founder_since);
-        let has_listened = listened >= LISTEN_FIRST || host.breaks(Rule::ListenFirst);
+        let has_listened = listened >= LISTEN_FIRST || host.breaks(Rule::ConsultLaterEdges);
         if has_listened && self.is_due_to_found(now) && !self.must_try_a_write(now) {
             let invited = self.ready_voters();
             let (attempt, pledges) = (host.random().random(), BTreeMap::new());

@@ -88,10 +88,8 @@ pub enum Rule {
     JointVoters,
     /// A cold start takes what the edges' copies add to the archive.
     ConsultCopies,
-    /// That includes the edges which only the config names.
-    ConsultConfigured,
-    /// And those that it does not know of, which get time to call.
-    ListenFirst,
+    /// That includes the edges which only the config names, and those which get time to call.
+    ConsultLaterEdges,
     /// A removed edge is told so.
     TellRemoved,
     /// An edge gives up a tail whose first slot the archive holds differently.

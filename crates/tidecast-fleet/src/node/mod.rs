@@ -110,7 +110,7 @@ impl Node {
         if host.breaks(Rule::CheckTime) {
             self.clock.trust_until(host.now() + LEADERLESS_AFTER);
         }
-        if host.breaks(Rule::ConsultConfigured) {
+        if host.breaks(Rule::ConsultLaterEdges) {
             self.configured.clear();
         }
         self.consider_cold_start(host);
