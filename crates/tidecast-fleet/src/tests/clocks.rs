@@ -42,6 +42,7 @@ async fn start_without_edge_2(cluster: &mut Cluster, edges: &[u16]) {
 #[tokio::test]
 async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_restarts() {
     async fn wrong_by(seconds: i64, way: &str) {
+        let began = SystemTime::now();
         let mut cluster = with_edge_0_ahead_by(seconds).await;
         until("the wrong clock is outvoted", || all_know_the_time(&cluster)).await;
         assert!(cluster.edge(0).status().clock_fault.unwrap().contains(way));
@@ -65,7 +66,12 @@ async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_rest
             for edge in [0, 1] {
                 let (earliest, latest) = cluster.edge(edge).wall_clock().into_inner();
                 let doubt = latest.duration_since(earliest).unwrap().as_secs();
-                assert!(doubt.abs_diff(seconds.unsigned_abs()) < 5, "{doubt}");
+                if seconds < 0 && !rebooted.contains(&edge) {
+                    // It still knows a time that has been reached.
+                    assert!((began..=SystemTime::now()).contains(&earliest) && latest >= began);
+                } else {
+                    assert!(doubt.abs_diff(seconds.unsigned_abs()) < 5, "{doubt}");
+                }
             }
         }
     }
