@@ -149,7 +149,7 @@ impl Fleet {
 
     /// The bytes of a build's index or preview, if the history keeps them.
     pub async fn index(&self, object: ObjectId) -> Result<Option<Bytes>, Error> {
-        self.inspect(move |node| node.chain().index(object)).await
+        self.node.inspect(move |node| node.chain().index(object)).await
     }
 
     /// Sets the map, unless the fleet has one.

@@ -70,7 +70,8 @@ impl State {
         seen: u64,
     ) -> Result<Edit, Rejection> {
         let subject = Subject::Title(name.clone());
-        if self.guard.last(&subject).any > seen {
+        let is_replaced = |build| self.guard.last(&Subject::Title(build)).grant > seen;
+        if self.guard.last(&subject).any > seen || name.owner().is_some_and(is_replaced) {
             return Err(Rejection::Overtaken(subject.to_string()));
         }
         let edit = Edit::Publish(name.clone(), self.listing(name, title)?);
