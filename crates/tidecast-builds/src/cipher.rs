@@ -55,3 +55,21 @@ impl fmt::Debug for PartKey {
         f.write_str("PartKey(..)")
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_depends_on_its_builds_name_and_only_an_old_one_on_the_plain_hash() {
+        let key = |how, name: &str| {
+            PartKey::derive(how, &name.parse().unwrap(), &b"plain"[..]).unwrap().0
+        };
+        let from_hash = blake3::derive_key("tidecast preload 1", blake3::hash(b"plain").as_bytes());
+        assert_eq!(key(Derivation::FromHash, "game-2"), from_hash);
+        let keyed =
+            blake3::keyed_hash(&blake3::derive_key("tidecast preload 2", b"game-2"), b"plain");
+        assert_eq!(key(Derivation::FromBytes, "game-2"), *keyed.as_bytes());
+        assert_ne!(key(Derivation::FromBytes, "game-2-rc"), *keyed.as_bytes());
+    }
+}

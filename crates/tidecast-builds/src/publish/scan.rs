@@ -179,3 +179,24 @@ fn outward_links(found: &[(String, Stat)]) -> Vec<String> {
     });
     outward.map(|(path, _)| path.clone()).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_grows_comes_or_goes_after_the_listing_is_named() {
+        for (name, bytes) in [("b", Some("whole")), ("a", Some("")), ("c", Some("")), ("b", None)] {
+            let folder = tempfile::tempdir().unwrap();
+            fs::write(folder.path().join("b"), "half").unwrap();
+            let listing = Listing::of(folder.path(), |name| name == ".git").unwrap();
+            fs::write(folder.path().join(".git"), "").unwrap();
+            listing.check_unchanged().unwrap();
+            let path = folder.path().join(name);
+            bytes.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+            assert!(matches!(listing.check_unchanged(), Err(Error::Changed(path)) if path == name));
+        }
+    }
+}

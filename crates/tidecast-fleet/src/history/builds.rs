@@ -100,3 +100,6 @@ impl Builds<'_> {
         self.committed.parts(build).filter_map(align).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -63,3 +63,14 @@ fn the_newest_copy_is_not_always_the_longest() {
     assert_eq!(newest(&[&restarted, &rival]), Err(BadEntry { slot: 3, flaw: Flaw::Diverges }));
     assert_eq!(newest(&[&restarted, &reseeded, &rival]), Ok(reseeded.head()));
 }
+
+#[test]
+fn an_index_is_kept_after_an_entry_where_a_reader_of_entries_alone_does_not_see_it() {
+    let (mut chain, index) = (begin(1), bytes::Bytes::from("an index"));
+    let object = tidecast_wire::ids::ObjectId(blake3::hash(&index).into());
+    let appendix = super::entry::Appendix { indexes: vec![index.clone()] };
+    chain.push(chain.seal_with(Body::Reserve(1), appendix, [0; 12])).unwrap();
+    assert!(chain.seal().open::<super::entry::Entry>(&entry_name(2), chain.sealed(2)).is_ok());
+    assert_eq!(with(&chain, [Body::Reserve(2)]).index(object), Some(index));
+    assert_eq!(with(&chain.prefix(1), [Body::Reserve(2)]).index(object), None);
+}

@@ -62,3 +62,16 @@ fn make_writable(folder: &Path) -> io::Result<()> {
     let mut inner = entries.filter(|entry| entry.file_type().is_ok_and(|kind| kind.is_dir()));
     inner.try_for_each(|entry| make_writable(&entry.path()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_its_owner_can_enter_a_spool() {
+        let shared = tempfile::tempdir().unwrap();
+        fs::set_permissions(&shared, Permissions::from_mode(0o1777)).unwrap();
+        let spool = Spool::new(shared.path()).unwrap();
+        assert_eq!(spool.path().metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    }
+}

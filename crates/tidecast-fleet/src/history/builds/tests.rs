@@ -1,0 +1,313 @@
+use tidecast_wire::catalogue::{Move, Plan};
+use tidecast_wire::ids::ObjectId;
+use tidecast_wire::layout::Layout;
+use tidecast_wire::refusal::Refusal;
+use tidecast_wire::secret::Secret;
+use tidecast_wire::token::{Claims, PublicKey, TokenKey};
+
+use super::*;
+use crate::history::entry::Verdict;
+use crate::history::state::State;
+
+const NOW: u64 = 100;
+const SOON: u64 = 200;
+const TOMORROW: u64 = 300;
+
+/// A leader's two states. While the archive is down, edges serve only what its edits take away.
+#[derive(Default)]
+struct Fleet {
+    committed: State,
+    served: State,
+    is_archive_down: bool,
+    now: u64,
+    slot: u64,
+    /// What the next commands have seen, if they began earlier.
+    seen: Option<u64>,
+}
+
+impl Fleet {
+    /// The branch `live` names the build `old`.
+    fn new() -> Self {
+        let mut fleet = Self { now: NOW, ..Self::default() };
+        fleet.publish("old", &[1], None);
+        fleet.set("live", "old", 0);
+        fleet
+    }
+
+    fn ask(&mut self, edit: Edit, intent: Intent) -> Result<(), Rejection> {
+        let intent = Intent { time: Some((self.now, self.now)), ..intent };
+        let seen = self.seen.unwrap_or(self.slot);
+        self.committed.judge((edit, &intent), seen, &self.served.catalogue).map(|it| self.store(it))
+    }
+
+    /// One entry, as a leader of 0.5 may have written it.
+    fn store(&mut self, edits: Vec<Edit>) {
+        self.slot += 1;
+        for edit in edits {
+            edit.restriction().iter().for_each(|it| self.served.restrict(it));
+            self.committed.decide(0, &Verdict::Made(edit), self.slot);
+        }
+        if !self.is_archive_down {
+            self.confirm();
+        }
+    }
+
+    fn confirm(&mut self) {
+        (self.served, self.is_archive_down) = (self.committed.clone(), false);
+    }
+
+    #[track_caller]
+    fn edit(&mut self, edit: Edit) {
+        self.ask(edit, Intent::default()).unwrap();
+    }
+
+    /// Part 0 is a preview. The time `HELD` stands for `--hold`.
+    #[track_caller]
+    fn publish(&mut self, build: &str, parts: &[u8], at: Option<u64>) {
+        let names = parts.iter().map(|nth| part(build, *nth));
+        names.clone().for_each(|name| self.edit(listing(name, None)));
+        let (hold, parts) = (at == Some(HELD), Some(names.collect()));
+        let intent = Intent { hold, parts, ..Intent::default() };
+        self.ask(listing(name(build), at.filter(|_| !hold)), intent).unwrap();
+    }
+
+    /// It is sent by an edge that knows nothing of the branch's earlier moves.
+    #[track_caller]
+    fn set(&mut self, branch: &str, build: &str, at: u64) {
+        let (next, now) = (Move { build: name(build), at }, self.now);
+        let (name, branch) = (name(branch), Some(Branch::default().with_move(next, now)));
+        self.edit(Edit::SetBranch { name, branch, now, releases: Vec::new() });
+    }
+
+    fn shown(&self) -> Catalogue {
+        let mut shown = Catalogue::clone(&self.served.catalogue);
+        shown.hold_parts_to_their_builds();
+        shown
+    }
+
+    /// How many of a build's titles a console with any token gets at a time.
+    fn out(&self, build: &str, at: u64) -> usize {
+        count_out(&self.shown(), build, at)
+    }
+
+    fn live(&self, at: u64) -> String {
+        self.shown().through_branch(&name("live"), at).unwrap().to_string()
+    }
+}
+
+fn count_out(catalogue: &Catalogue, build: &str, at: u64) -> usize {
+    let own = catalogue.titles.iter().filter(|(name, _)| name.whole() == build);
+    own.filter(|(_, title)| !title.withdrawn && title.release_at <= Some(at)).count()
+}
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn part(build: &str, nth: u8) -> Name {
+    name(build).part(ObjectId([nth; 32])).unwrap()
+}
+
+fn listing(name: Name, release_at: Option<u64>) -> Edit {
+    let layout = Layout::new(ObjectId([1; 32]), 1000, 16).unwrap();
+    let title = Title::new(layout, Plan::default(), Secret::new([0; 32]));
+    Edit::Publish(name, Title { release_at, ..title })
+}
+
+#[test]
+fn one_entry_withdraws_or_reschedules_every_part_even_for_an_older_edge() {
+    for (edit, today, tomorrow) in [
+        (Edit::Withdraw(name("new")), 0, 0),
+        (Edit::Reschedule(name("new"), TOMORROW), 0, 3),
+        (listing(name("new"), Some(NOW)), 3, 3),
+    ] {
+        let mut fleet = Fleet::new();
+        fleet.publish("new", &[1, 2], Some(SOON));
+        fleet.edit(edit);
+        let stored =
+            [NOW, SOON, TOMORROW].map(|at| count_out(&fleet.committed.catalogue, "new", at));
+        assert_eq!(stored, [today, today, tomorrow]);
+    }
+}
+
+#[test]
+fn a_part_is_held_while_its_index_is_absent_or_less_open_than_an_older_leader_left_it() {
+    let mut fleet = Fleet::new();
+    fleet.edit(listing(part("new", 1), None));
+    fleet.store(vec![Edit::Reschedule(name("old"), SOON)]);
+    assert_eq!([fleet.out("new", SOON), fleet.out("old", NOW), fleet.out("old", SOON)], [0, 0, 2]);
+    fleet.store(vec![Edit::Withdraw(name("old"))]);
+    assert_eq!(fleet.out("old", SOON), 0);
+}
+
+#[test]
+fn a_patch_back_takes_what_has_become_of_its_build_since_the_publish_began() {
+    for (ban, tomorrow) in
+        [(Edit::Withdraw(name("old")), 0), (Edit::Reschedule(name("old"), TOMORROW), 3)]
+    {
+        let mut fleet = Fleet::new();
+        fleet.seen = Some(fleet.slot);
+        fleet.edit(ban);
+        fleet.edit(listing(part("old", 2), None));
+        let stored = [SOON, TOMORROW].map(|at| count_out(&fleet.committed.catalogue, "old", at));
+        assert_eq!(stored, [0, tomorrow]);
+    }
+}
+
+#[test]
+fn a_withdrawal_takes_parts_that_wait_for_the_archive_or_have_no_index() {
+    let mut fleet = Fleet::new();
+    fleet.edit(Edit::Withdraw(name("old")));
+    fleet.is_archive_down = true;
+    for build in ["old", "new"] {
+        fleet.edit(listing(part(build, 1), None));
+        fleet.edit(Edit::Withdraw(name(build)));
+    }
+    assert!(fleet.committed.catalogue.titles.values().all(|title| title.withdrawn));
+}
+
+#[test]
+fn neither_a_branch_nor_a_single_file_gets_parts() {
+    let mut fleet = Fleet::new();
+    fleet.edit(listing(name("file"), None));
+    let mut refusal = |build| fleet.ask(listing(part(build, 1), None), Intent::default());
+    assert_eq!(refusal("live"), Err(Rejection::IsABranch(name("live"))));
+    assert!(matches!(refusal("file"), Err(Rejection::NameTaken { .. })));
+}
+
+#[test]
+fn a_scheduled_move_keeps_a_rollback_that_waits_for_the_archive() {
+    let mut fleet = Fleet::new();
+    fleet.publish("bad", &[1], None);
+    fleet.publish("new", &[1], Some(HELD));
+    fleet.set("live", "bad", 0);
+    fleet.is_archive_down = true;
+    fleet.set("live", "old", 0);
+    fleet.set("live", "new", TOMORROW);
+    assert!(fleet.committed.has_rolled_back_since(&name("live"), fleet.slot - 2));
+    fleet.confirm();
+    assert_eq!([fleet.live(NOW), fleet.live(TOMORROW)], ["old", "new"]);
+}
+
+#[test]
+fn a_launch_that_waits_for_the_archive_can_be_put_off_or_recalled() {
+    for (build, at, tomorrow) in [("new", TOMORROW, 2), ("old", 0, 0)] {
+        let mut fleet = Fleet::new();
+        fleet.publish("new", &[1], Some(HELD));
+        fleet.is_archive_down = true;
+        fleet.set("live", "new", 0);
+        fleet.set("live", build, at);
+        fleet.confirm();
+        assert_eq!(fleet.live(SOON), "old");
+        assert_eq!([fleet.out("new", SOON), fleet.out("new", TOMORROW)], [0, tomorrow]);
+    }
+}
+
+#[test]
+fn scheduling_or_calling_off_a_move_never_lifts_an_embargo() {
+    for branch in ["live", "beta"] {
+        let mut fleet = Fleet::new();
+        fleet.publish("new", &[1], Some(HELD));
+        fleet.set("live", "new", 0);
+        fleet.edit(Edit::Reschedule(name("new"), TOMORROW));
+        fleet.set(branch, "new", TOMORROW);
+        assert_eq!([fleet.out("new", SOON), fleet.out("new", TOMORROW)], [0, 2]);
+        fleet.set(branch, "old", 0);
+        assert_eq!(fleet.out("new", SOON), 0);
+    }
+}
+
+#[test]
+fn a_withdrawal_calls_off_every_coming_move_and_its_release() {
+    let mut fleet = Fleet::new();
+    fleet.publish("new", &[1], Some(HELD));
+    fleet.set("live", "new", SOON);
+    fleet.set("beta", "new", TOMORROW);
+    fleet.is_archive_down = true;
+    fleet.edit(Edit::Withdraw(name("new")));
+    assert_eq!(fleet.live(SOON), "old");
+    fleet.confirm();
+    fleet.publish("new", &[1], None);
+    assert_eq!((fleet.live(TOMORROW), fleet.out("new", TOMORROW)), ("old".into(), 0));
+}
+
+#[test]
+fn a_move_that_is_called_off_holds_its_build_even_if_that_is_withdrawn() {
+    let mut fleet = Fleet::new();
+    fleet.publish("new", &[1], Some(HELD));
+    fleet.set("live", "new", SOON);
+    fleet.store(vec![Edit::Withdraw(name("new"))]);
+    fleet.set("live", "old", 0);
+    fleet.publish("new", &[1], None);
+    assert_eq!(fleet.out("new", TOMORROW), 0);
+}
+
+#[test]
+fn a_hold_takes_a_build_that_players_do_not_have_and_spares_one_that_is_out() {
+    let mut fleet = Fleet::new();
+    for build in ["out", "withdrawn"] {
+        fleet.publish(build, &[1], None);
+    }
+    for build in ["old", "withdrawn"] {
+        fleet.edit(Edit::Withdraw(name(build)));
+    }
+    fleet.is_archive_down = true;
+    fleet.publish("waiting", &[1], None);
+    let builds = ["out", "old", "withdrawn", "waiting"];
+    builds.iter().for_each(|build| fleet.publish(build, &[1], Some(HELD)));
+    fleet.confirm();
+    assert_eq!(builds.map(|build| fleet.out(build, TOMORROW)), [2, 2, 0, 0]);
+}
+
+#[test]
+fn a_preload_stays_open_when_it_is_put_off_unless_its_keys_have_been_out() {
+    for (now, open) in [(NOW, 2), (SOON, 0)] {
+        let mut fleet = Fleet::new();
+        fleet.publish("new", &[1, 0], Some(SOON));
+        fleet.now = now;
+        // The second finds it unreleased either way.
+        for at in [TOMORROW + 1, TOMORROW] {
+            fleet.edit(Edit::Reschedule(name("new"), at));
+        }
+        fleet.publish("new", &[1, 0], Some(HELD));
+        assert_eq!([fleet.out("new", SOON), fleet.out("new", TOMORROW)], [open, 3]);
+    }
+}
+
+#[test]
+fn a_preload_has_no_plain_part_whether_left_over_or_added_later() {
+    let mut fleet = Fleet::new();
+    fleet.edit(listing(part("new", 8), None));
+    fleet.publish("new", &[1, 0], Some(HELD));
+    fleet.set("beta", "new", 0);
+    fleet.edit(listing(part("new", 9), None));
+    let is_withdrawn = |nth| fleet.shown().titles[&part("new", nth)].withdrawn;
+    assert_eq!([0, 1, 8, 9].map(is_withdrawn), [false, false, true, true]);
+}
+
+#[test]
+fn before_its_move_a_branchs_token_covers_only_open_parts() {
+    let mut fleet = Fleet::new();
+    fleet.publish("new", &[1, 0], Some(HELD));
+    fleet.set("beta", "new", 0);
+    fleet.store(vec![listing(part("new", 9), Some(NOW))]);
+    fleet.set("live", "new", TOMORROW);
+    let claims = Claims { titles: Some(vec!["live".into()]), ..Claims::unlimited(name("den")) };
+    let verdicts =
+        |at| [1, 9].map(|nth| fleet.shown().check_entitled(&claims, &part("new", nth), at));
+    assert_eq!(verdicts(SOON), [Ok(()), Err(Refusal::NotReleased)]);
+    assert_eq!(verdicts(TOMORROW), [Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_token_key_that_waits_for_the_archive_does_not_make_the_last_one_spare() {
+    let mut fleet = Fleet::new();
+    let [old, new] = [1, 2].map(|byte| TokenKey::from(PublicKey::EdDSA(vec![byte; 32])));
+    let remove = Edit::RemoveTokenKey(old.id());
+    fleet.edit(Edit::AddTokenKeys(vec![old]));
+    fleet.is_archive_down = true;
+    fleet.edit(Edit::AddTokenKeys(vec![new]));
+    assert_eq!(fleet.ask(remove.clone(), Intent::default()), Err(Rejection::LastTokenKey));
+    fleet.confirm();
+    fleet.edit(remove);
+}

@@ -1,0 +1,73 @@
+//! Commands that follow others which wait for the archive, or which are delayed.
+
+use std::fs;
+
+use tidecast_edge::admin::Client;
+use tidecast_trust::FleetDir;
+
+use crate::builds::{publish_small, titles};
+use crate::harness::{Workdir, wait_for};
+
+/// Runs commands that must exit 3 as the archive is down, and waits until they are confirmed. Returns what each said.
+fn in_an_outage<const N: usize>(work: &Workdir, commands: [&str; N]) -> [String; N] {
+    fs::rename(work.path("fleet.archive"), work.path("away")).unwrap();
+    let said = commands.map(|command| {
+        let mut running = work.start(&format!("{command} --fleet fleet"));
+        assert_eq!(running.end().code(), Some(3), "{command}: {}", running.printed());
+        running.printed()
+    });
+    fs::rename(work.path("away"), work.path("fleet.archive")).unwrap();
+    // Changes are confirmed in order.
+    let client = Client::new(&FleetDir::open(work.path("fleet")).unwrap()).unwrap();
+    wait_for("the archive", || client.unrevoke(&["nobody".parse().unwrap()]).is_ok());
+    said
+}
+
+#[test]
+fn a_rollback_in_an_outage_goes_back_once_whatever_follows_it() {
+    let (work, _up) = Workdir::with_fleet();
+    for build in ["game-1", "game-2", "game-3"] {
+        publish_small(&work, build, "--no-patches");
+        work.run(&format!("branch set --fleet fleet live {build}"));
+    }
+    let [first, _, second] = in_an_outage(
+        &work,
+        ["branch back live", "branch set live game-3 --release-in 1d", "branch back live"],
+    );
+    assert!(work.run("branch list --fleet fleet").contains("game-2, and game-3 from"));
+    assert_eq!(first, second);
+    let advice = first.split_once("use `tidecast ").unwrap().1.trim_end_matches(['`', '\n']);
+    assert_eq!(work.run(advice), "live is game-2\n");
+    work.refuse("branch set --fleet fleet live game-2 --release-in 1d", "would put nothing off");
+}
+
+#[test]
+fn the_map_in_effect_replaces_one_that_waits_for_the_archive() {
+    let (work, _up) = Workdir::with_fleet();
+    for name in ["right", "wrong"] {
+        fs::write(work.path(name), format!("[[link]]\nname = '{name}'\nrate = '9Gbit'\n")).unwrap();
+    }
+    work.run("network set --fleet fleet right");
+    in_an_outage(&work, ["network set wrong", "network set right"]);
+    assert!(work.run("network show --fleet fleet").contains("right"));
+}
+
+#[test]
+fn a_build_that_is_published_in_an_outage_is_listed_by_itself() {
+    let (work, _up) = Workdir::with_fleet();
+    fs::create_dir(work.path("out")).unwrap();
+    work.write("out/data", 1000);
+    in_an_outage(&work, ["publish out --name game-1"]);
+    assert_eq!(titles(&work).len(), 2);
+    work.run("get --fleet fleet game-1 -o game");
+}
+
+#[test]
+fn letting_in_a_console_that_is_back_in_makes_an_entry_that_defeats_a_delayed_ban() {
+    let (work, _up) = Workdir::with_fleet();
+    let client = Client::new(&FleetDir::open(work.path("fleet")).unwrap()).unwrap();
+    client.unrevoke(&["den".parse().unwrap()]).unwrap();
+    let before = client.head().unwrap();
+    assert_eq!(work.run("unrevoke --fleet fleet den"), "Let 0 consoles back in\n");
+    assert!(client.head().unwrap() > before);
+}
