@@ -6,6 +6,7 @@
 use std::fmt;
 
 use immutable_chunkmap::map::MapS;
+use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::{ConsoleId, Name};
 use tidecast_wire::token::Fingerprint;
 
@@ -64,16 +65,29 @@ pub struct Guard(MapS<Subject, LastEdits>);
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LastEdits {
     pub any: u64,
-    /// The last that was not a ban.
+    /// The last that would undo a ban of it. For a title, only a publish does.
     pub grant: u64,
+    /// The last that gave a title a release time, and so would undo an embargo.
+    pub timed: u64,
 }
 
 impl Guard {
     /// An edit that changes nothing is noted too: withdrawing a withdrawn title must defeat an older publish.
-    pub fn note(&mut self, edit: &Edit, slot: u64, may_grant: bool) {
+    /// One that is only reinstated comes with no catalogue from `before` it, and undoes nothing.
+    pub fn note(&mut self, edit: &Edit, slot: u64, before: Option<&Catalogue>) {
         for subject in subjects(edit) {
+            let (grants, times) = match (before, edit, &subject) {
+                (None, ..) => (false, false),
+                (Some(before), Edit::Publish(name, new), _) => (
+                    !new.withdrawn,
+                    before.titles.get(name).and_then(|old| old.release_at) != new.release_at,
+                ),
+                (_, _, Subject::Title(_)) => (false, !edit.is_ban()),
+                _ => (!edit.is_ban(), false),
+            };
             let last = self.0.get_or_default_cow(subject);
-            *last = LastEdits { any: slot, grant: if may_grant { slot } else { last.grant } };
+            let grant = if grants { slot } else { last.grant };
+            *last = LastEdits { any: slot, grant, timed: if times { slot } else { last.timed } };
         }
     }
 

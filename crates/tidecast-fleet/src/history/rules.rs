@@ -7,7 +7,7 @@ use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 use super::builds::Builds;
 use super::command::Intent;
 use super::edit::Edit;
-use super::guard::{Subject, subjects};
+use super::guard::{LastEdits, Subject, subjects};
 use super::state::State;
 use crate::error::Rejection;
 use crate::limits::{MAX_BRANCHES, MAX_REVOKED, MAX_TITLES};
@@ -46,17 +46,29 @@ impl State {
         Ok([edit].into_iter().chain(following).collect())
     }
 
-    /// What is left of a restriction that lost its slot, without what has been granted since `seen`.
+    /// What is left of a restriction that lost its slot, without what has been undone since `seen`.
     pub(crate) fn reinstate(&self, mut restriction: Edit, seen: u64) -> Result<Edit, Rejection> {
-        let is_granted = |subject: &Subject| {
-            let build = if let Subject::Title(name) = subject { name.owner() } else { None };
-            let both = [Some(subject.clone()), build.map(Subject::Title)];
-            both.iter().flatten().any(|it| self.guard.last(it).grant > seen)
+        // What is done to a build is done to its parts.
+        let is_undone = |title: &Name, by: fn(LastEdits) -> u64| {
+            let mut both = [title.clone()].into_iter().chain(title.owner()).map(Subject::Title);
+            both.any(|it| by(self.guard.last(&it)) > seen)
         };
-        if let Edit::Revoke(consoles) = &mut restriction {
-            consoles.retain(|console| !is_granted(&Subject::Console(console.clone())));
+        let is_granted = |subject: &Subject| self.guard.last(subject).grant > seen;
+        match &mut restriction {
+            Edit::Revoke(consoles) => {
+                consoles.retain(|it| !is_granted(&Subject::Console(it.clone())))
+            }
+            Edit::SetBranch { releases, .. } => {
+                releases.retain(|(title, _)| !is_undone(title, |it| it.timed))
+            }
+            _ => {}
         }
-        match subjects(&restriction).into_iter().find(is_granted) {
+        let is_lost = |subject: &Subject| match (subject, restriction.is_ban()) {
+            (Subject::Title(title), true) => is_undone(title, |it| it.grant),
+            (Subject::Title(title), false) => is_undone(title, |it| it.timed),
+            _ => is_granted(subject),
+        };
+        match subjects(&restriction).into_iter().find(is_lost) {
             Some(subject) => Err(Rejection::Overtaken(subject.to_string())),
             None => Ok(restriction),
         }

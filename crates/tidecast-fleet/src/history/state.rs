@@ -77,12 +77,12 @@ impl State {
         let mut refusal = None;
         match verdict {
             Verdict::Made(edit) => {
-                self.guard.note(edit, slot, !edit.is_ban());
+                self.guard.note(edit, slot, Some(&self.catalogue));
                 self.note_rollback(edit, slot);
                 self.make(edit);
             }
             Verdict::Reinstated(edit) => {
-                self.guard.note(edit, slot, false);
+                self.guard.note(edit, slot, None);
                 self.restrict(edit);
             }
             Verdict::Refused(rejection) => refusal = Some(rejection.clone().into()),

@@ -480,6 +480,16 @@ fn a_relay_is_awaited_while_it_fetches_a_title_or_lacks_one_that_is_yet_to_be_re
 }
 
 #[test]
+fn no_relay_is_awaited_for_the_index_of_a_preload() {
+    let Edge { stats, catalogue, .. } = &mut edge_with(vec![relay(0, 0, 1)]).edge;
+    let (index, title) = catalogue.titles.first_key_value().unwrap();
+    let (preview, mut title) = (index.preview().unwrap(), title.as_ref().clone());
+    title.number = 1;
+    catalogue.titles.insert(preview, title.into());
+    assert_eq!(stats.relays.statuses(catalogue, UNIX_EPOCH)[0].titles_missing, 1);
+}
+
+#[test]
 fn a_cache_lists_no_title_outside_its_prefix() {
     let (origin, title_prefix) = (Some(key_and_credential(0).0), "other/".parse().ok());
     let mut shard = edge_with(vec![relay(0, 0, 1)]);

@@ -102,6 +102,8 @@ fn from_jwk(text: &str) -> Option<Vec<u8>> {
     };
     let d = field("d")?;
     if let Some(n) = field("n") {
+        // Some libraries write the modulus with its sign.
+        let n = n.strip_prefix(&[0]).unwrap_or(&n).to_vec();
         let public_key = PublicKeyComponents { n, e: field("e")? };
         let [p, q, dp, dq, qi] = ["p", "q", "dp", "dq", "qi"].map(field);
         let all = KeyPairComponents { public_key, d, p: p?, q: q?, dP: dp?, dQ: dq?, qInv: qi? };

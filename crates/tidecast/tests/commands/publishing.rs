@@ -59,7 +59,7 @@ fn a_preload_that_was_interrupted_after_its_preview_is_finished_from_that() {
     other.run(&format!("get --fleet fleet {full} -o {}", work.path("full").display()));
     work.run(&format!("publish --fleet fleet full --name {full}"));
     fs::write(work.path("preview"), preview.encode()).unwrap();
-    work.run(&format!("publish --fleet fleet preview --name {name}"));
+    work.run(&format!("publish --fleet fleet preview --name {name} --channels 1"));
 
     // The history gets it from the edges' stores, as it does the indexes of 0.5.
     let client = Client::new(&FleetDir::open(work.path("fleet")).unwrap()).unwrap();

@@ -311,3 +311,20 @@ fn a_token_key_that_waits_for_the_archive_does_not_make_the_last_one_spare() {
     fleet.confirm();
     fleet.edit(remove);
 }
+
+#[test]
+fn a_ban_that_returns_is_dropped_only_for_an_edit_that_would_undo_it() {
+    let (withdrawal, embargo) =
+        (Edit::Withdraw(name("old")), Edit::Reschedule(name("old"), TOMORROW));
+    for (meanwhile, returns) in [
+        (Edit::Reschedule(name("old"), SOON), [true, false]),
+        (listing(name("old"), None), [false, true]),
+        (listing(name("old"), Some(SOON)), [false, false]),
+    ] {
+        let mut fleet = Fleet::new();
+        let fork = fleet.slot;
+        fleet.edit(meanwhile);
+        let is_kept = |ban: &Edit| fleet.committed.reinstate(ban.clone(), fork).is_ok();
+        assert_eq!([&withdrawal, &embargo].map(is_kept), returns);
+    }
+}
