@@ -1,104 +1,225 @@
 //! Repairs or updates a single-file title where it is, with no room for a second copy.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Seek, Write};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidecast_console::{BlockReader, BlockSet, Layout, ProvenBlock, Sink, SinkError};
+use rustix::fs::{Advice, CWD, fadvise};
+use tidecast_console::lease::{Lease, is_open_elsewhere};
+use tidecast_console::proof::{Proof, RUN, Stamp, sync_folder};
+use tidecast_console::{
+    BlockReader, BlockSet, Control, Layout, ObjectId, ProvenBlock, Sink, SinkError, WaitingBlocks,
+    index_mark, is_disk_full,
+};
 
 use crate::disk::users;
 
 /// How often a file that is still wrong afterwards is mended again.
 const MAX_REPAIRS: u32 = 3;
+/// A disk writes this much whole or not at all, even as it loses power.
+const SECTOR: usize = 512;
 
 /// A sink that writes into an existing file only the blocks that differ.
 ///
 /// They wait beside it until all have come, so a download that ends early leaves the file as it
-/// was. A crash in the last moments leaves some of them written, and a new download adds the rest.
+/// was, and a new one resumes. A crash in the last moments leaves some of them written, and a new
+/// download adds the rest.
 pub struct InPlaceSink {
-    file: Arc<File>,
-    /// The blocks that differ, end to end, and where each belongs.
-    waiting: File,
-    places: Vec<Range<u64>>,
-    layout: Option<Layout>,
+    path: PathBuf,
+    waiting: WaitingBlocks,
+    round: Option<Round>,
+    is_atomic: bool,
+    control: Control,
     repairs: u32,
+    /// The object that the file is, for as long as it has this stamp.
+    verified: Option<(Layout, Stamp)>,
+}
+
+/// One comparison of the file with every block.
+struct Round {
+    layout: Layout,
+    file: Arc<File>,
+    stamp: Stamp,
+    differs: bool,
+    compared_bytes: u64,
 }
 
 impl InPlaceSink {
-    /// Fails with [`ErrorKind::ResourceBusy`] if another program has the file open.
+    /// Fails with [`ErrorKind::ResourceBusy`] if another program has the file open, or another download is
+    /// writing to it. So does the download, if the file is in use when its blocks have come.
     pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
         let path = path.as_ref().canonicalize()?;
-        let found = path.metadata()?;
-        if !found.is_file() || found.nlink() > 1 || found.permissions().readonly() {
-            let why = "it is read-only, has other names, or is not a regular file";
-            return Err(io::Error::new(ErrorKind::InvalidInput, why));
-        }
-        if let Some(user) = users::of(&path).first() {
-            let why = format!("it is in use by {}", user.program);
-            return Err(io::Error::new(ErrorKind::ResourceBusy, why));
-        }
-        let file = File::options().read(true).write(true).open(&path)?.into();
-        let waiting = tempfile::tempfile_in(path.parent().expect("a file is in a folder"))?;
-        Ok(Self { file, waiting, places: Vec::new(), layout: None, repairs: 0 })
+        check_changeable(&path)?;
+        let (waiting, control) = (WaitingBlocks::open(&path)?, Control::default());
+        Ok(Self {
+            path,
+            waiting,
+            round: None,
+            is_atomic: false,
+            control,
+            repairs: 0,
+            verified: None,
+        })
     }
 
-    fn write_waiting(&mut self, layout: Layout) -> io::Result<()> {
-        let mut end = self.waiting.stream_position()?;
-        // Backwards, so that the room of each can be given back at once.
-        while let Some(place) = self.places.pop() {
-            let mut bytes = vec![0; (place.end - place.start) as usize];
-            end -= bytes.len() as u64;
-            self.waiting.read_exact_at(&mut bytes, end)?;
-            self.waiting.set_len(end)?;
-            self.file.write_all_at(&bytes, place.start)?;
-        }
-        if self.file.metadata()?.len() != layout.length() {
-            self.file.set_len(layout.length())?;
-        }
-        self.file.sync_all()
+    /// Fails, and changes nothing, unless all that differs is in one sector. No crash can then leave
+    /// the file as neither version.
+    pub fn only_if_atomic(self) -> Self {
+        Self { is_atomic: true, ..self }
     }
 
-    fn is_whole(&self, layout: Layout) -> io::Result<bool> {
-        (&*self.file).rewind()?;
-        Ok(blake3::Hasher::new().update_reader(&*self.file)?.finalize() == layout.object().0)
+    fn write_waiting(&mut self, layout: Layout, compared: Stamp) -> io::Result<()> {
+        let file = Arc::new(check_changeable(&self.path)?);
+        // A program that opens it now waits until it is whole.
+        let _lease = Lease::take(file.clone());
+        if Stamp::of(&file)? != compared {
+            let why = "another program changed or replaced the file meanwhile";
+            return Err(io::Error::other(why));
+        }
+        self.unless_cancelled()?;
+        while let Some((offset, bytes)) = self.waiting.pop()? {
+            let part = difference(&file, offset, &bytes).filter(|_| self.is_atomic);
+            let part = part.unwrap_or(0..bytes.len());
+            file.write_all_at(&bytes[part.clone()], offset + part.start as u64)?;
+        }
+        if compared.length() != layout.length() {
+            file.set_len(layout.length())?;
+        }
+        file.sync_all()
+    }
+
+    /// The file's stamp, if the disk has the object.
+    fn prove(&self, layout: Layout) -> io::Result<Option<Stamp>> {
+        let (mut proof, mut hasher) = (Proof::begin(CWD, &self.path, None)?, blake3::Hasher::new());
+        for offset in (0..proof.stamp().length()).step_by(RUN) {
+            self.unless_cancelled()?;
+            let Ok(bytes) = proof.read_at(offset, RUN) else { return Ok(None) };
+            hasher.update(bytes);
+        }
+        sync_folder(File::open(self.path.parent().expect("a file is in a folder"))?)?;
+        let is_right = hasher.finalize() == layout.object().0 && proof.holds(CWD, &self.path)?;
+        Ok(is_right.then_some(proof.stamp()))
+    }
+
+    fn unless_cancelled(&self) -> io::Result<()> {
+        if self.control.is_cancelled() { Err(ErrorKind::Interrupted.into()) } else { Ok(()) }
     }
 }
 
 impl Sink for InPlaceSink {
+    fn begin(&mut self, _: Option<ObjectId>, control: &Control) {
+        (self.control, self.repairs) = (control.clone(), 0);
+    }
+
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError> {
-        (self.layout, self.places) = (Some(*layout), Vec::new());
-        self.waiting.rewind()?;
+        (self.round, self.verified) = (None, None);
+        self.waiting.begin();
+        let file = Arc::new(File::open(&self.path)?);
+        // After a failed write, the cache has bytes that the disk lacks.
+        let _ = (file.sync_all(), fadvise(&file, 0, None, Advice::DontNeed));
+        let stamp = Stamp::of(&file)?;
+        if self.is_atomic && stamp.length() != layout.length() {
+            return Err(not_atomic());
+        }
+        self.round =
+            Some(Round { layout: *layout, file, stamp, differs: false, compared_bytes: 0 });
         Ok(BlockSet::empty(layout.blocks()))
     }
 
     fn old_versions(&mut self) -> Vec<Arc<dyn BlockReader>> {
-        vec![self.file.clone()]
+        self.round.iter().flat_map(|round| self.waiting.old_versions(&round.file)).collect()
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
-        let mut old = vec![0; block.data().len()];
-        if !self.file.read_block(offset, &mut old) || old != block.data()[..] {
-            self.waiting.write_all(block.data())?;
-            self.places.push(offset..offset + old.len() as u64);
+        let round = self.round.as_mut().ok_or_else(not_open)?;
+        let needed = round.layout.length().saturating_sub(round.compared_bytes);
+        round.compared_bytes += block.data().len() as u64;
+        let Some(part) = difference(&round.file, offset, block.data()) else { return Ok(()) };
+        if offset == 0 {
+            index_mark::check_may_replace(
+                round.layout.length(),
+                block.data(),
+                round.stamp.length(),
+            )?;
         }
-        Ok(())
+        let is_second = std::mem::replace(&mut round.differs, true);
+        if self.is_atomic && (is_second || part.start / SECTOR != (part.end - 1) / SECTOR) {
+            if is_second {
+                self.waiting.forget_if_alone()?;
+            }
+            return Err(not_atomic());
+        }
+        self.waiting.keep(offset, block).map_err(|error| match is_disk_full(&error) {
+            true => SinkError::DiskFull { needed },
+            false => error.into(),
+        })
     }
 
     fn confirm(&mut self) -> Result<bool, SinkError> {
-        let layout = self.layout.expect("it was opened");
-        self.write_waiting(layout)?;
-        if self.is_whole(layout)? {
-            return Ok(true);
+        // This closes the file, which would otherwise count as in use.
+        let compared = self.round.take().map(|round| (round.layout, round.stamp));
+        let (layout, stamp) = compared.or(self.verified.take()).ok_or_else(not_open)?;
+        let differs = !self.waiting.is_empty() || stamp.length() != layout.length();
+        if differs && self.waiting.are_intact() {
+            self.write_waiting(layout, stamp)?;
         }
-        self.repairs += 1;
-        let why = "the file was changed by another program, or the disk is failing";
-        if self.repairs > MAX_REPAIRS { Err(io::Error::other(why).into()) } else { Ok(false) }
+        self.verified = self.prove(layout)?.map(|stamp| (layout, stamp));
+        self.repairs += u32::from(self.verified.is_none());
+        if self.repairs > MAX_REPAIRS {
+            let why = "the file was changed by another program, or the disk is failing";
+            return Err(io::Error::other(why).into());
+        }
+        Ok(self.verified.is_some())
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {
-        Ok(())
+        let found = Stamp::at(CWD, &self.path)?;
+        match self.verified.filter(|(_, stamp)| found == Some(*stamp)) {
+            Some((layout, _)) => Ok(self.waiting.finish(&layout)?),
+            None => Err(io::Error::other("the file is not as it was proven").into()),
+        }
     }
+
+    fn as_send(&mut self) -> Option<&mut (dyn Sink + Send)> {
+        Some(self)
+    }
+}
+
+/// Opens a file for writing, if that would harm nobody.
+fn check_changeable(path: &Path) -> io::Result<File> {
+    let found = path.symlink_metadata()?;
+    if !found.is_file() || found.nlink() > 1 || found.permissions().readonly() {
+        let why = "it is read-only, has other names, or is not a regular file";
+        return Err(io::Error::new(ErrorKind::InvalidInput, why));
+    }
+    // It comes first, since it outwaits a child that this program is starting.
+    let unseen = is_open_elsewhere(File::open(path)?).then(|| "another program".into());
+    if let Some(program) = users::of(path).into_iter().map(|user| user.program).next().or(unseen) {
+        let why = format!("it is in use by {program}");
+        return Err(io::Error::new(ErrorKind::ResourceBusy, why));
+    }
+    File::options().read(true).write(true).open(path)
+}
+
+/// From the first to the last of `bytes` that `file` does not have at `offset`.
+fn difference(file: &File, offset: u64, bytes: &[u8]) -> Option<Range<usize>> {
+    let mut old = vec![0; bytes.len()];
+    if !file.read_block(offset, &mut old) {
+        return Some(0..bytes.len());
+    } else if old == bytes {
+        return None;
+    }
+    let differs = |at: &usize| old[*at] != bytes[*at];
+    Some((0..old.len()).find(differs)?..(0..old.len()).rfind(differs)? + 1)
+}
+
+fn not_atomic() -> SinkError {
+    io::Error::other("more than one sector of the file differs").into()
+}
+
+fn not_open() -> io::Error {
+    io::Error::other("the sink is not open")
 }

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use minicbor::{Decode, Encode};
+use tidecast_console::index_mark::{self, LENGTH_UNIT, MAGIC};
 use tidecast_wire::ids::{Name, ObjectId};
 use tidecast_wire::layout::MAX_OBJECT_BYTES;
 
@@ -11,13 +12,8 @@ use crate::error::{Error, Result, malformed, require};
 use crate::manifest::{BuildId, MAX_MANIFEST_BYTES};
 use crate::pack::MAX_TABLE_BYTES;
 
-/// No file starts with this by chance, so it tells a build from a single-file title.
-const MAGIC: &[u8] = b"\x89tidecast build\r\n\x1a\0";
 /// Follows the magic. A field that older consoles may ignore needs no new version.
 const VERSION: u8 = 1;
-/// An index is padded to a multiple of this prime, so that nearly every other title can be told
-/// from one by its length, before any byte is fetched.
-const LENGTH_UNIT: u64 = 1021;
 
 /// What a console needs to choose its downloads.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -86,11 +82,11 @@ impl Index {
     /// The most earlier builds that an index lists.
     pub const MAX_EARLIER: usize = 8;
     /// The longest index.
-    pub const MAX_BYTES: u64 = 16 * LENGTH_UNIT;
+    pub const MAX_BYTES: u64 = index_mark::MAX_BYTES;
 
     /// Whether a title of this length could be an index.
     pub fn may_be(length: u64) -> bool {
-        (1..=Self::MAX_BYTES).contains(&length) && length.is_multiple_of(LENGTH_UNIT)
+        index_mark::may_be(length)
     }
 
     /// The title's bytes.

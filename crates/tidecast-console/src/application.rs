@@ -11,6 +11,7 @@ use std::{io, mem, panic, thread};
 
 use tidecast_wire::code::{Decoded, HashList};
 
+use crate::long_call::telling;
 use crate::storage::{Finding, Inventory, KeptRows, Settings, Storage};
 use crate::worker::Wake;
 use crate::{Control, Event, Generation, Layout, ProvenBlock, ReceivedRow, Sink, SinkError};
@@ -149,7 +150,9 @@ impl<'a> Application<'a> {
     }
 
     fn open(&mut self, layout: Layout) -> Result<Done, SinkError> {
-        let storage = Storage::open(self.sink, layout, self.settings, self.wake.clone())?;
+        let (settings, wake) = (self.settings, &self.wake);
+        let open = |sink: &mut dyn Sink| Storage::open(sink, layout, settings, wake.clone());
+        let storage = telling(self.sink, self.events, open)?;
         let storage = self.storage.insert(storage);
         Ok(Done::Opened { inventory: storage.inventory(), will_search: storage.has_old_versions() })
     }

@@ -13,6 +13,7 @@ use tidecast_wire::message::ALPN;
 
 use crate::application::{Application, Jobs};
 use crate::driver::{Driver, Observer, WAS_TUNNELLED};
+use crate::long_call::telling;
 use crate::resolver::Resolver;
 use crate::scratch::temporary;
 use crate::storage::{KeptRows, Settings};
@@ -241,14 +242,7 @@ impl Download {
         events: &mut dyn FnMut(Event),
     ) -> Result<Summary, Error> {
         let (mut summary, mut rows) = self.fetch(sink, events)?;
-        let confirm = |sink: &mut dyn Sink, events: &mut dyn FnMut(Event), layout: Layout| {
-            // A sink may read all of it back, and no event can be told from this thread meanwhile.
-            if layout.length() > SLOW_TO_CHECK {
-                events(Event::Waiting(Wait::Storage));
-            }
-            sink.confirm()
-        };
-        while !confirm(sink, events, summary.layout)? {
+        while !self.on_disk(sink, events, summary.progress, |sink| sink.confirm())? {
             drop(rows);
             let more;
             (more, rows) = self.fetch(sink, events)?;
@@ -261,15 +255,31 @@ impl Download {
             };
             summary.dropped_packets += more.dropped_packets;
         }
-        sink.finish()?;
+        self.on_disk(sink, events, summary.progress, |sink| sink.finish())?;
         // Until now, the rows may have been all that would survive a power cut.
         match rows {
             Some(rows) => rows.finish(),
             // A sink that held every block was asked for no scratch space, though a crash may have left some.
-            None => temporary::remove(&summary.layout),
+            None if !sink.has_own_scratch() => temporary::remove(&summary.layout),
+            None => {}
         }
         self.control.exchange(summary.progress, false);
         Ok(summary)
+    }
+
+    /// Makes a call for which the download has to wait.
+    fn on_disk<T: Send>(
+        &self,
+        sink: &mut dyn Sink,
+        events: &mut dyn FnMut(Event),
+        progress: Progress,
+        call: impl Fn(&mut dyn Sink) -> T + Sync,
+    ) -> T {
+        // It may read all of it back, and no event can be told from this thread meanwhile.
+        if sink.as_send().is_none() && progress.total_bytes > SLOW_TO_CHECK {
+            events(Event::Waiting(Wait::Storage));
+        }
+        telling(sink, events, call)
     }
 
     /// Finds out the title's length and hash, and downloads nothing. Like [`Self::run`], it keeps

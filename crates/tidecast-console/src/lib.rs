@@ -12,11 +12,14 @@ mod download;
 mod driver;
 mod expiry;
 mod file_sink;
+#[doc(hidden)]
+pub mod index_mark;
 mod intake;
 mod last_report;
 #[doc(hidden)]
 pub mod lease;
 mod line;
+mod long_call;
 mod page_cache;
 mod paused;
 #[doc(hidden)]
@@ -38,11 +41,15 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use control::Control;
 pub use download::{Download, Error, Options, Summary};
+#[doc(hidden)]
+pub use file_sink::waiting::WaitingBlocks;
 pub use file_sink::{FileSink, ProvenReader};
 pub use last_report::flush_reports;
 pub use line::Line;
 pub use paused::{Paused, discard, paused};
 pub use room::Room;
+#[doc(hidden)]
+pub use room::is_disk_full;
 pub use scratch::temporary::scratch_folder;
 pub use scratch::{EachBatch, Need, Scratch, ScratchFile, SymbolCounts, Threads};
 pub use sink::{BlockReader, Sink, SinkError, SpanWriter, open_old_version};

@@ -7,11 +7,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use crate::ObjectId;
-use crate::file_sink::{PARTIAL, RECORD, ROWS, recorded_in};
+use crate::file_sink::destination::Destination;
+use crate::file_sink::{PARTIAL, RECORD, ROWS, WAITING, recorded_in, waiting};
 use crate::scratch::named_in;
 use crate::scratch::temporary::scratch_folder;
 use crate::work_file::{WorkFile, is_in_use, naming};
+use crate::{Layout, ObjectId};
 
 /// An unfinished download that is not running, and can be resumed.
 #[derive(Clone, Debug)]
@@ -38,7 +39,8 @@ pub fn paused(folder: impl AsRef<Path>) -> io::Result<Vec<Paused>> {
     }
     for entry in fs::read_dir(folder).map_err(naming("can't list", folder))? {
         let path = entry?.path();
-        let is_a_sinks = path.extension().is_some_and(|it| it == RECORD || it == ROWS);
+        let is_a_sinks =
+            path.extension().is_some_and(|it| it == RECORD || it == ROWS || it == WAITING);
         paths.insert(if is_a_sinks { path.with_extension("") } else { path });
     }
     let mut found = Vec::from_iter(paths.into_iter().filter_map(describe));
@@ -55,7 +57,8 @@ pub fn discard(path: impl AsRef<Path>) -> io::Result<()> {
     let path = path.as_ref();
     let delete = || {
         let absent = || io::Error::new(ErrorKind::NotFound, "no paused download can be read there");
-        let (_, files) = identify(path).ok_or_else(absent)?;
+        let through_link = || identify(Destination::resolve(path).ok()?.path());
+        let (_, files) = identify(path).or_else(through_link).ok_or_else(absent)?;
         let locked: io::Result<Vec<_>> = files.into_iter().map(WorkFile::lock_to_read).collect();
         locked?.into_iter().try_for_each(WorkFile::delete)
     };
@@ -79,8 +82,13 @@ fn identify(path: &Path) -> Option<((ObjectId, u64), Vec<PathBuf>)> {
     let files = [PARTIAL, ROWS, RECORD].map(|extension| path.with_added_extension(extension));
     let [_, rows, record] = &files;
     let recorded = open(record).and_then(|it| recorded_in(&it));
-    match recorded.map(|it| (it.object(), it.length())).or_else(|| named_in(&open(rows)?)) {
-        Some(title) => Some((title, files.into_iter().filter(|it| is_file(it)).collect())),
+    let title = |layout: Layout| (layout.object(), layout.length());
+    let copy = recorded.map(title).or_else(|| named_in(&open(rows)?));
+    let blocks = path.with_added_extension(WAITING);
+    let in_place = open(&blocks).and_then(|it| waiting::named_in(&it)).map(title);
+    let files = files.into_iter().filter(|it| copy.is_some() && is_file(it));
+    match copy.or(in_place) {
+        Some(title) => Some((title, files.chain(in_place.map(|_| blocks)).collect())),
         None => Some((named_in(&open(path)?)?, vec![path.to_owned()])),
     }
 }

@@ -121,7 +121,8 @@ pub(crate) fn check_length(file: &File, length: u64) -> io::Result<()> {
     Err(io::Error::new(ErrorKind::FileTooLarge, format!("no file there may have {length} bytes")))
 }
 
-pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+/// Whether a disk or a quota has no room.
+pub fn is_disk_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 

@@ -68,6 +68,18 @@ pub trait Sink {
 
     /// Called once the old versions have been searched, so that their room can be used again.
     fn old_versions_searched(&mut self) {}
+
+    /// Return `Some(self)` to let any method be called on another thread. Events then go on while
+    /// [`Self::open`], [`Self::confirm`] or [`Self::finish`] takes long.
+    fn as_send(&mut self) -> Option<&mut (dyn Sink + Send)> {
+        None
+    }
+
+    /// Whether [`Self::scratch`] gives scratch space. Any rows of the title in
+    /// [`scratch_folder`](crate::scratch_folder) are then another download's, and stay.
+    fn has_own_scratch(&self) -> bool {
+        false
+    }
 }
 
 /// Stores proven bytes, on several other threads than the sink's at once.

@@ -321,8 +321,9 @@ fn a_download_whose_files_are_taken_away_fails_and_touches_nothing() {
 #[test]
 fn what_is_in_the_way_is_named_before_the_download_and_left_alone() {
     let fixture = Fixture::new(1);
-    fs::write(fixture.path("precious"), "precious").unwrap();
-    fs::write(fixture.path("cv.resume"), "precious").unwrap();
+    let own =
+        ["precious", "cv.resume", "film.partial", "map.partial-rows", "two.partial", "two.resume"];
+    own.iter().for_each(|name| fs::write(fixture.path(name), "precious").unwrap());
     fs::hard_link(fixture.path("precious"), fixture.path("hard.partial")).unwrap();
     for (link, target) in [("soft.partial", "precious"), ("dangling", "absent"), ("loop", "loop")] {
         symlink(target, fixture.path(link)).unwrap();
@@ -347,15 +348,37 @@ fn what_is_in_the_way_is_named_before_the_download_and_left_alone() {
         ("hard", "hard.partial is in the way"),
         ("piped", "piped.resume is in the way"),
         ("cv", "cv.resume is in the way"),
+        ("film", "film.partial is in the way"),
+        ("map", "map.partial-rows is in the way"),
+        ("two", "two.partial is in the way"),
         (&"long".repeat(63), "too long"),
     ] {
         let error = FileSink::new(fixture.path(name)).err().expect(name).to_string();
         assert!(error.contains(cause), "{name}: {error}");
     }
     assert_eq!(fixture.files(), before);
-    for name in ["precious", "cv.resume"] {
+    for name in own {
         assert_eq!(fs::read(fixture.path(name)).unwrap(), b"precious");
     }
+}
+
+#[test]
+fn a_finished_title_is_no_working_file_whatever_its_name() {
+    let fixture = Fixture::new(BLOCK);
+    fixture.complete();
+    fs::rename(fixture.path("game.bin"), fixture.path("game.bin.partial")).unwrap();
+    let refusal = FileSink::new(fixture.path("game.bin")).err().unwrap();
+    assert_eq!(refusal.kind(), ErrorKind::AlreadyExists);
+}
+
+#[test]
+fn a_download_through_a_link_is_discarded_through_it() {
+    let fixture = Fixture::new(2 * BLOCK);
+    fs::write(fixture.path("target"), "old").unwrap();
+    symlink("target", fixture.path("game.bin")).unwrap();
+    fixture.leave_all_unfinished();
+    tidecast_console::discard(fixture.path("game.bin")).unwrap();
+    assert_eq!(fixture.files(), ["game.bin", "target"]);
 }
 
 #[test]

@@ -164,6 +164,7 @@ fn the_owner_takes_over_a_partial_file_that_root_left() {
         with_old_file(PLAYER, 0o644, |path| {
             let partial = path.with_extension("partial");
             fs::write(&partial, "ne").unwrap();
+            fs::write(path.with_extension("resume"), "tidecast-resume-1\n").unwrap();
             if has_label {
                 chown(&partial, Some(PLAYER.0), Some(PLAYER.1)).unwrap();
                 setxattr(&partial, "security.NTACL", b"root", XattrFlags::empty()).unwrap();

@@ -14,6 +14,8 @@ mod mixed;
 mod power_cuts;
 #[path = "storage/room.rs"]
 mod room;
+#[path = "storage/verified.rs"]
+mod verified;
 
 use std::fs::{self, File};
 use std::io::Read;
@@ -22,7 +24,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use harness::{Memory, Run, SPAN, SURPLUS, Title, complete, overwrite};
+use harness::{Memory, Run, SPAN, SURPLUS, Title, complete, leave_partial, overwrite};
 use tempfile::TempDir;
 use tidecast_console::storage::Finding;
 use tidecast_console::{
@@ -259,7 +261,10 @@ fn a_hotfix_costs_the_spans_that_changed() {
     for (new, rows) in [(old.changed(&[3, 20]), 32), (longer, 32), (shorter, 0)] {
         for name in ["game", "game.partial"] {
             let folder = TempDir::new().unwrap();
-            fs::write(folder.path().join(name), &old.bytes).unwrap();
+            match name {
+                "game" => fs::write(folder.path().join(name), &old.bytes).unwrap(),
+                _ => leave_partial(folder.path(), &old.bytes),
+            }
             assert!((rows..=rows + SURPLUS).contains(&complete(&new, folder.path())), "{name}");
         }
     }
@@ -346,7 +351,7 @@ fn a_second_hotfix_costs_only_the_spans_that_either_changed() {
 fn what_another_title_left_gives_its_room_back() {
     let (title, folder) = (Title::new(40 * SPAN), TempDir::new().unwrap());
     let partial = folder.path().join("game.partial");
-    fs::write(&partial, vec![7; 50 * SPAN]).unwrap();
+    leave_partial(folder.path(), &vec![7; 50 * SPAN]);
     drop(Run::in_folder(&title, folder.path()));
     assert_eq!(partial.metadata().unwrap().blocks(), 0);
     assert!(complete(&title, folder.path()) <= title.rows() + SURPLUS);

@@ -138,7 +138,8 @@ impl Fleet<'_> {
 impl Source for Fleet<'_> {
     fn start(&mut self, part: &Part, path: &str) -> Result<()> {
         self.stop();
-        let sink = FileSink::new(self.folder.join(path)).map_err(cant("download to", path))?;
+        let sink =
+            FileSink::in_own_folder(self.folder.join(path)).map_err(cant("download to", path))?;
         let multicast = self.options.multicast && part.length >= WORTH_A_CHANNEL;
         let (reader, transfer) = (sink.reader(), self.spawn_part(part, sink, multicast)?);
         self.arriving = Some(Arriving { transfer, reader, path: path.into() });

@@ -146,6 +146,10 @@ impl Sink for OwnStorage {
         Ok(Some(self.scratch.insert(ScratchFile::open(path, layout)?.into()).clone()))
     }
 
+    fn has_own_scratch(&self) -> bool {
+        self.scratch_path.is_some()
+    }
+
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
         Some(Arc::new(Reader(self.calls.read?, self.calls.context)))
     }

@@ -40,6 +40,10 @@ impl Destination {
         Ok(destination)
     }
 
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
     /// A name for a working file, in the same folder.
     pub fn with_extension(&self, extension: &str) -> PathBuf {
         self.0.with_added_extension(extension)
@@ -117,6 +121,7 @@ impl Destination {
     /// Gives `partial` this name durably, with the permissions of the file that it replaces.
     pub fn replace_with(&self, partial: &WorkFile) -> io::Result<()> {
         self.prepare(partial)?;
+        super::ownership::unmark(partial.file());
         if let Some(old) = self.occupant()? {
             Permissions::of(&self.0, &old)?.finish(partial)?;
         }

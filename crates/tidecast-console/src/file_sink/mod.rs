@@ -10,13 +10,15 @@
 //! - No verdict outlives a download: the next one to the same sink checks the file again.
 
 pub(crate) mod checkpoint;
-mod destination;
+pub(crate) mod destination;
 mod early_check;
+mod ownership;
 mod permissions;
 pub(crate) mod read_back;
 mod reader;
 pub(crate) mod record;
 mod survey;
+pub(crate) mod waiting;
 mod writer;
 
 use std::fs::{self, File};
@@ -44,13 +46,14 @@ use crate::scratch::named_in;
 use crate::work_file::{WorkFile, naming};
 use crate::{
     BlockReader, BlockSet, Control, Layout, ObjectId, ProvenBlock, Scratch, ScratchFile, Sink,
-    SinkError, SpanWriter, page_cache,
+    SinkError, SpanWriter, index_mark, page_cache,
 };
 
 /// The extensions of the working files.
 pub(crate) const PARTIAL: &str = "partial";
 pub(crate) const RECORD: &str = "resume";
 pub(crate) const ROWS: &str = "partial-rows";
+pub(crate) const WAITING: &str = "partial-blocks";
 /// How often blocks that changed on disk are fetched again before the sink gives up.
 const MAX_REPAIRS: u32 = 3;
 
@@ -96,8 +99,16 @@ impl FileSink {
     /// Prepares to download to `path`. A file that is there now is replaced only at the end.
     ///
     /// This reads back and proves all that an earlier download left, so it can take a while.
-    /// It fails with [`ErrorKind::ResourceBusy`] if another download is writing to `path`.
+    /// It fails with [`ErrorKind::ResourceBusy`] if another download is writing to `path`, and with
+    /// [`ErrorKind::AlreadyExists`] if a file that no download made has the name of a working file.
     pub fn new(path: impl AsRef<Path>) -> io::Result<Self> {
+        let destination = Destination::resolve(path.as_ref())?;
+        ownership::check(&destination)?;
+        Self::lock(destination, ProvenReader::default(), Control::default())
+    }
+
+    /// The same, in a folder that holds only downloads. Any `PATH.partial` there is resumed from.
+    pub fn in_own_folder(path: impl AsRef<Path>) -> io::Result<Self> {
         Self::lock(
             Destination::resolve(path.as_ref())?,
             ProvenReader::default(),
@@ -112,11 +123,6 @@ impl FileSink {
         }
         let partial = Arc::new(destination.lock(PARTIAL)?);
         let record = Arc::new(Record(destination.lock(RECORD)?));
-        if partial.is_empty() && record.is_foreign() {
-            let why =
-                format!("{} is in the way: it is no resume record", record.0.path().display());
-            return Err(io::Error::new(ErrorKind::AlreadyExists, why));
-        }
         let mut sink = Self {
             checkpoints: Checkpoints::start(
                 partial.clone(),
@@ -185,11 +191,18 @@ impl FileSink {
         }
     }
 
+    fn remove_working_files(&mut self) {
+        self.remove_rows();
+        self.partial.remove();
+        self.record.0.remove();
+    }
+
     /// Takes new working files, as the last have become the finished file or were taken away.
     fn start_again(&mut self) -> io::Result<()> {
         self.checkpoints.detach();
         (self.rows, self.state) = (None, State::Unchecked);
         self.record.0.remove();
+        ownership::check(&self.destination)?;
         let fresh = Self::lock(self.destination.clone(), self.held.clone(), self.control.clone())?;
         let old = std::mem::replace(self, fresh);
         (self.repairs, self.trusts_disk) = (old.repairs, old.trusts_disk);
@@ -210,9 +223,7 @@ impl FileSink {
         let pending = self.record.layout().map(|pending| pending.object());
         let pending = pending.or_else(|| Some(named_in(&File::open(self.rows_path()).ok()?)?.0));
         if self.partial.is_empty() || pending == Some(layout.object()) {
-            self.remove_rows();
-            self.partial.remove();
-            self.record.0.remove();
+            self.remove_working_files();
         }
         self.destination.sync_folder().map(|()| true)
     }
@@ -273,6 +284,7 @@ impl FileSink {
     }
 
     fn size_files(&self, layout: &Layout) -> io::Result<()> {
+        ownership::mark(self.partial.file());
         self.resize(layout.length())?;
         self.record.prepare(layout).map_err(naming("can't write", self.record.0.path()))
     }
@@ -353,7 +365,15 @@ impl FileSink {
         if Stamp::of(self.partial.file())? != confirmed {
             return Err(self.changed());
         }
+        let mut start = [0; index_mark::MAGIC.len()];
+        if index_mark::may_be(confirmed.length()) {
+            self.data.read_exact_at(&mut start, 0)?;
+        }
+        let replaced = self.destination.stamp().map_or(0, Stamp::length);
+        index_mark::check_may_replace(confirmed.length(), &start, replaced)
+            .inspect_err(|_| self.remove_working_files())?;
         self.destination.replace_with(&self.partial)?;
+        waiting::remove_leftover(&self.destination);
         (self.state, self.writer) = (State::Finished, None);
         self.remove_rows();
         self.record.0.remove();
@@ -459,6 +479,14 @@ impl Sink for FileSink {
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
         self.checkpoints.flush().map_err(|error| self.fail(error))?;
         Ok(Some(self.open_rows(layout)?))
+    }
+
+    fn as_send(&mut self) -> Option<&mut (dyn Sink + Send)> {
+        Some(self)
+    }
+
+    fn has_own_scratch(&self) -> bool {
+        true
     }
 
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {

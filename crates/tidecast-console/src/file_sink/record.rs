@@ -16,8 +16,8 @@ use tidecast_wire::proof::{NO_SIBLING, Node};
 use crate::Layout;
 use crate::work_file::WorkFile;
 
-const MAGIC: &[u8; 18] = b"tidecast-resume-1\n";
-const HEADER_LEN: usize = MAGIC.len() + 32 + 8 + 1;
+pub const MAGIC: &[u8; 18] = b"tidecast-resume-1\n";
+pub const HEADER_LEN: usize = MAGIC.len() + 32 + 8 + 1;
 
 pub struct Record(pub WorkFile);
 
@@ -40,12 +40,6 @@ impl Record {
         recorded_in(self.0.file())
     }
 
-    /// Whether it begins with something that no download writes.
-    pub fn is_foreign(&self) -> bool {
-        let mut start = [0; MAGIC.len()];
-        self.0.file().read_at(&mut start, 0).is_ok() && start != *MAGIC && start != [0; MAGIC.len()]
-    }
-
     /// Writes the header and reserves every slot, so that a disk that fills up loses no claim.
     pub fn prepare(&self, layout: &Layout) -> io::Result<()> {
         let (file, length) = (self.0.file(), Self::length(layout));
@@ -54,8 +48,7 @@ impl Record {
             Ok(()) | Err(Errno::OPNOTSUPP) => {}
             Err(errno) => return Err(errno.into()),
         }
-        let (object, length) = (layout.object().0, layout.length().to_be_bytes());
-        file.write_all_at(&[&MAGIC[..], &object, &length, &[layout.block_log2()]].concat(), 0)
+        file.write_all_at(&header(MAGIC, layout), 0)
     }
 
     /// The room that [`Self::prepare`] still needs.
@@ -85,9 +78,18 @@ impl Record {
 
 /// The object that a record's header names, if it can be read.
 pub fn recorded_in(file: &File) -> Option<Layout> {
+    read_header(MAGIC, file)
+}
+
+pub fn header(magic: &[u8; 18], layout: &Layout) -> Vec<u8> {
+    [&magic[..], &layout.object().0, &layout.length().to_be_bytes(), &[layout.block_log2()]]
+        .concat()
+}
+
+pub fn read_header(magic: &[u8; 18], file: &File) -> Option<Layout> {
     let mut header = [0; HEADER_LEN];
     file.read_exact_at(&mut header, 0).ok()?;
-    let (object, rest) = header.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (object, rest) = header.strip_prefix(magic)?.split_first_chunk()?;
     let (length, block_log2) = rest.split_first_chunk()?;
     Layout::new(ObjectId(*object), u64::from_be_bytes(*length), block_log2[0]).ok()
 }

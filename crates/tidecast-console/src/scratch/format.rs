@@ -18,7 +18,7 @@ use twox_hash::XxHash3_64;
 use super::SymbolCounts;
 use crate::{Generation, Layout, ObjectId, ReceivedRow};
 
-const MAGIC: &[u8; 16] = b"tidecast-rows-1\n";
+pub const MAGIC: &[u8; 16] = b"tidecast-rows-1\n";
 /// Lets a reader find the next row after a damaged one.
 const MARKER: &[u8; 4] = b"\xf1row";
 const CHECKSUM_LEN: usize = 8;

@@ -8,11 +8,15 @@ use tempfile::TempDir;
 use tidecast_testing::system;
 
 /// An ext4 file system as `mkfs` makes it, with blocks kept for root. It needs private mounts.
-pub struct Disk(TempDir);
+pub struct Disk(TempDir, &'static str);
 
 impl Disk {
     pub fn new(bytes: u64) -> Self {
-        let disk = Self(TempDir::new().unwrap());
+        Self::with(bytes, "defaults")
+    }
+
+    pub fn with(bytes: u64, mount_options: &'static str) -> Self {
+        let disk = Self(TempDir::new().unwrap(), mount_options);
         let image = disk.0.path().join("image");
         fs::File::create(&image).unwrap().set_len(bytes).unwrap();
         system(&format!("mkfs.ext4 -q -b 4096 {}", image.display()));
@@ -43,9 +47,15 @@ impl Disk {
 
     /// Damages these bytes behind the file system's back.
     pub fn rot(&self, bytes: &[u8]) {
+        assert!(self.lose(bytes));
+    }
+
+    /// The same wherever it has them, if anywhere. The page cache keeps them, as after a write that failed.
+    pub fn lose(&self, bytes: &[u8]) -> bool {
         let image = self.0.path().join("image");
-        let offset = memchr::memmem::find(&fs::read(&image).unwrap(), bytes).unwrap();
-        crate::harness::overwrite(image, offset as u64, b"rot");
+        let offsets = Vec::from_iter(memchr::memmem::find_iter(&fs::read(&image).unwrap(), bytes));
+        offsets.iter().for_each(|at| crate::harness::overwrite(image.clone(), *at as u64, b"rot"));
+        !offsets.is_empty()
     }
 
     pub fn sync(&self) {
@@ -69,7 +79,7 @@ fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587d, struct.pack('I', 2))"
     }
 
     fn mount(&self) {
-        system(&format!("mount -o loop {0}/image {0}/root", self.0.path().display()));
+        system(&format!("mount -o loop,{1} {0}/image {0}/root", self.0.path().display(), self.1));
     }
 
     /// A child that another test is starting has this test's files open until it has `exec`ed.

@@ -224,6 +224,12 @@ pub fn complete(title: &Title, folder: &Path) -> u32 {
     rows
 }
 
+/// Leaves a partial file whose record has lost all but its magic.
+pub fn leave_partial(folder: &Path, bytes: &[u8]) {
+    fs::write(folder.join("game.partial"), bytes).unwrap();
+    fs::write(folder.join("game.resume"), "tidecast-resume-1\n").unwrap();
+}
+
 pub fn overwrite(path: PathBuf, offset: u64, bytes: &[u8]) {
     File::options().write(true).open(path).unwrap().write_all_at(bytes, offset).unwrap();
 }

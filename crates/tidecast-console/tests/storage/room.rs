@@ -10,7 +10,7 @@ use tidecast_console::{BlockReader, FileSink, Room, Scratch, ScratchFile, Sink, 
 use tidecast_testing::{system, with_private_mounts};
 
 use crate::disk::{Disk, taken};
-use crate::harness::{Memory, Run, SPAN, SURPLUS, Title, settings};
+use crate::harness::{Memory, Run, SPAN, SURPLUS, Title, leave_partial, settings};
 
 fn on_tmpfs(megabytes: u32, test: impl FnOnce(&Path) + Send) {
     let folder = TempDir::new().unwrap();
@@ -55,7 +55,7 @@ fn blocks_that_are_kept_for_root_are_no_room() {
 fn the_room_of_what_another_title_left_counts_for_channels() {
     let title = Title::new(16 * SPAN);
     on_tmpfs(10, |folder| {
-        fs::write(folder.join("game.partial"), vec![7; 16 * SPAN]).unwrap();
+        leave_partial(folder, &vec![7; 16 * SPAN]);
         assert!(Run::in_folder(&title, folder).storage.takes_rows());
     });
 }

@@ -198,7 +198,10 @@ impl Blocks for Store {
         self.holds(layout) && self.is_precoded
     }
 
-    fn read_row(&mut self, _: &Layout, generation: Generation, id: RowId) -> Read<CodedRow> {
+    fn read_row(&mut self, layout: &Layout, generation: Generation, id: RowId) -> Read<CodedRow> {
+        if layout.object() != self.hashes.layout().object() {
+            return Read::ready(None);
+        }
         if self.rotten_rows > 0 {
             self.rotten_rows -= 1;
             return Read::ready(None);

@@ -4,7 +4,7 @@ use std::mem;
 use std::path::Path;
 use std::sync::mpsc::Sender;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use tidecast_builds::{self as builds, InPlaceSink, Install, InstallControl, Replaced, Stage};
 use tidecast_console::{
     Control, Download, Error, Event, FileSink, ObjectId, Options, Progress, SinkError, Summary,
@@ -19,6 +19,8 @@ pub enum Way {
     FileUnlessBuild,
     File,
     InPlace,
+    /// There is no room for a copy, which needs so many more bytes. One write may be enough.
+    OneSector(u64),
     Folder,
     Preload,
 }
@@ -123,6 +125,17 @@ impl Job {
                 tell(News::Started);
                 downloaded(download.run(&mut sink, events))
             }
+            Self::Download(Way::OneSector(needed), download) => {
+                let full = SinkError::DiskFull { needed };
+                let Ok(sink) = InPlaceSink::new(output) else { return Err(make_room(full)) };
+                tell(News::Started);
+                match download.run(&mut sink.only_if_atomic(), events) {
+                    Err(Error::Sink(_)) => {
+                        bail!("{}. Or use --in-place, which needs no second copy", make_room(full))
+                    }
+                    outcome => downloaded(outcome),
+                }
+            }
             Self::Download(way, download) => {
                 let sink = FileSink::new(output).with_context(unusable)?;
                 let mut sink = UnlessBuild { sink, is_known_file: way == Way::File, length: None };
@@ -130,11 +143,10 @@ impl Job {
                 match download.run(&mut sink, events) {
                     Err(_) if sink.may_be_build() => Ok(Outcome::Instead(Way::Folder)),
                     // A file of the same length is likely to be the title, with some damage.
-                    Err(Error::Sink(SinkError::DiskFull { .. }))
-                        if output.metadata().is_ok_and(|old| Some(old.len()) == sink.length)
-                            && InPlaceSink::new(output).is_ok() =>
+                    Err(Error::Sink(SinkError::DiskFull { needed }))
+                        if output.metadata().is_ok_and(|old| Some(old.len()) == sink.length) =>
                     {
-                        Ok(Outcome::Instead(Way::InPlace))
+                        Ok(Outcome::Instead(Way::OneSector(needed)))
                     }
                     outcome => downloaded(outcome),
                 }

@@ -30,7 +30,7 @@ use crate::{memory, say};
 const TICK: Duration = Duration::from_millis(100);
 /// An edge may learn of a title a moment after `publish` has returned.
 const UNKNOWN_TITLE_GRACE: Duration = Duration::from_secs(2);
-/// How long a download that is given up may take to save what it has.
+/// A download that is given up may take this long to save what it has, before the user is told of that.
 const LAST_WRITES: Duration = Duration::from_secs(3);
 /// Long enough for the largest object on the slowest line.
 const OWN_TOKEN_LIFE: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -109,7 +109,8 @@ impl Get {
         let mut tokens = self.tokens()?;
         // A title has no audience before its release.
         self.unicast_only |= matches!(tokens, Tokens::Passes(..));
-        let interrupt = Interrupt::catch()?;
+        // To leave while a file is being written in place would leave it as neither version.
+        let interrupt = if self.in_place { Interrupt::catch_all() } else { Interrupt::catch() }?;
         let is_folder = self.output.is_dir() || self.output.as_os_str().as_bytes().ends_with(b"/");
         let mut way = match (is_folder, self.in_place) {
             _ if self.preload => Way::Preload,
@@ -148,12 +149,12 @@ impl Get {
         let output = self.output.clone();
         let run = move || drop(tell.send(News::Ended(job.run(&output, &tell))));
         thread::Builder::new().spawn(run).map_err(no_thread)?;
-        let outcome = self.watch(&control, &news, interrupt, tokens).inspect_err(|_| {
-            control.cancel();
-            // Blocks in memory are worth a moment. Leaving is safe, whatever the disk is doing.
-            let deadline = Instant::now() + LAST_WRITES;
-            while news.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok() {}
-        });
+        let mut started = None;
+        let outcome =
+            self.watch(&control, (&news, &mut started), interrupt, tokens).inspect_err(|_| {
+                control.cancel();
+                await_end(&news, started.is_some());
+            });
         control.replaced().iter().for_each(|line| note!("{line}"));
         outcome.with_context(|| {
             format!(
@@ -199,14 +200,13 @@ impl Get {
     fn watch(
         &self,
         control: &Handle,
-        news: &Receiver<News>,
+        (news, started): (&Receiver<News>, &mut Option<Instant>),
         interrupt: &Interrupt,
         tokens: &mut Tokens,
     ) -> Result<(Outcome, Duration)> {
         let has_passes = matches!(tokens, Tokens::Passes(..));
         let (mut meter, mut wait) = (Meter::new(), None);
-        let (mut started, mut bytes, mut advanced, mut refusal) =
-            (None, (0, 0, 0), Instant::now(), None);
+        let (mut bytes, mut advanced, mut refusal) = ((0, 0, 0), Instant::now(), None);
         loop {
             let news = news.recv_timeout(TICK);
             if let Some(token) = tokens.renewal(news.as_ref().ok()) {
@@ -220,7 +220,7 @@ impl Get {
                 {
                     bail!("this folder's certificate is not for that name")
                 }
-                Ok(News::Started) => started = Some(Instant::now()),
+                Ok(News::Started) => *started = Some(Instant::now()),
                 Ok(News::Event(Event::Progress(Progress {
                     received_bytes: held @ 1.., ..
                 }))) => {
@@ -299,6 +299,20 @@ impl Get {
             }
         }
     }
+}
+
+/// Waits for a cancelled job to store what it has. One that has not started is only reading, and may be left.
+fn await_end(news: &Receiver<News>, mut has_started: bool) {
+    let deadline = Instant::now() + LAST_WRITES;
+    loop {
+        match news.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+            Ok(news) => has_started |= matches!(news, News::Started),
+            Err(RecvTimeoutError::Timeout) if has_started => break,
+            Err(_) => return,
+        }
+    }
+    note!("Waiting for the disk to take what has come");
+    news.iter().for_each(drop);
 }
 
 /// Where the download's tokens come from.

@@ -53,6 +53,14 @@ impl Sink for UnlessBuild {
         self.sink.scratch(layout)
     }
 
+    fn as_send(&mut self) -> Option<&mut (dyn Sink + Send)> {
+        Some(self)
+    }
+
+    fn has_own_scratch(&self) -> bool {
+        self.sink.has_own_scratch()
+    }
+
     fn block_reader(&self) -> Option<Arc<dyn BlockReader>> {
         self.sink.block_reader()
     }
