@@ -10,8 +10,12 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, PoisonError, RwLock, RwLockWriteGuard};
 
 use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
+use tidecast_wire::pages::Pages;
 
 use crate::page_cache::{self, PAGE};
+
+/// Direct reads go through a buffer of about this size, unless the caller's is aligned.
+const PIECE: usize = 1 << 20;
 
 pub struct DataFile {
     file: Arc<File>,
@@ -28,8 +32,42 @@ impl DataFile {
         &self.file
     }
 
+    /// Reads in whichever way the file is being used, and so never waits for a write's turn to end.
     pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-        self.cached(|file| file.read_exact_at(bytes, offset))
+        match self.file.read_exact_at(bytes, offset) {
+            Err(error) if error.kind() == ErrorKind::InvalidInput => {}
+            outcome => return outcome,
+        }
+        let mut pages = Pages::new(bytes.len().min(PIECE) + 2 * PAGE);
+        for (piece, offset) in bytes.chunks_mut(PIECE).zip((offset..).step_by(PIECE)) {
+            let skipped = (offset % PAGE as u64) as usize;
+            let end = skipped + piece.len();
+            match self
+                .file
+                .read_at(&mut pages[..end.next_multiple_of(PAGE)], offset - skipped as u64)
+            {
+                Ok(read) if read >= end => piece.copy_from_slice(&pages[skipped..end]),
+                _ => self.cached(|file| file.read_exact_at(piece, offset))?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the next reads pass by the cache or not, unless the file is in use.
+    pub fn prefer_direct(&self, direct: bool) {
+        if let Ok(mut alone) = self.is_direct.try_write() {
+            let _leaves_it_as_it_was = self.set_mode(&mut alone, direct);
+        }
+    }
+
+    fn set_mode(&self, is_direct: &mut bool, direct: bool) -> io::Result<()> {
+        if *is_direct != direct {
+            let mut flags = fcntl_getfl(&self.file)?;
+            flags.set(OFlags::DIRECT, direct);
+            fcntl_setfl(&self.file, flags)?;
+            *is_direct = direct;
+        }
+        Ok(())
     }
 
     /// Reads synced bytes from the disk itself, to the start of `pages`. Both start on a page.
@@ -68,11 +106,32 @@ impl DataFile {
         }
         drop(shared);
         let mut alone = self.is_direct.write().unwrap_or_else(PoisonError::into_inner);
-        let mut flags = fcntl_getfl(&self.file)?;
-        flags.set(OFlags::DIRECT, direct);
-        fcntl_setfl(&self.file, flags)?;
-        *alone = direct;
+        self.set_mode(&mut alone, direct)?;
         let _shared = RwLockWriteGuard::downgrade(alone);
         call(&self.file)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+    use std::thread;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_read_does_not_wait_for_a_direct_write() {
+        let file = tempfile::tempfile_in(crate::folder_on_disk()).unwrap();
+        let bytes = Vec::from_iter((0..PIECE + 9000).map(|at| (at % 251) as u8));
+        file.write_all_at(&bytes, 0).unwrap();
+        let (data, (tell, told)) = (DataFile::new(file.into()), mpsc::channel());
+        let (own, mut found) = (data.clone(), vec![0; bytes.len() - 7]);
+        let read = move || tell.send(own.read_exact_at(&mut found, 7).map(|()| found));
+        let found = data.in_mode(true, |_| {
+            thread::spawn(read);
+            told.recv_timeout(Duration::from_secs(60)).unwrap()
+        });
+        assert!(found.unwrap() == bytes[7..]);
     }
 }

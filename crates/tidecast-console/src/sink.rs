@@ -20,8 +20,8 @@ pub trait Sink {
 
     /// Called once the object is known. Returns the blocks that need not be fetched.
     ///
-    /// Reserve the object's room here, or take it as blocks come. After this call, coded rows
-    /// may take whatever room is left, and they make way for only one block at a time.
+    /// Reserve the object's room here, at the first write, or as blocks come. If the first write finds the
+    /// disk full because coded rows have taken the room, they are dropped and it is tried again.
     fn open(&mut self, layout: &Layout) -> Result<BlockSet, SinkError>;
 
     /// Takes `block.data()`, which belongs at `offset`.

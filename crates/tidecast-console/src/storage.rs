@@ -66,6 +66,7 @@ pub struct Storage {
     /// The bytes of blocks that may still be copied to the scratch space before any row has come.
     early_copies: u64,
     has_rows: bool,
+    has_written: bool,
     /// Whether the scratch space had rows of a previous version when it was opened.
     had_old_rows: bool,
     blocks: Option<Arc<dyn BlockReader>>,
@@ -153,6 +154,7 @@ impl Storage {
             extra_memory: settings.extra_memory,
             early_copies: layout.length() / 8,
             has_rows,
+            has_written: false,
             blocks: sink.block_reader(),
             writer: sink.span_writer(),
             old_versions,
@@ -385,8 +387,33 @@ impl Storage {
             let need = Need { now, in_all, decoded: None };
             while scratch.make_way(&need).map_err(|error| self.explain(error))? {}
         }
-        sink.write(self.layout.block_range(index).start, block)?;
+        let offset = self.layout.block_range(index).start;
+        let is_first = !std::mem::replace(&mut self.has_written, true);
+        match sink.write(offset, block) {
+            Err(error) if is_first && self.make_way_for_all(&error)? => {
+                sink.write(offset, block)?
+            }
+            outcome => outcome?,
+        }
         self.note_held(index)
+    }
+
+    /// A sink may reserve the whole title at its first write. If that failed, and rows took the room, this
+    /// drops them and returns `true`.
+    fn make_way_for_all(&self, error: &SinkError) -> io::Result<bool> {
+        let is_full = match error {
+            SinkError::DiskFull { .. } => true,
+            SinkError::Io(error) => is_disk_full(error),
+        };
+        // A sink with a span writer may have had other writes.
+        let scratch = self.scratch.as_ref().filter(|_| is_full && self.writer.is_none());
+        let (in_all, mut has_dropped) = (self.missing_bytes.load(Relaxed), false);
+        while let Some(scratch) = scratch
+            && scratch.make_way(&Need { now: in_all, in_all, decoded: None })?
+        {
+            has_dropped = true;
+        }
+        Ok(has_dropped)
     }
 
     fn note_held(&mut self, index: BlockIndex) -> Result<(), SinkError> {

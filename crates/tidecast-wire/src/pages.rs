@@ -1,7 +1,7 @@
 //! Large buffers that come straight from the system.
 
 use std::alloc::{Layout, handle_alloc_error};
-use std::ops::{Deref, DerefMut, Range};
+use std::ops::{Deref, DerefMut};
 use std::ptr::NonNull;
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ pub const HUGE_PAGE: usize = 2 << 20;
 /// huge pages, which save a fault, a TLB entry and a piece of each disk request for every 4 KiB.
 pub struct Pages {
     map: MmapMut,
-    used: Range<usize>,
+    length: usize,
 }
 
 impl Pages {
@@ -22,15 +22,15 @@ impl Pages {
     pub fn new(length: usize) -> Self {
         let alignment = if length < HUGE_PAGE { 1 } else { HUGE_PAGE };
         let rounded = length.next_multiple_of(alignment);
-        let map = MmapMut::map_anon(rounded + alignment).unwrap_or_else(|_| {
+        // Linux aligns this by itself since 6.7. Spare room for that would count against `ulimit -v`.
+        let map = MmapMut::map_anon(rounded).unwrap_or_else(|_| {
             handle_alloc_error(Layout::array::<u8>(length).expect("the length is in range"))
         });
         #[cfg(target_os = "linux")]
         if alignment == HUGE_PAGE {
             let _only_advice = map.advise(memmap2::Advice::HugePage);
         }
-        let start = map.as_ptr().addr().wrapping_neg() % alignment;
-        Self { map, used: start..start + length }
+        Self { map, length }
     }
 
     /// Cuts it into parts of `length` bytes, each with an owner of its own. The memory goes with the last.
@@ -76,12 +76,22 @@ impl Deref for Pages {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.map[self.used.clone()]
+        &self.map[..self.length]
     }
 }
 
 impl DerefMut for Pages {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.map[self.used.clone()]
+        &mut self.map[..self.length]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_huge_page_takes_no_more_addresses_than_it_has_bytes() {
+        assert_eq!(Pages::new(HUGE_PAGE).map.len(), HUGE_PAGE);
     }
 }

@@ -1,9 +1,7 @@
 //! Reading an object while it downloads.
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -79,8 +77,8 @@ fn read_run(run: &[Stored], bytes: &mut [u8]) -> io::Result<()> {
     let is_direct = bytes.len() >= LARGE_READ
         && bytes.as_ptr().addr().is_multiple_of(page_cache::PAGE)
         && file.file().metadata().is_ok_and(|found| page_cache::is_too_large(found.len()));
-    let read = |file: &File| file.read_exact_at(bytes, range.start);
-    let read = if is_direct { file.direct(read) } else { file.cached(read) };
+    file.prefer_direct(is_direct);
+    let read = file.read_exact_at(bytes, range.start);
     let mut blocks = run.iter().zip(bytes.chunks(run[0].len()));
     read.and_then(|()| blocks.try_for_each(|(stored, bytes)| stored.check(bytes)))
         .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))

@@ -27,7 +27,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, Default)]
 pub struct WritePolicy {
     pub is_slow: bool,
-    extra_memory: usize,
+    pub extra_memory: usize,
 }
 
 impl WritePolicy {
@@ -69,6 +69,11 @@ impl WritePolicy {
     /// generation that a sweep did not complete would hold up the decode of the next.
     pub fn is_hurried(&self, bytes: usize) -> bool {
         self.is_slow && bytes >= GENERATION / 4
+    }
+
+    /// So many bytes that are written and not synced hold the download up. They are 2% of its title.
+    pub fn most_unsynced(&self, generations: usize) -> u64 {
+        if self.is_slow { (LARGE_WRITE * generations) as u64 } else { u64::MAX }
     }
 
     /// Whether to sync so many bytes in so many regions. Until then, the page cache merges a slow disk's writes.

@@ -12,41 +12,42 @@ pub const CHUNK: usize = 16 << 10;
 /// It grows as it is asked to. Its user keeps it within bounds.
 #[derive(Default)]
 pub struct Pool {
-    free: Vec<Chunk>,
-    lent: usize,
-    /// How many times it has been emptied.
-    era: u32,
+    /// Each with the serial of its huge page.
+    free: Vec<(Chunk, u64)>,
+    /// The serials of the pages that it has not retired, in rising order.
+    pages: Vec<u64>,
+    next_serial: u64,
 }
 
 /// Bytes in the pool's chunks.
 #[derive(Default)]
 pub struct Buffer {
-    /// Each with the pool's era.
-    chunks: Vec<(Chunk, u32)>,
+    chunks: Vec<(Chunk, u64)>,
     len: usize,
 }
 
 impl Pool {
     /// The memory that buffers have.
     pub fn used(&self) -> usize {
-        self.lent * CHUNK
+        self.size() - self.free.len() * CHUNK
     }
 
     /// The memory that it has from the system.
     pub fn size(&self) -> usize {
-        self.used() + self.free.len() * CHUNK
+        self.pages.len() * HUGE_PAGE
     }
 
-    /// Starts afresh. The memory that it had goes back to the system once its buffers are recycled.
-    pub fn empty(&mut self) {
-        *self = Self { era: self.era.wrapping_add(1), ..Self::default() };
+    /// Keeps only so much of its memory. The rest goes back to the system once its buffers are recycled.
+    pub fn retire_beyond(&mut self, bytes: usize) {
+        self.pages.truncate(bytes / HUGE_PAGE);
+        self.free.retain(|(_, page)| self.pages.binary_search(page).is_ok());
     }
 
     pub fn append(&mut self, buffer: &mut Buffer, mut bytes: &[u8]) {
         while !bytes.is_empty() {
             let within = buffer.len % CHUNK;
             if within == 0 {
-                buffer.chunks.push((self.take(), self.era));
+                buffer.chunks.push(self.take());
             }
             let (piece, rest) = bytes.split_at(bytes.len().min(CHUNK - within));
             buffer.chunks[buffer.len / CHUNK].0[within..][..piece.len()].copy_from_slice(piece);
@@ -55,17 +56,17 @@ impl Pool {
     }
 
     pub fn recycle(&mut self, buffer: Buffer) {
-        for (chunk, _) in buffer.chunks.into_iter().rev().filter(|(_, era)| *era == self.era) {
-            self.free.push(chunk);
-            self.lent -= 1;
-        }
+        let chunks = buffer.chunks.into_iter().rev();
+        self.free.extend(chunks.filter(|(_, page)| self.pages.binary_search(page).is_ok()));
     }
 
-    fn take(&mut self) -> Chunk {
+    fn take(&mut self) -> (Chunk, u64) {
         if self.free.is_empty() {
-            self.free.extend(Pages::new(HUGE_PAGE).into_chunks(CHUNK).rev());
+            let chunks = Pages::new(HUGE_PAGE).into_chunks(CHUNK).rev();
+            self.free.extend(chunks.map(|chunk| (chunk, self.next_serial)));
+            self.pages.push(self.next_serial);
+            self.next_serial += 1;
         }
-        self.lent += 1;
         self.free.pop().expect("it has just grown")
     }
 }
@@ -89,7 +90,7 @@ impl Buffer {
     pub fn pages(&mut self) -> Vec<IoSlice<'_>> {
         let (len, padded) = (self.len, self.len.next_multiple_of(PAGE));
         let chunks = self.chunks.iter_mut().zip((0..).step_by(CHUNK));
-        let slices = chunks.map(|((chunk, _), start): (&mut (Chunk, u32), usize)| {
+        let slices = chunks.map(|((chunk, _), start): (&mut (Chunk, u64), usize)| {
             let pages = &mut chunk[..CHUNK.min(padded - start)];
             pages[CHUNK.min(len - start)..].fill(0);
             IoSlice::new(pages)

@@ -88,6 +88,7 @@ impl RegionFile {
             // So much of it has rotted that the generation starts again.
             self.discard(row.generation)?;
         }
+        self.await_disk()?;
         let mut regions = self.regions();
         while !regions.has_room_for_a_row() {
             regions = match regions.due(0) {
@@ -111,12 +112,22 @@ impl RegionFile {
         }
     }
 
+    /// The page cache would take gigabytes that the disk has yet to write, and a power cut would cost them all.
+    fn await_disk(&self) -> io::Result<()> {
+        if self.regions().is_sync_late() {
+            drop(lock(&self.syncing));
+        }
+        let is_late = self.regions().is_sync_late();
+        if is_late { self.sync() } else { Ok(()) }
+    }
+
     /// Keeps a row if that takes neither the disk nor a wait, and returns whether it did.
     pub fn try_keep(&self, row: &ReceivedRow) -> bool {
         let Ok(regions) = self.regions.try_lock() else { return false };
         let is_ready = regions.has_room_for_a_row()
             && (self.has_writers.load(Relaxed) || regions.due(0).is_none())
             && !regions[row.generation].lacks_last_page()
+            && !regions.is_sync_late()
             && !self.is_at_its_end(&regions, row.generation);
         is_ready.then(|| self.append(regions, &self.format.row_header(row), row)).is_some()
     }
@@ -155,8 +166,13 @@ impl RegionFile {
     /// Writes and syncs what the policy asks for, or everything once the download stands still.
     pub fn tick(&self) -> io::Result<()> {
         if !self.has_grown.swap(false, Relaxed) && !self.regions().is_draining() {
-            self.regions().pool.empty();
-            return self.sync_if_changed();
+            let synced = self.sync_if_changed();
+            // Not before, or rows that come meanwhile would take as much memory again.
+            let pool = &mut self.regions().pool;
+            if pool.used() == 0 {
+                pool.retire_beyond(0);
+            }
+            return synced;
         }
         let overdue = self.regions().overdue();
         overdue.into_iter().try_for_each(|generation| self.flush(generation))?;
@@ -178,7 +194,10 @@ impl RegionFile {
     pub fn sync(&self) -> io::Result<()> {
         let _alone = lock(&self.syncing);
         let written = Vec::from_iter(self.regions().iter().map(|it| (it.written, it.discards)));
-        self.file.sync()?;
+        let covered = self.regions().begin_sync();
+        let synced = self.file.sync();
+        self.regions().end_sync(covered);
+        synced?;
         if self.direct.is_some() {
             page_cache::release(self.file.file());
         }
@@ -197,7 +216,8 @@ impl RegionFile {
         let mut regions = self.regions();
         regions.decoded = Some(Instant::now());
         if regions.pool.size().saturating_sub(HUGE_PAGE) >= regions.memory() {
-            regions.pool.empty();
+            let offered = regions.policy.extra_memory;
+            regions.pool.retire_beyond(offered);
             drop(regions);
             let _the_next_write_reports_a_failure = self.flush_all();
         }
@@ -333,6 +353,7 @@ impl RegionFile {
             is_hurried.then(|| page_cache::start_writing(self.file.file()));
             written
         });
+        regions.unsynced_bytes += buffer.len() as u64;
         regions.pool.recycle(buffer);
         match outcome {
             Ok(()) => regions[generation].written = tally,

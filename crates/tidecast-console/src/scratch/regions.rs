@@ -15,6 +15,8 @@ use crate::{Generation, ReceivedRow};
 pub const WRITERS_LEAD: usize = 4 << 20;
 /// A slow disk takes about 2 s.
 const LONGEST_DECODE: Duration = Duration::from_secs(5);
+/// A disk that takes longer to sync is not keeping up.
+const LONGEST_SYNC: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Regions {
@@ -23,6 +25,9 @@ pub struct Regions {
     pub policy: WritePolicy,
     /// When the last decode began.
     pub decoded: Option<Instant>,
+    /// The bytes that no finished sync has covered, and when the one that is running began.
+    pub unsynced_bytes: u64,
+    sync_began: Option<Instant>,
     /// The regions that have rows in memory, in the order in which they are to be written.
     queue: BTreeSet<(Urgency, Generation)>,
 }
@@ -135,6 +140,23 @@ impl Regions {
         changed.fold((0, 0), |(bytes, count), it| {
             (bytes + u64::from(it.written.bytes.saturating_sub(it.synced.bytes)), count + 1)
         })
+    }
+
+    /// Whether no more rows should be taken before a sync has ended.
+    pub fn is_sync_late(&self) -> bool {
+        self.unsynced_bytes >= self.policy.most_unsynced(self.regions.len())
+            || self.sync_began.is_some_and(|at| at.elapsed() > LONGEST_SYNC)
+    }
+
+    /// Returns the bytes that it will cover.
+    pub fn begin_sync(&mut self) -> u64 {
+        self.sync_began = Some(Instant::now());
+        self.unsynced_bytes
+    }
+
+    pub fn end_sync(&mut self, covered: u64) {
+        self.sync_began = None;
+        self.unsynced_bytes -= covered;
     }
 
     /// Takes a generation's buffer, to write it.

@@ -163,3 +163,38 @@ fn a_slow_disks_small_buffers_wait_while_rows_come_and_are_synced_once_none_does
     });
     assert_eq!(synced, [0, 100]);
 }
+
+#[test]
+fn a_slow_disk_is_never_given_more_unsynced_rows_than_a_power_cut_may_cost() {
+    let (folder, layout) =
+        (folder_on_disk(), Layout::new(ObjectId([1; 32]), 480 << 20, 18).unwrap());
+    let rows = Rows::open(WorkFile::lock(folder.path().join("rows")).unwrap(), &layout).unwrap();
+    rows.store.regions().policy = WritePolicy::new(SLOW, 0);
+    for nth in 0..7000 {
+        rows.store.keep(&row(&rows, nth % 10, u64::from(nth / 10))).unwrap();
+        let at_risk: u32 =
+            rows.store.regions().iter().map(|it| it.tally.bytes - it.synced.bytes).sum();
+        assert!(u64::from(at_risk) <= 60_000_000 + layout.length() / 50, "{at_risk} bytes");
+    }
+}
+
+#[test]
+fn offered_memory_counts_as_taken_until_its_rows_are_written() {
+    let folder = folder_on_disk();
+    let rows = open(&folder, SLOW);
+    rows.store.regions().policy = WritePolicy::new(SLOW, 100 << 20);
+    (0..400).for_each(|nth| rows.store.keep(&row(&rows, nth % 2, u64::from(nth / 2))).unwrap());
+    rows.store.tick().unwrap();
+    // The download stands still, and the second generation's write is held up.
+    rows.store.regions()[1].is_busy = true;
+    let used = thread::scope(|scope| {
+        scope.spawn(|| rows.store.tick().unwrap());
+        while rows.store.regions()[0].written.bytes == 0 {
+            thread::yield_now();
+        }
+        let used = rows.store.regions().pool.used();
+        rows.store.regions()[1].is_busy = false;
+        rows.store.discard(0).map(|()| used).unwrap()
+    });
+    assert!(used > HUGE_PAGE, "{used} bytes");
+}

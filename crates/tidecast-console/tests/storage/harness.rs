@@ -243,6 +243,8 @@ pub struct Memory {
     pub scratch_path: Option<PathBuf>,
     /// It gets the blocks too, so that they take room on a disk.
     pub file: Option<File>,
+    /// Whether a write first takes the whole title's room in that.
+    pub reserves_late: bool,
 }
 
 impl Memory {
@@ -263,6 +265,10 @@ impl Sink for Memory {
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
+        if let Some(file) = self.file.as_ref().filter(|_| self.reserves_late) {
+            let (flags, length) = (rustix::fs::FallocateFlags::empty(), self.bytes.len() as u64);
+            rustix::fs::fallocate(file, flags, 0, length).map_err(std::io::Error::from)?;
+        }
         assert!(self.held.insert(block.index()), "a block came twice");
         self.bytes[offset as usize..][..block.data().len()].copy_from_slice(block.data());
         Ok(self.file.iter().try_for_each(|file| file.write_all_at(block.data(), offset))?)

@@ -194,3 +194,14 @@ fn copies_of_blocks_make_way_though_no_row_has_come() {
         assert!(run.complete().1.bytes == title.bytes);
     });
 }
+
+#[test]
+fn rows_make_way_for_a_sink_that_reserves_its_room_at_its_first_write() {
+    let title = Title::new(40 * SPAN);
+    on_tmpfs(30, |folder| {
+        Run::new(&title, own_storage(folder)).receive(0, title.rows() * 3 / 4);
+        fs::write(folder.join("filler"), vec![1; 16 << 20]).unwrap();
+        let run = Run::new(&title, Memory { reserves_late: true, ..own_storage(folder) });
+        assert!(run.finish().1.bytes == title.bytes);
+    });
+}

@@ -34,7 +34,7 @@ pub(crate) struct Choice {
     channel: Option<ChannelIndex>,
     /// Whether a relay sends every block, to spare the disk.
     is_relayed: bool,
-    /// The rows that each dwell brings, if that channel is a sweep.
+    /// The rows that each dwell brings, if that channel is a sweep for which decodes may wait.
     brings: Option<u32>,
     reception: Reception,
     decodes: Decodes,
@@ -82,7 +82,10 @@ impl Transfer {
         let sweep = self.sweep().filter(|_| !is_relayed && !self.is_by_unicast);
         let chosen = outlook.sweeps.iter().find(|it| self.is_on(it.index));
         let rows = self.ledger.coding.rows(0) + self.ledger.coding.surplus(0);
-        self.choice.brings = sweep.and(chosen).map(|it| it.may_bring.min(rows));
+        // A late decode waits for the sweep to end, so none may be held without one, or against a wanted range.
+        let may_hold = wanted.has_line() && (wanted.is_owed_any() || !wanted.lacks_any());
+        self.choice.brings =
+            sweep.and(chosen).filter(|_| may_hold).map(|it| it.may_bring.min(rows));
         let sweep_bps = sweep.map(|it| (it.full_bps(&self.layout) * self.tunnel_overhead()) as u64);
         Allowed {
             multicast: allowed.multicast && !is_relayed,

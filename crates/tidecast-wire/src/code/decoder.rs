@@ -80,6 +80,8 @@ impl Decoder {
         };
         let room = self.coding.rows(0) as usize + changed.len() + MOST_SURPLUS;
         if self.columns.room() < room {
+            // There may be no memory for both the old and the new.
+            self.columns = Columns::new(size, 1);
             self.columns = Columns::new(size, room);
         }
         self.generation = generation;
