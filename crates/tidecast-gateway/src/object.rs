@@ -228,7 +228,7 @@ impl Object {
         let path = folder.join(FILE);
         let mut has_waited = false;
         while !self.is_stopped.load(Ordering::Relaxed) {
-            let opened = FileSink::new(&path)
+            let opened = FileSink::in_own_folder(&path)
                 .map(FileSink::checking_only_when_read)
                 .map_err(SinkError::from)
                 .and_then(|mut sink| sink.open(&self.layout).map(|_| sink));

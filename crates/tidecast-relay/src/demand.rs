@@ -14,7 +14,7 @@ pub(crate) struct Demand {
     /// How many consoles below the relay's link need each object by unicast.
     consoles: HashMap<Layout, u64>,
     /// By title number, the last ranking in which it was needed, or 0.
-    last_needed: HashMap<u32, u64>,
+    last_needed: HashMap<u32, (Layout, u64)>,
     rankings: u64,
     newest: Option<u32>,
 }
@@ -40,18 +40,20 @@ impl Demand {
         }
         self.rankings += 1;
         let last_needed = |title: &ListedTitle| {
+            let (was, before) = *self.last_needed.get(&title.number).unwrap_or(&(title.layout, 0));
             let is_needed = title.is_unreleased
+                // It has taken the number of a publish that was lost, and so is new too.
+                || was != title.layout
                 || Some(title.number) > self.newest
                 || is_first && is_stored(title)
                 || self.claim_to_room(&title.layout, is_stored(title)) > 0;
-            let before = self.last_needed.get(&title.number).copied().unwrap_or(0);
-            (title.number, if is_needed { self.rankings } else { before })
+            (title.number, (title.layout, if is_needed { self.rankings } else { before }))
         };
         self.last_needed = titles.iter().map(last_needed).collect();
         self.newest = self.newest.max(titles.iter().map(|title| title.number).max());
         titles.sort_by_cached_key(|title| {
             let claim = self.claim_to_room(&title.layout, is_stored(title));
-            Reverse((claim, self.last_needed[&title.number], title.number))
+            Reverse((claim, self.last_needed[&title.number].1, title.number))
         });
     }
 

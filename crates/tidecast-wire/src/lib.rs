@@ -33,5 +33,6 @@ pub mod sweep;
 pub mod tagged;
 pub mod tesla;
 pub mod time;
+pub mod title_id;
 pub mod token;
 pub mod varint;

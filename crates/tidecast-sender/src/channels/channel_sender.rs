@@ -25,6 +25,7 @@ use crate::base::moment::Moment;
 use crate::links::{EdgeLoads, LinkReview};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
+use tidecast_wire::title_id::TitleId;
 
 const BEAT: Duration = Duration::from_millis(100);
 /// The least time between heartbeats, and between reviews of who sends what.
@@ -46,7 +47,9 @@ pub struct ChannelSender {
     fitness: Fitness,
     /// The addresses that its channels come from, and what consoles have shown of each.
     sources: Vec<(IpAddr, OwnReach)>,
-    title_states: BTreeMap<u32, TitleState>,
+    title_states: BTreeMap<TitleId, TitleState>,
+    /// The title that each number in a heartbeat stands for, as of the last beat.
+    numbered: BTreeMap<u32, TitleId>,
     links: LinkReview,
     /// Counts the reviews in which a running channel had another sender.
     handovers: u64,
@@ -73,6 +76,7 @@ impl ChannelSender {
             fitness: Fitness::default(),
             sources: sources.iter().map(|source| (*source, OwnReach::default())).collect(),
             title_states: BTreeMap::new(),
+            numbered: BTreeMap::new(),
             handovers: 0,
             has_ranked: false,
             draining: false,
@@ -173,7 +177,8 @@ impl ChannelSender {
             Item::Members { title, .. }
             | Item::Abandoned { title, .. }
             | Item::Sending { title, .. } => {
-                if let Some(title_state) = self.title_states.get_mut(&title) {
+                let id = self.numbered.get(&title);
+                if let Some(title_state) = id.and_then(|id| self.title_states.get_mut(id)) {
                     title_state.hear(now, from, &item);
                 }
             }
@@ -215,7 +220,7 @@ impl ChannelSender {
         let mut demand_items = Vec::new();
         self.gather_demand(now, beat, &mut demand_items);
         let lacks = self.title_states.iter().filter(|(_, title_state)| !title_state.is_sendable());
-        let lacks: Vec<u32> = lacks.map(|(title, _)| *title).take(MAX_LACKING).collect();
+        let lacks: Vec<u32> = lacks.map(|(title, _)| title.number()).take(MAX_LACKING).collect();
         let can_send = moment.lease().is_some()
             && moment.catalogue.edges.contains_key(&self.me)
             && !self.draining
@@ -257,12 +262,11 @@ impl ChannelSender {
     }
 
     fn follow_catalogue(&mut self, moment: Moment<'_>, blocks: &mut dyn Blocks) {
-        for title in moment.catalogue.titles.values() {
-            if title.withdrawn {
-                self.title_states.remove(&title.number);
-                continue;
-            }
-            let title_state = self.title_states.entry(title.number);
+        let served = moment.catalogue.titles.values().filter(|title| !title.withdrawn);
+        self.numbered = served.clone().map(|title| (title.number, title.id())).collect();
+        self.title_states.retain(|id, _| self.numbered.get(&id.number()) == Some(id));
+        for title in served {
+            let title_state = self.title_states.entry(title.id());
             let title_state = title_state.or_insert_with(|| TitleState::new(moment.now, title));
             title_state.precoded = title.plan.channels.is_empty() || blocks.can_send(&title.layout);
         }
@@ -324,7 +328,7 @@ impl ChannelSender {
             let sendable = title_state.is_sendable();
             let candidacy = |edge| match edge == me {
                 true => (ready && sendable).then_some(own_standing),
-                false => peers.standing(edge, title),
+                false => peers.standing(edge, title.number()),
             };
             if peers.is_certain() {
                 let (mut candidates, mut absent) = (Vec::new(), Vec::new());

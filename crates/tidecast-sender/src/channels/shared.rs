@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidecast_wire::catalogue::{LayerIndex, Provider, Title};
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::network_map::NetworkMap;
+use tidecast_wire::title_id::TitleId;
 
 use super::reach::Reach;
 use super::regions::Regions;
@@ -42,10 +43,10 @@ pub struct Limits {
     pub connections: u64,
 }
 
-/// What this edge's consoles want, by title number. Session tables write it and the channel sender reads it.
+/// What this edge's consoles want. Session tables write it and the channel sender reads it.
 #[derive(Default)]
 pub(crate) struct Demand {
-    pub titles: BTreeMap<u32, TitleDemand>,
+    pub titles: BTreeMap<TitleId, TitleDemand>,
     /// Set when a channel gains its first member or another layer here, so that its sender hears at once.
     pub news: bool,
     /// What they have shown of each sender, since the other edges were last told.
@@ -84,7 +85,7 @@ pub(crate) struct FleetView {
     pub is_stuttering: bool,
     pub links: Arc<LinkTable>,
     pub loads: EdgeLoads,
-    pub sources: BTreeMap<u32, Arc<SourceTable>>,
+    pub sources: BTreeMap<TitleId, Arc<SourceTable>>,
     /// Rises when a running channel gets another sender.
     pub handovers: u64,
 }
@@ -166,7 +167,7 @@ impl SharedState {
 
 impl Demand {
     pub fn title(&mut self, title: &Title) -> &mut TitleDemand {
-        self.titles.entry(title.number).or_insert_with(|| TitleDemand {
+        self.titles.entry(title.id()).or_insert_with(|| TitleDemand {
             members: vec![Tally::default(); title.plan.channels.len()],
             ..TitleDemand::default()
         })

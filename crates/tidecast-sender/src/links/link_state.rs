@@ -23,7 +23,7 @@ use super::queue::{Class, UnicastQueue};
 use super::room::Room;
 use super::slow_start::SlowStart;
 use super::status::LinkStatus;
-use super::title_cost::TitleCost;
+use super::title_cost::{CostKey, TitleCost};
 use super::usage::{LinkUsage, TitleUsage};
 use super::witnesses::{Evidence, Witness, Witnesses};
 use crate::base::tuning::{BURST, BUSY_REVIEW, EVEN_SHARE, HOLD, IDLE_REVIEW, MINORITY_SHARE};
@@ -43,7 +43,7 @@ pub(super) struct LinkState {
     others: BTreeMap<EdgeId, (Time, LinkUsage)>,
     total: LinkUsage,
     /// By title number, for this edge's consoles or any other's.
-    titles: BTreeMap<u32, LinkTitle>,
+    titles: BTreeMap<CostKey, LinkTitle>,
     multicast_bps: u64,
     /// The room for all the edges' unicast, and the queue for this edge's part of it.
     unicast_bps: u64,
@@ -196,7 +196,7 @@ impl LinkState {
 
     /// By title number, how many of all the edges' consoles take that title by unicast.
     pub fn titles_by_unicast(&self) -> impl Iterator<Item = (u32, u32)> {
-        self.titles.iter().map(|(number, title)| (*number, title.demand().usage.by_unicast))
+        self.titles.iter().map(|((number, _), title)| (*number, title.demand().usage.by_unicast))
     }
 
     /// Whether another edge has consoles below it too.
@@ -229,7 +229,7 @@ impl LinkState {
         self.told_bps = [self.own.demand_bps, self.told_bps[0]];
         self.follow_jam(now - then);
         self.divide(now);
-        let titles = self.titles.iter_mut().filter_map(|(number, title)| {
+        let titles = self.titles.iter_mut().filter_map(|((number, _), title)| {
             let has_consoles = title.has_consoles();
             let was_told = mem::replace(&mut title.is_told, has_consoles);
             (was_told || title.is_told).then(|| (*number, title.own()))
@@ -334,7 +334,7 @@ impl LinkState {
     }
 
     fn title(&mut self, cost: &Arc<TitleCost>) -> &mut LinkTitle {
-        self.titles.entry(cost.number).or_insert_with(|| LinkTitle::new(cost.clone()))
+        self.titles.entry(cost.key).or_insert_with(|| LinkTitle::new(cost.clone()))
     }
 
     fn forget(&mut self, now: Time) {

@@ -62,7 +62,7 @@ pub(crate) struct LinkReview {
     table: Arc<LinkTable>,
     /// The link at which the next round starts.
     next: LinkIndex,
-    /// By title number.
+    /// The title that each number in a heartbeat stands for, as of the last run.
     titles: BTreeMap<u32, Arc<Title>>,
 }
 
@@ -149,8 +149,10 @@ impl LinkReview {
         if let Some(map) = catalogue.network.as_ref().filter(|map| map.digest() != current) {
             self.table = Arc::new(LinkTable::new(map.clone()));
         }
-        if self.titles.len() != catalogue.titles.len() {
-            let titles = catalogue.titles.values();
+        let titles = catalogue.titles.values();
+        let is_known =
+            |it: &Arc<Title>| self.titles.get(&it.number).map(|it| it.id()) == Some(it.id());
+        if self.titles.len() != titles.len() || !titles.clone().all(is_known) {
             self.titles = titles.map(|title| (title.number, title.clone())).collect();
         }
     }

@@ -16,7 +16,7 @@ use super::home::Homes;
 use super::link_state::LinkState;
 use super::outcomes::Outcomes;
 use super::status::LinkStatus;
-use super::title_cost::TitleCost;
+use super::title_cost::{CostKey, TitleCost};
 use crate::base::lock::lock;
 use crate::census::Census;
 
@@ -33,8 +33,7 @@ pub(crate) struct LinkTable {
     /// How often each link has had [news](LinkState::take_news). Every console is looked at twice a
     /// second, and this spares it the locks, which for the upper links all threads would contend for.
     versions: Vec<AtomicU32>,
-    /// By title number.
-    costs: Mutex<BTreeMap<u32, Arc<TitleCost>>>,
+    costs: Mutex<BTreeMap<CostKey, Arc<TitleCost>>>,
 }
 
 /// Leads to the links of the map that an edge is using.
@@ -144,11 +143,13 @@ impl LinkTable {
 
     pub(super) fn cost_of(&self, title: &Title, stack: Stack) -> Arc<TitleCost> {
         let number = title.number | if stack == Stack::AddedIpv6 { ADDED_IPV6 } else { 0 };
-        let mut costs = lock(&self.costs);
-        costs
-            .entry(number)
-            .or_insert_with(|| TitleCost::new(number, &title.plan, &title.layout).into())
-            .clone()
+        let key = (number, Some(title.id()));
+        let make = || {
+            let mut cost = TitleCost::new(number, &title.plan, &title.layout);
+            cost.key = key;
+            cost.into()
+        };
+        lock(&self.costs).entry(key).or_insert_with(make).clone()
     }
 
     /// Forgets the titles that no link has any more.

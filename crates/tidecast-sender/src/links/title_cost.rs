@@ -5,15 +5,19 @@ use std::sync::{Arc, OnceLock};
 use tidecast_wire::catalogue::{LayerIndex, Plan};
 use tidecast_wire::layer_set::LayerSet;
 use tidecast_wire::layout::Layout;
+use tidecast_wire::title_id::TitleId;
 
 use super::claims::{Claims, bucket, rate};
 use super::extras::Extras;
 use super::ladder::Rung;
 use super::usage::TitleUsage;
 
+/// A title on one stack, after the number that heartbeats give it. One that is only planned has no ID.
+pub(super) type CostKey = (u32, Option<TitleId>);
+
 /// What a title's layers cost a link.
 pub struct TitleCost {
-    pub(super) number: u32,
+    pub(super) key: CostKey,
     /// Element `n` is the rate of the first `n` layers of a channel.
     first_bps: Vec<f64>,
     /// How many layers there are but for the spare.
@@ -37,7 +41,7 @@ impl TitleCost {
     ) -> Self {
         let mut first_bps = vec![0.0];
         rates.for_each(|bps| first_bps.push(first_bps[first_bps.len() - 1] + bps as f64));
-        Self { number, first_bps, ordinary, ladder: OnceLock::new(), extras }
+        Self { key: (number, None), first_bps, ordinary, ladder: OnceLock::new(), extras }
     }
 
     /// How many layers a channel has.

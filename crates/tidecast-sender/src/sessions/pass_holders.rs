@@ -9,14 +9,15 @@ use tidecast_wire::catalogue::{LayerIndex, Title};
 use tidecast_wire::ids::ChannelIndex;
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
+use tidecast_wire::title_id::TitleId;
 
 use crate::base::tuning::{PASS_COST, PASS_PACERS};
 use crate::channels::shared::SharedState;
 
 /// It does not grow with their number.
 pub(super) struct PassHolders {
-    /// Until when some holder may use so many layers of a channel, by its title's number.
-    wanted: BTreeMap<(u32, ChannelIndex, LayerIndex), (Arc<Title>, Time)>,
+    /// Until when some holder may use so many layers of a channel.
+    wanted: BTreeMap<(TitleId, ChannelIndex, LayerIndex), (Arc<Title>, Time)>,
     pacers: Vec<Pacer>,
     /// Makes passes that share a pacer here unlikely to share one at another edge.
     salt: u64,
@@ -43,7 +44,7 @@ impl PassHolders {
         until: Time,
         shared: &SharedState,
     ) {
-        let (_, end) = self.wanted.entry((title.number, channel, layers)).or_insert_with(|| {
+        let (_, end) = self.wanted.entry((title.id(), channel, layers)).or_insert_with(|| {
             let mut demand = shared.demand();
             demand.title(title).receivers += 1;
             demand.move_member((title, channel), None, Some(layers));

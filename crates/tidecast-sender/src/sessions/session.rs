@@ -177,6 +177,10 @@ impl Session {
     pub fn standing(&mut self, context: Context<'_>, time: TimeOfDay) -> Result<(), Refusal> {
         let title = standing(context.moment, context.fleet_view, &self.identity)?;
         self.identity.check(context.moment.catalogue, time)?;
+        // The fleet has lost the publish that was offered. A new hello gets what the name stands for now.
+        if title.id() != self.grants.title().id() {
+            return Err(Refusal::Filling);
+        }
         if title.release_at != self.release_at {
             released(title, &self.identity, time.earliest)?;
             self.release_at = title.release_at;
@@ -205,7 +209,7 @@ impl Session {
 
     /// Tells the console of changes in its channels' sources that are this urgent at least.
     pub fn follow_sources(&mut self, fleet_view: &FleetView, least: Urgency, tell: Tell<'_>) {
-        if let Some(sources) = fleet_view.sources.get(&self.grants.title().number) {
+        if let Some(sources) = fleet_view.sources.get(&self.grants.title().id()) {
             self.grants.follow_sources((sources, self.stack), least, tell);
         }
     }

@@ -18,6 +18,7 @@ use tidecast_wire::processor::prefetch;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::relay::RelayRequest;
 use tidecast_wire::time::Time;
+use tidecast_wire::title_id::TitleId;
 
 use super::admission::{edges, in_service, may_be_stale, released, standing};
 use super::connections::{Connections, SessionId, Tell};
@@ -49,8 +50,7 @@ pub struct SessionTable {
     entries: Vec<Option<Entry>>,
     /// One for each entry.
     lulls: Vec<Lull>,
-    /// By title number.
-    keyrings: BTreeMap<u32, Arc<Keyring>>,
+    keyrings: BTreeMap<TitleId, Arc<Keyring>>,
     key_slots: KeySlots,
     passes: PassHolders,
     turns: Turns,
@@ -436,7 +436,7 @@ impl SessionTable {
     ) -> Result<&'a Arc<Title>, Refusal> {
         let title = standing(moment, &self.fleet_view, identity)?;
         released(title, identity, connections.time_of_day().earliest)?;
-        if self.fleet_view.sources.contains_key(&title.number) && blocks.holds(&title.layout) {
+        if self.fleet_view.sources.contains_key(&title.id()) && blocks.holds(&title.layout) {
             Ok(title)
         } else if self.shared.stats.faults.is_lost(&identity.name) {
             Err(Refusal::Lost)
@@ -462,7 +462,7 @@ impl SessionTable {
     }
 
     fn keyring(&mut self, title: &Arc<Title>) -> &Arc<Keyring> {
-        self.keyrings.entry(title.number).or_insert_with(|| Keyring::new(title).into())
+        self.keyrings.entry(title.id()).or_insert_with(|| Keyring::new(title).into())
     }
 
     /// Gives a console a turn, if it has fetches.

@@ -8,6 +8,7 @@ mod handover;
 mod key_passes;
 mod key_slots;
 mod links;
+mod lost_tail;
 mod out_of_cpu;
 mod pacing;
 mod reach;
@@ -94,15 +95,7 @@ impl Edge {
             heartbeats: Vec::new(),
             stats,
             shared,
-            store: Store {
-                blocks: prove_all(&layout, &object).unwrap().into_iter().map(Arc::new).collect(),
-                hashes: HashList::of(&layout, &object).unwrap().into(),
-                precoded: Precoded::of(&layout, &object),
-                is_precoded: true,
-                rotten_rows: 0,
-                waiting: None,
-                cached_bytes: 0,
-            },
+            store: Store::of(&layout, &object),
             output: Recorder::default(),
         }
     }
@@ -160,6 +153,18 @@ struct Store {
 type Waiting = Box<dyn FnOnce() -> Option<BlockIndex>>;
 
 impl Store {
+    fn of(layout: &Layout, object: &[u8]) -> Self {
+        Self {
+            blocks: prove_all(layout, object).unwrap().into_iter().map(Arc::new).collect(),
+            hashes: HashList::of(layout, object).unwrap().into(),
+            precoded: Precoded::of(layout, object),
+            is_precoded: true,
+            rotten_rows: 0,
+            waiting: None,
+            cached_bytes: 0,
+        }
+    }
+
     fn hang(&mut self) {
         self.waiting = Some(Vec::new());
     }

@@ -26,7 +26,7 @@ impl LinkState {
         };
         if self.room.is_cut(now) {
             let titles = self.demands();
-            let own = titles.iter().find(|it| it.cost.number == cost.number);
+            let own = titles.iter().find(|it| it.cost.key == cost.key);
             let added = layers.without(own.map_or(LayerSet::NONE, |it| it.claims.held(0)));
             let held_bps: f64 = titles.iter().map(Demand::held_bps).sum();
             let offered_bps = held_bps + self.unicast_load_bps() + cost.rate(added);

@@ -38,7 +38,7 @@ impl Session {
             Message::Draft(Frame::State(state)) => self.grants.note_state(&state, shared),
             Message::Draft(Frame::Limits(limits)) => self.grants.note_limits(&limits),
             Message::Draft(Frame::Ack(ack)) => {
-                if let Some(sources) = fleet_view.sources.get(&self.grants.title().number) {
+                if let Some(sources) = fleet_view.sources.get(&self.grants.title().id()) {
                     let place = (&**sources, self.stack, self.attachment.link_name());
                     self.grants.note_heard(now, ack.channel, place, shared);
                 }
@@ -106,7 +106,7 @@ impl Session {
         let is_open = self.attachment.opening()[usize::from(channel)] > 0;
         let granted = is_open
             && self.joins.try_spend(moment.now, JOIN_COST, BURST)
-            && fleet_view.sources.get(&title.number).is_some_and(|sources| {
+            && fleet_view.sources.get(&title.id()).is_some_and(|sources| {
                 self.grants.grant((channel, sources.of(channel, self.stack)), moment, shared, tell)
             });
         if granted {
@@ -141,7 +141,7 @@ impl Session {
             counted.report((&measured, &layout), (by_channels, by_unicast), by_relay > 0, open_bps);
         }
         if measured.silent
-            && let Some(sources) = fleet_view.sources.get(&self.grants.title().number)
+            && let Some(sources) = fleet_view.sources.get(&self.grants.title().id())
         {
             let place = (&**sources, self.stack, self.attachment.link_name());
             self.grants.note_silence(moment.now, place, shared);

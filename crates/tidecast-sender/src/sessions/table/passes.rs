@@ -42,7 +42,7 @@ impl SessionTable {
 
         let (mut messages, keyring) = (Vec::new(), self.keyring(title).clone());
         let tell: Tell<'_> = &mut |message| message.encode(&mut messages);
-        let sources = self.fleet_view.sources.get(&title.number)?.of(channel, stack);
+        let sources = self.fleet_view.sources.get(&title.id())?.of(channel, stack);
         match has {
             Some(_) => tell_sources(channel, sources, tell),
             None if sources.is_empty() || open_layers == 0 => return None,
