@@ -12,4 +12,4 @@
 
 **Cost.** Wider damage on a full disk needs `--in-place`. The old file is read once before the refusal. On a hung disk, `get` needs a second Ctrl-C, or a kill with `--in-place`.
 
-**Test.** `an_atomic_update_changes_one_sector_or_nothing`. The wait after Ctrl-C was shown only on the real program, with a slow drive.
+**Test.** `an_atomic_update_changes_one_sector_or_nothing` and `a_cancelled_job_is_awaited_however_long_its_writes_take`.

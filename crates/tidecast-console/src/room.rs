@@ -96,6 +96,19 @@ pub(crate) fn settle(file: &File) {
     let _leaves_the_count_low = rustix::fs::syncfs(file);
 }
 
+/// Whether this process has another file open for writing on the disk of `file`, besides its standard streams.
+pub(crate) fn is_writing_beside(file: &File) -> bool {
+    let (Ok(own), Ok(open)) = (file.metadata(), std::fs::read_dir("/proc/self/fd")) else {
+        return false;
+    };
+    open.flatten().any(|link| {
+        // The link's own mode says how the file was opened.
+        !matches!(link.file_name().to_str(), Some("1" | "2"))
+            && link.metadata().is_ok_and(|it| it.mode() & 0o200 != 0)
+            && link.path().metadata().is_ok_and(|it| it.dev() == own.dev() && it.ino() != own.ino())
+    })
+}
+
 /// `None` if there is no hard limit.
 #[allow(unsafe_code, reason = "no library wraps this call")]
 fn quota_left(file: &File, kind: libc::c_int, id: u32) -> Option<u64> {

@@ -407,13 +407,7 @@ impl Storage {
         };
         // A sink with a span writer may have had other writes.
         let scratch = self.scratch.as_ref().filter(|_| is_full && self.writer.is_none());
-        let (in_all, mut has_dropped) = (self.missing_bytes.load(Relaxed), false);
-        while let Some(scratch) = scratch
-            && scratch.make_way(&Need { now: in_all, in_all, decoded: None })?
-        {
-            has_dropped = true;
-        }
-        Ok(has_dropped)
+        scratch.map_or(Ok(false), |it| it.make_way_for_all(self.missing_bytes.load(Relaxed)))
     }
 
     fn note_held(&mut self, index: BlockIndex) -> Result<(), SinkError> {

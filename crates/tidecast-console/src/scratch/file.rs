@@ -304,6 +304,20 @@ impl Scratch for ScratchFile {
         }
         if self.has_disk_to_itself.load(Relaxed) { Ok(false) } else { self.give_way(need) }
     }
+
+    fn make_way_for_all(&self, missing_bytes: u64) -> io::Result<bool> {
+        let (file, mut has_dropped) = (self.rows.file(), false);
+        let free = file.free_bytes()?;
+        // A sink does not say which disk is full, and rows must not go for the sake of another.
+        let is_to_blame = !self.has_disk_to_itself.load(Relaxed)
+            && free < missing_bytes.saturating_add(MARGIN)
+            && (free < MARGIN || room::is_writing_beside(file.file()));
+        while is_to_blame && self.drop_emptiest()? {
+            has_dropped = true;
+        }
+        has_dropped.then(|| room::settle(file.file()));
+        Ok(has_dropped)
+    }
 }
 
 #[cfg(test)]

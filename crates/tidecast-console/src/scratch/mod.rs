@@ -160,4 +160,11 @@ pub trait Scratch: Send + Sync {
         let _ = need;
         Ok(false)
     }
+
+    /// Says that the sink's first write has found its disk full, perhaps as it reserved so many bytes. It drops
+    /// its rows if they are to blame, and returns whether it did.
+    fn make_way_for_all(&self, missing_bytes: u64) -> io::Result<bool> {
+        let _ = missing_bytes;
+        Ok(false)
+    }
 }

@@ -52,6 +52,10 @@ impl Disk {
 
     /// The same wherever it has them, if anywhere. The page cache keeps them, as after a write that failed.
     pub fn lose(&self, bytes: &[u8]) -> bool {
+        // This empties the journal, which would not be replayed with damage in it.
+        for step in ["--freeze", "--unfreeze"] {
+            system(&format!("fsfreeze {step} {}", self.root().display()));
+        }
         let image = self.0.path().join("image");
         let offsets = Vec::from_iter(memchr::memmem::find_iter(&fs::read(&image).unwrap(), bytes));
         offsets.iter().for_each(|at| crate::harness::overwrite(image.clone(), *at as u64, b"rot"));

@@ -55,7 +55,6 @@ fn a_lost_write_is_found_where_direct_reads_come_from_the_cache() {
         sink.open(&title.layout).unwrap();
         let (first, rest) = title.blocks().split_first().unwrap();
         sink.write(0, first).unwrap();
-        disk.sync();
         assert!(disk.lose(&title.bytes[..32]));
         rest.iter().for_each(|block| sink.write(0, block).unwrap());
         assert!(!sink.confirm().unwrap());
@@ -108,7 +107,6 @@ impl Meddler<'_> {
             2 => replace(self.new),
             kind => {
                 (kind == 3).then(|| replace(self.new));
-                self.disk.sync();
                 self.disk.lose(lost);
             }
         }

@@ -353,3 +353,20 @@ fn describe(progress: &Progress, refusal: Option<Refusal>, wait: Option<Wait>) -
         (None, _, channels) => format!("on {}", counted(channels as u64, "layer")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cancelled_job_is_awaited_however_long_its_writes_take() {
+        let (tell, news) = mpsc::channel();
+        let job = thread::spawn(move || {
+            thread::sleep(LAST_WRITES + 5 * TICK);
+            tell.send(News::Started).is_ok()
+        });
+        await_end(&news, true);
+        drop(news);
+        assert!(job.join().unwrap());
+    }
+}

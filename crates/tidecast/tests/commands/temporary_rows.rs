@@ -114,6 +114,9 @@ fn a_titles_own_rows_block_its_reservation_only_until_the_application_discards_t
         let layout = download_of(&work, &name).look_up(&mut drop).unwrap();
         for takes_room in [TakesRoom::InOpen, TakesRoom::AtTheFirstWrite] {
             with_rows_of(layout, || {
+                if can_fit && takes_room == TakesRoom::AtTheFirstWrite {
+                    return assert!(fits(&work, mebibytes, takes_room));
+                }
                 assert!(!fits(&work, mebibytes, takes_room), "{takes_room:?}");
                 let rows = paused(scratch_folder()).unwrap().remove(0);
                 assert!(rows.hash == layout.object() && rows.disk_bytes >= 4 << 20, "{rows:?}");
@@ -122,6 +125,17 @@ fn a_titles_own_rows_block_its_reservation_only_until_the_application_discards_t
             });
         }
     }
+}
+
+#[test]
+fn a_check_of_a_finished_file_spares_another_downloads_rows() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("game", 8 << 20);
+    with_rows_of(download_of(&work, "game").look_up(&mut drop).unwrap(), || {
+        let mut sink = tidecast_console::FileSink::new(work.path("game")).unwrap();
+        download_of(&work, "game").run(&mut sink, &mut drop).unwrap();
+        assert_eq!(paused(scratch_folder()).unwrap().len(), 1);
+    });
 }
 
 #[test]
