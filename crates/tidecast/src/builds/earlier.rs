@@ -225,6 +225,12 @@ impl<'a> Shelf<'a> {
         Ok(Some(if title.name == *name { Own::Index(index) } else { Own::Preview(index) }))
     }
 
+    /// The preview that a preload has already. It may name patches that its index lacks.
+    pub fn preview(&self, name: &Name) -> Result<Option<Index>> {
+        let title = name.preview().and_then(|preview| self.committed(&preview));
+        title.map_or(Ok(None), |title| self.index(title))
+    }
+
     pub fn committed(&self, name: &Name) -> Option<&TitleStatus> {
         let at = self.committed.binary_search_by(|title| title.name.cmp(name));
         at.ok().map(|at| &self.committed[at])

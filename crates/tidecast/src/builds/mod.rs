@@ -149,9 +149,10 @@ impl Publisher<'_> {
             Some(Own::Preview(preview)) => release.index_for(&preview),
             Some(Own::OnlyHash) | None => release.index(),
         };
+        let preview = shelf.preview(self.name)?.unwrap_or_else(|| index.preview());
         let check = || self.check_unchanged(&build);
         check()?;
-        let upload = || self.upload((&release, &index), choices, spool.path(), check);
+        let upload = || self.upload((&release, &index, &preview), choices, spool.path(), check);
         let published = (!choices.dry_run).then(upload).transpose()?;
         if let Some(title) = published.as_ref().map(|published| &published.title)
             && self.holds(choices)

@@ -19,7 +19,7 @@ impl Publisher<'_> {
     /// `last_check` comes before the step that binds the name.
     pub(super) fn upload(
         &self,
-        (release, index): (&Release, &Index),
+        (release, index, keyless): (&Release, &Index, &Index),
         choices: &FolderOptions,
         spool: &Path,
         last_check: impl Fn() -> Result<()>,
@@ -53,7 +53,7 @@ impl Publisher<'_> {
         };
         // The preview comes first, since it is what keeps the index from relays.
         if let Some(name) = &preview {
-            check_taken(put_index(&index.preview(), name, None)?)?;
+            check_taken(put_index(keyless, name, None)?)?;
         }
         let published = put_index(index, self.name, release_at)?;
         let published = parts::follow(self.client, self.name, published)?;
