@@ -3,11 +3,16 @@
 use std::fmt;
 
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
 
-use crate::store::{Answer, Created, Error, Store};
+use crate::server_time::ByServerTime;
+use crate::store::{Answer, Created, Error, Store, is_key};
+
+/// The most parts of a listing that are asked for at once.
+const PARTS_AT_ONCE: usize = 128;
 
 /// A store in a bucket. Its credentials need no right to delete.
 pub struct Bucket {
@@ -24,6 +29,8 @@ impl Bucket {
         if settings.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
             return Err(Error::of(&address, "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"));
         }
+        let secret = settings.get_config_value(&AmazonS3ConfigKey::SecretAccessKey);
+        let settings = settings.with_http_connector(ByServerTime(secret.unwrap_or_default()));
         // Callers try again themselves, and must hear the cause before their deadline.
         let retry = RetryConfig { max_retries: 1, ..RetryConfig::default() };
         let client =
@@ -33,6 +40,30 @@ impl Bucket {
             prefix: Path::parse(prefix).map_err(|cause| Error::of(&address, cause))?,
             address,
         })
+    }
+
+    /// The names directly under a folder that come after one key, up to another.
+    async fn list_part(
+        &self,
+        folder: &Path,
+        after: Option<&Path>,
+        up_to: Option<&Path>,
+    ) -> Result<Vec<String>, Error> {
+        let mut objects = match after {
+            Some(after) => self.client.list_with_offset(Some(folder), after),
+            None => self.client.list(Some(folder)),
+        };
+        let mut names = Vec::new();
+        while let Some(object) = objects.try_next().await.map_err(|cause| Error::of(self, cause))?
+            && up_to.is_none_or(|last| object.location <= *last)
+        {
+            // Many tools leave an empty object that is named as the folder itself.
+            let is_within = object.location.parts().count() == folder.parts().count() + 1;
+            names.extend(
+                object.location.filename().filter(|it| is_within && is_key(it)).map(String::from),
+            );
+        }
+        Ok(names)
     }
 
     fn path(&self, key: &str) -> Path {
@@ -69,12 +100,18 @@ impl Store for Bucket {
     }
 
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>> {
+        self.list_in_parts(folder, Vec::new())
+    }
+
+    fn list_in_parts<'a>(&'a self, folder: &'a str, ends: Vec<String>) -> Answer<'a, Vec<String>> {
         Box::pin(async move {
-            let listed = self.client.list_with_delimiter(Some(&self.path(folder))).await;
-            let objects = listed.map_err(|cause| Error::of(self, cause))?.objects;
-            let names = objects.iter().filter_map(|object| object.location.filename());
-            let mut names = Vec::from_iter(names.map(str::to_owned));
+            let ends = Vec::from_iter(ends.iter().map(|end| self.path(&format!("{folder}/{end}"))));
+            let folder = self.path(folder);
+            let part = |nth: usize| self.list_part(&folder, ends[..nth].last(), ends.get(nth));
+            let parts = stream::iter(Vec::from_iter((0..=ends.len()).map(part)));
+            let mut names = parts.buffered(PARTS_AT_ONCE).try_concat().await?;
             names.sort();
+            names.dedup();
             Ok(names)
         })
     }

@@ -1,11 +1,13 @@
 //! The store that `tidecast archive` serves, as its callers see it.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use std::{fmt, io};
 
 use bytes::Bytes;
 use rustls::ClientConfig;
 use serde::de::DeserializeOwned;
+use socket2::{SockRef, TcpKeepalive};
 use tidecast_trust::{ARCHIVE_SERVER_NAME, EdgeAddress};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
@@ -15,6 +17,9 @@ use crate::protocol::{ALPN, Call, IDLE, Verb, receive, send};
 use crate::store::{Answer, Created, Error, Store};
 
 type Connection = tokio_rustls::client::TlsStream<TcpStream>;
+
+/// A server whose machine restarts under a call sends nothing until it is probed.
+const PROBE_EVERY: Duration = Duration::from_secs(2);
 
 /// Who calls the server.
 pub struct Caller {
@@ -64,6 +69,8 @@ impl Client {
     async fn connect(&self) -> io::Result<Connection> {
         let socket = TcpStream::connect(self.address.to_string()).await?;
         socket.set_nodelay(true)?;
+        let probes = TcpKeepalive::new().with_time(PROBE_EVERY).with_interval(PROBE_EVERY);
+        SockRef::from(&socket).set_tcp_keepalive(&probes)?;
         let name = ARCHIVE_SERVER_NAME.try_into().expect("a word is a DNS name");
         TlsConnector::from(Arc::new(self.caller.tls.clone())).connect(name, socket).await
     }

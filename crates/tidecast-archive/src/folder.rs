@@ -5,32 +5,33 @@
 
 use std::{
     fmt,
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
-    os::unix::fs::PermissionsExt,
+    fs::{self, File, Metadata},
+    io::{self, ErrorKind, Read, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
-use tokio::sync::Semaphore;
+use rustix::fs::{AtFlags, Mode, NFS_SUPER_MAGIC, OFlags, fstatfs, linkat, open, openat, unlinkat};
+use rustix::io::Errno;
+use rustix::process::{getegid, geteuid};
 
 use crate::store::{Answer, Created, Error, Store, is_key};
-
-/// A mount that hangs keeps each calling thread, so only this many calls run at once.
-const MAX_CALLS: usize = 8;
+use crate::threads::Threads;
 
 /// A store in a folder. The folder must exist, so that a missing mount is an error.
 #[derive(Clone, Debug)]
 pub struct Folder {
     root: Arc<Path>,
-    calls: Arc<Semaphore>,
+    threads: Arc<Threads>,
 }
 
 impl Folder {
     /// The store in `root`. Nothing is read or made yet.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into().into(), calls: Arc::new(Semaphore::new(MAX_CALLS)) }
+        Self { root: root.into().into(), threads: Threads::new().into() }
     }
 
     /// Makes the folder, durably, unless it exists.
@@ -52,13 +53,8 @@ impl Folder {
             if !is_key(key) {
                 return Err(Error::of(self, format_args!("{key:?} is not a key")));
             }
-            let turn = self.calls.clone().acquire_owned().await;
             let (root, path) = (self.root.clone(), self.root.join(key));
-            let done = tokio::task::spawn_blocking(move || {
-                let _turn = turn;
-                work(&root, &path)
-            });
-            let outcome = done.await.unwrap_or_else(|error| Err(error.into()));
+            let outcome = self.threads.clone().run(move || work(&root, &path)).await;
             outcome.map_err(|cause| Error::of(self, cause))
         })
     }
@@ -77,11 +73,14 @@ impl Store for Folder {
 
     fn get<'a>(&'a self, key: &'a str) -> Answer<'a, Option<Bytes>> {
         self.call(key, |root, path| {
-            let Some(bytes) = found(root, fs::read(path))? else {
+            let Some(mut file) = found(root, File::open(path))? else {
                 return Ok(None);
             };
+            // An object never grows, so this spares the read that would find its end.
+            let mut bytes = vec![0; file.metadata()?.len() as usize];
+            file.read_exact(&mut bytes)?;
             // The writer may have died between its link and its sync.
-            sync_folders(root, path)?;
+            sync_folders(root, path, &file)?;
             Ok(Some(bytes.into()))
         })
     }
@@ -100,32 +99,60 @@ impl Store for Folder {
             Ok(names)
         })
     }
+
+    fn slowness(&self) -> Duration {
+        self.threads.last_took()
+    }
 }
 
+/// On a network, each part of each path costs a round trip, so the path is walked only once.
 fn create(root: &Path, path: &Path, bytes: &[u8]) -> io::Result<Created> {
-    // Edges and operators may be different users, so all is as open as the root, and no more.
-    let mode = fs::metadata(root)?.permissions().mode();
-    let folders: Vec<_> = folders(root, path).collect();
-    for folder in folders.iter().rev().skip(1) {
-        match fs::create_dir(folder) {
-            Ok(()) => fs::set_permissions(folder, PermissionsExt::from_mode(mode))?,
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            Err(error) => return Err(error),
+    let (model, name) = (fs::metadata(root)?, path.file_name().expect("a key has a last part"));
+    let folder = open_folder(root, path.parent().expect("it is within the root"), &model)?;
+    let draft = format!(".tmp{:016x}", rand::random::<u64>());
+    let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+    let mut file = File::from(openat(&folder, &draft, flags, Mode::RUSR | Mode::WUSR)?);
+    let linked = (|| {
+        file.write_all(bytes)?;
+        make_like(&file, &model, 0o444)?;
+        file.sync_all()?;
+        let created = match linkat(&folder, &draft, &folder, name, AtFlags::empty()) {
+            Err(Errno::EXIST) => Created::Exists,
+            other => other.map(|()| Created::New)?,
+        };
+        sync_folders(root, path, &file).map(|()| created)
+    })();
+    drop(file);
+    unlinkat(&folder, &draft, AtFlags::empty()).ok();
+    linked
+}
+
+/// Opens a folder within the root, and makes it if it is missing.
+fn open_folder(root: &Path, folder: &Path, model: &Metadata) -> io::Result<File> {
+    let opened = || open(folder, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+    match (opened(), folder.parent()) {
+        (Err(Errno::NOENT), Some(parent)) if folder != root => open_folder(root, parent, model)?,
+        (other, _) => return Ok(other?.into()),
+    };
+    match fs::create_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+        made => {
+            made?;
+            let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            make_like(&open(folder, flags, Mode::empty())?.into(), model, u32::MAX)?;
         }
     }
-    let mut draft = tempfile::NamedTempFile::new_in(folders[0])?;
-    draft.write_all(bytes)?;
-    let file = draft.as_file();
-    file.set_permissions(PermissionsExt::from_mode(mode & 0o444))?;
-    file.sync_all()?;
-    let created = match fs::hard_link(&draft, path) {
-        Ok(()) => Created::New,
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Created::Exists,
-        Err(error) => return Err(error),
-    };
-    drop(draft);
-    sync_folders(root, path)?;
-    Ok(created)
+    Ok(opened()?.into())
+}
+
+/// Edges and operators may be different users, so all has the root's owner, and is as open as the root and no more.
+fn make_like(file: &File, root: &Metadata, mask: u32) -> io::Result<()> {
+    // Only the superuser can give a file away, and not on every file system.
+    let owner = geteuid().is_root().then(|| root.uid());
+    if root.uid() != geteuid().as_raw() || root.gid() != getegid().as_raw() {
+        fchown(file, owner, Some(root.gid())).ok();
+    }
+    file.set_permissions(PermissionsExt::from_mode(root.mode() & mask))
 }
 
 /// Tells a missing object from a missing store.
@@ -142,6 +169,10 @@ fn folders<'a>(root: &'a Path, path: &'a Path) -> impl Iterator<Item = &'a Path>
     above.take_while(move |folder| folder.starts_with(root))
 }
 
-fn sync_folders(root: &Path, path: &Path) -> io::Result<()> {
+fn sync_folders(root: &Path, path: &Path, file: &File) -> io::Result<()> {
+    // An NFS server syncs each change to a folder before it answers.
+    if fstatfs(file).is_ok_and(|system| system.f_type == NFS_SUPER_MAGIC) {
+        return Ok(());
+    }
     folders(root, path).try_for_each(|folder| File::open(folder)?.sync_all())
 }

@@ -7,15 +7,19 @@
 mod bucket;
 mod client;
 mod folder;
+mod location;
 mod open;
 mod probe;
 mod protocol;
 mod server;
+mod server_time;
 mod store;
+mod threads;
 
 pub use bucket::Bucket;
 pub use folder::Folder;
-pub use open::{for_admin, for_edge};
+pub use location::Location;
+pub use open::{for_admin, for_admin_at, for_edge};
 pub use probe::probe;
 pub use server::serve;
 pub use store::{Answer, Created, Error, MAX_OBJECT, Store};

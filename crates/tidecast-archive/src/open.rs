@@ -2,14 +2,15 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use object_store::aws::AmazonS3Builder;
 use tidecast_trust::{ArchiveAddress, Credentials, FleetDir};
 
 use crate::bucket::Bucket;
 use crate::client::{Caller, Client};
 use crate::folder::Folder;
+use crate::location::Location;
 use crate::store::{Answer, Created, Error, Store};
 
 /// The archive at `address`, for an edge. It is not contacted yet.
@@ -17,7 +18,7 @@ pub fn for_edge(
     address: &ArchiveAddress,
     credentials: Arc<Credentials>,
 ) -> Result<Arc<dyn Store>, Error> {
-    open(address, credentials.config().authority_fingerprint(), || {
+    open(&Location::here(address), credentials.config().authority_fingerprint(), || {
         let (_, tls) = credentials.peer_tls();
         Ok(Caller { tls, revoked: Box::new(move || credentials.revocations()) })
     })
@@ -25,24 +26,29 @@ pub fn for_edge(
 
 /// The same, for a command that has the fleet's own folder.
 pub fn for_admin(address: &ArchiveAddress, fleet: &FleetDir) -> Result<Arc<dyn Store>, Error> {
-    open(address, fleet.authority_fingerprint(), || {
+    for_admin_at(&Location::here(address), fleet)
+}
+
+/// The same, at a place that another process has named.
+pub fn for_admin_at(place: &Location, fleet: &FleetDir) -> Result<Arc<dyn Store>, Error> {
+    open(place, fleet.authority_fingerprint(), || {
         let revoked = fleet.revocations()?;
         Ok(Caller { tls: fleet.admin_tls()?, revoked: Box::new(move || revoked.to_pem()) })
     })
 }
 
 fn open(
-    address: &ArchiveAddress,
+    place: &Location,
     fleet: String,
     caller: impl FnOnce() -> Result<Caller, tidecast_trust::Error>,
 ) -> Result<Arc<dyn Store>, Error> {
-    let whole: Box<dyn Store> = match address {
+    let whole: Box<dyn Store> = match &place.address {
         ArchiveAddress::Folder(root) => Box::new(Folder::new(root)),
         ArchiveAddress::Bucket { name, prefix } => {
-            Box::new(Bucket::new(AmazonS3Builder::from_env(), name, prefix)?)
+            Box::new(Bucket::new(place.bucket_settings()?, name, prefix)?)
         }
         ArchiveAddress::Server(host) => {
-            let caller = caller().map_err(|cause| Error::of(address, cause))?;
+            let caller = caller().map_err(|cause| Error::of(place, cause))?;
             Box::new(Client::new(host.clone(), caller))
         }
     };
@@ -78,5 +84,13 @@ impl Store for Part {
 
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>> {
         Box::pin(async move { self.whole.list(&self.key(folder)).await })
+    }
+
+    fn list_in_parts<'a>(&'a self, folder: &'a str, ends: Vec<String>) -> Answer<'a, Vec<String>> {
+        Box::pin(async move { self.whole.list_in_parts(&self.key(folder), ends).await })
+    }
+
+    fn slowness(&self) -> Duration {
+        self.whole.slowness()
     }
 }

@@ -1,6 +1,6 @@
 //! What every store promises.
 
-use std::{fmt, pin::Pin};
+use std::{fmt, pin::Pin, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,16 @@ pub trait Store: fmt::Display + Send + Sync + 'static {
 
     /// The last parts of the keys directly under `folder`, such as `log`, in ascending order.
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>>;
+
+    /// The same. A store that lists in pages asks at once for the parts that end with these names, and for the rest.
+    fn list_in_parts<'a>(&'a self, folder: &'a str, _ends: Vec<String>) -> Answer<'a, Vec<String>> {
+        self.list(folder)
+    }
+
+    /// How long its last call took, if it sees calls end after their callers have given up.
+    fn slowness(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The most bytes that every store takes in one object.

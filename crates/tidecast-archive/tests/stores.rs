@@ -37,6 +37,11 @@ async fn keeps_its_promises(store: &dyn Store) {
     assert_eq!(store.list("log").await, Ok(slots));
     probe(store).await.unwrap();
     probe(store).await.unwrap();
+    for name in ["1", "2", "4", "5"] {
+        _ = store.create(&format!("parts/{name}"), Bytes::new()).await.unwrap();
+    }
+    let in_parts = store.list_in_parts("parts", ["1", "3", "4"].map(String::from).into());
+    assert_eq!(in_parts.await.unwrap(), ["1", "2", "4", "5"]);
 }
 
 #[tokio::test]
@@ -71,6 +76,18 @@ async fn so_does_the_server_which_may_restart_between_calls() {
     served.restart().await;
     assert_eq!(edge.list("log").await.unwrap().len(), 20);
     assert_eq!(served.admin(&served.fleet).get("log/07").await, edge.get("log/07").await);
+}
+
+#[tokio::test]
+async fn all_that_the_superuser_writes_in_a_folder_belongs_to_its_owner() {
+    let root = TempDir::new().unwrap();
+    // Any other user can't give it away, and so owns all anyway.
+    std::os::unix::fs::chown(&root, Some(900), Some(900)).ok();
+    let created = Folder::new(root.path()).create("fleet/log/1", Bytes::new()).await;
+    assert_eq!(created, Ok(Created::New));
+    let owner =
+        |path| std::os::unix::fs::MetadataExt::uid(&root.path().join(path).metadata().unwrap());
+    assert_eq!(["fleet", "fleet/log", "fleet/log/1"].map(owner), [owner(""); 3]);
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
-use crate::admin::EdgeReport;
+use crate::admin::{EdgeReport, Health};
 use crate::context::Context;
 use crate::disk::Disk;
 use crate::https::{HttpsLimits, HttpsServer, tunnels};
@@ -143,9 +143,12 @@ async fn serve(
     let (edge, address) = (config.id, config.console_address);
     let (own_fleet, own_stats) = (fleet.clone(), stats.clone());
     tokio::spawn(async move {
-        until(|| shared.is_in_service()).await;
-        tracing::info!(%edge, %address, "serving consoles");
-        until(|| EdgeReport::gather(&own_fleet, &store, &own_stats, false).health.is_ready()).await;
+        let health = || EdgeReport::gather(&own_fleet, &store, &own_stats, false).health;
+        until(|| shared.is_in_service() || health() == Health::Voting).await;
+        if shared.is_in_service() {
+            tracing::info!(%edge, %address, "serving consoles");
+        }
+        until(|| health().is_ready()).await;
         tracing::info!(%edge, "ready, with every title");
         ready();
     });

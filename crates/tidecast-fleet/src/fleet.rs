@@ -1,6 +1,5 @@
 //! The handle through which an edge uses the fleet.
 
-use std::collections::HashSet;
 use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,6 +24,7 @@ use crate::history::entry::{ArchiveId, Place, Stamp};
 use crate::history::roster::Members;
 use crate::history::state::State;
 use crate::node::{CALL_TIMEOUT, Call, Node, Outcome, Position, Standing, TICK};
+use crate::outlook::Outlook;
 use crate::runtime::handle::{Running, View};
 use crate::runtime::thread;
 use crate::status::FleetStatus;
@@ -199,13 +199,20 @@ impl Fleet {
         Ok(revoked.range((from, Bound::Unbounded)).take(most).cloned().collect())
     }
 
-    /// The objects to keep whatever the catalogue says, since a publish or a withdrawal may not be confirmed yet.
-    pub fn objects_in_doubt(&self) -> HashSet<ObjectId> {
-        let view = self.node.view.borrow();
-        let both = [&view.committed, &view.confirmed].map(|state| state.catalogue.clone());
-        drop(view);
-        let titles = both.iter().flat_map(|catalogue| catalogue.titles.values());
-        titles.filter(|title| !title.withdrawn).map(|title| title.layout.object()).collect()
+    /// See [`Outlook`].
+    pub fn outlook(&self) -> Outlook {
+        // In this order, so that the view is no older than the read that made the edge current.
+        let (is_current, view) = (self.is_current(tidecast_net::now()), self.node.view.borrow());
+        Outlook {
+            confirmed: view.confirmed.catalogue.clone(),
+            // Until the edge has followed a leader, its chain may be from an old disk.
+            committed: if view.confirmed.head.slot > 0 {
+                view.committed.catalogue.clone()
+            } else {
+                Arc::default()
+            },
+            is_complete: is_current && view.status.current && !view.has_orphans,
+        }
     }
 
     /// The fleet's edges, by every change that was committed before the call.

@@ -1,5 +1,7 @@
 //! One edge's view of the fleet, for the operator.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::{EdgeId, Name};
 
@@ -20,6 +22,12 @@ pub struct FleetStatus {
     pub term: u64,
     /// The edges that vote.
     pub voters: Vec<EdgeId>,
+    /// Each set of voters of which the fleet needs most, now or once its changes are confirmed.
+    #[serde(default)]
+    pub voter_sets: BTreeSet<BTreeSet<EdgeId>>,
+    /// The voters that are being removed.
+    #[serde(default)]
+    pub leaving: BTreeSet<EdgeId>,
     /// Whether this edge has its seat in the group. A voter that has restarted has none until it has caught up.
     pub votes: bool,
     /// Whether it has caught up, is sure of the time, and has its seat or is due none.

@@ -17,11 +17,11 @@ const WHOLE_GRACE: Duration = EPOCH_LEAD.saturating_add(EPOCH_LENGTH.saturating_
 /// What the catalogue says of an object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Listing {
-    /// A title uses it.
+    /// A title uses it, by the confirmed or by the committed catalogue.
     Listed,
     /// Only withdrawn titles do.
     Withdrawn,
-    /// None uses it, but its publish or its withdrawal is not confirmed yet.
+    /// A title has its bytes, but this edge need not have this copy.
     InDoubt,
     /// No title names it.
     Absent,

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidecast_fleet::Fleet;
-use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 use tokio::sync::Semaphore;
@@ -33,11 +32,8 @@ pub(crate) async fn run(store: Store, fleet: Fleet) {
     let turns = Arc::new([AT_ONCE, AT_ONCE, AT_ONCE, precode::at_once()].map(Semaphore::new));
     let mut upkeep = Upkeep { store, peers, turns, tasks: HashMap::new(), failed: HashMap::new() };
     loop {
-        // In this order, so that the catalogue is no older than the read that made the edge current,
-        // and the doubts are no older than the catalogue.
-        let is_current = fleet.status().current;
-        let catalogue = catalogues.borrow_and_update().clone();
-        upkeep.step(&catalogue, &fleet.objects_in_doubt(), is_current).await;
+        catalogues.mark_unchanged();
+        upkeep.step(&Needs::of(&fleet)).await;
         tokio::select! {
             Ok(()) = catalogues.changed() => {}
             () = upkeep.store.0.changed.notified() => {}
@@ -56,19 +52,49 @@ struct Upkeep {
     failed: HashMap<Layout, (String, Instant)>,
 }
 
+/// What the fleet needs of this edge's store at one moment.
+struct Needs {
+    /// What it must have a copy of.
+    listed: HashSet<Layout>,
+    /// What it must keep a whole copy of. One that only votes now may have the last.
+    wanted: HashSet<ObjectId>,
+    withdrawn: HashSet<Layout>,
+    is_complete: bool,
+}
+
+impl Needs {
+    fn of(fleet: &Fleet) -> Self {
+        let (outlook, status) = (fleet.outlook(), fleet.status());
+        let keeps_titles =
+            !status.only_votes || fleet.catalogue().borrow().edges.contains_key(&status.edge);
+        let wanted = || outlook.wanted().map(|(_, title)| title.layout.stored());
+        Self {
+            listed: wanted().filter(|_| keeps_titles).collect(),
+            wanted: wanted().map(|layout| layout.object()).collect(),
+            withdrawn: outlook.withdrawn().map(|title| title.layout.stored()).collect(),
+            is_complete: outlook.is_complete,
+        }
+    }
+
+    fn listing(&self, layout: &Layout) -> Listing {
+        match () {
+            () if self.listed.contains(layout) => Listing::Listed,
+            () if self.wanted.contains(&layout.object()) => Listing::InDoubt,
+            () if self.withdrawn.contains(layout) => Listing::Withdrawn,
+            () => Listing::Absent,
+        }
+    }
+
+    /// The same, if that can be trusted.
+    fn verdict(&self, layout: &Layout) -> Option<Listing> {
+        self.is_complete.then(|| self.listing(layout))
+    }
+}
+
 impl Upkeep {
-    async fn step(
-        &mut self,
-        catalogue: &Catalogue,
-        in_doubt: &HashSet<ObjectId>,
-        is_current: bool,
-    ) {
-        let layouts = |withdrawn| -> HashSet<Layout> {
-            let titles = catalogue.titles.values().filter(|title| title.withdrawn == withdrawn);
-            titles.map(|title| title.layout.stored()).collect()
-        };
-        let (listed, withdrawn) = (layouts(false), layouts(true));
-        for layout in &listed {
+    async fn step(&mut self, needs: &Needs) {
+        let listed = &needs.listed;
+        for layout in listed {
             if self.store.copy(layout).is_none()
                 && self.failed.get(layout).is_none_or(|(_, retry_at)| *retry_at <= Instant::now())
                 && let Err(error) = self.store.hold(*layout).await
@@ -79,16 +105,10 @@ impl Upkeep {
 
         let mut spent = Vec::new();
         for (layout, entry) in self.store.entries().iter_mut() {
-            let listing = match () {
-                () if listed.contains(layout) => Listing::Listed,
-                () if in_doubt.contains(&layout.object()) => Listing::InDoubt,
-                () if withdrawn.contains(layout) => Listing::Withdrawn,
-                () => Listing::Absent,
-            };
+            let listing = needs.listing(layout);
             entry.retention.review(listing);
-            let verdict = is_current.then_some(listing);
-            if is_spent(entry, verdict) {
-                spent.push((entry.object.clone(), verdict));
+            if is_spent(entry, needs.verdict(layout)) {
+                spent.push(entry.object.clone());
             } else if listing == Listing::Listed || entry.holds > 0 {
                 let tended = self.tasks.get(layout).map(|(object, _)| object);
                 if !tended.is_some_and(|object| Arc::ptr_eq(object, &entry.object)) {
@@ -99,8 +119,14 @@ impl Upkeep {
                 }
             }
         }
-        for (object, verdict) in spent {
-            self.free(object, verdict).await;
+        let began = Instant::now();
+        for object in spent {
+            self.free(object).await;
+            // New titles must not wait for a disk that deletes slowly.
+            if began.elapsed() > TICK {
+                self.store.0.changed.notify_one();
+                break;
+            }
         }
 
         let is_growing = |layout| self.store.copy(&layout).is_some_and(|c| c.held_blocks() > 0);
@@ -115,28 +141,15 @@ impl Upkeep {
             cause.map(|cause| format!("it can't store a title: {cause}"));
     }
 
-    async fn free(&mut self, object: Arc<StoredObject>, verdict: Option<Listing>) {
-        let (store, layout) = (self.store.clone(), object.layout());
-        // An unpublished object in a shared folder may be an import that awaits its publish.
-        let mut whole_too = !store.0.folder_is_shared || verdict == Some(Listing::Withdrawn);
+    async fn free(&mut self, object: Arc<StoredObject>) {
+        let (store, fleet, layout) =
+            (self.store.clone(), self.peers.fleet.clone(), object.layout());
         if let Holding::Failed(reason) = object.holding() {
             self.give_up_for_now(&layout, &reason);
-            // What is left of a whole copy is the start of the next.
-            whole_too &= verdict == Some(Listing::Withdrawn);
         }
         self.tasks.remove(&layout);
-        let removed = blocking(move || {
-            let _reshaping = lock(&store.0.reshaping);
-            let mut entries = store.entries();
-            let is_same = |entry: &&Entry| Arc::ptr_eq(&entry.object, &object);
-            if entries.get(&layout).filter(is_same).is_none_or(|entry| !is_spent(entry, verdict)) {
-                return Ok(());
-            }
-            entries.remove(&layout);
-            drop(entries);
-            tracing::info!(object = %layout.object(), "letting go of an object");
-            object.delete(whole_too)
-        });
+        let verdict = move || Needs::of(&fleet).verdict(&layout);
+        let removed = blocking(move || delete_if_spent(&store, &object, verdict));
         if let Err(error) = removed.await {
             tracing::error!(object = %layout.object(), %error, "can't free an object");
         }
@@ -146,6 +159,27 @@ impl Upkeep {
         tracing::error!(object = %layout.object(), reason, "can't store an object");
         self.failed.insert(*layout, (reason.to_owned(), Instant::now() + RETRY));
     }
+}
+
+/// Earlier deletions may have taken long, so this asks for the `verdict` only once no publish can begin.
+fn delete_if_spent(
+    store: &Store,
+    object: &Arc<StoredObject>,
+    verdict: impl FnOnce() -> Option<Listing>,
+) -> std::io::Result<()> {
+    let _reshaping = lock(&store.0.reshaping);
+    let (verdict, layout, mut entries) = (verdict(), object.layout(), store.entries());
+    let is_same = |entry: &&Entry| Arc::ptr_eq(&entry.object, object);
+    if entries.get(&layout).filter(is_same).is_none_or(|entry| !is_spent(entry, verdict)) {
+        return Ok(());
+    }
+    entries.remove(&layout);
+    drop(entries);
+    tracing::info!(object = %layout.object(), "letting go of an object");
+    // An unpublished object in a shared folder may be an import that awaits its publish, and what is left of a whole
+    // copy that has failed is the start of the next.
+    let may_be_of_use = store.0.folder_is_shared || matches!(object.holding(), Holding::Failed(_));
+    object.delete(!may_be_of_use || verdict == Some(Listing::Withdrawn))
 }
 
 /// Whether a copy should go. `verdict` is what the catalogue says of it, if that can be trusted.
@@ -168,4 +202,26 @@ async fn tend(store: Store, object: Arc<StoredObject>, peers: Peers, turns: Arc<
         scrub::follow_readers(&object, scrubs),
         store.0.scrubs.keep_checking(&object),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_goes_by_what_the_fleet_needs_when_its_turn_comes() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::of_relay(folder.path(), None).unwrap();
+        let layout = Layout::new(ObjectId([1; 32]), 1 << 20, 16).unwrap();
+        let object = store.hold_now(&layout).unwrap().object.clone();
+        sleep(Duration::from_secs(60)).await;
+        for (listing, stays) in [(Listing::Listed, true), (Listing::Withdrawn, false)] {
+            let verdict = || {
+                assert!(store.0.reshaping.try_lock().is_err(), "a publish could still begin");
+                Some(listing)
+            };
+            delete_if_spent(&store, &object, verdict).unwrap();
+            assert_eq!(store.copy(&layout).is_some(), stays);
+        }
+    }
 }

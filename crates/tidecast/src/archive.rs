@@ -94,20 +94,17 @@ impl InitArchive {
 
 impl SeedArchive {
     pub fn run(self) -> Result<()> {
-        let (mut fleet, _lock) = self.fleet.open_to_change()?;
+        let (mut fleet, _lock) = self.fleet.open_with_edges()?;
         let old = fleet.archive()?.clone();
-        let new = FleetDir::archive_for(fleet.path(), self.archive.or(Some(old.clone())))?;
+        let new = FleetDir::archive_for(fleet.path(), self.archive.or(Some(old)))?;
         let any = if self.give_up_later_changes { Seed::Newest } else { Seed::MostVoters };
         let seeded = Client::new(&fleet)?.seed_archive(&new, self.from.unwrap_or(any));
-        let Seeded { entries, old_is_closed } = seeded.context("the archive is not seeded")?;
+        let Seeded { entries, has_moved, warnings } =
+            seeded.context("the archive is not seeded")?;
         fleet.set_archive(new.clone())?;
         say!("The archive at {new} has the history up to entry {entries}.")?;
-        if new != old {
-            if !old_is_closed {
-                note!(
-                    "Warning: {old} can't be marked as moved. Destroy it, or a fleet that is restored from an older backup could start from it."
-                );
-            }
+        warnings.iter().for_each(|warning| note!("Warning: {warning}."));
+        if has_moved {
             say!("Install each edge-N on its host again, and restart the edges.")?;
             return Ok(());
         }

@@ -48,12 +48,14 @@ impl Status {
                 && status.relays.iter().all(|relay| relay.state.is_some());
             status.ready && (all_answer || started.elapsed() >= STARTING)
         };
+        let unmarked = client.mark_old_archives();
         let mut ask = || self.ask(&mut client);
         let (mut status, mut has_lost_changes) = ask();
         while !is_settled(&status) && self.wait.is_some_and(|wait| started.elapsed() < wait.0) {
             sleep(Duration::from_millis(100));
             (status, has_lost_changes) = ask();
         }
+        status.warnings.extend(unmarked);
         match (client.is_studio(), self.json) {
             (true, json) => print_for_studio(&status, &client, json),
             (false, true) => print_json(&status),

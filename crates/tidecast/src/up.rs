@@ -152,7 +152,15 @@ impl Up {
         } else if self.archive.archive.is_some() {
             let moved = self.archive.for_fleet_in(&self.dir)?;
             if moved != *fleet.archive()? {
-                Client::new(&fleet)?.check_archive(&moved)?;
+                let (client, old) = (Client::new(&fleet)?, fleet.archive()?);
+                client.check_archive(&moved)?;
+                let [from, to] = [old, &moved].map(|it| fs::canonicalize(it.to_string()).ok());
+                ensure!(
+                    from.is_some() && from == to || !client.is_live_archive(old)?,
+                    "{old} still has the fleet's history, and a restored folder would start from it. \
+                     Leave out --archive, and then run `tidecast seed-archive --fleet {} --archive {moved}`",
+                    self.dir.display()
+                );
                 fleet.set_archive(moved)?;
             }
         }

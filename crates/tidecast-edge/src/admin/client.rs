@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
 use tidecast_fleet::{
-    Chain, Edge, Edit, Genesis, LocalCopy, Members, Outcome, Place, Position, Stamp, Standing,
+    Archive, Chain, Edge, Edit, Genesis, LocalCopy, Members, Outcome, Place, Position, Stamp,
+    Standing,
 };
 use tidecast_trust::{ArchiveAddress, FleetDir, Heard, KeyAndCertificate};
 use tidecast_wire::catalogue::{Branch, Move};
@@ -29,7 +30,7 @@ use super::protocol::{
 use super::roster::Roster;
 use super::{
     BuildIndex, Error, Health, Progress, PublishOptions, Published, Seed, Seeded, Status, Step,
-    TitleStatus, certificates, history, publish, seeding, status,
+    TitleStatus, certificates, history, old_archives, publish, seeding, status,
 };
 
 /// The most consoles in one edit. So many of the longest names fit one message.
@@ -162,6 +163,21 @@ impl Client {
     /// Writes a new archive, and has the edges refuse the old one.
     pub fn seed_archive(&self, archive: &ArchiveAddress, from: Seed) -> Result<Seeded, Error> {
         self.runtime.block_on(seeding::seed(&self.fleet, archive, from))
+    }
+
+    /// Marks the old archives that were out of reach when the fleet left them, and warns of those that still are.
+    pub fn mark_old_archives(&self) -> Vec<String> {
+        let warnings = self.runtime.block_on(old_archives::settle(&self.fleet));
+        warnings.unwrap_or_else(|error| vec![format!("can't mark the old archives: {error}")])
+    }
+
+    /// Whether a fleet could start from the archive at an address.
+    pub fn is_live_archive(&self, address: &ArchiveAddress) -> Result<bool, Error> {
+        let archive =
+            Archive::new(history::open(address, &self.fleet)?, &self.fleet.archive_key()?);
+        let found =
+            self.runtime.block_on(async { tokio::try_join!(archive.id(), archive.moves()) });
+        Ok(found.is_ok_and(|(_, moves)| moves.is_empty()))
     }
 
     /// Publishes a file. It returns once a majority of edges have synced it and the log lists it.

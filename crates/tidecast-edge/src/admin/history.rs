@@ -32,8 +32,10 @@ pub fn check_archive_of(config: &EdgeConfig) -> Result<u64, Error> {
 
 pub(super) async fn check(store: Arc<dyn Store>, key: &ArchiveKey) -> Result<u64, Error> {
     let mut chain = Chain::new(key);
-    Archive::new(store.clone(), key).catch_up(&mut chain).await.map_err(unusable(&*store))?;
+    let archive = Archive::new(store.clone(), key);
+    archive.catch_up(&mut chain).await.map_err(unusable(&*store))?;
     probe(&*store).await?;
+    archive.try_writes(&chain).await.map_err(unusable(&*store))?;
     Ok(chain.head().slot)
 }
 

@@ -7,6 +7,7 @@
 //! A command that is paused loses its locks along with its connections. So it connects for its step first, and then
 //! makes sure of the locks. A later pause ends that connection too, before the edges give the locks to another.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -136,28 +137,44 @@ async fn lock(fleet: &FleetDir, edge: EdgeId) -> Answer<(EdgeId, Locked, Lock)> 
     .await
 }
 
-/// Why the fleet can't do without an edge now.
+/// Why the fleet can't do without an edge, now or once the changes that wait for its archive are confirmed.
 fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
     if status.voters.is_empty() {
         return Some("no edge that has the fleet's log answers".into());
     }
-    let others = || status.voters.iter().filter(move |voter| **voter != edge);
-    let needed =
-        majority(if step == Step::Remove { others().count() } else { status.voters.len() });
-    let staying: Vec<_> = others().filter(|&&voter| status.is_dependable(voter)).collect();
-    if staying.len() < needed {
-        let absent = others().filter(|voter| !staying.contains(voter));
-        let absent: String = absent.map(|&voter| format!("; {}", status.describe(voter))).collect();
-        let left = staying.len();
-        return Some(format!("a majority takes {needed} edges, and {left} would be left{absent}"));
+    let views = status.edges.iter().filter_map(|it| Some(&it.report.as_ref()?.fleet));
+    let views = views.filter(|view| view.current);
+    let leaving = BTreeSet::from_iter(views.clone().flat_map(|view| &view.leaving).copied());
+    let last_set = &BTreeSet::from_iter(status.voters.iter().copied()) - &leaving;
+    let is_going = |voter: &EdgeId| *voter == edge || leaving.contains(voter);
+    let stays = |voter: &&EdgeId| !is_going(voter) && status.is_dependable(**voter);
+    let needed_of = |set: &BTreeSet<EdgeId>| match step {
+        Step::Stop => majority(set.len()),
+        Step::Remove => majority(set.iter().filter(|voter| !is_going(voter)).count()),
+    };
+    for set in BTreeSet::from_iter(views.flat_map(|view| &view.voter_sets).chain([&last_set])) {
+        let (staying, needed) = (Vec::from_iter(set.iter().filter(stays)), needed_of(set));
+        if staying.len() < needed {
+            let describe = |voter: &EdgeId| match leaving.contains(voter) {
+                true => format!("; edge {voter} is being removed"),
+                false => format!("; {}", status.describe(*voter)),
+            };
+            let absent = set.iter().filter(|voter| **voter != edge && !stays(voter));
+            let (absent, left) = (String::from_iter(absent.map(describe)), staying.len());
+            return Some(format!(
+                "a majority takes {needed} edges, and {left} would be left{absent}"
+            ));
+        }
+        // An edge serves only while it is in touch with a majority itself.
+        let reach = |one| staying.iter().filter(|&&&other| status.are_in_touch(one, other)).count();
+        if let Some(stranded) = staying.iter().find(|&&&one| reach(one) < needed) {
+            return Some(format!(
+                "edge {stranded} would have no majority, as some of the others can't reach each other"
+            ));
+        }
     }
-    // An edge serves only while it is in touch with a majority itself.
-    let reach = |one| staying.iter().filter(|&&&other| status.are_in_touch(one, other)).count();
-    if let Some(stranded) = staying.iter().find(|&&&one| reach(one) < needed) {
-        return Some(format!(
-            "edge {stranded} would have no majority, as some of the others can't reach each other"
-        ));
-    }
+    let (others, needed) =
+        (|| last_set.iter().filter(|voter| **voter != edge), needed_of(&last_set));
     status.titles.iter().filter(|title| !title.withdrawn).find_map(|title| {
         let needed = match () {
             // As many as a publish insists on.
@@ -169,7 +186,7 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
             // It is down, and may have the last.
             () => 1,
         };
-        let left = title.sound_on().filter(|holder| staying.contains(holder)).count();
+        let left = title.sound_on().filter(stays).count();
         (left < needed).then(|| {
             let name = title.name.as_str();
             format!("{left} other edges have a good copy of {name:?}, and {needed} must")
@@ -191,6 +208,30 @@ mod tests {
             let is_needed = [0, 1, 2].map(|edge| objection(&status, EdgeId(edge), step).is_some());
             assert_eq!(is_needed, [true, false, false]);
         }
+    }
+
+    fn set(edges: &[u16]) -> BTreeSet<EdgeId> {
+        edges.iter().copied().map(EdgeId).collect()
+    }
+
+    #[test]
+    fn an_edge_whose_removal_waits_for_the_archive_does_not_count_as_staying() {
+        let status = status::tests::serving(3, |_, report| report.fleet.leaving = set(&[2]));
+        let cause = objection(&status, EdgeId(1), Step::Stop).unwrap();
+        assert!(cause.ends_with("edge 2 is being removed"), "{cause}");
+        assert_eq!(objection(&status, EdgeId(2), Step::Stop), None);
+    }
+
+    #[test]
+    fn the_old_voters_count_until_the_change_of_voters_is_confirmed() {
+        let mut status = status::tests::serving(4, |_, report| {
+            report.fleet.voters = set(&[0, 1, 3]).into_iter().collect();
+            report.fleet.voter_sets = [set(&[0, 1, 2]), set(&[0, 1, 3])].into();
+        });
+        status.edges[2].report = None;
+        let is_needed =
+            [0, 1, 3].map(|edge| objection(&status, EdgeId(edge), Step::Stop).is_some());
+        assert_eq!(is_needed, [true, true, false]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod disk_faults;
 mod history;
 mod link;
 mod maintenance;
+mod old_archives;
 mod protocol;
 mod publish;
 mod report;
@@ -30,6 +31,7 @@ pub use report::{EdgeReport, Health, TitleStatus};
 pub use seeding::{Seed, Seeded};
 pub use server::serve;
 pub use status::{EdgeStatus, Status, vital_site_warning};
+use tidecast_fleet::majority;
 pub use tidecast_fleet::{
     Edge, Edit, Genesis, MAX_REVOKED, MAX_VOTERS, Members, Outcome, Standing,
 };
@@ -139,9 +141,4 @@ impl Error {
     pub fn is_unconfirmed(&self) -> bool {
         matches!(self, Self::InForce | Self::Waiting)
     }
-}
-
-/// The fewest of `edges` that are more than half.
-fn majority(edges: usize) -> usize {
-    edges / 2 + 1
 }

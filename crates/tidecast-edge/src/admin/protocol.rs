@@ -11,6 +11,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidecast_archive::Location;
 use tidecast_fleet::{ArchiveId, Edge, Edit, Members, Place, Position, Stamp};
 use tidecast_store::Possession;
 use tidecast_trust::KeyAndCertificate;
@@ -381,6 +382,12 @@ pub(super) struct OwnCopy {
     pub archive: ArchiveId,
     /// Whether the copy counts toward most voters'.
     pub vouches: bool,
+    /// Whether the edge is in a group that runs.
+    #[serde(default)]
+    pub current: bool,
+    /// Where it looks for the archive.
+    #[serde(default)]
+    pub place: Option<Location>,
 }
 
 /// The edge's queue of uploads has moved.

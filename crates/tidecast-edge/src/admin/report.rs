@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -121,9 +122,9 @@ impl EdgeReport {
     pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats, draining: bool) -> Self {
         // In this order, since the catalogue is empty until the edge has caught up.
         let (status, catalogue) = (fleet.status(), fleet.catalogue().borrow().clone());
-        let live = catalogue.titles.values().filter(|title| !title.withdrawn && !status.only_votes);
-        let titles_lacking = live
-            .map(|title| store.object(&title.layout.stored()))
+        let outlook = fleet.outlook();
+        let titles_lacking = (outlook.wanted().filter(|_| !status.only_votes))
+            .map(|(_, title)| store.object(&title.layout.stored()))
             .filter(|copy| !copy.as_ref().is_some_and(|copy| copy.is_precoded()))
             .count();
         let faults = stats.faults.causes();
@@ -219,12 +220,26 @@ impl Health {
 impl TitleStatus {
     /// Every title in this edge's catalogue, held by this edge or by none.
     pub(crate) fn gather(fleet: &Fleet, store: &Store, stats: &Stats) -> Vec<Self> {
-        let (FleetStatus { edge, .. }, catalogue) =
-            (fleet.status(), fleet.catalogue().borrow().clone());
+        let catalogue = fleet.catalogue().borrow().clone();
+        Self::of_each(catalogue.titles.iter(), fleet, store, stats)
+    }
+
+    /// The same, of every title that the fleet needs or will need.
+    pub(super) fn wanted(fleet: &Fleet, store: &Store, stats: &Stats) -> Vec<Self> {
+        Self::of_each(fleet.outlook().wanted(), fleet, store, stats)
+    }
+
+    fn of_each<'a>(
+        titles: impl Iterator<Item = (&'a Name, &'a Arc<Title>)>,
+        fleet: &Fleet,
+        store: &Store,
+        stats: &Stats,
+    ) -> Vec<Self> {
+        let edge = fleet.status().edge;
         let missing = store.missing_objects().borrow().clone();
         let outcomes = stats.outcomes();
         let is_readable = store.disk_health().failing.is_none();
-        let titles = catalogue.titles.iter().map(|(name, title)| {
+        let titles = titles.map(|(name, title)| {
             let copy = store.object(&title.layout.stored());
             Self {
                 consoles: stats.downloads(title.number),

@@ -2,18 +2,21 @@
 //!
 //! A confirmed change is in most voters' copies, so the newest of any majority's has them all. The
 //! edges leave the old archive before their copies are taken, so that no later change is confirmed there.
+//! That can't be undone, so all that can fail for another reason comes first. Every step can be repeated.
 
 use std::collections::BTreeMap;
 use std::fs;
 
 use futures_util::future::join_all;
+use tidecast_archive::Location;
 use tidecast_fleet::{
-    Archive, ArchiveError, ArchiveId, BadEntry, COPY_FILE, Chain, Flaw, LocalCopy,
+    Archive, ArchiveError, ArchiveId, BadEntry, COPY_FILE, Chain, Flaw, LocalCopy, Place,
 };
 use tidecast_trust::{ArchiveAddress, ArchiveKey, FleetDir};
 use tidecast_wire::ids::EdgeId;
 
 use super::link::{FLEET_WAIT, Link};
+use super::old_archives::{self, Mark, open};
 use super::protocol::{Answer, Done, Failure, OwnCopy, Request};
 use super::{Error, history};
 
@@ -31,12 +34,14 @@ pub enum Seed {
 }
 
 /// A new archive.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Seeded {
     /// How many entries it has.
     pub entries: u64,
-    /// Whether no fleet can start from the old one.
-    pub old_is_closed: bool,
+    /// Whether the folder or an edge named another place.
+    pub has_moved: bool,
+    /// Words for each old place from which a fleet could still start.
+    pub warnings: Vec<String>,
 }
 
 pub(super) async fn seed(
@@ -44,88 +49,159 @@ pub(super) async fn seed(
     address: &ArchiveAddress,
     from: Seed,
 ) -> Result<Seeded, Error> {
-    let key = fleet.archive_key()?;
-    let folder = LocalCopy::open(fleet.path())?.chain(&key)?;
-    let mut copies = Copies {
-        folder,
-        archives: Vec::new(),
-        edges: BTreeMap::new(),
-        vouching: Vec::new(),
-        latest: ArchiveId::default(),
-    };
-    copies.ask_edges(fleet, &key, None).await;
-    let old = history::open(fleet.archive()?, fleet).ok().map(|old| Archive::new(old, &key));
-    // It is usually lost or damaged, and whatever it has left is one more copy.
-    if let Some(old) = &old
-        && let Err(ArchiveError::Moved(place)) = copies.read(old, &key).await
-        && place != address.to_string()
-    {
-        return Err(Error::Refused(ArchiveError::Moved(place).to_string()));
-    }
+    let (key, target) = (fleet.archive_key()?, Location::here(address));
+    let mut copies = Copies::gather(fleet, &key).await?;
     let chain = copies.choose(from)?;
+    if from == Seed::MostVoters {
+        let found = async { open(&target, fleet, &key)?.catch_up(&mut chain.clone()).await };
+        copies.check_moves(&chain, &target, found.await.ok())?;
+    }
 
     let store = history::prepare(address, fleet).await?;
     let (archive, unusable) = (Archive::new(store.clone(), &key), history::unusable(&*store));
     let in_the_way = |cause| {
         Error::Refused(format!("{}. Move that aside, or seed another place", unusable(cause)))
     };
-    let held = copies.read(&archive, &key).await.map_err(in_the_way)?;
-    let mut shared = 1..=held.head().slot.min(chain.head().slot);
-    if let Some(slot) = shared.find(|slot| held.place(*slot) != chain.place(*slot)) {
-        return Err(in_the_way(BadEntry { slot, flaw: Flaw::Diverges }.into()));
-    }
+    let held = Trail::follow(target.clone(), fleet, &key).await;
+    held.check_fit_for(&chain).map_err(in_the_way)?;
+    let (was_empty, is_marked_in_vain) = (held.id.is_none(), held.is_circular);
+    copies.add(held);
+    archive.prefill(&chain, copies.known_confirmed(&chain)).await.map_err(&unusable)?;
 
     let id = copies.latest.max(copies.folder.archive()).next();
     copies.ask_edges(fleet, &key, Some(id)).await;
-    let chain = copies.choose(from)?;
-    archive.seed(&chain, id).await.map_err(&unusable)?;
-    if !chain.contains(copies.folder.head()) {
-        let copy = fleet.path().join(COPY_FILE);
-        let aside = copy.with_extension(format!("given-up-{}", id.generation));
-        fs::rename(copy, &aside)
-            .map_err(|cause| tidecast_trust::Error::Io { path: aside, cause })?;
-    }
-    LocalCopy::open(fleet.path())?.save(&chain, 0)?;
-    let old_is_closed = match old {
-        Some(old) => close(&old, &key, id, address).await,
-        None => false,
+    let unfinished = |cause: Error| {
+        Error::Refused(format!(
+            "{cause}. The edges may have left the old archive, so run this again"
+        ))
     };
-    Ok(Seeded { entries: chain.head().slot, old_is_closed })
+    let chain = copies.choose(from).map_err(unfinished)?;
+    archive.seed(&chain, id).await.map_err(&unusable).map_err(unfinished)?;
+    if is_marked_in_vain {
+        archive.reopen().await.map_err(&unusable)?;
+    }
+    copies.replace_folders(&chain, fleet)?;
+
+    copies.places.retain(|place| *place != target);
+    let mark = |place: &Location| Mark { place: place.clone(), moved_to: target.clone(), id };
+    old_archives::owe(fleet, &Vec::from_iter(copies.places.iter().map(mark)))?;
+    let mut warnings = old_archives::settle(fleet).await?;
+    if let Some(rival) = archive.moves().await.map_err(&unusable)?.pop() {
+        return Err(unusable(ArchiveError::Moved(rival.place)));
+    }
+    if was_empty
+        && copies.in_use.is_empty()
+        && matches!(address, ArchiveAddress::Bucket { .. })
+        && address == fleet.archive()?
+    {
+        warnings.push(format!(
+            "no edge says on which server {address} was. If that was another, destroy it there"
+        ));
+    }
+    let has_moved = address != fleet.archive()? || copies.in_use.iter().any(|it| *it != target);
+    Ok(Seeded { entries: chain.head().slot, has_moved, warnings })
 }
 
-/// Retires the old archive, unless it is the new one, perhaps by another name. Returns whether that worked.
-async fn close(old: &Archive, key: &ArchiveKey, new: ArchiveId, place: &ArchiveAddress) -> bool {
-    match old.catch_up(&mut Chain::new(key)).await {
-        Ok(id) if id == new => true,
-        Err(ArchiveError::Store(_) | ArchiveError::Empty) => false,
-        _ => old.retire(&place.to_string()).await.is_ok(),
+/// Where an archive's marks lead, and what is there. It is often lost or damaged.
+struct Trail {
+    /// From the first place to the last.
+    places: Vec<Location>,
+    /// Whether the marks go round. Version 0.5 could mark an archive as moved to itself.
+    is_circular: bool,
+    /// The ID that the last mark names, and the one that the last place has.
+    named: Option<ArchiveId>,
+    id: Option<ArchiveId>,
+    /// Its entries up to any that can't be read, and why that can't.
+    chain: Chain,
+    fault: Option<ArchiveError>,
+}
+
+impl Trail {
+    async fn follow(start: Location, fleet: &FleetDir, key: &ArchiveKey) -> Self {
+        let (places, chain) = (vec![start], Chain::new(key));
+        let mut trail =
+            Self { places, is_circular: false, named: None, id: None, chain, fault: None };
+        trail.fault = trail.read(fleet, key).await.err();
+        trail
+    }
+
+    async fn read(&mut self, fleet: &FleetDir, key: &ArchiveKey) -> Result<(), ArchiveError> {
+        let mut archive = open(self.end(), fleet, key)?;
+        while let Some(to) = archive.moves().await?.pop() {
+            let next = self.end().follow(&to.place).map_err(ArchiveError::Store)?;
+            if self.places.contains(&next) {
+                self.is_circular = to.id.is_none();
+                self.is_circular.then_some(()).ok_or(ArchiveError::Moved(to.place))?;
+                break;
+            }
+            self.named = self.named.max(to.id);
+            self.places.push(next);
+            archive = open(self.end(), fleet, key)?;
+        }
+        self.id = Some(archive.id().await?);
+        archive.salvage(&mut self.chain).await.map(drop)
+    }
+
+    fn end(&self) -> &Location {
+        self.places.last().expect("it begins with one")
+    }
+
+    fn check_fit_for(&self, chain: &Chain) -> Result<(), ArchiveError> {
+        if self.places.len() > 1 && !self.is_circular {
+            return Err(ArchiveError::Moved(self.end().to_string()));
+        }
+        match &self.fault {
+            None
+            | Some(
+                ArchiveError::Empty | ArchiveError::Entry(BadEntry { flaw: Flaw::Missing, .. }),
+            ) => {}
+            Some(fault) => return Err(fault.clone()),
+        }
+        let mut shared = 1..=self.chain.head().slot.min(chain.head().slot);
+        let other = shared.find(|slot| self.chain.place(*slot) != chain.place(*slot));
+        other.map_or(Ok(()), |slot| Err(BadEntry { slot, flaw: Flaw::Diverges }.into()))
     }
 }
 
 struct Copies {
     folder: Chain,
-    archives: Vec<Chain>,
+    archives: Vec<Trail>,
     edges: BTreeMap<EdgeId, Chain>,
     /// An edge that lost its disk vouches for nothing, even once it has fetched another edge's copy.
     vouching: Vec<EdgeId>,
+    /// The edges that are in a group that runs.
+    current: Vec<EdgeId>,
     /// The latest archive that any of them knows of.
     latest: ArchiveId,
+    /// Every place that may hold an archive of the fleet, and those of them that edges use.
+    places: Vec<Location>,
+    in_use: Vec<Location>,
 }
 
 impl Copies {
-    /// Takes an archive's entries up to any gap, and returns them.
-    async fn read(&mut self, archive: &Archive, key: &ArchiveKey) -> Result<Chain, ArchiveError> {
-        let mut chain = Chain::new(key);
-        let outcome = archive.catch_up(&mut chain).await;
-        self.archives.push(chain.clone());
-        match outcome {
-            Ok(id) => self.latest = self.latest.max(id),
-            Err(
-                ArchiveError::Empty | ArchiveError::Entry(BadEntry { flaw: Flaw::Missing, .. }),
-            ) => {}
-            Err(error) => return Err(error),
+    async fn gather(fleet: &FleetDir, key: &ArchiveKey) -> Result<Self, Error> {
+        let folder = LocalCopy::open(fleet.path())?.chain(key)?;
+        let (archives, edges, vouching, current, latest, places, in_use) = Default::default();
+        let mut copies =
+            Self { folder, archives, edges, vouching, current, latest, places, in_use };
+        copies.note(Location::here(fleet.archive()?));
+        old_archives::owed(fleet)?.into_iter().for_each(|mark| copies.note(mark.place));
+        copies.ask_edges(fleet, key, None).await;
+        let trails = copies.places.iter().map(|place| Trail::follow(place.clone(), fleet, key));
+        join_all(trails).await.into_iter().for_each(|trail| copies.add(trail));
+        Ok(copies)
+    }
+
+    fn add(&mut self, trail: Trail) {
+        self.latest = self.latest.max(trail.id.max(trail.named).unwrap_or_default());
+        trail.places.iter().for_each(|place| self.note(place.clone()));
+        self.archives.push(trail);
+    }
+
+    fn note(&mut self, place: Location) {
+        if !self.places.contains(&place) {
+            self.places.push(place);
         }
-        Ok(chain)
     }
 
     async fn ask_edges(
@@ -136,18 +212,72 @@ impl Copies {
     ) {
         let ask = async |edge| Some((edge, copy_of(fleet, edge, key, leave_for).await.ok()?));
         let answers = join_all(fleet.edges().iter().map(|edge| ask(edge.id))).await;
-        self.edges.clear();
-        self.vouching.clear();
-        for (edge, (chain, archive, vouches)) in answers.into_iter().flatten() {
-            self.vouching.extend(vouches.then_some(edge));
-            self.latest = self.latest.max(archive);
+        (self.edges, self.vouching, self.current) = Default::default();
+        for (edge, (chain, answer)) in answers.into_iter().flatten() {
+            self.vouching.extend(answer.vouches.then_some(edge));
+            self.current.extend(answer.current.then_some(edge));
+            self.latest = self.latest.max(answer.archive);
             self.edges.extend((chain.head().slot > 0).then_some((edge, chain)));
+            self.in_use.extend(answer.place.clone());
+            answer.place.into_iter().for_each(|place| self.note(place));
         }
+    }
+
+    /// Edges that are in no group may have been restored from before a move. Only the place that the archive moved
+    /// to then has the later changes, unless a yet later archive was `found` at the target.
+    fn check_moves(
+        &self,
+        chain: &Chain,
+        target: &Location,
+        found: Option<ArchiveId>,
+    ) -> Result<(), Error> {
+        let is_running = chain.state().members.voters.is_quorum(|it| self.current.contains(&it));
+        if is_running || found > Some(self.latest) {
+            return Ok(());
+        }
+        for trail in self.archives.iter().filter(|trail| trail.places.len() > 1) {
+            let end = trail.end();
+            if trail.fault.is_some() || trail.id < trail.named {
+                let cause = trail.fault.clone().unwrap_or(ArchiveError::Replaced);
+                return Err(Error::Refused(format!(
+                    "the archive has moved to {end}, and the edges' copies may be from before that. There, {cause}. \
+                     Bring it back, name the place that it has moved to since, or go on from entry {} with \
+                     --give-up-later-changes",
+                    chain.head().slot
+                )));
+            } else if end != target && !trail.is_circular {
+                return Err(Error::Refused(ArchiveError::Moved(end.to_string()).to_string()));
+            }
+        }
+        Ok(())
+    }
+
+    /// The ends of the copies that have only confirmed entries.
+    fn confirmed_heads(&self) -> impl Iterator<Item = Place> {
+        self.archives.iter().map(|trail| &trail.chain).chain([&self.folder]).map(Chain::head)
+    }
+
+    /// How many of a chain's entries can't lose their slots before the edges have left the old archive.
+    fn known_confirmed(&self, chain: &Chain) -> u64 {
+        self.confirmed_heads().filter(|it| chain.contains(*it)).map(|it| it.slot).max().unwrap_or(0)
+    }
+
+    /// The folder's copy is kept beside the new one, if it has entries that were given up.
+    fn replace_folders(&self, chain: &Chain, fleet: &FleetDir) -> Result<(), Error> {
+        if !chain.contains(self.folder.head()) {
+            let copy = fleet.path().join(COPY_FILE);
+            let mut names = (1..).map(|number| copy.with_extension(format!("given-up-{number}")));
+            let aside = names.find(|name| !name.exists()).expect("the numbers have no end");
+            fs::rename(copy, &aside)
+                .map_err(|cause| tidecast_trust::Error::Io { path: aside, cause })?;
+        }
+        Ok(LocalCopy::open(fleet.path())?.save(chain, 0)?)
     }
 
     fn choose(&self, from: Seed) -> Result<Chain, Error> {
         let refused = |cause: String| Err(Error::Refused(cause));
-        let all = self.edges.values().chain(&self.archives).chain([&self.folder]);
+        let archives = self.archives.iter().map(|trail| &trail.chain);
+        let all = self.edges.values().chain(archives).chain([&self.folder]);
         let candidates = match from {
             Seed::MostVoters | Seed::Newest => all.cloned().collect(),
             Seed::Edge(edge) => Vec::from_iter(self.edges.get(&edge).cloned()),
@@ -155,8 +285,8 @@ impl Copies {
         };
         // An edge's copy may end with entries that lost their slots, but all of these were confirmed.
         let has_confirmed = |newest: &Chain| {
-            let mut heads = self.archives.iter().chain([&self.folder]).map(Chain::head);
-            let lacking = heads
+            let lacking = self
+                .confirmed_heads()
                 .find(|head| !newest.contains(*head))
                 .filter(|_| matches!(from, Seed::MostVoters | Seed::Newest));
             lacking.map_or(Ok(()), |head| Err(BadEntry { slot: head.slot, flaw: Flaw::Diverges }))
@@ -186,24 +316,24 @@ impl Copies {
     }
 }
 
-/// An edge's copy, the latest archive that it knows of, and whether it vouches for the copy.
+/// An edge's copy, and what it says with the last page.
 async fn copy_of(
     fleet: &FleetDir,
     edge: EdgeId,
     key: &ArchiveKey,
     leave_for: Option<ArchiveId>,
-) -> Answer<(Chain, ArchiveId, bool)> {
+) -> Answer<(Chain, OwnCopy)> {
     let (link, mut chain) = (Link::connect(fleet, edge).await?, Chain::new(key));
     if let Some(next) = leave_for {
         let Done {} = link.ask(&Request::LeaveArchive { next }, FLEET_WAIT).await?;
     }
     loop {
         let request = Request::OwnCopy { after: chain.head().slot };
-        let OwnCopy { sealed, archive, vouches } = link.ask(&request, FLEET_WAIT).await?;
-        if sealed.is_empty() {
-            return Ok((chain, archive, vouches));
+        let page: OwnCopy = link.ask(&request, FLEET_WAIT).await?;
+        if page.sealed.is_empty() {
+            return Ok((chain, page));
         }
-        let pushed = sealed.into_iter().try_for_each(|entry| chain.push(entry));
+        let pushed = page.sealed.into_iter().try_for_each(|entry| chain.push(entry));
         pushed.map_err(|flaw| Failure::NotNow(flaw.to_string()))?;
     }
 }

@@ -120,3 +120,20 @@ fn copies_that_cant_be_read_do_not_count_though_no_console_has_tried_them() {
     fleet.make_unreadable(1);
     assert_needed(&fleet, 0, Step::Stop, "copy of \"patch\"");
 }
+
+#[test]
+fn a_title_whose_publish_waits_for_the_archive_is_counted_and_filled() {
+    let mut fleet = TestFleet::start(3);
+    let archive = fleet.scratch.path().join("fleet.archive");
+    std::fs::rename(&archive, archive.with_extension("away")).unwrap();
+    assert!(matches!(fleet.publish("patch", &random(100_000, 33)), Err(Error::Waiting)));
+    let has_it = |fleet: &TestFleet, edge| fleet.edge(edge).store.status().whole_objects == 1;
+    eventually("every edge has it", || (0..3).all(|edge| has_it(&fleet, edge)));
+    fleet.stop(2);
+    let blocker = fleet.block_copy(2);
+    fleet.restart(2);
+    eventually("it is back", || fleet.report(2).is_some_and(|r| r.health == Health::Filling));
+    assert_needed(&fleet, 0, Step::Stop, "copy of \"patch\"");
+    std::fs::remove_file(blocker).unwrap();
+    eventually("it has the title again", || has_it(&fleet, 2));
+}

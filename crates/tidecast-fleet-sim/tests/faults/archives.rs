@@ -465,3 +465,36 @@ fn the_lead_passes_straight_to_an_edge_that_can_write_the_archive() {
         assert!(fleet.run_until(s(6.0), |it| !it.is_revoked(0, "pardoned")));
     }
 }
+
+#[test]
+fn seeding_from_the_older_of_two_histories_undoes_no_ban_of_the_newer() {
+    let mut fleet = fleet(3);
+    fleet.wall_clock = Some(s(1.8e9));
+    let (old, archive) = (fleet.machines.clone(), fleet.store.contents().clone());
+    wipe_all(&mut fleet);
+    [revoke("thief"), unrevoke("thief")].into_iter().for_each(|edit| fleet.confirm(edit));
+    let older = fleet.machines[0].disk.clone();
+    fleet.stop_all();
+    fleet.run_for(s(1.0));
+    *fleet.store.contents() = archive;
+    (0..3).for_each(|index| fleet.restart_with(index, old[index].disk.clone()));
+    fleet.confirm(revoke("thief"));
+    fleet.set_archive_up(false);
+    fleet.isolate(&[2]);
+    (0..2).for_each(|index| fleet.restart_with(index, older.clone()));
+    assert!(fleet.seed_archive(&[0, 1], None));
+    use_new_store(&mut fleet);
+    fleet.set_archive_up(true);
+    fleet.network.cuts.clear();
+    assert!(fleet.run_until(s(15.0), |it| it.is_settled() && it.is_revoked(0, "thief")));
+}
+
+#[test]
+fn a_damaged_id_and_a_strangers_object_beside_it_stop_no_start() {
+    let mut fleet = fleet(3);
+    for name in ["ids/0000000000-00000000", "ids/ids"] {
+        fleet.store.contents().objects.insert(name.into(), "rot".into());
+    }
+    wipe_all(&mut fleet);
+    fleet.settle();
+}

@@ -219,7 +219,7 @@ impl Chain {
         })
     }
 
-    fn bodies(&self, slots: RangeInclusive<u64>) -> impl Iterator<Item = (Place, Body)> {
+    pub(super) fn bodies(&self, slots: RangeInclusive<u64>) -> impl Iterator<Item = (Place, Body)> {
         slots.map(|slot| {
             let (place, sealed) = &self.entries[slot as usize - 1];
             let entry = self.seal.open::<Entry>(&entry_name(slot), sealed);

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use immutable_chunkmap::set::SetS;
@@ -66,16 +67,18 @@ impl Stamp {
 /// Tells an archive from those that it replaced. An edge refuses any below the highest that it has heard of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ArchiveId {
-    /// How many archives came before it.
+    /// It is higher than that of any archive before it.
     pub generation: u32,
     /// Orders two that were seeded at once.
     pub random: u32,
 }
 
 impl ArchiveId {
-    /// An ID for the archive that replaces this one.
+    /// An ID for the archive that replaces this one. It follows the clock, to outrank any that only an absent voter
+    /// knows of.
     pub fn next(self) -> Self {
-        Self { generation: self.generation.saturating_add(1), random: rand::random() }
+        let seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().min(3 << 30) as u32;
+        Self { generation: self.generation.saturating_add(1).max(seconds), random: rand::random() }
     }
 }
 

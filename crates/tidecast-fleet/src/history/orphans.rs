@@ -2,7 +2,7 @@
 
 use super::chain::Chain;
 use super::edit::Edit;
-use super::entry::{Place, Stamp, Verdict};
+use super::entry::{Body, Place, Stamp, Verdict};
 use super::state::State;
 
 /// What is added to an edit's ID. Under its own, an orphan could be mistaken for a retry that was refused.
@@ -10,21 +10,34 @@ const RESTRICTION: u64 = 1;
 const PUBLISH: u64 = 1 << 32;
 
 impl Chain {
-    /// The publishes and restrictions that follow an entry, but for what later ones have undone.
+    /// The publishes and restrictions that follow the `fork` with the `winner`, but for what later ones have undone.
     ///
     /// The publishes come first, since a restriction of the same title would overtake them.
-    pub(crate) fn orphans(&self, seen: Place) -> Vec<(Stamp, Edit)> {
+    pub(crate) fn orphans(&self, fork: Place, winner: &Self) -> Vec<(Stamp, Edit)> {
         let (mut publishes, mut restrictions) = (Vec::new(), Vec::new());
-        for (id, verdict) in self.verdicts(seen.slot + 1..=self.head().slot) {
+        let older = winner.last_before_group_of(self, fork);
+        for (id, verdict) in self.verdicts(fork.slot + 1..=self.head().slot) {
             let stamped =
-                |added: u64| move |edit| (Stamp { seen, id: id.wrapping_add(added) }, edit);
+                |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added) }, edit);
             let restriction =
                 verdict.restriction().and_then(|it| self.state().still_restricted(it));
-            restrictions.extend(restriction.map(stamped(RESTRICTION)));
-            publishes.extend(self.state().still_published(verdict).map(stamped(PUBLISH)));
+            restrictions.extend(restriction.map(stamped(older, RESTRICTION)));
+            publishes.extend(self.state().still_published(verdict).map(stamped(fork, PUBLISH)));
         }
         publishes.append(&mut restrictions);
         publishes
+    }
+
+    /// An archive may be seeded from the older of two histories, whose grants must then undo no ban of the newer.
+    /// Epoch numbers follow the time of day, so they tell which groups had begun before the other's last.
+    fn last_before_group_of(&self, other: &Self, fork: Place) -> Place {
+        let (State { group, start, .. }, head) = (other.state(), self.head());
+        if group.slot <= fork.slot {
+            return fork;
+        }
+        let is_later = |(_, body): &(Place, Body)| matches!(body, Body::Start(it) if it.first_epoch > start.first_epoch || it.archive > start.archive);
+        let later = self.bodies(fork.slot + 1..=head.slot).find(is_later);
+        later.and_then(|(place, _)| self.place(place.slot - 1)).unwrap_or(head)
     }
 }
 

@@ -94,12 +94,12 @@ impl Node {
             && self.chain.archive() >= tail.archive
             && !host.breaks(Rule::StopAtConflict)
         {
-            offer_orphans(&self.chain.orphans(seen), chain.state(), host);
+            offer_orphans(&self.chain.orphans(seen, &chain), chain.state(), host);
             return Err(fork);
         }
         let lost = fork.slot..=self.chain.head().slot;
         tracing::warn!(?lost, "giving up entries whose slots the archive holds differently");
-        self.saver.cut(seen.slot, self.chain.orphans(seen).into_iter());
+        self.saver.cut(seen.slot, self.chain.orphans(seen, &chain).into_iter());
         self.chain = chain;
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! What a node shows the application and the operator.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,6 +84,11 @@ impl Node {
         self.served.confirmed()
     }
 
+    /// Whether it has lost changes that it has yet to see decided again.
+    pub fn has_orphans(&self) -> bool {
+        !self.saver.notes().orphans.is_empty()
+    }
+
     /// See [`Timing`].
     pub fn timing(&self) -> Timing {
         let member = self.member.as_ref().filter(|member| member.reads.has_caught_up());
@@ -120,6 +126,13 @@ impl Node {
             group: member.map(|member| member.group.slot),
             term: member.map_or(0, |member| member.term),
             voters: members.voters.new.iter().copied().collect(),
+            voter_sets: self.voter_sets(),
+            leaving: members
+                .edges
+                .keys()
+                .filter(|it| members.removed.contains(it))
+                .copied()
+                .collect(),
             votes,
             is_settled: caught_up && timing.is_seasoned && (votes || needs_no_seat),
             only_votes: members.edges.get(&self.id).is_some_and(|edge| !edge.serves),
@@ -139,6 +152,15 @@ impl Node {
             log_fault: self.saver.fault(now),
             clock_fault: None,
         }
+    }
+
+    fn voter_sets(&self) -> BTreeSet<BTreeSet<EdgeId>> {
+        let committed = &self.chain.state().members;
+        let logged = committed.voters.sets().chain(self.confirmed().members.voters.sets()).cloned();
+        let seats = self.member.iter().flat_map(|member| &member.applied.seats);
+        let seated = seats.map(|seats| seats.keys().copied().collect());
+        let all = logged.chain(seated).chain([&committed.voters.new - &committed.removed]);
+        all.filter(|set| !set.is_empty()).collect()
     }
 
     /// What keeps the edge from being current, if anything does.

@@ -21,7 +21,8 @@ struct Deadlines(Arc<dyn Store>);
 
 impl Deadlines {
     fn limit<'a, T: 'a>(&'a self, key: &str, call: Answer<'a, T>) -> Answer<'a, T> {
-        let limit = if key.starts_with("log") { LARGE } else { SMALL };
+        let least = if key.starts_with("log") { LARGE } else { SMALL };
+        let limit = (4 * self.0.slowness()).clamp(least, LARGE);
         let late = move |_| Error(format!("{self} has not answered in {} s", limit.as_secs()));
         Box::pin(async move { tokio::time::timeout(limit, call).await.map_err(late)? })
     }
@@ -38,6 +39,10 @@ impl Store for Deadlines {
 
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>> {
         self.limit(folder, self.0.list(folder))
+    }
+
+    fn list_in_parts<'a>(&'a self, folder: &'a str, ends: Vec<String>) -> Answer<'a, Vec<String>> {
+        self.limit(folder, self.0.list_in_parts(folder, ends))
     }
 }
 

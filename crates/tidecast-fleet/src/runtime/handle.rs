@@ -53,6 +53,7 @@ pub struct View {
     pub status: FleetStatus,
     pub committed: State,
     pub confirmed: State,
+    pub has_orphans: bool,
 }
 
 impl View {
@@ -62,6 +63,11 @@ impl View {
 
     pub fn of(node: &Node) -> Self {
         let (committed, confirmed) = (node.chain().state().clone(), node.confirmed().clone());
-        Self { status: node.status(tidecast_net::now()), committed, confirmed }
+        Self {
+            status: node.status(tidecast_net::now()),
+            committed,
+            confirmed,
+            has_orphans: node.has_orphans(),
+        }
     }
 }

@@ -174,8 +174,8 @@ async fn while_the_archive_is_away_only_what_takes_access_away_has_effect() {
         (Vec::from_iter(times).join(", "), catalogue.token_keys.as_ref().unwrap().len())
     };
     assert_eq!(view(), ("later 9, sooner 5".into(), 1));
-    assert_eq!(edge.objects_in_doubt().len(), 4, "no bytes may be freed yet");
+    assert_eq!(edge.outlook().wanted().count(), 4, "no bytes may be freed yet");
     std::fs::rename(&away, cluster.archive()).unwrap();
-    until("the grants take effect", || edge.objects_in_doubt().len() == 3).await;
+    until("the grants take effect", || edge.outlook().wanted().count() == 3).await;
     assert_eq!(view(), ("later 9, new 5, sooner 1".into(), 2));
 }

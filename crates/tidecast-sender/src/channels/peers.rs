@@ -24,9 +24,11 @@ const CUT_OFF: Duration = Duration::from_millis(1500);
 pub(super) struct Peers {
     me: EdgeId,
     heard: BTreeMap<EdgeId, Peer>,
+    /// The same for voters that serve no console.
+    witnesses: BTreeMap<EdgeId, Peer>,
     /// When each edge was last heard, if it heard this one too.
     last_mutual: BTreeMap<EdgeId, Option<Time>>,
-    /// Edges that this one does not hear, but that most of its peers hear and find ready.
+    /// Edges that this one does not hear, but that most of its peers or a witness hear and find ready.
     vouched: Vec<EdgeId>,
     in_touch: bool,
     /// Since when it has been in touch and had a lease.
@@ -54,6 +56,7 @@ impl Peers {
         Self {
             me,
             heard: BTreeMap::new(),
+            witnesses: BTreeMap::new(),
             last_mutual: BTreeMap::new(),
             vouched: Vec::new(),
             in_touch: false,
@@ -71,16 +74,19 @@ impl Peers {
 
     pub fn forget_all(&mut self) {
         self.heard.clear();
+        self.witnesses.clear();
         self.last_mutual.clear();
     }
 
     /// Forgets the silent, and works out whether this edge is in touch with most voters both ways.
     pub fn review(&mut self, moment: Moment<'_>) {
         let (now, Catalogue { edges, voters, .. }) = (moment.now, moment.catalogue);
-        // A voter that serves no console counts here, and for nothing else.
+        // A voter that serves no console counts here, and says who else is alive.
         let mutual = self.heard.iter().map(|(edge, it)| (*edge, it.hears_me.then_some(it.heard)));
         self.last_mutual.extend(mutual);
-        self.heard.retain(|edge, peer| now - peer.heard < SILENCE && edges.contains_key(edge));
+        self.witnesses.extend(self.heard.extract_if(.., |edge, _| !edges.contains_key(edge)));
+        self.witnesses.retain(|edge, peer| now - peer.heard < SILENCE && voters.contains(edge));
+        self.heard.retain(|_, peer| now - peer.heard < SILENCE);
         let is_majority = |window| {
             let heard = |edge| self.last_mutual.get(edge).copied().flatten();
             let all = voters.iter().chain(edges.keys().filter(|_| voters.is_empty()));
@@ -113,6 +119,7 @@ impl Peers {
         let is_vouched = |edge: &EdgeId| {
             let vouchers = self.heard.values().filter(|peer| peer.vouches.contains(edge));
             2 * vouchers.count() > self.heard.len()
+                || self.witnesses.values().any(|voter| voter.vouches.contains(edge))
         };
         let unheard = edges.keys().filter(|e| **e != self.me && !self.heard.contains_key(e));
         self.vouched = unheard.copied().filter(is_vouched).collect();
@@ -172,5 +179,29 @@ impl Peers {
         let sound =
             |peer: &Peer| peer.ready && !peer.standing.impaired && now - peer.heard < RECENT;
         self.heard.iter().filter(|(_, peer)| sound(peer)).map(|(edge, _)| *edge).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voter_that_serves_nobody_vouches_for_the_edge_at_the_other_site() {
+        let [me, far, voter] = [0, 1, 2].map(EdgeId);
+        let edges = [me, far].map(|edge| (edge, ([192, 0, 2, 1], 1).into())).into();
+        let catalogue =
+            Catalogue { edges, voters: [me, far, voter].into(), ..Catalogue::default() };
+        let (mut peers, heard) = (Peers::new(me), Time(Duration::from_secs(9)));
+        let (standing, lacks, connections) = Default::default();
+        let vouches = vec![me, far];
+        peers.hear(
+            voter,
+            Peer { heard, hears_me: true, ready: false, standing, lacks, vouches, connections },
+        );
+        for (now, is_alive) in [(heard, true), (heard + RECENT, true), (heard + SILENCE, false)] {
+            peers.review(Moment { now, fleet_now: None, catalogue: &catalogue });
+            assert_eq!(peers.is_vouched_for(far), is_alive);
+        }
     }
 }

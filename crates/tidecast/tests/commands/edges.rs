@@ -259,6 +259,7 @@ fn a_voter_at_a_third_site_lets_either_of_two_be_lost_and_serves_nobody() {
         let object = work.publish("patch", 1000);
         work.run("add-edge --fleet fleet 127.0.0.4@north --voter");
         edges.push(start_edge(&work, 2));
+        edges[2].wait_to_print("ready, with every title");
         wait_for("its vote", || work.status()["edges"][2]["report"]["fleet"]["votes"] == true);
         assert!(!work.run("status --fleet fleet --wait 60s").contains("Warning"));
         wait_for("its state", || work.health(2) == "voting");
@@ -267,6 +268,7 @@ fn a_voter_at_a_third_site_lets_either_of_two_be_lost_and_serves_nobody() {
         edges[1].succeed();
         assert!(work.run("get --fleet fleet patch -o copy --unicast-only").contains(&object));
         assert_eq!(work.status()["titles"][0]["held_by"], json!([0]));
+        assert_eq!(work.status()["edges"][2]["report"]["store"]["stored_bytes"], 0);
     });
 }
 

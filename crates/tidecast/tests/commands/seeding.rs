@@ -184,7 +184,60 @@ fn a_fleet_that_is_restored_from_before_a_move_does_not_start_from_the_old_archi
 fn up_follows_an_archive_that_was_moved_and_no_other() {
     let (work, mut up) = Workdir::with_fleet();
     assert!(up.stop(Signal::INT).success());
+    work.tool("cp", &["-a", "fleet.archive", "copy"]);
+    work.refuse("up --dir fleet --archive copy", "still has the fleet's history");
     work.tool("sh", &["-c", "mv fleet.archive moved; mkdir empty"]);
     work.refuse("up --dir fleet --archive empty", "the archive is empty");
     work.start("up --dir fleet --archive moved").wait_to_print("The fleet is up");
+}
+
+#[test]
+fn a_fleet_that_is_restored_from_before_two_moves_is_led_to_the_last_place_and_fills_no_other() {
+    let (work, up) = Workdir::with_fleet();
+    kill_edges(&up);
+    put_back(&work, "fleet", "backup");
+    let start = || [0, 1, 2].map(|edge| start_edge(&work, edge));
+    for place in ["second", "third"] {
+        let _edges = start();
+        work.run("status --fleet fleet --wait 60s");
+        work.run(&format!("seed-archive --fleet fleet --archive {place}"));
+    }
+    let edges = start();
+    recall(&work);
+    drop(edges);
+
+    put_back(&work, "backup", "fleet");
+    let edges = start();
+    (0..3).for_each(|edge| assert_eq!(work.health(edge), "catching_up"));
+    work.tool("mv", &["second", "away"]);
+    work.refuse("seed-archive --fleet fleet --archive second", "may be from before that");
+    work.tool("mv", &["away", "second"]);
+    work.refuse("seed-archive --fleet fleet --archive second", "third");
+    work.run("seed-archive --fleet fleet --archive third");
+    drop(edges);
+    let _edges = start();
+    work.refuse(RECALLED, "withdrawn");
+}
+
+#[test]
+fn every_place_that_the_fleet_leaves_is_marked_even_if_the_folder_or_the_place_missed_the_move() {
+    let (work, up) = Workdir::with_fleet();
+    let is_marked = |place| {
+        let mut fleets = std::fs::read_dir(work.path(place)).unwrap();
+        fleets.next().unwrap().unwrap().path().join("moved").exists()
+    };
+    work.tool("sh", &["-c", "cp fleet/fleet.toml old.toml; mv fleet.archive away"]);
+    work.run("seed-archive --fleet fleet --archive second");
+    assert!(work.status()["warnings"].to_string().contains("fleet.archive can't be marked"));
+    work.tool("mv", &["away", "fleet.archive"]);
+    assert!(
+        !work.status()["warnings"].to_string().contains("marked") && is_marked("fleet.archive")
+    );
+
+    kill_edges(&up);
+    let _edges = [0, 1, 2].map(|edge| start_edge(&work, edge));
+    work.run("status --fleet fleet --wait 60s");
+    work.tool("sh", &["-c", "mv old.toml fleet/fleet.toml; rm -r fleet.archive"]);
+    work.run("seed-archive --fleet fleet --archive third");
+    assert!(is_marked("second") && !is_marked("third"));
 }

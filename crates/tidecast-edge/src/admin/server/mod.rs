@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures_util::future::{BoxFuture, FutureExt};
 use quinn::{RecvStream, SendStream};
 use serde::Serialize;
+use tidecast_archive::Location;
 use tidecast_fleet::{
     Command, Edit, Fleet, Intent, Outcome, Rejection, Service, Stamp, Standing, rpc,
 };
@@ -61,6 +62,7 @@ pub async fn serve(
         fleet,
         store,
         stats,
+        archive: Location::here(&config.archive),
         provider,
         mtu,
         groups,
@@ -86,6 +88,7 @@ struct Server {
     fleet: Fleet,
     store: Store,
     stats: Arc<Stats>,
+    archive: Location,
     provider: Provider,
     /// What new titles get.
     mtu: Mtu,
@@ -165,7 +168,10 @@ impl Server {
                 let catalogue = self.fleet.catalogue().borrow().clone();
                 let (mut titles, relays) = match detail {
                     Detail::Brief => Default::default(),
-                    Detail::Full | Detail::Probed | Detail::Live => (
+                    Detail::Probed => {
+                        (TitleStatus::wanted(fleet, &self.store, &self.stats), Vec::new())
+                    }
+                    Detail::Full | Detail::Live => (
                         TitleStatus::through_restarts(fleet, &self.store, &self.stats),
                         self.stats.relays.statuses(&catalogue, *fleet.wall_clock().start()),
                     ),
@@ -192,8 +198,13 @@ impl Server {
             }
             Request::OwnCopy { after } => {
                 let sealed = agreed(fleet.copy_after(after).boxed()).await;
-                let tidecast_fleet::FleetStatus { archive, vouches, .. } = fleet.status();
-                reply(send, sealed.map(|sealed| OwnCopy { sealed, archive, vouches })).await
+                let tidecast_fleet::FleetStatus { archive, vouches, current, .. } = fleet.status();
+                let place = Some(self.archive.clone());
+                reply(
+                    send,
+                    sealed.map(|sealed| OwnCopy { sealed, archive, vouches, current, place }),
+                )
+                .await
             }
             Request::LeaveArchive { next } => {
                 reply(send, agreed(fleet.leave_archive(next).boxed()).await.map(|()| Done {})).await

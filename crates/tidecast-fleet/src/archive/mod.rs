@@ -7,15 +7,18 @@
 //! too. No one else can take those, since a writer creates an object only after it has seen all of the one before.
 //! Only a put from before a rollback of the archive can land among them, and the batch then counts.
 
+mod succession;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::future::{try_join, try_join_all, try_join4};
-use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures_util::future::{try_join, try_join_all, try_join3};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidecast_archive::{Created, Store};
 use tidecast_trust::ArchiveKey;
 
+pub use self::succession::Move;
 use crate::history::chain::{BadEntry, Chain, page};
 use crate::history::entry::{ArchiveId, Entry, Place, entry_name};
 use crate::history::seal::{Flaw, Seal};
@@ -30,8 +33,8 @@ const LEAST_BATCH: usize = 8;
 /// A batch takes no entry that would make it larger than this.
 const BATCH_BYTES: usize = 4 << 20;
 
-/// The object that says where an archive has moved to.
-const MOVED: &str = "moved";
+/// A bucket lists 1,000 names in a round trip, so the slots are listed in parts of this many at once.
+const LISTED_TOGETHER: usize = 900;
 
 /// A store, with the key to what it holds.
 #[derive(Clone)]
@@ -67,9 +70,6 @@ pub enum ArchiveError {
     /// One of its entries can't be used.
     #[error("the archive's {0}")]
     Entry(#[from] BadEntry),
-    /// Nor can the object that holds its ID, which this names.
-    #[error("the archive's {0} {1}")]
-    Id(String, Flaw),
 }
 
 impl From<tidecast_archive::Error> for ArchiveError {
@@ -160,48 +160,50 @@ impl Archive {
     ///
     /// It fails, with nothing written, if the store holds any of the chain's slots differently.
     pub async fn seed(&self, chain: &Chain, id: ArchiveId) -> Result<(), ArchiveError> {
-        let mut held = self.slots().await?;
+        self.prefill(chain, chain.head().slot).await?;
+        self.write_id(id).await?;
+        self.write_entry(chain, 1).await
+    }
+
+    /// The first step of seeding, for the entries up to a slot. It makes no archive of an empty store.
+    pub async fn prefill(&self, chain: &Chain, up_to: u64) -> Result<(), ArchiveError> {
+        let mut held = self.slots(up_to).await?;
         held.retain(|slot| *slot <= chain.head().slot);
         let entries = self.get_all(held, &Fetched::new()).await?;
         let held = Vec::from_iter(entries.iter().map(|(slot, _)| *slot));
-        Tail { archive: id, entries, unbroken: 0 }.extend(&mut chain.clone())?;
-        let write = async |slot| match self.claim(&entry_name(slot), chain.sealed(slot)).await? {
-            None => Ok(()),
-            Some(_) => Err(ArchiveError::from(BadEntry { slot, flaw: Flaw::Diverges })),
-        };
-        let lacking = (2..=chain.head().slot).filter(|slot| held.binary_search(slot).is_err());
-        let writes = Vec::from_iter(lacking.map(&write));
-        stream::iter(writes).buffered(AT_ONCE).try_collect::<()>().await?;
-        let name = id_name(id);
-        self.claim(&name, &self.seal.close(&name, &id, rand::random())).await?;
-        write(1).await
+        Tail { archive: chain.archive(), entries, unbroken: 0 }.extend(&mut chain.clone())?;
+        let lacking = (2..=up_to).filter(|slot| held.binary_search(slot).is_err());
+        let writes = Vec::from_iter(lacking.map(|slot| self.write_entry(chain, slot)));
+        stream::iter(writes).buffered(AT_ONCE).try_collect().await
+    }
+
+    /// Makes a write wherever edges make theirs. The chain must just have been read from this archive.
+    pub async fn try_writes(&self, chain: &Chain) -> Result<(), ArchiveError> {
+        self.try_a_write(rand::random()).await?;
+        self.write_entry(chain, 1).await
     }
 
     /// Adds to a chain the entries that it lacks, and returns the archive's ID. An empty chain checks every entry.
     pub async fn catch_up(&self, chain: &mut Chain) -> Result<ArchiveId, ArchiveError> {
-        let tail = self.read(chain.head().slot, chain.archive()).await?;
+        self.unless_moved(self.salvage(chain)).await
+    }
+
+    /// The same, even if the fleet has left it.
+    pub async fn salvage(&self, chain: &mut Chain) -> Result<ArchiveId, ArchiveError> {
+        let tail = self.read(chain.head().slot).await?;
         tail.extend(chain)?;
         Ok(tail.archive)
     }
 
-    /// Leaves word of its successor, so that edges which are rolled back to before the move don't start from it.
-    pub async fn retire(&self, successor: &str) -> Result<(), ArchiveError> {
-        let sealed = self.seal.close(MOVED, &successor, rand::random());
-        Ok(self.store.create(MOVED, sealed).await.map(drop)?)
-    }
-
     /// Does what an edge asks. Nothing is written unless this is the archive that the edge means.
     pub async fn perform(&self, request: ArchiveRequest) -> Result<ArchiveReply, ArchiveError> {
-        let is_meant = async || match self.store.get(&id_name(request.archive)).await? {
-            Some(_) => Ok(()),
-            None => self.latest_id().await.and(Err(ArchiveError::Replaced)),
-        };
+        let is_meant = || self.check_is(request.archive);
         let last_of = |slot, ((), mut held): ((), Entries)| match held.pop() {
             Some((last, sealed)) => Found::Slot(last, Some(sealed)),
             None => Found::Slot(slot, None),
         };
         let found = match request.job {
-            Job::Read(known) => match self.read(known, request.archive).await? {
+            Job::Read(known) => match self.unless_moved(self.read(known)).await? {
                 tail if tail.archive < request.archive => return Err(ArchiveError::Replaced),
                 tail => Found::Tail(tail),
             },
@@ -243,34 +245,37 @@ impl Archive {
         Ok(self.store.create(&name, Bytes::from_static(b"trial\n")).await.map(drop)?)
     }
 
-    /// It takes one round trip if the archive has the `expected` ID, no batch, and at most one entry past the `known`.
-    async fn read(&self, known: u64, expected: ArchiveId) -> Result<Tail, ArchiveError> {
-        let likely = (known.saturating_sub(OVERLAP) + 1..=known + 1).map(entry_name);
-        let likely = self.prefetch([id_name(expected)].into_iter().chain(likely).collect());
-        let moved = self.store.get(MOVED).err_into();
-        let (moved, id, slots, fetched) =
-            try_join4(moved, self.latest_id(), self.slots(), likely).await?;
-        if let Some(sealed) = moved {
-            let unreadable = |flaw| ArchiveError::Store(format!("{MOVED} {flaw}"));
-            return Err(self
-                .seal
-                .open(MOVED, &sealed)
-                .map_or_else(unreadable, ArchiveError::Moved));
+    async fn write_entry(&self, chain: &Chain, slot: u64) -> Result<(), ArchiveError> {
+        match self.claim(&entry_name(slot), chain.sealed(slot)).await? {
+            None => Ok(()),
+            Some(_) => Err(BadEntry { slot, flaw: Flaw::Diverges }.into()),
         }
+    }
+
+    /// Word of a move comes before any other fault.
+    async fn unless_moved<T>(
+        &self,
+        read: impl Future<Output = Result<T, ArchiveError>>,
+    ) -> Result<T, ArchiveError> {
+        try_join(self.check_not_moved(), read.map(Ok)).await?.1
+    }
+
+    /// It takes one round trip if the archive has no batch, and at most one entry past the `known`.
+    async fn read(&self, known: u64) -> Result<Tail, ArchiveError> {
+        let likely = (known.saturating_sub(OVERLAP) + 1..=known + 1).map(entry_name);
+        let (archive, slots, fetched) =
+            try_join3(self.id(), self.slots(known), self.prefetch(likely.collect())).await?;
         match slots.first() {
             None => return Err(ArchiveError::Empty),
             Some(1) => {}
             Some(_) => return Err(BadEntry { slot: 1, flaw: Flaw::Missing }.into()),
         }
-        let ((entries, unbroken), sealed) =
-            try_join(self.get_tail(&slots, known, &fetched), self.get(&id, &fetched)).await?;
-        // An archive under another key is reported by an entry, and not by its ID.
+        let (entries, unbroken) = self.get_tail(&slots, known, &fetched).await?;
+        // No edge may take the ID of an archive that is under another key.
         if let Some((slot, sealed)) = entries.first() {
             let opened = self.seal.open::<Entry>(&entry_name(*slot), sealed);
             opened.map_err(|flaw| BadEntry { slot: *slot, flaw })?;
         }
-        let sealed = sealed.ok_or(ArchiveError::Empty)?;
-        let archive = self.seal.open(&id, &sealed).map_err(|flaw| ArchiveError::Id(id, flaw))?;
         Ok(Tail { archive, entries, unbroken })
     }
 
@@ -308,7 +313,7 @@ impl Archive {
     ) -> Result<Found, ArchiveError> {
         // A gap is filled an entry at a time, so that no batch reaches over a later object.
         let batches_after = match may_batch && entries.len() > LEAST_BATCH {
-            true => self.slots().await?.pop().unwrap_or(u64::MAX),
+            true => self.slots(after).await?.pop().unwrap_or(u64::MAX),
             false => u64::MAX,
         };
         let (mut next, mut rest) = (after + 1, entries);
@@ -352,7 +357,7 @@ impl Archive {
         if own.first().is_some_and(|(_, sealed)| is_expected(sealed)) {
             return Ok(own);
         }
-        let listed = self.slots().await?;
+        let listed = self.slots(slot).await?;
         let earlier = listed.iter().copied().filter(|it| *it < slot && may_be_batch(&listed, *it));
         let mut batched = self.get_all(earlier.collect(), &Fetched::new()).await?;
         batched.retain(|(other, _)| *other >= slot);
@@ -369,8 +374,10 @@ impl Archive {
         Ok(Some(held).filter(|held| held != bytes))
     }
 
-    async fn slots(&self) -> Result<Vec<u64>, ArchiveError> {
-        let names = self.store.list("log").await?;
+    /// Every slot that has an object, of which about so many are `expected`.
+    async fn slots(&self, expected: u64) -> Result<Vec<u64>, ArchiveError> {
+        let ends = (0..expected).step_by(LISTED_TOGETHER).skip(1).map(|slot| format!("{slot:020}"));
+        let names = self.store.list_in_parts("log", ends.collect()).await?;
         Ok(names.iter().filter_map(|name| name.parse().ok()).filter(|slot| *slot > 0).collect())
     }
 
@@ -402,14 +409,6 @@ impl Archive {
         }
         Ok(entries)
     }
-
-    async fn latest_id(&self) -> Result<String, ArchiveError> {
-        Ok(format!("ids/{}", self.store.list("ids").await?.pop().ok_or(ArchiveError::Empty)?))
-    }
-}
-
-fn id_name(id: ArchiveId) -> String {
-    format!("ids/{:010}-{:08x}", id.generation, id.random)
 }
 
 /// What a batch is sealed under, so that it can't be taken for an entry.
