@@ -21,6 +21,8 @@ pub struct Contents {
     pub mishap: Option<Mishap>,
     /// Puts that have failed, and have yet to land.
     pub late: Vec<(String, Bytes)>,
+    /// How many bytes it has given out.
+    pub bytes_read: usize,
     round_trips: u32,
     /// The calls that end with the present round trip.
     waiting: Vec<Waker>,
@@ -90,7 +92,9 @@ impl Store for MemoryStore {
     }
 
     fn get<'a>(&'a self, key: &'a str) -> Answer<'a, Option<Bytes>> {
-        self.answer(|contents| Ok(contents.objects.get(key).cloned()))
+        self.answer(|all| {
+            Ok(all.objects.get(key).inspect(|it| all.bytes_read += it.len()).cloned())
+        })
     }
 
     fn list<'a>(&'a self, folder: &'a str) -> Answer<'a, Vec<String>> {

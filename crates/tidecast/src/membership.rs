@@ -221,7 +221,15 @@ fn add(fleet: &mut FleetDir, spec: &EdgeSpec, host: &Host<'_>) -> Result<()> {
     let edge = host.edge(spec.peer(id), member);
     check_new(fleet, id, spec).context(NOT_ADDED)?;
     fleet.set_serves(id, edge.serves);
-    let told = match client.add_edge(edge) {
+    let told = match has_joined && member.is_some_and(|old| old.serves && !edge.serves) {
+        true => client.if_spare(id, Step::Stop, || client.add_edge(edge)).with_context(|| {
+            format!(
+                "edge {id} is at that address already, and would stop serving. Nothing was changed"
+            )
+        })?,
+        false => client.add_edge(edge),
+    };
+    let told = match told {
         Err(refusal @ admin::Error::Refused(_)) => return Err(refusal).context(NOT_ADDED),
         Err(error) if !error.is_unconfirmed() => {
             return Err(error).context("the fleet did not confirm the edge: run this again");

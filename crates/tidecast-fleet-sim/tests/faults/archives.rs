@@ -498,3 +498,17 @@ fn a_damaged_id_and_a_strangers_object_beside_it_stop_no_start() {
     wipe_all(&mut fleet);
     fleet.settle();
 }
+
+#[test]
+fn a_start_after_a_long_list_reads_little_of_it_again() {
+    let mut fleet = fleet(3);
+    for part in 0..30 {
+        let consoles = (0..400).map(|n| format!("{part}-{n:0100}").parse().unwrap());
+        fleet.confirm(Edit::Revoke(consoles.collect()));
+    }
+    fleet.stop_all();
+    fleet.store.contents().bytes_read = 0;
+    fleet.start_all();
+    fleet.settle();
+    assert!(fleet.store.contents().bytes_read < fleet.machines[0].disk.history.len() / 2);
+}

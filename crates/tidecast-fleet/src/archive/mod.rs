@@ -27,6 +27,8 @@ use crate::history::seal::{Flaw, Seal};
 const AT_ONCE: usize = 32;
 /// A reader checks so many of the last entries that it has already.
 const OVERLAP: u64 = 32;
+/// It takes a larger one on the word of the next, or the reads of a cold start would fill the line.
+pub const LARGE_ENTRY: usize = 16 << 10;
 
 /// A shorter backlog is written an entry at a time, since a batch costs every later read a round trip.
 const LEAST_BATCH: usize = 8;
@@ -89,8 +91,8 @@ pub struct ArchiveRequest {
 
 #[derive(Clone, Debug)]
 pub enum Job {
-    /// Reads what a chain with so many entries lacks, and checks its end.
-    Read(u64),
+    /// Reads what a chain lacks, and checks its end.
+    Read(Known),
     /// Reads a slot that should be filled.
     Get(u64),
     /// Reads the object that begins at a slot, which may well be empty.
@@ -101,6 +103,23 @@ pub enum Job {
     Mark(u64, u64),
     /// Creates an object that nobody reads, with this random number in its name.
     Trial(u64),
+}
+
+/// What a reader has already.
+#[derive(Clone, Debug)]
+pub struct Known {
+    slots: u64,
+    /// The large entries among the last that it checks, but for the very last.
+    large: Entries,
+}
+
+impl Known {
+    /// A chain's first so many slots.
+    pub fn of(chain: &Chain, slots: u64) -> Self {
+        let last =
+            (slots.saturating_sub(OVERLAP) + 1..slots).map(|it| (it, chain.sealed(it).clone()));
+        Self { slots, large: last.filter(|(_, sealed)| sealed.len() > LARGE_ENTRY).collect() }
+    }
 }
 
 /// The answer to an [`ArchiveRequest`].
@@ -190,7 +209,7 @@ impl Archive {
 
     /// The same, even if the fleet has left it.
     pub async fn salvage(&self, chain: &mut Chain) -> Result<ArchiveId, ArchiveError> {
-        let tail = self.read(chain.head().slot).await?;
+        let tail = self.read(Known::of(chain, chain.head().slot)).await?;
         tail.extend(chain)?;
         Ok(tail.archive)
     }
@@ -261,10 +280,14 @@ impl Archive {
     }
 
     /// It takes one round trip if the archive has no batch, and at most one entry past the `known`.
-    async fn read(&self, known: u64) -> Result<Tail, ArchiveError> {
-        let likely = (known.saturating_sub(OVERLAP) + 1..=known + 1).map(entry_name);
-        let (archive, slots, fetched) =
+    async fn read(&self, Known { slots: known, large }: Known) -> Result<Tail, ArchiveError> {
+        let likely = known.saturating_sub(OVERLAP) + 1..=known + 1;
+        let likely = likely.filter(|slot| large.iter().all(|it| it.0 != *slot)).map(entry_name);
+        let (archive, slots, mut fetched) =
             try_join3(self.id(), self.slots(known), self.prefetch(likely.collect())).await?;
+        let followed =
+            large.into_iter().filter(|(slot, _)| slots.binary_search(&(slot + 1)).is_ok());
+        fetched.extend(followed.map(|(slot, sealed)| (entry_name(slot), sealed)));
         match slots.first() {
             None => return Err(ArchiveError::Empty),
             Some(1) => {}

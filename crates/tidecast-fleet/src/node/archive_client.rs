@@ -10,7 +10,7 @@ use tidecast_wire::time::Time;
 use super::host::{Host, Rule, within};
 use super::state::Node;
 use super::state::archive_client::Purpose;
-use crate::archive::{ArchiveError, ArchiveRequest, Found, Job};
+use crate::archive::{ArchiveError, ArchiveRequest, Found, Job, Known};
 use crate::history::entry::{ArchiveId, Place};
 
 /// How often an edge with no leader reads the archive. A founder's wait for absent edges fits between two reads.
@@ -33,18 +33,20 @@ impl Node {
         if self.archive.pending.is_some() || now < self.archive.retry_at {
             return;
         }
-        let read = |known| (Purpose::Read { is_whole: known == 0 }, Job::Read(known));
+        let read = |chain: &_, known| {
+            (Purpose::Read { is_whole: known == 0 }, Job::Read(Known::of(chain, known)))
+        };
         let is_fresh = within(self.archive.agreed.map(|(at, _)| at), READ_EVERY, now)
             && self.archive.fault.is_none();
         let next = match self.archive.suspect {
-            Some(slot) => Some(read(slot.min(head))),
+            Some(slot) => Some(read(&self.chain, slot.min(head))),
             None if self.leader.is_some() => self.next_archive_duty(host),
             None if self.has_leader(now) => {
                 self.next_verification(now).or_else(|| self.next_trial(host))
             }
-            None => self
-                .write_start(host)
-                .or_else(|| if is_fresh { self.next_trial(host) } else { Some(read(head)) }),
+            None => self.write_start(host).or_else(|| {
+                if is_fresh { self.next_trial(host) } else { Some(read(&self.chain, head)) }
+            }),
         };
         if let Some((purpose, job)) = next {
             let archive = match host.breaks(Rule::RefuseOldArchive) {

@@ -9,7 +9,7 @@ use super::agreed::majority_value;
 use super::host::{Host, Rule, within};
 use super::state::Node;
 use super::state::archive_client::Purpose;
-use crate::archive::Job;
+use crate::archive::{Job, LARGE_ENTRY};
 
 /// Every other look is at the next slot, so that is read each second.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -78,7 +78,9 @@ impl Node {
             _ if reaches < head => reaches.max(found) + 1,
             // The last entry shows a rollback, and the others are checked for damage in turn.
             6 => reaches - archiver.looks / 8 % reaches,
-            _ => reaches,
+            2 => reaches,
+            _ if self.chain.sealed(head).len() <= LARGE_ENTRY => reaches,
+            _ => return None,
         };
         let job = if slot > reaches { Job::Probe(slot) } else { Job::Get(slot) };
         Some((Purpose::Look { may_be_empty: slot > reaches }, job))

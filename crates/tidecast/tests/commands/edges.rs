@@ -266,6 +266,7 @@ fn a_voter_at_a_third_site_lets_either_of_two_be_lost_and_serves_nobody() {
         assert!(!work.run("check fleet/console.toml").contains("127.0.0.4"));
         work.run("drain --fleet fleet 1");
         edges[1].succeed();
+        work.refuse("add-edge --fleet fleet 127.0.0.2 --voter", "would stop serving");
         assert!(work.run("get --fleet fleet patch -o copy --unicast-only").contains(&object));
         assert_eq!(work.status()["titles"][0]["held_by"], json!([0]));
         assert_eq!(work.status()["edges"][2]["report"]["store"]["stored_bytes"], 0);
