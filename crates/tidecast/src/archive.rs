@@ -99,13 +99,16 @@ impl SeedArchive {
         let new = FleetDir::archive_for(fleet.path(), self.archive.or(Some(old)))?;
         let any = if self.give_up_later_changes { Seed::Newest } else { Seed::MostVoters };
         let seeded = Client::new(&fleet)?.seed_archive(&new, self.from.unwrap_or(any));
-        let Seeded { entries, has_moved, warnings } =
+        let Seeded { entries, has_moved, has_spare, warnings } =
             seeded.context("the archive is not seeded")?;
         fleet.set_archive(new.clone())?;
         say!("The archive at {new} has the history up to entry {entries}.")?;
         warnings.iter().for_each(|warning| note!("Warning: {warning}."));
         if has_moved {
             say!("Install each edge-N on its host again, and restart the edges.")?;
+            if !has_spare {
+                say!("Restart them together, since the fleet has no voter to spare.")?;
+            }
             return Ok(());
         }
         let (client, began) = (Client::new(&fleet)?, Instant::now());

@@ -159,7 +159,7 @@ fn objection(status: &Status, edge: EdgeId, step: Step) -> Option<String> {
                 true => format!("; edge {voter} is being removed"),
                 false => format!("; {}", status.describe(*voter)),
             };
-            let absent = set.iter().filter(|voter| **voter != edge && !stays(voter));
+            let absent = set.union(&leaving).filter(|voter| **voter != edge && !stays(voter));
             let (absent, left) = (String::from_iter(absent.map(describe)), staying.len());
             return Some(format!(
                 "a majority takes {needed} edges, and {left} would be left{absent}"

@@ -40,6 +40,8 @@ pub struct Seeded {
     pub entries: u64,
     /// Whether the folder or an edge named another place.
     pub has_moved: bool,
+    /// Whether its group outlasts the restart of any one edge. If not, most voters need the new place to start one.
+    pub has_spare: bool,
     /// Words for each old place from which a fleet could still start.
     pub warnings: Vec<String>,
 }
@@ -99,7 +101,10 @@ pub(super) async fn seed(
         ));
     }
     let has_moved = address != fleet.archive()? || copies.in_use.iter().any(|it| *it != target);
-    Ok(Seeded { entries: chain.head().slot, has_moved, warnings })
+    let (voters, current) = (&chain.state().members.voters, &copies.current);
+    let can_stop = |edge: &EdgeId| voters.is_quorum(|it| it != *edge && current.contains(&it));
+    let has_spare = voters.new.len() == 1 || voters.new.iter().all(can_stop);
+    Ok(Seeded { entries: chain.head().slot, has_moved, has_spare, warnings })
 }
 
 /// Where an archive's marks lead, and what is there. It is often lost or damaged.
