@@ -10,6 +10,7 @@ use std::time::Instant;
 use std::{io, mem, panic, thread};
 
 use tidecast_wire::code::{Decoded, HashList};
+use tidecast_wire::ids::BlockIndex;
 
 use crate::long_call::telling;
 use crate::storage::{Finding, Inventory, KeptRows, Settings, Storage};
@@ -20,6 +21,7 @@ use crate::{Control, Event, Generation, Layout, ProvenBlock, ReceivedRow, Sink, 
 pub(crate) enum Job {
     Open(Layout),
     Write(ProvenBlock),
+    Forget(BlockIndex),
     Keep(ReceivedRow),
     Learn(Arc<HashList>),
     Decode(Generation),
@@ -136,6 +138,10 @@ impl<'a> Application<'a> {
             (Job::Write(block), Some(storage)) => {
                 let written = Done::Written(block.data().len());
                 storage.take(self.sink, block).map(|()| Some(written))
+            }
+            (Job::Forget(block), Some(storage)) => {
+                storage.forget(block);
+                Ok(None)
             }
             (Job::Keep(row), Some(storage)) => storage
                 .keep(&row)

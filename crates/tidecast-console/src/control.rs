@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidecast_net::Waker;
+use tidecast_wire::ids::BlockIndex;
 
 use crate::{Progress, Tokens};
 
@@ -30,6 +31,8 @@ pub(crate) struct Wishes {
     pub priority: i32,
     pub only_wanted: bool,
     pub wanted: Arc<Vec<Range<u64>>>,
+    /// Blocks that the sink has dropped since the download last looked.
+    pub forgotten: Vec<BlockIndex>,
 }
 
 impl Control {
@@ -88,6 +91,12 @@ impl Control {
         self.change(|wishes| wishes.priority = priority);
     }
 
+    /// Says that the sink has dropped a block, so that it is fetched again if it is wanted again. It is for a
+    /// download with no channels that fetches only what is wanted. One that has had every block at once still ends.
+    pub fn forget(&self, block: BlockIndex) {
+        self.change(|wishes| wishes.forgotten.push(block));
+    }
+
     /// Whether it would be downloading, if another title did not have the line.
     pub fn is_waiting_for_turn(&self) -> bool {
         self.shared().waiting_for_turn
@@ -140,7 +149,8 @@ impl Control {
             shared.progress = progress;
         }
         shared.waiting_for_sink = waiting_for_sink;
-        shared.wishes.clone()
+        let forgotten = std::mem::take(&mut shared.wishes.forgotten);
+        Wishes { forgotten, ..shared.wishes.clone() }
     }
 
     fn change(&self, change: impl FnOnce(&mut Wishes)) {

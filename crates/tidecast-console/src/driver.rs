@@ -160,6 +160,12 @@ impl<'a> Driver<'a> {
             if wishes.cancelled {
                 return Err(Error::Cancelled);
             }
+            for block in &wishes.forgotten {
+                self.client.forget(*block);
+                self.submit(Job::Forget(*block));
+                // The client has struck off whatever wanted that block, so it is told its wants afresh.
+                self.wanted = Default::default();
+            }
             let was_idle = self.idle_since.is_some();
             let grant = self.share_line(control, &wishes, waiting);
             if self.outcome.is_none() && self.rest(socket, grant, was_idle)? {

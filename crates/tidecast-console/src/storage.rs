@@ -222,6 +222,15 @@ impl Storage {
         self.write(sink, &self.as_stored(block))
     }
 
+    /// The sink has dropped a block, and is to be given it if it comes again.
+    pub fn forget(&mut self, index: BlockIndex) {
+        if index < self.layout.blocks() && self.held.remove(index) {
+            self.usable.remove(index);
+            self.missing_bytes.fetch_add(self.layout.block_len(index) as u64, Relaxed);
+            self.missing[self.coding.generation_of(index) as usize] += 1;
+        }
+    }
+
     pub fn decode(&mut self, generation: Generation) -> Result<(), SinkError> {
         self.start_decode(Order { generation, is_for_search: false })
     }

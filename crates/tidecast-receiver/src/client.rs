@@ -350,6 +350,11 @@ impl Client {
         self.download.want(ranges);
     }
 
+    /// The application has dropped a block, which comes again if a later [`Self::want`] names it.
+    pub fn forget(&mut self, block: BlockIndex) {
+        self.download.forget(block);
+    }
+
     /// Has wanted ranges come at up to the fastest line's rate, on top of the channels, and even while
     /// they wait to be decoded. It is for a relay's port, and must come before [`Self::resume`].
     #[doc(hidden)]

@@ -241,6 +241,10 @@ impl DownloadState {
         }
     }
 
+    pub(crate) fn forget(&mut self, block: BlockIndex) {
+        self.transfer.iter_mut().for_each(|transfer| transfer.ledger.forget_block(block));
+    }
+
     pub(crate) fn have_rows(&mut self, symbols: &[[u32; 16]], changed: Vec<BlockIndex>) {
         if let Some(transfer) = &mut self.transfer {
             transfer.ledger.set_rows(symbols, changed);

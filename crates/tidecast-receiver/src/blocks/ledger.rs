@@ -242,6 +242,15 @@ impl Ledger {
         }
     }
 
+    /// Counts a block as missing again, unless the download is complete: its edge may have been told that.
+    pub fn forget_block(&mut self, block: BlockIndex) {
+        if !self.is_complete() && block < self.layout.blocks() && self.have.remove(block) {
+            let generation = self.coding.generation_of(block);
+            self.generations[generation as usize].missing += self.coding.rows_in(block);
+            self.review(generation);
+        }
+    }
+
     /// Takes the outcome of a decode, and returns whether one was under way.
     pub fn decoded(&mut self, generation: Generation, outcome: Decoded) -> bool {
         let count = self.generations.get_mut(generation as usize);
