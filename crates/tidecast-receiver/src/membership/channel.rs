@@ -113,10 +113,14 @@ impl Channel {
         let opened = layer.opener.open(packet).ok()?;
         let number = opened.number;
         let tagged = tagged_symbol(&self.layout, layer.id, number, opened.payload).ok()?;
-        if layer.left.is_none() {
-            layer.heard = Some((layer.heard.map_or(arrived, |(first, _)| first), arrived));
+        // A copy of an earlier packet does not show that its layer still flows.
+        let advance = layer.opened.note(number);
+        if advance.is_some() {
+            if layer.left.is_none() {
+                layer.heard = Some((layer.heard.map_or(arrived, |(first, _)| first), arrived));
+            }
+            self.silent_since = self.silent_since.max(arrived);
         }
-        self.silent_since = self.silent_since.max(arrived);
         let epochs = u32::try_from(layer.schedule.sequence(number)).ok()?;
         let due = EPOCH_LENGTH * epochs + layer.schedule.due(number);
         let quickest = || {
@@ -129,8 +133,7 @@ impl Channel {
         };
         self.holes.note(due, || quickest().unwrap_or_default());
         let layer = self.layers[usize::from(index)].as_mut()?;
-        if let Some(mut advance) = layer.opened.note(number).filter(|_| arrived >= self.wary_until)
-        {
+        if let Some(mut advance) = advance.filter(|_| arrived >= self.wary_until) {
             if advance > 0 && std::mem::take(&mut layer.has_skipped) {
                 advance -=
                     self.holes.excuse(&mut layer.excused, layer.packet_interval).min(advance - 1);
