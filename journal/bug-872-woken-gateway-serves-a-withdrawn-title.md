@@ -2,7 +2,7 @@
 
 **Found by** the tester of the gateway.
 
-**How it showed.** Gateways were stopped during a fetch by unicast, and continued 30 s after a withdrawal. 21 of 30 answered a new request with the title's bytes.
+**How it showed.** Gateways were stopped during a fetch by unicast, and continued 30 s after a withdrawal. 21 of 30 answered a new request with the title's bytes. A later tester of connectors woke them with no network, and 8 of 8 then served the title with no end.
 
 **Cause.** A block keeps the fleet's answer good for 4 s from when it is read. Blocks that had waited in the socket revived an answer that had long run out.
 

@@ -9,6 +9,8 @@
 //! until that is whole. So every slice that has waited for some seconds is fetched too. A cache cuts its
 //! client off if one slice is refused, so a slice that is only late is not.
 
+mod place;
+
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::pin::Pin;
@@ -23,12 +25,12 @@ use tokio::sync::mpsc::{self, OwnedPermit};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use self::place::STORE_RETRY;
 use crate::Gateway;
 use crate::access::Credentials;
 use crate::demand::ClientName;
 use crate::limit::Limit;
 use crate::memory::WINDOW;
-use crate::names::PATIENCE;
 use crate::object::{Lease, Reader, State};
 use crate::pace::Pace;
 use crate::problem::Problem;
@@ -63,8 +65,6 @@ const TRIAL: (u64, u64) = (2000, 2 << 20);
 const TRIAL_BEGINS: Duration = Duration::from_secs(2);
 /// A response ends when it has had nothing to send for this long, and the download knows why.
 const GIVE_UP: Duration = Duration::from_secs(60);
-/// How often a response that goes by way of memory looks for room in the store.
-const STORE_RETRY: Duration = Duration::from_secs(5);
 /// A client that takes nothing for this long is cut off, so that its title can be evicted.
 pub(crate) const STUCK: Duration = Duration::from_secs(300);
 
@@ -131,8 +131,11 @@ pub(crate) struct Writer {
     wanted_from: Instant,
     /// If it is a slice, when that has waited long enough.
     slice_due: Option<Instant>,
+    /// When it last sent a byte, or else when its request came.
     last_sent: Instant,
-    /// When it may next look for room in the store, unless the disk has turned out to have none.
+    /// Whether its head is on its way, so that it can no longer be refused.
+    has_begun: bool,
+    /// When it may next try the store, unless that has failed it.
     store_retry: Option<Instant>,
 }
 
@@ -171,7 +174,7 @@ impl Writer {
         let is_slice = matches!(&ranges[..], [one] if is_slice(one, object.layout.length()));
         let wanted_from =
             asked + if object.is_large_and_starting() { Duration::ZERO } else { CHANNELS_FIRST };
-        let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), now);
+        let (pace, rest, last_sent) = (Pace::new(now), ranges.into(), asked);
         let writer = Self {
             gateway,
             credentials,
@@ -191,6 +194,7 @@ impl Writer {
             wanted_from,
             slice_due: is_slice.then_some(asked + SLICE_WAIT),
             last_sent,
+            has_begun: false,
             store_retry: Some(now + STORE_RETRY),
         };
         (writer, Body::Stream(body))
@@ -214,7 +218,9 @@ impl Writer {
                 if (self.slice_due.is_some() || is_in_memory) && problem.is_delay() {
                     break;
                 }
-                self.lease.object().demand().promise(start);
+                if !is_in_memory {
+                    self.lease.object().demand().promise(start);
+                }
                 return Err(problem);
             } else if reader.is_some() {
                 self.lease.set_beginning(true);
@@ -224,7 +230,21 @@ impl Writer {
             let _looks_again = timeout_at(until, self.lease.state.changed()).await;
         }
         self.lease.set_beginning(false);
+        self.has_begun = true;
         Ok(())
+    }
+
+    /// Sends nothing, and returns all of an object that has one block.
+    pub async fn read_lone_block(mut self, deadline: Instant) -> Result<Bytes, Problem> {
+        loop {
+            self.begin(deadline, true).await?;
+            let reader = self.lease.object().state().reader.ok_or(Problem::Opening)?;
+            match self.read(reader, 0..self.layout.length(), 0).await? {
+                bytes if !bytes.is_empty() => return Ok(bytes),
+                _ if Instant::now() >= deadline => return Err(Problem::NoFirstBlock),
+                _ => {}
+            }
+        }
     }
 
     pub async fn write(mut self, pieces: Vec<Piece>) -> Result<(), Cut> {
@@ -260,7 +280,13 @@ impl Writer {
             if let Some(reader) = reader.filter(|_| length > 0) {
                 // A read that ends at a block's end checks no block twice.
                 let end = (rest.start + length).min((rest.start / CHUNK + 1) * CHUNK);
-                let bytes = self.read(reader, rest.start..end, rest.start + length).await?;
+                let bytes = self
+                    .read(reader, rest.start..end, rest.start + length)
+                    .await
+                    .map_err(Cut::Problem)?;
+                if bytes.is_empty() {
+                    continue;
+                }
                 self.gateway.metrics.sent_bytes.inc_by(bytes.len() as u64);
                 self.rest[0].start += bytes.len() as u64;
                 self.send(room, bytes);
@@ -364,71 +390,6 @@ impl Writer {
 
     fn limit<T: Default>(&self, with: impl FnOnce(&mut Limit) -> T) -> T {
         self.lease.object().demand().limit(&self.client).map(with).unwrap_or_default()
-    }
-
-    /// The object's state. If the fleet has stopped serving a download under another name of the same
-    /// bytes or another client's token, or its files are gone, it first ends that, and starts one of its own.
-    async fn state(&mut self, must_be_served: bool) -> Result<State, Problem> {
-        loop {
-            let state = self.lease.state.borrow_and_update().clone();
-            if let Some(lease) = self.better_place(&state, must_be_served).await? {
-                self.lease = lease;
-                continue;
-            }
-            let (object, access) = (self.lease.object(), self.credentials.in_use());
-            let problem = [&state.failure, &state.token_refusal, &state.hindrance]
-                .into_iter()
-                .flatten()
-                .next();
-            let lacks = |range: &Range<u64>| proven_until(&state.reader, range.start) < range.end;
-            let is_mendable = |it: &&Problem| {
-                **it == Problem::Restarting || it.is_verdict() && object.access != *access
-            };
-            let Some(problem) = problem.filter(is_mendable).filter(|_| self.rest.iter().any(lacks))
-            else {
-                return Ok(state);
-            };
-            // The other access's responses may yet get a renewal.
-            object.fail(if problem.is_about_the_token() {
-                Problem::Restarting
-            } else {
-                problem.clone()
-            });
-            drop(state);
-            let (title, deadline) = ((access, self.layout), Instant::now() + PATIENCE);
-            self.lease = self.gateway.lease(title, deadline, must_be_served).await?;
-        }
-    }
-
-    /// A lease in memory once the disk has no room for what it lacks, or in the store once that has some.
-    async fn better_place(
-        &mut self,
-        state: &State,
-        must_be_served: bool,
-    ) -> Result<Option<Lease>, Problem> {
-        let (title, now) = ((self.credentials.in_use(), self.layout), Instant::now());
-        let lacks = |range: &Range<u64>| proven_until(&state.reader, range.start) < range.end;
-        match (&state.reader, &state.failure) {
-            (Some(Reader::Memory(memory)), _) if !memory.narrow_to(&self.rest[0]) => {}
-            (Some(Reader::Memory(_)), _) if self.store_retry.is_some_and(|at| now >= at) => {
-                self.store_retry = Some(now + STORE_RETRY);
-                return Ok(self.gateway.lease_stored(title, now + DRIP_INTERVAL).await.ok());
-            }
-            (_, Some(why)) if why.is_a_miss(must_be_served) && self.rest.iter().any(lacks) => {
-                self.store_retry = None
-            }
-            _ => return Ok(None),
-        }
-        self.gateway.lease_memory(title).map(Some)
-    }
-
-    async fn read(&mut self, reader: Reader, range: Range<u64>, ready: u64) -> Result<Bytes, Cut> {
-        self.reads.read(reader, range, ready).await.map_err(|error| {
-            // The next request opens the object again, and fetches what is damaged.
-            let problem = Problem::Local(format!("the store can't be read: {error}"));
-            self.lease.object().fail(problem.clone());
-            Cut::Problem(problem)
-        })
     }
 
     /// Waits until the client can take a chunk, and the fleet allows that.

@@ -3,16 +3,18 @@
 //! A request names a title, and its token gives it an `access` to that. `names` asks the fleet which object that is, `answers` says how long its
 //! word holds, and `selection` which bytes to send. `store` keeps objects by their hashes, so a response never mixes two.
 //! Each `object` has one download, from which every `body` reads, and their `demand` decides what it
-//! fetches. A response whose object has no room in the store gets one of its own, in `memory`.
+//! fetches. Responses that the store or its `disk` can't serve share an object in `memory`.
 
 mod access;
 mod answers;
 mod bearer;
 mod body;
 mod demand;
+mod disk;
 mod first_edge;
 mod fleet;
 mod hosts;
+mod leases;
 mod limit;
 mod memory;
 mod names;

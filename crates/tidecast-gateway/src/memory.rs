@@ -1,11 +1,11 @@
-//! The blocks of one response whose title has no room in the store. They come by unicast, and go once
-//! they are sent.
+//! The blocks of a title that the store can't serve. They come by unicast, in one download for all of
+//! its responses, and go once none of those is about to send them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use tidecast_console::{BlockSet, Layout, ProvenBlock, Sink, SinkError};
+use tidecast_console::{BlockSet, Control, Layout, ProvenBlock, Sink, SinkError};
 
 use crate::lock;
 
@@ -16,20 +16,23 @@ pub(crate) const WINDOW: u64 = 1 << 20;
 #[derive(Clone)]
 pub(crate) struct Memory {
     layout: Layout,
+    control: Control,
     held: Arc<Mutex<Held>>,
 }
 
+#[derive(Default)]
 struct Held {
     /// By offset.
     blocks: BTreeMap<u64, Vec<u8>>,
-    /// A download brings each block only once.
-    brought: BlockSet,
+    /// By lease, the whole blocks that each response is about to send.
+    windows: BTreeMap<u64, Range<u64>>,
+    /// Whether it has had all blocks at once, so that its download has ended and would bring none again.
+    is_whole: bool,
 }
 
 impl Memory {
-    pub fn new(layout: Layout) -> Self {
-        let held = Held { blocks: BTreeMap::new(), brought: BlockSet::empty(layout.blocks()) };
-        Self { layout, held: Arc::new(held.into()) }
+    pub fn new(layout: Layout, control: Control) -> Self {
+        Self { layout, control, held: Arc::default() }
     }
 
     pub fn proven_until(&self, offset: u64) -> u64 {
@@ -45,13 +48,21 @@ impl Memory {
         read
     }
 
-    /// Drops the blocks outside `range`. Returns `false` if the first block that `range` lacks was
-    /// dropped earlier, so that it takes a new download.
-    pub fn narrow_to(&self, range: &Range<u64>) -> bool {
-        let mut held = lock(&self.held);
-        let gap = held.proven_until(range.start);
-        held.blocks.retain(|at, bytes| *at < range.end && at + bytes.len() as u64 > range.start);
-        gap >= range.end || !held.brought.contains((gap >> self.layout.block_log2()) as u32)
+    /// Notes what a response has yet to send, and drops the blocks that none is about to.
+    pub fn narrow_to(&self, lease: u64, rest: Option<&Range<u64>>) {
+        let Held { blocks, windows, is_whole } = &mut *lock(&self.held);
+        let size = self.layout.block_size() as u64;
+        let window = rest.map(|&Range { start, end }| {
+            start / size * size..end.min(start + WINDOW).next_multiple_of(size)
+        });
+        let has_moved = windows.remove(&lease) != window;
+        windows.extend(window.map(|window| (lease, window)));
+        if has_moved && !*is_whole {
+            let is_unwanted = |at: &u64, _: &mut _| !windows.values().any(|it| it.contains(at));
+            for (at, _) in blocks.extract_if(.., is_unwanted) {
+                self.control.forget((at / size) as u32);
+            }
+        }
     }
 }
 
@@ -77,13 +88,12 @@ impl Sink for Memory {
     }
 
     fn write(&mut self, offset: u64, block: &ProvenBlock) -> Result<(), SinkError> {
-        let mut held = lock(&self.held);
-        held.blocks.insert(offset, block.data().to_vec());
-        held.brought.insert(block.index());
+        lock(&self.held).blocks.insert(offset, block.data().to_vec());
         Ok(())
     }
 
     fn finish(&mut self) -> Result<(), SinkError> {
+        lock(&self.held).is_whole = true;
         Ok(())
     }
 }

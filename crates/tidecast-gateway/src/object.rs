@@ -16,16 +16,19 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use crate::access::Access;
 use crate::demand::{Demand, Need};
+use crate::disk::DISK_PATIENCE;
 use crate::lock;
 use crate::memory::Memory;
 use crate::problem::Problem;
 use crate::status::Metrics;
-use crate::store::files;
+use crate::store::{files, is_full};
 
 /// The name of an object's file in its folder.
 pub(crate) const FILE: &str = "object";
 /// How long to wait for another thread to let go of files, or of the room that they took.
 const LET_GO: Duration = Duration::from_millis(200);
+/// A disk that takes no block for this long is to blame for a response's silence.
+const STUCK_WRITE: Duration = Duration::from_secs(1);
 
 /// An object this large has 256 blocks or more, and takes most lines several seconds.
 const LARGE_BYTES: u64 = 64 << 20;
@@ -39,6 +42,9 @@ pub(crate) struct Object {
     pub control: Control,
     state: watch::Sender<State>,
     demand: Mutex<Demand>,
+    made: Instant,
+    /// What the disk had taken when it was found to be behind, and when that was.
+    behind: Mutex<Option<(u64, Instant)>>,
     is_running: AtomicBool,
     is_stopped: AtomicBool,
 }
@@ -59,6 +65,11 @@ pub(crate) struct State {
 }
 
 impl State {
+    /// Whether the object has been opened, or has failed to.
+    pub fn is_settled(&self) -> bool {
+        self.reader.is_some() || self.failure.is_some()
+    }
+
     /// Notes what an event says of the hindrance, and returns whether it says anything.
     fn hear(&mut self, event: &Event) -> bool {
         self.token_refusal.take_if(|_| matches!(event, Event::Connected(_)));
@@ -90,6 +101,8 @@ pub(crate) struct Lease {
     object: Arc<Object>,
     id: u64,
     pub state: watch::Receiver<State>,
+    /// Its place among the responses that go by way of memory.
+    pub place: Option<OwnedSemaphorePermit>,
 }
 
 impl Object {
@@ -130,24 +143,21 @@ impl Object {
         Ok(object)
     }
 
-    /// Fetches into memory whatever one response wants, until its lease ends. It keeps `place` until then.
+    /// Fetches into memory whatever its responses want, until the last of their leases ends.
     pub fn in_memory(
         (access, layout): (&Access, Layout),
         (download, metrics): (Download, Arc<Metrics>),
-        place: OwnedSemaphorePermit,
-    ) -> io::Result<Lease> {
-        let (this, mut memory) =
-            (Self::new((access, layout), download.control()), Memory::new(layout));
+    ) -> io::Result<Arc<Self>> {
+        let object = Self::new((access, layout), download.control());
+        let (this, mut memory) = (object.clone(), Memory::new(layout, download.control()));
         this.demand().is_in_memory = true;
         this.set_reader(Reader::Memory(memory.clone()));
-        let lease = this.lease();
         thread::Builder::new().name("download".into()).spawn(move || {
-            if let Err(error) = this.fill(&mut memory, download.on_one_thread(), &metrics) {
-                this.fail(error.into());
-            }
-            drop(place);
+            let filled = this.fill(&mut memory, download.on_one_thread(), &metrics);
+            // A block may have been dropped just as the last one came.
+            this.fail(filled.map_or_else(Problem::from, |()| Problem::Restarting));
         })?;
-        Ok(lease)
+        Ok(object)
     }
 
     fn new((access, layout): (&Access, Layout), control: Control) -> Arc<Self> {
@@ -158,13 +168,20 @@ impl Object {
             control,
             state: watch::Sender::default(),
             demand: Demand::new(layout.length()).into(),
+            made: Instant::now(),
+            behind: Mutex::default(),
             is_running: true.into(),
             is_stopped: false.into(),
         })
     }
 
     pub fn lease(self: &Arc<Self>) -> Lease {
-        Lease { object: self.clone(), id: self.demand().join(), state: self.state.subscribe() }
+        Lease {
+            object: self.clone(),
+            id: self.demand().join(),
+            state: self.state.subscribe(),
+            place: None,
+        }
     }
 
     pub fn demand(&self) -> MutexGuard<'_, Demand> {
@@ -203,8 +220,22 @@ impl Object {
         is_starting && self.layout.length() >= LARGE_BYTES
     }
 
+    /// Whether its download has blocks for the disk, which has taken none for a while.
+    pub fn is_disk_behind(&self) -> bool {
+        let Some(Reader::Stored(stored)) = self.state().reader else { return false };
+        let (written, mut behind) = (stored.proven_bytes(), lock(&self.behind));
+        behind.take_if(|(then, _)| *then != written);
+        self.control.progress().proven_bytes > written
+            && behind.get_or_insert((written, Instant::now())).1.elapsed() >= STUCK_WRITE
+    }
+
     pub fn state(&self) -> State {
         self.state.borrow().clone()
+    }
+
+    /// Whether checking what was on disk has taken longer than a request waits for that.
+    pub fn is_slow_to_open(&self) -> bool {
+        self.state.borrow().opened.unwrap_or_else(Instant::now) - self.made >= DISK_PATIENCE
     }
 
     pub fn has_failed(&self) -> bool {
@@ -231,7 +262,14 @@ impl Object {
             let opened = FileSink::in_own_folder(&path)
                 .map(FileSink::checking_only_when_read)
                 .map_err(SinkError::from)
-                .and_then(|mut sink| sink.open(&self.layout).map(|_| sink));
+                .and_then(|mut sink| sink.open(&self.layout).map(|_| sink))
+                .map_err(|error| match error {
+                    // The disk can take no more files, or the quota no more bytes.
+                    SinkError::Io(it) if is_full(&it) => {
+                        SinkError::DiskFull { needed: self.layout.length() }
+                    }
+                    error => error,
+                });
             match opened {
                 // An earlier download of this object is still ending.
                 Err(SinkError::Io(error)) if error.kind() == ErrorKind::ResourceBusy => {}
@@ -315,24 +353,18 @@ impl Reader {
             Self::Memory(memory) => memory.proven_until(offset),
         }
     }
-
-    /// As much of the start of `range` as is proven. It may wait for the disk.
-    pub fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
-        match self {
-            Self::Stored(reader) => {
-                let mut bytes = vec![0; (range.end - range.start) as usize];
-                let length = reader.read_at(range.start, &mut bytes)?;
-                bytes.truncate(length);
-                Ok(bytes)
-            }
-            Self::Memory(memory) => Ok(memory.read(range)),
-        }
-    }
 }
 
 impl Lease {
     pub fn object(&self) -> &Object {
         &self.object
+    }
+
+    /// Says what its response sends next, so that memory need keep nothing else for it.
+    pub fn narrow_to(&self, rest: Option<&Range<u64>>) {
+        if let Some(Reader::Memory(memory)) = &self.state.borrow().reader {
+            memory.narrow_to(self.id, rest);
+        }
     }
 
     /// Says how many bytes its client is waiting for, or will ask for next.
@@ -365,8 +397,9 @@ impl Drop for Lease {
     fn drop(&mut self) {
         self.object.demand().leave(self.id, &self.object.control.progress());
         self.object.steer();
-        if self.object.demand().is_in_memory {
-            self.object.control.cancel();
+        self.narrow_to(None);
+        if self.place.is_some() && self.object.idle_since().is_some() {
+            self.object.fail(Problem::Restarting);
         }
     }
 }

@@ -29,6 +29,10 @@ pub(crate) enum Problem {
     Precondition,
     #[error("the title has {length} bytes, and these ranges of it can't be served")]
     Range { length: u64 },
+    #[error(
+        "this is a build, and a gateway serves only single files: install it with `tidecast get`"
+    )]
+    Build,
     #[error(transparent)]
     Refused(Refusal),
     #[error(transparent)]
@@ -43,6 +47,11 @@ pub(crate) enum Problem {
     /// No client is told this, since its response then goes by way of memory.
     #[error("the store has no room until other titles are no longer being read")]
     NoRoom,
+    /// Nor this.
+    #[error("the store can't be used: {0}")]
+    BadStore(String),
+    #[error("the store's disk does not answer")]
+    LateDisk,
     #[error("too many titles are being asked for at once")]
     TooManyTitles,
     #[error("the gateway has as many clients as it can take")]
@@ -54,7 +63,7 @@ pub(crate) enum Problem {
     #[error("the newest token was refused, and earlier ones are still being tried")]
     TryingTokens,
     #[error(
-        "the download must begin again, as its files were deleted or its name's token was refused"
+        "the download must begin again, as its files were deleted or damaged, or its token was refused"
     )]
     Restarting,
     #[error("the download was stopped")]
@@ -89,6 +98,7 @@ impl Problem {
             Self::Method => StatusCode::METHOD_NOT_ALLOWED,
             Self::Precondition => StatusCode::PRECONDITION_FAILED,
             Self::Range { .. } => StatusCode::RANGE_NOT_SATISFIABLE,
+            Self::Build => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Refused(Refusal::UnknownTitle) => StatusCode::NOT_FOUND,
             Self::Refused(Refusal::Withdrawn) => StatusCode::GONE,
             Self::Refused(Refusal::Lost | Refusal::NoQuorum) | Self::Fleet(_) => {
@@ -98,6 +108,8 @@ impl Problem {
             Self::Refused(reason) if reason.needs_another_token() => StatusCode::FORBIDDEN,
             Self::Refused(_)
             | Self::NoRoom
+            | Self::BadStore(_)
+            | Self::LateDisk
             | Self::TooManyTitles
             | Self::TooManyClients
             | Self::Opening
@@ -118,7 +130,7 @@ impl Problem {
     /// Whether a response is to go by way of memory. If its title could never fit, only one that
     /// `must_be_served` does: a range, or a response that has begun.
     pub fn is_a_miss(&self, must_be_served: bool) -> bool {
-        *self == Self::NoRoom
+        matches!(self, Self::NoRoom | Self::BadStore(_) | Self::LateDisk)
             || (must_be_served && matches!(self, Self::TooLarge { .. } | Self::DiskFull { .. }))
     }
 
@@ -174,6 +186,7 @@ impl From<Error> for Problem {
             Error::UnexpectedHash { .. } => Self::Refused(Refusal::Replaced),
             Error::Cancelled => Self::Stopped,
             Error::Sink(SinkError::DiskFull { needed }) => Self::DiskFull { needed },
+            Error::Sink(SinkError::Io(error)) => Self::BadStore(error.to_string()),
             Error::Untrusted(_) | Error::Incompatible => Self::Fleet(error.to_string()),
             _ => Self::Local(error.to_string()),
         }

@@ -11,8 +11,9 @@ use bytes::Bytes;
 use tidecast_console::ProvenReader;
 use tidecast_wire::pages::Pages;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 
+use crate::disk::Disk;
 use crate::object::Reader;
 
 const RUN: u64 = 8 << 20;
@@ -47,20 +48,22 @@ impl ReadAhead {
     /// As much of the start of `range` as is proven. All is `ready` up to that offset.
     pub async fn read(
         &mut self,
-        reader: Reader,
+        (disk, reader): (&Disk, Reader),
         range: Range<u64>,
         ready: u64,
     ) -> io::Result<Bytes> {
-        if let Reader::Stored(stored) = &reader
-            && let Some(run) = self.run_at(stored, range.start, ready).await?
-        {
+        let stored = match reader {
+            Reader::Stored(stored) => stored,
+            Reader::Memory(memory) => return Ok(memory.read(range).into()),
+        };
+        if let Some(run) = self.run_at((disk, &stored), range.start, ready).await? {
             let Range { start, end } = run.range;
             if self.next.is_none() && end + RUN <= ready {
                 let buffer = match self.sent.take_if(|it| Arc::strong_count(&it.buffer) == 1) {
                     Some(sent) => Arc::into_inner(sent.buffer),
                     None => new_buffer(&SECOND_BUFFERS),
                 };
-                self.next = buffer.map(|buffer| (end, start_read(stored, end, buffer)));
+                self.next = buffer.map(|buffer| (end, start_read((disk, &stored), end, buffer)));
             }
             let within = (range.start - start) as usize..(range.end.min(end) - start) as usize;
             return Ok(match self.next {
@@ -70,13 +73,19 @@ impl ReadAhead {
             });
         }
         *self = Self::default();
-        spawn_blocking(move || reader.read(range).map(Bytes::from)).await?
+        let read = move || {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            let length = stored.read_at(range.start, &mut bytes)?;
+            bytes.truncate(length);
+            Ok(bytes.into())
+        };
+        disk.start(read).await?
     }
 
     /// The run that has `offset`, unless a small read suits better or no buffer is free.
     async fn run_at(
         &mut self,
-        stored: &ProvenReader,
+        stored: (&Disk, &ProvenReader),
         offset: u64,
         ready: u64,
     ) -> io::Result<Option<Run>> {
@@ -109,12 +118,12 @@ fn new_buffer(from: &'static Semaphore) -> Option<Buffer> {
 }
 
 fn start_read(
-    stored: &ProvenReader,
+    (disk, stored): (&Disk, &ProvenReader),
     start: u64,
     mut buffer: Buffer,
 ) -> JoinHandle<io::Result<Run>> {
     let stored = stored.clone();
-    spawn_blocking(move || {
+    disk.start(move || {
         let length = stored.read_at(start, &mut buffer.0)? as u64;
         Ok(Run { buffer: buffer.into(), range: start..start + length })
     })
@@ -145,7 +154,9 @@ mod tests {
             let mut queued = std::collections::VecDeque::new();
             while at < end {
                 let range = at..end.min((at | 0x3_ffff) + 1);
-                let chunk = reads.read(Reader::Stored(sink.reader()), range, end).await?;
+                let chunk = reads
+                    .read((&Disk::default(), Reader::Stored(sink.reader())), range, end)
+                    .await?;
                 assert!(!chunk.is_empty());
                 at += chunk.len() as u64;
                 queued.push_back((at as usize, chunk));

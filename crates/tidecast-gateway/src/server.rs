@@ -12,17 +12,20 @@ use hyper::service::service_fn;
 use hyper::{Method, Request, Response};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::net::sockopt::set_tcp_user_timeout;
+use tidecast_builds::Index;
 use tidecast_console::Layout;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::access::{Access, Credentials};
+use crate::access::Credentials;
 use crate::body::{Body, Cut, Piece, STUCK, Writer, proven_until};
+use crate::disk::{DISK_PATIENCE, Disk};
 use crate::hosts::Hosts;
+use crate::leases::InMemory;
 use crate::names::{Names, PATIENCE};
-use crate::object::{Lease, Object, State};
+use crate::object::State;
 use crate::problem::Problem;
 use crate::selection::{self, Selection};
 use crate::status::Metrics;
@@ -32,8 +35,6 @@ use crate::{Fleet, Store, response};
 
 /// Connections served at once. As many more are told that the gateway is full, and the rest wait for that.
 pub const MAX_CONNECTIONS: usize = 1024;
-/// Responses that have no room in the store. Each takes a thread, and a few megabytes.
-const MAX_IN_MEMORY: usize = 256;
 /// How long a connection may take to send its next request, and one that is to be refused.
 const IDLE: Duration = Duration::from_secs(30);
 const IDLE_WHEN_FULL: Duration = Duration::from_secs(2);
@@ -43,14 +44,15 @@ const BUFFER_BYTES: usize = 64 << 10;
 const FIRST_BYTE: Duration = PATIENCE.saturating_add(Duration::from_secs(1));
 /// The pause between a request's looks for a place among the downloads, and after `accept` fails for
 /// want of descriptors.
-const RETRY: Duration = Duration::from_millis(100);
+pub(crate) const RETRY: Duration = Duration::from_millis(100);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Serves a fleet's titles over HTTP/1.1.
 pub struct Gateway {
     pub(crate) names: Arc<Names>,
-    store: Arc<Store>,
-    in_memory: Arc<Semaphore>,
+    pub(crate) store: Arc<Store>,
+    pub(crate) disk: Disk,
+    pub(crate) in_memory: InMemory,
     hosts: Hosts,
     token_source: TokenSource,
     pub(crate) metrics: Arc<Metrics>,
@@ -62,8 +64,8 @@ impl Gateway {
     pub fn new(fleet: Fleet, store: Store, hosts: Vec<String>) -> Arc<Self> {
         let (names, metrics) = (Names::new(fleet).into(), Metrics::new().into());
         let (hosts, token_source) = (Hosts(hosts), TokenSource::default());
-        let in_memory = Semaphore::new(MAX_IN_MEMORY).into();
-        Arc::new(Self { names, store: store.into(), in_memory, hosts, token_source, metrics })
+        let (disk, in_memory) = (Disk::default(), InMemory::new());
+        Arc::new(Self { names, store: store.into(), disk, in_memory, hosts, token_source, metrics })
     }
 
     /// Answers requests until the future is dropped.
@@ -116,7 +118,7 @@ impl Gateway {
             sleep(REVIEW_INTERVAL).await;
             let (store, names) = (self.store.clone(), self.names.clone());
             let _ends_with_the_runtime = tokio::join!(
-                spawn_blocking(move || store.review()),
+                self.disk.call(move || store.review()),
                 spawn_blocking(move || read_files(&names))
             );
         }
@@ -175,17 +177,25 @@ impl Gateway {
         }
         if let Some((write, kind)) = own_page(head.uri.path()) {
             let gateway = self.clone();
-            let page = spawn_blocking(move || write(&gateway.metrics, &gateway.store)).await;
-            return Ok(response::text(
-                page.map_err(|failed| Problem::Local(failed.to_string()))?,
-                kind,
-            ));
+            let page = self.disk.call(move || write(&gateway.metrics, &gateway.store)).await?;
+            return Ok(response::text(page, kind));
         }
         let name = selection::name(head.uri.path())?;
         let asked = Instant::now();
         let credentials = self.token_source.credentials(&self.names, &name, &head.headers).await;
         let credentials = Arc::new(credentials);
         let layout = self.names.resolve(&credentials).await?;
+        let deadline = asked + FIRST_BYTE;
+        let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
+        let request = (credentials.clone(), ends, client, asked);
+        if Index::may_be(layout.length()) {
+            let lease = self.lease((credentials.in_use(), layout), deadline, true).await?;
+            let all = Vec::from_iter(Some(0..layout.length()));
+            let (writer, _) = Writer::new(self.clone(), request.clone(), lease, all, true);
+            if Index::decode(&writer.read_lone_block(deadline).await?).is_ok() {
+                return Err(Problem::Build);
+            }
+        }
         let etag = response::etag(&layout);
         let selection = selection::select(&head.method, &head.headers, &etag, layout.length())?;
         let (mut response, pieces) = response::selected(&layout, &selection);
@@ -198,13 +208,13 @@ impl Gateway {
             return Ok(response);
         }
 
-        let deadline = asked + FIRST_BYTE;
         let is_part = matches!(selection, Selection::Ranges(_))
             && ranges.iter().all(|range| *range != (0..layout.length()));
         let mut lease = self.lease((credentials.in_use(), layout), deadline, is_part).await?;
-        let is_open = |state: &State| state.reader.is_some() || state.failure.is_some();
         let _the_writer_says_why =
-            timeout_at(deadline, lease.state.wait_for(is_open)).await.is_err();
+            timeout_at(asked + DISK_PATIENCE, lease.state.wait_for(State::is_settled))
+                .await
+                .is_err();
         let lacking = |range: &Range<u64>| {
             range.end.saturating_sub(proven_until(&lease.object().state().reader, range.start))
         };
@@ -213,14 +223,7 @@ impl Gateway {
         let is_hurried = is_part
             && (selection::is_urgent(&head.headers)
                 || lease.object().demand().spend_on_short_ranges(lacking));
-        let client = (ends.client.ip(), head.headers.get(hyper::header::USER_AGENT).cloned());
-        let (mut writer, body) = Writer::new(
-            self.clone(),
-            (credentials.clone(), ends, client, asked),
-            lease,
-            ranges,
-            is_hurried,
-        );
+        let (mut writer, body) = Writer::new(self.clone(), request, lease, ranges, is_hurried);
         writer
             .begin(deadline, is_part)
             .await
@@ -270,58 +273,6 @@ impl Gateway {
         };
         tracing::warn!(title = credentials.in_use().name.as_str(), problem = %why, "a response was cut short");
         self.metrics.cut_responses.inc();
-    }
-
-    /// Starts a response's use of an object, in the store if that has room. One that `must_be_served` gets
-    /// it even if it could never fit there. Other titles may soon make way, so a request is not turned
-    /// away before `deadline`.
-    pub(crate) async fn lease(
-        self: &Arc<Self>,
-        title: (&Access, Layout),
-        deadline: Instant,
-        must_be_served: bool,
-    ) -> Result<Lease, Problem> {
-        loop {
-            let lease = match self.lease_stored(title, deadline).await {
-                Err(problem) if problem.is_a_miss(must_be_served) => self.lease_memory(title),
-                outcome => outcome,
-            };
-            match lease {
-                Err(Problem::TooManyTitles) if Instant::now() + RETRY < deadline => {
-                    sleep(RETRY).await
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-
-    pub(crate) async fn lease_stored(
-        self: &Arc<Self>,
-        (access, layout): (&Access, Layout),
-        deadline: Instant,
-    ) -> Result<Lease, Problem> {
-        let (gateway, access) = (self.clone(), access.clone());
-        let lease = spawn_blocking(move || {
-            gateway.store.lease((&gateway.names, &gateway.metrics), &access, layout)
-        });
-        // Making room for a title may take a slow disk a long time.
-        let lease = timeout_at(deadline + RETRY, lease).await.or(Err(Problem::NoRoom))?;
-        lease.map_err(|failed| Problem::Local(failed.to_string()))?
-    }
-
-    pub(crate) fn lease_memory(
-        &self,
-        (access, layout): (&Access, Layout),
-    ) -> Result<Lease, Problem> {
-        let place = self.in_memory.clone().try_acquire_owned().or(Err(Problem::TooManyTitles))?;
-        tracing::info!(
-            title = access.name.as_str(),
-            "the store has no room, so a response comes by unicast"
-        );
-        self.metrics.unstored.inc();
-        let download = self.names.download(access, layout, false);
-        Object::in_memory((access, layout), (download, self.metrics.clone()), place)
-            .map_err(|failed| Problem::Local(failed.to_string()))
     }
 }
 

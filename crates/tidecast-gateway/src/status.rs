@@ -36,7 +36,7 @@ impl Metrics {
             cut_responses: counter("cut_responses_total", "Responses that it had to end early."),
             unstored: counter(
                 "unstored_downloads_total",
-                "Downloads that had no room in the store.",
+                "Responses that went by way of memory, as the store could not serve them.",
             ),
             sent_bytes: counter("sent_bytes_total", "Bytes of titles sent to clients."),
             multicast_bytes: counter("multicast_bytes_total", "Bytes received on channels."),

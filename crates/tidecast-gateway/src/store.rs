@@ -119,11 +119,9 @@ impl Store {
     /// Makes the folder of an object that needs so many bytes. Even that takes a block of the disk.
     fn make_folder(&self, entries: &mut Entries, hash: &str, needed: u64) -> Result<(), Problem> {
         loop {
-            match fs::create_dir_all(self.folder.join(hash)).map_err(|it| (it.kind(), it)) {
-                Err((ErrorKind::StorageFull | ErrorKind::QuotaExceeded, _)) => {
-                    self.free_disk(entries, hash, needed)?
-                }
-                made => return made.map_err(|(_, error)| unusable(error)),
+            match fs::create_dir_all(self.folder.join(hash)) {
+                Err(error) if is_full(&error) => self.free_disk(entries, hash, needed)?,
+                made => return made.map_err(unusable),
             }
         }
     }
@@ -153,6 +151,8 @@ impl Store {
             object.steer();
             let idle = object.idle_since().map_or(Duration::ZERO, |since| since.elapsed());
             let is_deleted = object.is_finished() && !self.folder.join(hash).join(FILE).exists();
+            // A long check is kept, or a client that seldom retries would never find it done.
+            let may_stop = object.is_running() && !object.is_slow_to_open();
             if is_deleted && !idle.is_zero() {
                 // It takes its room on the disk for as long as it is open.
                 entry.close();
@@ -161,7 +161,7 @@ impl Store {
                 entry.used = SystemTime::now();
                 let folder = File::open(self.folder.join(hash));
                 let _orders_evictions_only = folder.and_then(|it| it.set_modified(entry.used));
-            } else if object.has_failed() || (object.is_running() && idle > IDLE_STOPS) {
+            } else if object.has_failed() || (may_stop && idle > IDLE_STOPS) {
                 entry.close();
             }
         }
@@ -214,7 +214,7 @@ impl Store {
         // A download that is ending may add or rename a file meanwhile.
         match fs::remove_dir_all(&folder).or_else(|_| fs::remove_dir_all(&folder)) {
             Err(error) if error.kind() != ErrorKind::NotFound => {
-                Err(Problem::Local(format!("can't remove {}: {error}", folder.display())))
+                Err(Problem::BadStore(format!("can't remove {}: {error}", folder.display())))
             }
             _ => {
                 tracing::info!(hash, bytes = entry.charge(), "evicted");
@@ -243,8 +243,12 @@ impl Entry {
     }
 }
 
+pub(crate) fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 fn unusable(error: io::Error) -> Problem {
-    Problem::Local(format!("the store can't be used: {error}"))
+    Problem::BadStore(error.to_string())
 }
 
 fn least_used(

@@ -318,3 +318,17 @@ fn a_name_that_comes_back_with_other_bytes_never_mixes_the_two() {
         assert!(resumed.body == fs::read(work.path("other")).unwrap());
     });
 }
+
+#[test]
+fn a_build_is_refused_and_a_file_as_long_as_its_index_is_not() {
+    let (work, _up) = Workdir::with_fleet();
+    fs::create_dir(work.path("game")).unwrap();
+    work.write("game/data", 1000);
+    work.run("publish --fleet fleet game --name game-1");
+    work.publish("file", 1021);
+    let gateway = Gateway::start(&work, "");
+    let refused = gateway.request("game-1", &[]);
+    assert_eq!([refused.status, gateway.status("game-1")], [422; 2]);
+    assert!(refused.text().contains("this is a build"));
+    gateway.fetch("file");
+}

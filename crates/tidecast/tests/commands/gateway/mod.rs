@@ -1,5 +1,6 @@
 //! `tidecast gateway` in front of a running fleet, with curl and aria2 as its clients.
 
+mod bad_disks;
 mod bans;
 mod store;
 mod tokens;

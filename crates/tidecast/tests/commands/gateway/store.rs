@@ -13,7 +13,7 @@ use super::{Gateway, stored};
 use crate::harness::{Workdir, wait_for};
 
 /// Gives the store a disk of this size, and returns its path.
-fn mount_store(work: &Workdir, size: &str) -> String {
+pub fn mount_store(work: &Workdir, size: &str) -> String {
     let store = work.path("store").display().to_string();
     fs::create_dir(&store).unwrap();
     system(&format!("mount -t tmpfs -o size={size} tmpfs {store}"));
@@ -25,7 +25,7 @@ fn fill_disk(work: &Workdir) {
 }
 
 #[track_caller]
-fn read_range(gateway: &Gateway, name: &str, range: Range<usize>) {
+pub fn read_range(gateway: &Gateway, name: &str, range: Range<usize>) {
     let part = gateway.request(name, &["-r", &format!("{}-{}", range.start, range.end - 1)]);
     assert_eq!(part.status, 206, "{}", part.text());
     assert!(part.body == fs::read(gateway.work.path(name)).unwrap()[range]);
