@@ -4,13 +4,41 @@
 //! counts as needed when it is published and until its release.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
-use tidecast_console::Layout;
+use tidecast_console::{Layout, ObjectId};
 use tidecast_wire::relay::ListedTitle;
+
+/// A crowd counts for this many leases, which come every second while the fleet is in reach. An outage
+/// or a new map empties the edges' count until the consoles have reported again.
+const CROWD_LEASES: usize = 20;
+
+/// How many consoles needed each title at the latest leases, by its number and object.
+#[derive(Default)]
+pub(crate) struct Crowds(VecDeque<HashMap<(u32, Layout), u32>>);
+
+impl Crowds {
+    /// Takes in a lease's counts, and returns each title's highest of late.
+    pub fn note(
+        &mut self,
+        titles: &[ListedTitle],
+        consoles: &BTreeMap<u32, u32>,
+    ) -> BTreeMap<u32, u32> {
+        let keys = titles.iter().map(|title| (title.number, title.layout));
+        self.0.truncate(CROWD_LEASES - 1);
+        self.0.push_front(
+            keys.clone().filter_map(|key| Some((key, *consoles.get(&key.0)?))).collect(),
+        );
+        let highest =
+            |key: (u32, _)| Some((key.0, *self.0.iter().filter_map(|it| it.get(&key)).max()?));
+        keys.filter_map(highest).collect()
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Demand {
+    /// The objects that it had no room for before a restart, which are so no news.
+    pub left_out_before: Vec<ObjectId>,
     /// How many consoles below the relay's link need each object by unicast.
     consoles: HashMap<Layout, u64>,
     /// By title number, the last ranking in which it was needed, or 0.
@@ -20,16 +48,16 @@ pub(crate) struct Demand {
 }
 
 impl Demand {
-    /// Sorts titles, the most needed first, given how many `consoles` need each and which are `stored`.
+    /// Sorts titles, the most needed first, given how many `consoles` need each, how many `lately` did, and which are `stored`.
     pub fn rank(
         &mut self,
         titles: &mut [ListedTitle],
-        consoles: &BTreeMap<u32, u32>,
+        (consoles, lately): (&BTreeMap<u32, u32>, &BTreeMap<u32, u32>),
         stored: &[Layout],
     ) {
         self.consoles.clear();
         for title in &*titles {
-            let count = consoles.get(&title.number).copied().unwrap_or(0);
+            let count = lately.get(&title.number).copied().unwrap_or(0);
             *self.consoles.entry(title.layout).or_default() += u64::from(count);
         }
         // After a restart, the disk is the record of what was needed.
@@ -38,15 +66,16 @@ impl Demand {
         if is_first {
             self.newest = titles.iter().filter(|it| is_stored(it)).map(|it| it.number).max();
         }
+        let known = std::mem::take(&mut self.left_out_before);
         self.rankings += 1;
         let last_needed = |title: &ListedTitle| {
             let (was, before) = *self.last_needed.get(&title.number).unwrap_or(&(title.layout, 0));
             let is_needed = title.is_unreleased
                 // It has taken the number of a publish that was lost, and so is new too.
                 || was != title.layout
-                || Some(title.number) > self.newest
+                || Some(title.number) > self.newest && !known.contains(&title.layout.object())
                 || is_first && is_stored(title)
-                || self.claim_to_room(&title.layout, is_stored(title)) > 0;
+                || consoles.get(&title.number).is_some_and(|count| *count > 0) && self.claim_to_room(&title.layout, is_stored(title)) > 0;
             (title.number, (title.layout, if is_needed { self.rankings } else { before }))
         };
         self.last_needed = titles.iter().map(last_needed).collect();
@@ -71,8 +100,6 @@ impl Demand {
 
 #[cfg(test)]
 mod tests {
-    use tidecast_console::ObjectId;
-
     use super::*;
 
     fn layout(number: u32) -> Layout {
@@ -91,7 +118,8 @@ mod tests {
                 is_unreleased: number == 9,
             }));
             let stored = Vec::from_iter(self.1.iter().copied().map(layout));
-            self.0.rank(&mut titles, &consoles.iter().copied().collect(), &stored);
+            let consoles = consoles.iter().copied().collect();
+            self.0.rank(&mut titles, (&consoles, &consoles), &stored);
             self.1 = titles[..2].iter().map(|title| title.number).collect();
             &self.1
         }

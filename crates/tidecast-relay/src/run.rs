@@ -102,11 +102,7 @@ async fn serve(
     });
     let store =
         Store::of_relay(&config.data_dir.join("objects"), config.scrub_every.map(|it| it.0))?;
-    let stock = Arc::new(Stock::new(
-        store.clone(),
-        (config.size.0, config.data_dir.join("rows")),
-        DOWNLOADS,
-    ));
+    let stock = Arc::new(Stock::new(store.clone(), (config.size.0, &config.data_dir), DOWNLOADS));
     tokio::spawn(stock.fills.clone().steer());
     let (stats, lease) = (Arc::<Stats>::default(), CurrentLease::default());
     let (stop, fingerprints) = (Arc::<AtomicBool>::default(), Fingerprints::default());

@@ -3,18 +3,18 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use tidecast_console::{Control, Layout};
+use tidecast_console::{Control, Layout, ObjectId};
 use tidecast_store::{Replica, Store};
 use tidecast_wire::relay::{ListedTitle, RelayState};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
 use crate::arrivals::Fills;
-use crate::demand::Demand;
+use crate::demand::{Crowds, Demand};
 use crate::lock;
 
 /// The coded rows of a title that is being filled take up to this many times its size.
@@ -31,6 +31,8 @@ pub(crate) struct Stock {
     size: u64,
     /// The folder in which coded rows wait. A fill that is cut short resumes from them.
     rows: PathBuf,
+    /// The file that lists the objects which have no room, one hash to a line.
+    left_out_file: PathBuf,
     most_downloads: usize,
     /// One copy is scrubbed at a time.
     scrubs: Arc<Semaphore>,
@@ -41,7 +43,10 @@ pub(crate) struct Stock {
 struct State {
     /// The titles to hold, the most needed first. Until an edge has said, nothing is deleted.
     wanted: Option<Vec<ListedTitle>>,
-    left_out: usize,
+    /// The objects that have no room, and those that its file lists.
+    left_out: Vec<ObjectId>,
+    recorded: Vec<ObjectId>,
+    crowds: Crowds,
     demand: Demand,
     swept: Option<Instant>,
     copies: HashMap<Layout, Copy>,
@@ -74,25 +79,34 @@ pub(crate) struct Job {
 }
 
 impl Stock {
-    pub fn new(store: Store, (size, rows): (u64, PathBuf), most_downloads: usize) -> Self {
+    pub fn new(store: Store, (size, folder): (u64, &Path), most_downloads: usize) -> Self {
+        let (left_out_file, mut state) = (folder.join("left-out"), State::default());
+        let listed = fs::read_to_string(&left_out_file).unwrap_or_default();
+        state.recorded = listed.lines().filter_map(|line| line.parse().ok()).collect();
+        state.demand.left_out_before = state.recorded.clone();
         Self {
             fills: Arc::default(),
             store,
             size,
-            rows,
+            rows: folder.join("rows"),
+            left_out_file,
             most_downloads,
             scrubs: Semaphore::new(1).into(),
-            state: Mutex::default(),
+            state: state.into(),
         }
     }
 
     /// Takes in the titles that the fleet offers, and how many consoles need each.
     pub fn list(&self, mut titles: Vec<ListedTitle>, consoles: &BTreeMap<u32, u32>) {
         let state = &mut *lock(&self.state);
-        state.demand.rank(&mut titles, consoles, &self.store.layouts());
-        let (offered, wanted) = (titles.len(), fitting(titles, self.size));
+        let lately = state.crowds.note(&titles, consoles);
+        state.demand.rank(&mut titles, (consoles, &lately), &self.store.layouts());
+        let wanted = fitting(titles.clone(), self.size);
         state.failed.retain(|layout, _| wanted.iter().any(|title| title.layout == *layout));
-        (state.left_out, state.wanted) = (offered - wanted.len(), Some(wanted));
+        titles.retain(|title| wanted.iter().all(|it| it.number != title.number));
+        state.left_out = titles.iter().map(|title| title.layout.object()).collect();
+        state.left_out.sort();
+        state.wanted = Some(wanted);
     }
 
     /// What it reports of its titles and its disk.
@@ -110,7 +124,7 @@ impl Stock {
         [&mut titles, &mut filling].into_iter().for_each(|it| it.sort_by_key(|it| Reverse(*it)));
         RelayState {
             titles_lacking: (state.wanted().count() - titles.len()) as u32,
-            titles_left_out: state.left_out as u32,
+            titles_left_out: state.left_out.len() as u32,
             titles,
             filling,
             stored_bytes: self.store.layouts().iter().map(Replica::bytes_of).sum(),
@@ -136,6 +150,7 @@ impl Stock {
             }
         }
         self.delete_strays(&wanted);
+        self.record_left_out();
         let spare = self.size.saturating_sub(distinct(&wanted).iter().map(Replica::bytes_of).sum());
         // Copies that are on disk are opened first, since a whole one needs no rows.
         self.open_all(wanted.iter().filter(|title| stored.contains(&title.layout)));
@@ -175,6 +190,18 @@ impl Stock {
             let kept = Vec::from_iter(wanted.iter().map(|title| title.layout));
             if let Err(error) = self.store.delete_unopened(&kept) {
                 tracing::error!(%error, "can't delete a copy");
+            }
+        }
+    }
+
+    fn record_left_out(&self) {
+        let mut state = lock(&self.state);
+        if state.recorded != state.left_out {
+            state.recorded = state.left_out.clone();
+            let lines = String::from_iter(state.recorded.iter().map(|it| format!("{it}\n")));
+            drop(state);
+            if let Err(error) = tidecast_trust::write_private(&self.left_out_file, &lines) {
+                tracing::warn!(%error, "can't record which titles have no room");
             }
         }
     }
@@ -346,7 +373,6 @@ fn fitting(mut titles: Vec<ListedTitle>, size: u64) -> Vec<ListedTitle> {
 
 #[cfg(test)]
 mod tests {
-    use tidecast_console::ObjectId;
     use tidecast_wire::proof::{lone_block_hash, prove_all};
 
     use super::*;
@@ -372,7 +398,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let open = || Store::of_relay(&folder.path().join("objects"), None).unwrap();
         let layout = Layout::new(lone_block_hash(b"patch"), 5, 14).unwrap();
-        let stock = Stock::new(open(), (1 << 30, folder.path().join("rows")), 1);
+        let stock = Stock::new(open(), (1 << 30, folder.path()), 1);
         stock.list(vec![ListedTitle { layout, ..title((0, 1)) }], &BTreeMap::new());
         let stray = Layout::new(ObjectId([1; 32]), 5, 14).unwrap();
         drop(open().replica(&stray).unwrap());
@@ -384,6 +410,34 @@ mod tests {
         job.replica.write(&prove_all(&layout, b"patch").unwrap()[0]).unwrap();
         job.replica.complete().unwrap();
         assert!(!stock.state().disk_failing);
+    }
+
+    /// A relay that has just started, with room for one of two small titles, of which the second is newer.
+    fn start(folder: &Path, is_unreleased: bool) -> impl Fn(u32) -> u32 + use<> {
+        let [old, new] = [0, 1].map(|it| Layout::new(ObjectId([it; 32]), 1 << 20, 14).unwrap());
+        let store = Store::of_relay(&folder.join("objects"), None).unwrap();
+        let stock = Stock::new(store, (3 << 20, folder), 1);
+        move |consoles_of_old| {
+            let old = ListedTitle { layout: old, ..title((0, 1)) };
+            let new = ListedTitle { layout: new, is_unreleased, ..title((1, 1)) };
+            stock.list(vec![old, new], &[(0, consoles_of_old)].into());
+            stock.next_job().unwrap().title.number
+        }
+    }
+
+    #[tokio::test]
+    async fn a_title_keeps_its_room_while_its_consoles_go_uncounted_for_a_moment() {
+        let folder = tempfile::tempdir().unwrap();
+        let keeps = start(folder.path(), true);
+        assert_eq!([4, 0, 0, 0, 4].map(&keeps), [0; 5]);
+        assert_eq!([0; 30].map(&keeps)[29], 1);
+    }
+
+    #[tokio::test]
+    async fn a_title_that_was_left_out_is_no_news_after_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!([0, 4].map(start(folder.path(), false)), [1, 0]);
+        assert_eq!(start(folder.path(), false)(0), 0);
     }
 
     #[test]
@@ -400,7 +454,8 @@ mod tests {
         assert!(state.cancel_fills_but(&state.next_fills(10 << 30)) && !control.is_cancelled());
         assert!(!state.cancel_fills_but(&state.next_fills(9 << 30)) && control.is_cancelled());
 
-        state.demand.rank(&mut titles.clone(), &[(3, 1), (5, 7)].into(), &[]);
+        let consoles = [(3, 1), (5, 7)].into();
+        state.demand.rank(&mut titles.clone(), (&consoles, &consoles), &[]);
         assert_eq!(fills(&state, 1000), [1, 9, 8, 20, 40]);
     }
 }
