@@ -72,13 +72,21 @@ impl<'a> Control<'a> {
                 self.relay.expire(now);
                 self.follow_interfaces()?;
             }
+            let mut has_stale = false;
             for socket in sockets {
                 for _ in 0..READS_PER_TURN {
                     let Some(run) = reader.read(socket)? else { break };
-                    if let Err(rejection) = self.answer(now, run) {
+                    // A message that has waited out a pause keeps a flow only as long as it would have then.
+                    let (arrived, is_stale) =
+                        (started.elapsed().saturating_sub(run.age), run.age >= REVIEW);
+                    if let Err(rejection) = self.answer(arrived, run) {
                         self.metrics.update(|all| *all.rejected.entry(rejection).or_default() += 1);
                     }
+                    has_stale |= is_stale;
                 }
+            }
+            if has_stale {
+                self.relay.expire(started.elapsed());
             }
             while let Some((tunnel, change)) = self.relay.poll_change() {
                 let worker = self.hasher.hash_one(tunnel) as usize % self.workers.len();

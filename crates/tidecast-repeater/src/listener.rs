@@ -22,6 +22,7 @@ impl Listener {
         let bind = |any: IpAddr| {
             let socket = tidecast_udp::bind_one_family((any, port).into(), 1, BUFFER)?.remove(0);
             options::receive_own_groups(&socket, any)?;
+            options::receive_stamps(&socket)?;
             options::forbid_fragments(&socket, any)?;
             io::Result::Ok(socket)
         };

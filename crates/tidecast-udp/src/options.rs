@@ -104,7 +104,17 @@ pub fn receive_own_groups(socket: &impl AsFd, family: IpAddr) -> io::Result<()> 
 pub fn receive_stamped_batches(socket: &impl AsFd) -> io::Result<()> {
     // Without GRO each read brings one packet, which is only slower.
     let _ = set::<c_int>(socket, libc::SOL_UDP, libc::UDP_GRO, &1);
+    receive_stamps(socket)
+}
+
+/// Asks for arrival times.
+pub fn receive_stamps(socket: &impl AsFd) -> io::Result<()> {
     set::<c_int>(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)
+}
+
+/// Takes IPv6 datagrams that have no checksum, as tunnels may send. IPv4 always does.
+pub fn receive_without_checksums(socket: &impl AsFd) -> io::Result<()> {
+    set::<c_int>(socket, libc::SOL_UDP, libc::UDP_NO_CHECK6_RX, &1)
 }
 
 /// QUIC packets must not be fragmented (RFC 9000, section 14).

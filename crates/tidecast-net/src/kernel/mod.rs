@@ -144,7 +144,10 @@ impl KernelSocket {
 
 /// A repeater's channels come to this socket, so it needs as much room as a group's.
 fn bind_console(family: SocketAddr) -> io::Result<Inlet> {
-    Ok(Inlet::with_room(udp::bind(wildcard(family, 0), SOCKET_BUFFER)?, SOCKET_BUFFER))
+    let socket = udp::bind(wildcard(family, 0), SOCKET_BUFFER)?;
+    // Another maker's repeater may leave them out, and every channel packet has its own tag.
+    let _or_such_a_tunnel_is_silent = options::receive_without_checksums(&socket);
+    Ok(Inlet::with_room(socket, SOCKET_BUFFER))
 }
 
 fn prepared(unicast: Inlet) -> io::Result<Inlet> {
@@ -296,5 +299,22 @@ mod tests {
         }
         assert_eq!(lengths, [1000, 1000, 500]);
         assert_eq!(sender.counters.send_failures, 0);
+    }
+
+    #[test]
+    fn a_console_hears_ipv6_datagrams_that_have_no_checksum() {
+        let console = bind_console("[::1]:1".parse().unwrap()).unwrap();
+        let console = console.try_clone().unwrap();
+        let (port, no_checksum) = (console.local_addr().unwrap().port(), libc::UDP_NO_CHECK6_TX);
+        let send = format!(
+            "from socket import *; s = socket(AF_INET6, SOCK_DGRAM); \
+             s.setsockopt(IPPROTO_UDP, {no_checksum}, 1); s.sendto(b'data', ('::1', {port}))"
+        );
+        assert!(
+            std::process::Command::new("python3").args(["-c", &send]).status().unwrap().success()
+        );
+        console.set_nonblocking(false).unwrap();
+        console.set_read_timeout(Some(std::time::Duration::from_secs(10))).unwrap();
+        assert_eq!(console.recv(&mut [0; 8]).unwrap(), 4);
     }
 }
