@@ -14,6 +14,8 @@ pub struct Limits {
     once_archived: Vec<Place>,
     /// Whether the present voters must stay in reach until the archive is whole again.
     needs_reach: bool,
+    /// Whether most voters' copies have been harmed while the archive lacked a change.
+    pub rests_on_a_minority: bool,
 }
 
 impl Limits {
@@ -76,6 +78,7 @@ impl Limits {
             || keepers.iter().all(answers)
                 && episodes.iter().map(|it| it.fault).chain([fault]).all(leaves_edges_in_reach);
         self.needs_reach |= is_allowed && needs_reach;
+        self.rests_on_a_minority |= is_allowed && !are_most;
         is_allowed
     }
 }

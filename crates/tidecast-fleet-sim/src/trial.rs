@@ -59,6 +59,7 @@ struct Trial {
     cluster: Cluster,
     operators: Operators,
     checks: Checks,
+    limits: Limits,
     tally: Tally,
 }
 
@@ -98,7 +99,14 @@ impl Trial {
         cluster.wall_clock = rng.random_bool(0.7).then_some(Duration::from_secs(1_800_000_000));
         let mut checks = Checks::default();
         checks.grace = if kind == Kind::Clones { CLONE_GRACE } else { Duration::ZERO };
-        Self { kind, cluster, operators: Operators::default(), checks, tally: Tally::default() }
+        Self {
+            kind,
+            cluster,
+            operators: Operators::default(),
+            checks,
+            limits: Limits::default(),
+            tally: Tally::default(),
+        }
     }
 
     fn play_faults(&mut self, faults: &[Fault]) -> Result<(), Breach> {
@@ -108,7 +116,6 @@ impl Trial {
         // An idle fleet is a case of its own, as its clones never contend for a slot.
         let command_rate = if self.cluster.rng.random_bool(0.1) { 0.0 } else { 0.06 };
         let (mut episodes, mut backups) = (Vec::<Episode>::new(), Vec::<Backup>::new());
-        let mut limits = Limits::default();
         while self.cluster.now < end {
             self.step()?;
             let (now, cluster) = (self.cluster.now, &mut self.cluster);
@@ -125,7 +132,7 @@ impl Trial {
             let fault = *faults.choose(&mut cluster.rng).expect("each kind has some");
             let victims = draw_victims(fault, cluster);
             if self.kind == Kind::HarmedBoth
-                && !limits.allow(
+                && !self.limits.allow(
                     fault,
                     &victims.0,
                     self.checks.last_confirmed(),
@@ -174,7 +181,9 @@ impl Trial {
                 let is_true = |it: &usize| self.checks.is_true_history(cluster.node(*it).chain());
                 let (all, pick) =
                     (Vec::from_iter(cluster.running()), cluster.running().find(is_true));
-                _ = cluster.seed_archive(&all, None) || cluster.seed_archive(&all, pick);
+                _ = cluster.seed_archive(&all, None)
+                    || cluster.seed_archive(&all, pick)
+                    || self.limits.rests_on_a_minority && cluster.seed_archive_from_any(&all);
                 cluster.machines.iter_mut().for_each(|it| it.store = cluster.store.clone());
                 self.tally.seeded = 1;
                 self.confirm_a_change()

@@ -102,6 +102,15 @@ impl Cluster {
     /// Seeds a new store from the copies of these running machines, as `seed-archive` does, and returns whether they
     /// were enough. The operator may pick one of them. No machine's config names the store yet.
     pub fn seed_archive(&mut self, from: &[usize], pick: Option<usize>) -> bool {
+        self.seed(from, pick, false)
+    }
+
+    /// The same with `--give-up-later-changes`, which takes the newest copy however few there are.
+    pub(crate) fn seed_archive_from_any(&mut self, from: &[usize]) -> bool {
+        self.seed(from, None, true)
+    }
+
+    fn seed(&mut self, from: &[usize], pick: Option<usize>, takes_any: bool) -> bool {
         let Some(last) = self.running().map(|index| self.status(index).archive).max() else {
             return false;
         };
@@ -113,7 +122,8 @@ impl Cluster {
             from.iter()
                 .any(|index| self.machines[*index].edge == edge && self.status(*index).vouches)
         };
-        let is_enough = |chain: &&Chain| chain.state().members.voters.is_quorum(has_answered);
+        let is_enough =
+            |chain: &&Chain| takes_any || chain.state().members.voters.is_quorum(has_answered);
         let picked = from.iter().zip(&copies).find(|(it, _)| Some(**it) == pick).map(|it| it.1);
         let Some(chain) = picked.or(Chain::newest(&copies).ok()).filter(is_enough) else {
             return false;

@@ -171,9 +171,10 @@ impl Election {
         }
         self.worse_since = better.map(|_| self.worse_since.unwrap_or(now));
         let worse = self.worse_since.is_some_and(|since| now - since >= CONFIRM);
-        let outranked =
-            ranked.first().is_some_and(|c| Some(c.edge) == standby && !c.impaired && !c.unheard)
-                && now - self.standby_since >= SETTLE;
+        let outranked = ranked.first().is_some_and(|c| Some(c.edge) == standby && !c.impaired && !c.unheard)
+                && now - self.standby_since >= SETTLE
+                // One that is only vouched for would not hear of the release.
+                && !standby.is_some_and(|edge| peers.is_vouched_for(edge));
         if review.can_send && !(peers.is_certain() && (worse || outranked)) {
             return None;
         }
