@@ -206,6 +206,22 @@ impl Ledger {
         is_needed
     }
 
+    /// Takes out of a row the columns that have far more than enough. Loss that keeps hitting one column
+    /// would otherwise fill the application's room with the others.
+    pub fn trim(&self, row: &mut ReceivedRow) {
+        let count = &self.generations[row.generation as usize];
+        let most = (self.coding.rows(row.generation) + count.surplus) * 5 / 4;
+        let is_useful = |column: usize| u32::from(count.symbols[column]) <= most;
+        if !(0..self.layout.columns()).all(is_useful) {
+            let (mut columns, mut bytes) = (0, Vec::new());
+            for (column, symbol) in row.symbols().filter(|(column, _)| is_useful(*column)) {
+                columns |= 1 << column;
+                bytes.extend_from_slice(symbol);
+            }
+            (row.columns, row.bytes) = (columns, bytes);
+        }
+    }
+
     /// Takes the application's own count of its symbols, and the blocks that they say nothing of.
     pub fn set_rows(&mut self, symbols: &[[u32; 16]], changed: Vec<BlockIndex>) {
         for (generation, symbols) in (0..self.coding.generations()).zip(symbols) {
@@ -332,6 +348,29 @@ mod tests {
             is_needed
         };
         (0..).take_while(is_gain).count() as u32
+    }
+
+    #[test]
+    fn loss_that_hits_one_column_does_not_fill_the_room_with_the_others() {
+        let layout = Layout::new(ObjectId([1; 32]), 16 << 20, 16).unwrap();
+        let mut ledger = Ledger::new(layout, BlockSet::empty(layout.blocks()).into());
+        let (symbol_size, mut kept) = (layout.symbol_size(), 0);
+        for nth in 0..5000 {
+            let lost = usize::from(nth % 4 != 0);
+            let (columns, bytes) = (u16::MAX << lost, vec![0; ROW_BYTES - lost * symbol_size]);
+            let mut row = ReceivedRow {
+                columns,
+                bytes,
+                symbol_size: symbol_size as u16,
+                ..Default::default()
+            };
+            if ledger.add_row(&row) {
+                ledger.trim(&mut row);
+                kept += row.bytes.len() as u64;
+            }
+        }
+        assert_eq!(ledger.ready, [0]);
+        assert!(kept < layout.length() * 13 / 10, "{kept} bytes");
     }
 
     #[test]

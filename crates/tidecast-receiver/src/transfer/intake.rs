@@ -107,6 +107,7 @@ impl Transfer {
             }
             Heard::Row(row) if self.ledger.add_row(row) => {
                 has_gained = true;
+                self.ledger.trim(row);
                 let spare = self.spare_rows.pop().unwrap_or_default();
                 let bytes = std::mem::replace(&mut row.bytes, spare);
                 outbox.push(Output::Row(ReceivedRow { bytes, ..*row }));
