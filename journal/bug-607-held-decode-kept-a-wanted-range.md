@@ -10,4 +10,4 @@
 
 **Cost.** Such a decode can make the sweep's next one late.
 
-**Test.** It was shown on the C library, with a slow drive and a title of 1 GB.
+**Test.** It was shown on the C library, with a slow drive and a title of 1 GB. There is no test in Rust yet. A simulated console that wanted a range during a sweep got it as soon without the fix, on six drives, so that test was not kept.

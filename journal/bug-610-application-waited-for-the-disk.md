@@ -8,7 +8,7 @@
 
 **Fix.** A sink that gives `as_send` is opened, confirmed and finished on another thread, while the caller's tells `Waiting` every second. A read uses the descriptor in whichever mode it is, through an aligned buffer if it must.
 
-**What was rejected.** A second descriptor for reads, which would rule out the lease.
+**What was rejected.** A second descriptor for reads, which would have ruled out the lease that the sink then held.
 
 **Cost.** A short-lived thread for each of those calls. A read during a direct write goes to the drive. An application's own storage still holds events up while its callbacks run.
 

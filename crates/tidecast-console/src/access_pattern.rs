@@ -3,8 +3,8 @@
 pub use crate::backlog::Backlog;
 pub use crate::disk_speed::{PROBE, WORTH_PROBING, speed_of};
 pub use crate::file_sink::checkpoint::{WRITE_OUT, block_interval};
-pub use crate::file_sink::read_back::RUN as READ_BACK_RUN;
 pub use crate::file_sink::record::slot;
+pub use crate::proof::RUN as READ_BACK_RUN;
 pub use crate::scratch::format::{Format, MAX_STORED_ROW};
 pub use crate::scratch::policy::WritePolicy;
 pub use crate::scratch::pool::CHUNK;

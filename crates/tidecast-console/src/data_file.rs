@@ -1,7 +1,6 @@
 //! The title's file, used through the page cache and past it by turns.
 //!
-//! It is opened only once, since a second opening would rule out a lease. The two kinds of I/O must take
-//! turns in any case, as the system does not keep them in step.
+//! Writes of the two kinds take turns, as the system does not keep them in step.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};

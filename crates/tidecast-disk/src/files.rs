@@ -12,10 +12,10 @@ use tidecast_wire::code::{Coding, Generation, ROW_BYTES};
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::layout::{BLOCK_LOG2, Layout, MAX_OBJECT_BYTES};
 
-use crate::read_back::ReadBack;
 use crate::rows::Rows;
 use crate::volume::{Calls, FileId, MEMORY, Volume};
 
+const RUN: u64 = real::READ_BACK_RUN as u64;
 /// ext4 sets this much aside for a file that is written out of order.
 const PREALLOCATION: u64 = 8 << 20;
 /// One core's time to solve a byte, from a profile of a real download. Checking and proving overlap the drive's work.
@@ -34,7 +34,6 @@ pub struct Files {
     data: FileId,
     record: FileId,
     rows: Rows,
-    read_back: ReadBack,
     swept: Swept,
     write_rate: Option<u64>,
     /// The blocks that no checkpoint has claimed, since when, and the bytes of them that the drive has not been given.
@@ -84,7 +83,6 @@ impl Files {
             layout,
             coding,
             data,
-            read_back: ReadBack::new(layout, data),
             record: volume.create(PREALLOCATION),
             rows: Rows::new(&mut volume, &layout, write_rate),
             write_rate,
@@ -118,7 +116,6 @@ impl Files {
         generation: Generation,
         bytes: usize,
     ) -> Duration {
-        self.read_back.catch_up(&mut self.volume, now);
         let bytes = self.stored_len(bytes);
         for generation in self.real_generations(generation) {
             now = self.rows.keep(&mut self.volume, now, generation, bytes);
@@ -128,7 +125,6 @@ impl Files {
 
     /// Writes a block that came by unicast.
     pub fn write_block(&mut self, mut now: Duration, block: BlockIndex) -> Duration {
-        self.read_back.catch_up(&mut self.volume, now);
         for block in spread(block, self.scaled.0.blocks(), self.layout.blocks()) {
             now = self.volume.write(now, self.data, self.layout.block_range(block));
             self.claim(now, block);
@@ -144,15 +140,13 @@ impl Files {
 
     /// The steps that end a download, once it has every block.
     pub fn confirm(&self) -> Vec<Step> {
-        let unchecked = self.read_back.unchecked();
-        let runs = unchecked.iter().map(Work::ReadBack);
+        let runs = (0..self.layout.length().div_ceil(RUN) as u32).map(Work::ReadBack);
         let syncs = [Work::Checkpoint, Work::Sync(self.data), Work::Sync(self.record)];
         syncs.into_iter().chain(runs).map(Step).collect()
     }
 
     /// Takes a step.
     pub fn perform(&mut self, now: Duration, Step(work): Step) -> Duration {
-        self.read_back.catch_up(&mut self.volume, now);
         match work {
             Work::PrepareToDecode(generation) => {
                 self.rows.prepare_to_decode(&mut self.volume, now, generation)
@@ -176,7 +170,15 @@ impl Files {
                 now
             }
             Work::Sync(file) => self.volume.sync(now, file),
-            Work::ReadBack(run) => self.read_back.read(&mut self.volume, now, run),
+            Work::ReadBack(run) => {
+                let start = u64::from(run) * RUN;
+                self.volume.read(
+                    now,
+                    self.data,
+                    start..self.layout.length().min(start + RUN),
+                    false,
+                )
+            }
         }
     }
 
@@ -227,7 +229,6 @@ impl Files {
         self.unwritten = 0;
         self.volume.begin_sync(now, self.data);
         for block in std::mem::take(&mut self.claims) {
-            self.read_back.note_synced(block);
             let slot = real::slot(&self.layout, block)..real::slot(&self.layout, block + 1);
             self.volume.write(now, self.record, slot);
         }

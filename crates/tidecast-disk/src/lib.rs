@@ -7,7 +7,6 @@
 //! `tests/real_storage.rs` counts the real storage's system calls, and fails if the model no longer makes the same.
 
 mod files;
-mod read_back;
 mod rows;
 mod volume;
 

@@ -13,7 +13,6 @@ use tidecast_wire::code::HashList;
 use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
 
-use super::early_check::Checks;
 use super::record::{Claim, Record};
 use crate::room::is_out_of_room;
 use crate::work_file::{WorkFile, naming};
@@ -59,7 +58,6 @@ struct Shared {
 #[derive(Default)]
 struct State {
     scratch: Option<Arc<ScratchFile>>,
-    checks: Option<Arc<Checks>>,
     /// Whether synced data leaves the page cache.
     bypasses_cache: bool,
     waiting: Work,
@@ -128,9 +126,7 @@ impl Checkpoints {
         lock(&self.shared.state).scratch = None;
     }
 
-    /// From now on, `checks` is told of each block that has been synced.
-    pub fn claims(&self, checks: Arc<Checks>) -> Claims {
-        lock(&self.shared.state).checks = Some(checks);
+    pub fn claims(&self) -> Claims {
         Claims(self.shared.clone())
     }
 
@@ -243,8 +239,6 @@ impl Shared {
             if bypasses_cache {
                 page_cache::release(self.data.file());
             }
-            let checks = lock(&self.state).checks.clone();
-            checks.inspect(|it| it.note_synced(work.claims.iter().map(|claim| claim.block)));
             self.record.claim(&work.claims).map_err(naming("can't write", self.record.0.path()))?;
         }
         if let Some(scratch) = &scratch {

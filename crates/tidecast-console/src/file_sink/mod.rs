@@ -11,10 +11,9 @@
 
 pub(crate) mod checkpoint;
 pub(crate) mod destination;
-mod early_check;
 mod ownership;
 mod permissions;
-pub(crate) mod read_back;
+mod read_back;
 mod reader;
 pub(crate) mod record;
 mod survey;
@@ -29,8 +28,6 @@ use std::sync::Arc;
 
 use checkpoint::{Checkpoints, GENERATIONS_PER_DOUBLE};
 use destination::Destination;
-use early_check::EarlyCheck;
-use read_back::Checker;
 pub use reader::ProvenReader;
 use record::Record;
 pub(crate) use record::recorded_in;
@@ -73,7 +70,6 @@ pub struct FileSink {
     written: BlockSet,
     has_searched: bool,
     writer: Option<Arc<Writer>>,
-    early_check: Option<EarlyCheck>,
     trusts_disk: bool,
     /// The present download's.
     control: Control,
@@ -134,7 +130,6 @@ impl FileSink {
             written: BlockSet::default(),
             has_searched: false,
             writer: None,
-            early_check: None,
             trusts_disk: false,
             data: DataFile::new(partial.file().clone()),
             control,
@@ -154,7 +149,7 @@ impl FileSink {
         Ok(sink)
     }
 
-    /// Spares the disk the read-back, for a file that is only ever read through [`Self::reader`], which
+    /// Spares a local disk the read-back of a large file that is only ever read through [`Self::reader`], which
     /// checks every block. A write that the disk loses is then found only by that, or by a later download
     /// (`journal/gateway-copy.md`).
     pub fn checking_only_when_read(mut self) -> Self {
@@ -168,7 +163,7 @@ impl FileSink {
     }
 
     fn survey(&mut self, layout: &Layout) -> io::Result<()> {
-        (self.writer, self.early_check) = (None, None);
+        self.writer = None;
         // A write that failed is reported by one sync, and then only the disk's bytes count.
         let mut proof = self.proof().or_else(|_| self.proof())?;
         let Survey { proven, checksums, written } =
@@ -229,7 +224,6 @@ impl FileSink {
     }
 
     fn prepare(&mut self, layout: &Layout) -> io::Result<()> {
-        self.early_check = None;
         self.held.want(Some(layout.object()));
         if self.partial.is_empty() && self.replaces != self.destination.stamp().is_some() {
             // It was made with the wrong permissions.
@@ -291,15 +285,10 @@ impl FileSink {
 
     fn start_writer(&mut self, layout: Layout) {
         let (partial, data, held) = (self.partial.clone(), self.data.clone(), self.held.clone());
-        let checker = Checker { layout, data: data.clone(), held: held.clone() };
-        let checks = self
-            .early_check
-            .insert(EarlyCheck::start(checker, self.trusts_disk, self.control.clone()))
-            .checks();
         let writes_spans_directly =
             page_cache::suits_direct_writes(partial.file(), layout.length());
-        let claims = self.checkpoints.claims(checks.clone());
-        let writer = Writer { layout, partial, held, claims, data, writes_spans_directly, checks };
+        let claims = self.checkpoints.claims();
+        let writer = Writer { layout, partial, held, claims, data, writes_spans_directly };
         self.writer = Some(writer.into());
     }
 
@@ -337,7 +326,13 @@ impl FileSink {
             self.resize(layout.length())?;
         }
         let proof = self.proof()?;
-        let wrong = self.early_check.as_mut().expect("the sink is open").finish(&self.control)?;
+        let is_spared = self.trusts_disk
+            && page_cache::suits_direct_writes(self.partial.file(), layout.length())
+            && !self.held.has_failed();
+        let wrong = match is_spared {
+            true => Vec::new(),
+            false => read_back::wrong_blocks(&layout, &proof, &self.held, &self.control)?,
+        };
         wrong.iter().for_each(|block| self.held.remove(*block));
         if wrong.is_empty()
             && proof.stamp().length() == layout.length()
@@ -387,7 +382,7 @@ impl FileSink {
         let (State::Open(layout) | State::Confirmed(layout, _)) = self.state else {
             return error.into();
         };
-        (self.state, self.early_check) = (State::Unchecked, None);
+        self.state = State::Unchecked;
         if !room::is_disk_full(&error) {
             return error.into();
         }

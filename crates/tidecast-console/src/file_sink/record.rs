@@ -23,14 +23,13 @@ pub struct Record(pub WorkFile);
 
 /// A proof, and where in the record it goes.
 pub struct Claim {
-    pub block: BlockIndex,
     offset: u64,
     proof: Box<[Node]>,
 }
 
 impl Claim {
     pub fn new(layout: &Layout, block: BlockIndex, proof: &[Node]) -> Self {
-        Self { block, offset: slot(layout, block), proof: proof.into() }
+        Self { offset: slot(layout, block), proof: proof.into() }
     }
 }
 

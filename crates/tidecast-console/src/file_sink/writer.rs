@@ -12,7 +12,6 @@ use tidecast_wire::ids::BlockIndex;
 use tidecast_wire::proof::Node;
 
 use super::checkpoint::Claims;
-use super::early_check::Checks;
 use super::reader::{Checksum, ProvenReader, checksum};
 use crate::data_file::DataFile;
 use crate::room::is_disk_full;
@@ -26,7 +25,6 @@ pub struct Writer {
     pub claims: Claims,
     pub data: Arc<DataFile>,
     pub writes_spans_directly: bool,
-    pub checks: Arc<Checks>,
 }
 
 impl Writer {
@@ -48,10 +46,10 @@ impl Writer {
     fn try_write(&self, first: BlockIndex, bytes: &[u8], is_span: bool) -> io::Result<()> {
         let offset = self.layout.block_range(first).start;
         let write = |file: &File| file.write_all_at(bytes, offset);
-        let written = self.checks.yielding_to(|| match is_span && self.writes_spans_directly {
+        let written = match is_span && self.writes_spans_directly {
             true => self.data.direct(write),
             false => self.data.cached(write),
-        });
+        };
         written.map_err(naming("can't write", self.partial.path()))
     }
 

@@ -16,7 +16,6 @@ impl Files {
         generation: Generation,
         bytes: usize,
     ) -> Duration {
-        self.read_back.catch_up(&mut self.volume, now);
         let (all, bytes) = (self.real_generations(generation), self.stored_len(bytes));
         let mut filling =
             self.swept.whole.range(all.clone()).next_back().map_or(all.start, |it| it + 1);
