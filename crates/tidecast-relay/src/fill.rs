@@ -128,6 +128,10 @@ impl Sink for ReplicaSink<'_> {
         Ok(self.copy.replica.complete().map_err(io::Error::other)?)
     }
 
+    fn has_own_scratch(&self) -> bool {
+        true
+    }
+
     fn scratch(&mut self, layout: &Layout) -> Result<Option<Arc<dyn Scratch>>, SinkError> {
         self.rows.parent().map_or(Ok(()), fs::create_dir_all)?;
         Ok(Some(Arc::new(ScratchFile::open(self.rows, layout)?)))
