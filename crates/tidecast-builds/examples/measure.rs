@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use rustix::time::{ClockId, clock_gettime};
-use tidecast_builds::internals::{AnotherGame, Folder, Source, update};
+use tidecast_builds::internals::{Folder, Request, Source, update};
 use tidecast_builds::{Build, Index, OutwardLinks, Part, Release, Replaced, Report, Stage};
 
 type Outcome<T = ()> = Result<T, Box<dyn Error>>;
@@ -65,7 +65,7 @@ fn apply(shelf: &Path, folder: &Path) -> Outcome {
     let (timer, free) = (Timer::start(index.size), free_bytes(folder));
     let mut source =
         Shelf { shelf, folder, arriving: None, least_free: free, sampled: Instant::now() };
-    let patches = update(&mut disk, &mut source, &index, AnotherGame::Refuse)?;
+    let patches = update(&mut disk, &mut source, &index, Request::default())?;
     let (peak, growth) = (mb(free - source.least_free), mb(free) - mb(free_bytes(folder)));
     timer.print(&format!("{patches} patch applied in {peak:.1} MB of disk ({growth:.1} for good)"));
     Ok(())

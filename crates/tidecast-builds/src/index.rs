@@ -137,7 +137,7 @@ impl Part {
         bytes
     }
 
-    fn check(&self) -> Result<()> {
+    pub(crate) fn check(&self) -> Result<()> {
         let fits = self.owner.as_str().len() <= Self::MAX_OWNER_BYTES
             && [self.table_at, self.frames_at, self.length, MAX_OBJECT_BYTES].is_sorted()
             && self.table_at <= MAX_MANIFEST_BYTES as u64

@@ -44,8 +44,8 @@ pub use update::{Replaced, Stage};
 #[doc(hidden)]
 pub mod internals {
     pub use crate::compression::compress;
-    pub use crate::disk::{Change, Disk, FileStat, Folder, Proven, Room, Stat, User};
+    pub use crate::disk::{Change, Disk, FileStat, Folder, Proven, Room, Stat, Traces, User};
     pub use crate::manifest::{Draft, Kind, Manifest, hash_piece};
     pub use crate::pack::{Buffers, Copy, Extent, Recipe, Table};
-    pub use crate::update::{AnotherGame, Source, preload, update};
+    pub use crate::update::{Request, Source, preload, update};
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -15,8 +15,9 @@ use rustix::io::Errno;
 use tidecast_console::proof::{Proof, Synced};
 use twox_hash::XxHash3_64;
 
-use super::operations::{Change, Disk, FileStat, Proven, Room, Stat, User};
+use super::operations::{Change, Disk, FileStat, Proven, Room, Stat, Traces, User};
 use super::parents::Parents;
+use super::records::{self, replace};
 use super::{extents, users};
 use crate::error::{Error, Result, cant};
 use crate::manifest::{WORK, parent};
@@ -206,11 +207,6 @@ impl Folder {
         let above = self.path.ancestors().skip(1).filter(|_| dirty.contains(""));
         above.filter_map(|path| File::open(path).ok()).try_for_each(sync_one)
     }
-
-    /// The record stays outside, so that the folder is exactly what the studio published.
-    fn outer_record(&self) -> PathBuf {
-        self.path.with_added_extension("tidecast")
-    }
 }
 
 impl Disk for Folder {
@@ -318,16 +314,26 @@ impl Disk for Folder {
         users::of_any(&self.path.clone(), files, |path| self.open_file(path, false).ok())
     }
 
+    fn set_label(&mut self, label: &[u8]) {
+        records::set_label(&self.path, label);
+    }
+
+    fn traces(&mut self) -> Traces {
+        records::traces(&self.path)
+    }
+
     fn record(&mut self) -> Result<Vec<u8>> {
         let inner = if_present(self.parents.top().read(INNER_RECORD))
             .map_err(cant("read", INNER_RECORD))?;
-        let path = self.outer_record();
+        let path = records::beside(&self.path);
         let outer = || if_present(fs::read(&path)).map_err(cant("read", path.display()));
         inner.map_or_else(|| Ok(outer()?.unwrap_or_default()), Ok)
     }
 
     fn set_record(&mut self, record: &[u8]) -> Result<()> {
-        if self.stat(INNER_RECORD)?.is_none() && replace(&self.outer_record(), record).is_ok() {
+        if self.stat(INNER_RECORD)?.is_none()
+            && replace(&records::beside(&self.path), record).is_ok()
+        {
             return Ok(());
         }
         replace(&self.path.join(INNER_RECORD), record).map_err(cant("write", INNER_RECORD))
@@ -357,16 +363,7 @@ fn sync_one(file: File) -> io::Result<()> {
         .or_else(|it| if it.kind() == ErrorKind::InvalidInput { Ok(()) } else { Err(it) })
 }
 
-fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
-    if_present(fs::remove_file(&draft))?;
-    let mut file = File::create_new(&draft)?;
-    let written = file.write_all(bytes).and_then(|()| file.sync_all());
-    written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| _ = fs::remove_file(&draft))?;
-    File::open(path.parent().unwrap_or(path))?.sync_all()
-}
-
-fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             Ok(None)

@@ -4,9 +4,10 @@ mod extents;
 mod folder;
 mod operations;
 mod parents;
+mod records;
 pub mod users;
 
 pub use folder::Folder;
 pub use operations::{
-    Change, Disk, FileStat, Proven, Room, Stat, User, Walk, read_stream, remove_all,
+    Change, Disk, FileStat, Proven, Room, Stat, Traces, User, Walk, read_stream, remove_all,
 };

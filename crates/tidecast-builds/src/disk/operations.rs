@@ -34,6 +34,18 @@ pub trait Disk {
     fn record(&mut self) -> Result<Vec<u8>>;
     /// Replaces the record at once, and durably.
     fn set_record(&mut self, record: &[u8]) -> Result<()>;
+    /// Attaches a few bytes to the folder itself, if the disk can.
+    fn set_label(&mut self, label: &[u8]);
+    /// What there is to go by if the folder has no record.
+    fn traces(&mut self) -> Traces;
+}
+
+/// Hints of the build in a folder that was moved or copied.
+pub struct Traces {
+    /// Its label, or no bytes.
+    pub label: Vec<u8>,
+    /// The records beside it, of which one may have been its own.
+    pub records: Box<dyn Iterator<Item = Vec<u8>>>,
 }
 
 /// Fills a buffer from an offset in a file, and returns whether it could.

@@ -10,7 +10,7 @@ use std::{panic, slice};
 
 use tidecast_console::{
     self as console, Control, Download, Event, FileSink, Line, Name, Options, ProvenReader,
-    Refusal, Sink, Sockets, no_thread,
+    Refusal, Sink, Sockets, Wait, no_thread,
 };
 
 use super::control::InstallControl;
@@ -21,6 +21,8 @@ use crate::update::{Replaced, Source, Stage, is_withheld};
 
 /// How often a wait for bytes looks whether they have come.
 const POLL: Duration = Duration::from_millis(20);
+/// How often the application hears from an install that is busy on the disk.
+const REMINDER: Duration = Duration::from_secs(2);
 /// An edge may learn of a patch a moment after another has given its index.
 const UNKNOWN_GRACE: Duration = Duration::from_secs(2);
 /// A shorter title is over by unicast before a channel could be joined.
@@ -34,6 +36,8 @@ pub struct Fleet<'a> {
     pub events: &'a mut dyn FnMut(Event),
     pub folder: PathBuf,
     pub outwaits_expiry: bool,
+    /// When the application last heard that the disk holds the install up, or a download last ran.
+    pub last_heard: Instant,
     /// The full title of the build that is wanted. The update can do without any other part.
     pub full: Option<Part>,
     pub arriving: Option<Arriving>,
@@ -172,6 +176,14 @@ impl Source for Fleet<'_> {
         if let Some(arriving) = &mut self.arriving {
             arriving.transfer.poll(Duration::ZERO, self.events)?;
         }
+        let is_downloading = stage == Stage::Downloading
+            || self.arriving.as_ref().is_some_and(|it| it.transfer.thread.is_some());
+        if is_downloading || self.last_heard.elapsed() >= REMINDER {
+            self.last_heard = Instant::now();
+            if !is_downloading {
+                (self.events)(Event::Waiting(Wait::Storage));
+            }
+        }
         match self.control.report(stage, done, total) {
             true => Ok(()),
             false => Err(console::Error::Cancelled.into()),
@@ -194,8 +206,11 @@ impl<S> Transfer<S> {
                     self.unknown_since.get_or_insert_with(Instant::now);
                 }
                 // A download would wait for a release or another token, but there are other routes.
-                Ok(Event::Refused { reason: Some(why), .. })
-                    if self.need == Need::Foreign && is_withheld(why) =>
+                // With no wait, it only goes on with another token that it has.
+                Ok(Event::Refused { reason: Some(why), retry_after })
+                    if self.need == Need::Foreign
+                        && is_withheld(why)
+                        && retry_after != Some(Duration::ZERO) =>
                 {
                     return Err(console::Error::Refused(why).into());
                 }

@@ -5,6 +5,7 @@ mod fleet;
 mod ranges;
 
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 pub use control::{InstallControl, InstallProgress};
 use fleet::Fleet;
@@ -15,7 +16,7 @@ use crate::disk::{Disk, Folder};
 use crate::error::Result;
 use crate::index::Index;
 use crate::manifest::BuildId;
-use crate::update::{AnotherGame, Source, preload, update};
+use crate::update::{Request, Source, preload, update};
 
 /// Installs, updates or repairs one folder.
 pub struct Install {
@@ -24,7 +25,7 @@ pub struct Install {
     line: Line,
     control: InstallControl,
     expected: Option<BuildId>,
-    another_game: AnotherGame,
+    replace: bool,
     outwaits_expiry: bool,
 }
 
@@ -52,7 +53,7 @@ impl Install {
             line: Line::of_process(),
             control,
             expected: None,
-            another_game: AnotherGame::Refuse,
+            replace: false,
             outwaits_expiry: false,
         }
     }
@@ -66,7 +67,7 @@ impl Install {
     /// Deletes whatever build the folder holds. Without this, the install fails with
     /// [`AnotherGame`](crate::Error::AnotherGame) if that is no version of the wanted one.
     pub fn replacing(self) -> Self {
-        Self { another_game: AnotherGame::Replace, ..self }
+        Self { replace: true, ..self }
     }
 
     /// Waits for ever for a token in place of one that has expired. Otherwise it does so only once it
@@ -98,9 +99,10 @@ impl Install {
     /// Makes `folder` the build, and tells `events` on this thread what its downloads do meanwhile.
     /// Like a download, it retries whatever can pass until it is cancelled.
     pub fn run(self, folder: impl AsRef<Path>, events: &mut dyn FnMut(Event)) -> Result<Installed> {
-        let another_game = self.another_game;
+        let (name, replace) = (self.options.name.clone(), self.replace);
         self.work_on(folder.as_ref(), events, |disk, source, index| {
-            update(disk, source, index, another_game)
+            let branch = (name != index.full.owner).then_some(name);
+            update(disk, source, index, Request { branch, replace })
         })
     }
 
@@ -149,6 +151,7 @@ impl Install {
             events,
             folder,
             outwaits_expiry,
+            last_heard: Instant::now(),
             full: None,
             arriving: None,
         }

@@ -1,10 +1,11 @@
 //! Decides whose a file is. Only its bytes can show that it is a build's.
 
 use super::journal::Journal;
+use super::room::DISK_BLOCK;
 use super::site::{Site, UNREADABLE};
-use crate::disk::{Disk, Stat};
+use crate::disk::{Disk, FileStat, Stat};
 use crate::error::Result;
-use crate::manifest::{Kind, PieceHash, name_of};
+use crate::manifest::{Kind, PIECE, PieceHash, name_of};
 
 /// A differing file is kept if it is no longer than this, since a save often begins as a file of the build.
 pub const KEPT_UP_TO: u64 = 64 << 20;
@@ -57,7 +58,7 @@ pub fn claim(
     let is_half_done = journal.notes.was_changed_in_place
         && differs
         && (sizes.clone().min()..=sizes.max()).contains(&Some(file.size))
-        && (known == hashes.len() || file.allocated < file.size);
+        && is_punched(site, (now_at, file), |piece| is_known(&piece));
     Ok(if is_half_done {
         Whose::Build
     } else if is_repair && file.size > KEPT_UP_TO && known > 0 {
@@ -65,6 +66,30 @@ pub fn claim(
     } else {
         Whose::Player
     })
+}
+
+/// Whether a file differs from the builds only in pieces that have holes. A save may have holes too, so
+/// one that could be kept must also have a build's piece that is not blank, or be all blank.
+fn is_punched(
+    site: &mut Site,
+    (path, file): (&str, FileStat),
+    is_known: impl Fn(usize) -> bool,
+) -> bool {
+    let is_blank = |bytes: &[u8]| bytes.iter().all(|byte| *byte == 0);
+    let (mut has_known, mut has_unknown) = (false, false);
+    for (piece, offset) in (0..file.size).step_by(PIECE as usize).enumerate() {
+        let mut bytes = vec![0; PIECE.min(file.size - offset) as usize];
+        if site.disk.read(path, offset, &mut bytes).is_err() {
+            return false;
+        } else if is_known(piece) {
+            has_known |= !is_blank(&bytes);
+        } else if file.allocated < file.size && bytes.chunks(DISK_BLOCK as usize).any(is_blank) {
+            has_unknown |= !is_blank(&bytes);
+        } else {
+            return false;
+        }
+    }
+    has_known || !has_unknown || file.size > KEPT_UP_TO
 }
 
 /// Where a player's file can be kept.

@@ -87,7 +87,12 @@ pub fn undo(site: &mut Site, journal: &mut Journal) -> Result<()> {
         // The player may take a name just after it was found to be free.
         action.undo(site, journal).or_else(|_| action.undo(site, journal))?;
     }
-    journal.notes.pending.clear();
+    for action in std::mem::take(&mut journal.notes.pending) {
+        // The old build can't be whole again if the player has taken the name of one of its folders.
+        if let Action::RemoveFolder(path, _) = action {
+            journal.notes.is_binding |= !matches!(is_folder(&mut site.disk, &path), Ok(true));
+        }
+    }
     match journal.notes.is_binding {
         true => journal.write(&mut site.disk),
         false => Journal::remove(&mut site.disk),
@@ -249,6 +254,12 @@ impl Action {
     /// It may not have been performed, or may have been undone already.
     fn undo(&self, site: &mut Site, journal: &Journal) -> Result<()> {
         let disk = &mut site.disk;
+        let (Self::SetMode(path, ..)
+        | Self::Move(path, _)
+        | Self::RemoveFolder(path, _)
+        | Self::Try(path)) = self;
+        // A run that was killed may have undone it and not synced that.
+        disk.adopt(parent(path));
         match self {
             Self::SetMode(path, old, new) => match disk.stat(path)? {
                 Some(Stat::Folder(now)) if now == *new && old != new => {

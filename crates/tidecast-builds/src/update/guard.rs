@@ -1,9 +1,9 @@
 //! The disk as an update may use it. No byte can be written, freed or deleted outside the work folder.
 
 use super::spelling::Spelling;
-use crate::disk::{Change, Disk, Proven, Room, Stat, User};
+use crate::disk::{Change, Disk, Proven, Room, Stat, Traces, User};
 use crate::error::Result;
-use crate::manifest::WORK;
+use crate::manifest::{Manifest, WORK};
 
 pub struct Guard<'a> {
     disk: &'a mut dyn Disk,
@@ -16,10 +16,7 @@ impl<'a> Guard<'a> {
     }
 
     /// Finds out afresh how the disk spells the paths of these builds.
-    pub fn learn<'b>(
-        &mut self,
-        mut builds: impl Iterator<Item = &'b crate::manifest::Manifest>,
-    ) -> Result<()> {
+    pub fn learn<'b>(&mut self, mut builds: impl Iterator<Item = &'b Manifest>) -> Result<()> {
         self.spelling = Spelling::default();
         builds.try_for_each(|build| self.spelling.learn(self.disk, build))
     }
@@ -87,6 +84,14 @@ impl Disk for Guard<'_> {
 
     fn user_of(&mut self, places: &[&str]) -> Option<User> {
         self.disk.user_of(places)
+    }
+
+    fn set_label(&mut self, label: &[u8]) {
+        self.disk.set_label(label);
+    }
+
+    fn traces(&mut self) -> Traces {
+        self.disk.traces()
     }
 
     fn record(&mut self) -> Result<Vec<u8>> {

@@ -6,12 +6,13 @@ use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
 use super::clearing::Action;
+use super::kinship::Names;
 use super::record::{Record, pack, unpack};
 use super::source::Replaced;
 use super::work::JOURNAL;
 use crate::disk::{Change, Disk, Stat, remove_all};
 use crate::error::{Error, Result};
-use crate::index::{Part, Patch};
+use crate::index::{Index, Part, Patch};
 use crate::manifest::{BuildId, Manifest};
 
 pub const DRAFT: &str = ".tidecast/journal.new";
@@ -47,6 +48,9 @@ pub struct Notes {
     /// Whether 0.5 began the update.
     #[n(5)]
     pub was_changed_in_place: bool,
+    /// The target's.
+    #[n(6)]
+    pub names: Option<Names>,
 }
 
 impl Journal {
@@ -55,6 +59,15 @@ impl Journal {
         let others = [&self.base].into_iter().chain(&self.abandoned);
         let others = others.filter(|other| !Rc::ptr_eq(other, &self.target));
         [&self.target].into_iter().chain(others).map(|build| &**build)
+    }
+
+    /// Adds those that are new, as far as there is room.
+    pub fn learn_patches(&mut self, patches: Vec<Patch>) {
+        for patch in patches {
+            if !self.patches.contains(&patch) && self.patches.len() < 2 * Index::MAX_PATCHES {
+                self.patches.push(patch);
+            }
+        }
     }
 
     /// Gives the target up, but keeps its hashes.
@@ -82,6 +95,8 @@ impl Journal {
         (journal.target, journal.patches) = (manifest.into(), patches);
         if extra.is_empty() {
             journal.notes.was_changed_in_place = true;
+            let build = title.as_ref().map(|title| title.owner.clone());
+            journal.notes.names = build.is_some().then_some(Names { build, branch: None });
             journal.notes.route.extend(title.map(|title| (journal.target.id(), title)));
         } else if let Ok((notes, builds)) = minicbor::decode::<(Notes, Vec<ByteVec>)>(&extra) {
             let mut builds = builds.iter().map(|it| Rc::new(unpack(it).unwrap_or_default()));
@@ -96,10 +111,13 @@ impl Journal {
         let builds = [&self.base].into_iter().chain(&self.abandoned);
         let builds = Vec::from_iter(builds.map(|build| ByteVec::from(pack(build))));
         let extra = minicbor::to_vec((&self.notes, builds)).expect("a vector takes anything");
+        // The target's own index has those that lead to it.
+        let target = self.target.id();
+        let patches = Vec::from_iter(self.patches.iter().filter(|it| it.to != target).cloned());
         remove_all(disk, DRAFT)?;
         disk.change(
             DRAFT,
-            Change::Write(0, &Record::encode(&self.target, (&self.patches, None), &extra)),
+            Change::Write(0, &Record::encode(&self.target, (&patches, None), &extra)),
         )?;
         disk.sync()?;
         disk.change(DRAFT, Change::Replace(JOURNAL))?;

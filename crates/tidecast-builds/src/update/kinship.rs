@@ -2,44 +2,92 @@
 
 use std::collections::HashSet;
 
+use minicbor::{Decode, Encode};
 use tidecast_wire::ids::Name;
 
-use crate::manifest::{Manifest, folded};
+use crate::manifest::{Entry, Manifest, PieceHash, folded, name_of, parent};
 
-/// A build, and its name if that is known.
-pub type Named<'a> = (&'a Manifest, Option<&'a Name>);
+/// What a build is called, as far as that is known.
+#[derive(Clone, Default, Encode, Decode)]
+pub struct Names {
+    #[n(0)]
+    pub build: Option<Name>,
+    /// The branch that it was asked for by.
+    #[n(1)]
+    pub branch: Option<Name>,
+}
+
+/// How much of the old build's bytes, and of its files, something is true of.
+struct Share {
+    bytes: f64,
+    files: f64,
+}
 
 /// `follows` says that a patch or an index links the two. That is not enough alone, as `publish` links
-/// any builds whose names start alike, such as `kestrel-1.0` and `kestrel-1.0-maps`.
-pub fn are_versions((old, old_name): Named, (new, new_name): Named, follows: bool) -> bool {
-    let names = old_name.zip(new_name).map(|(old, new)| [old.as_str(), new.as_str()]);
-    let agree = |part: fn(&str) -> Option<String>| {
-        names.and_then(|[old, new]| Some(part(old)? == part(new)?))
-    };
-    if agree(without_numbers) == Some(true) {
+/// any builds whose names agree up to their first digit, such as `kestrel-1.0` and `kestrel-1.0-maps`.
+pub fn are_versions(
+    (old, old_names): (&Manifest, &Names),
+    (new, new_names): (&Manifest, &Names),
+    follows: bool,
+) -> bool {
+    if old_names.branch.is_some() && old_names.branch == new_names.branch {
         return true;
     }
-    let paths: HashSet<_> = new.files().map(|file| folded(file.path)).collect();
+    let names = old_names.build.as_ref().zip(new_names.build.as_ref());
+    let agree = |part: fn(&str) -> Option<String>| {
+        names.and_then(|(old, new)| Some(part(old.as_str())? == part(new.as_str())?))
+    };
     let pieces: HashSet<_> = new.hashes().iter().collect();
-    let (mut all, mut by_path, mut by_bytes) = (0, 0, 0);
-    for file in old.files() {
-        // So that an empty file counts too.
-        all += file.kind.size() + 1;
-        by_path += if paths.contains(&folded(file.path)) { file.kind.size() + 1 } else { 0 };
-        let shared = file.pieces().filter(|piece| pieces.contains(&old.hashes()[piece.number]));
-        by_bytes += shared.map(|piece| piece.len as u64).sum::<u64>();
+    let kept =
+        old.files().flat_map(Entry::pieces).filter(|it| pieces.contains(&old.hashes()[it.number]));
+    let kept = kept.map(|piece| piece.len as f64).sum::<f64>() / old.size().max(1) as f64;
+    let (same_path, like_path) = (share(old, new, folded), share(old, new, pattern));
+    let has_same_layout = same_path.bytes >= 0.5
+        || same_path.files > 0.0 && like_path.bytes >= 0.75 && like_path.files >= 0.75;
+
+    if kept >= 0.5 {
+        true
+    } else if agree(series) == Some(true) {
+        follows || kept + like_path.files > 0.0
+    } else if agree(studio) == Some(false) {
+        // Two studios' games have one layout if they have one engine. So only `--from` makes them kin.
+        has_same_layout && follows && agree(|name| Some(stem(name).into())) == Some(false)
+    } else {
+        has_same_layout || follows && same_path.files > 0.5
     }
-    follows && by_path + by_bytes > 0
-        || 2 * by_bytes >= all
-        || 2 * by_path >= all && agree(studio) != Some(false)
 }
 
-/// The same for `kestrel-1.0` and `kestrel-2.0.1`.
-fn without_numbers(name: &str) -> Option<String> {
-    Some(name.chars().filter(|letter| letter.is_alphabetic()).collect())
+/// That of the old files for which the new build has one with the same key.
+fn share(old: &Manifest, new: &Manifest, key: fn(&str) -> PieceHash) -> Share {
+    let keys: HashSet<_> = new.files().map(|file| key(file.path)).collect();
+    let matched = old.files().filter(|file| keys.contains(&key(file.path)));
+    let (bytes, files) = matched.fold((0, 0), |sum, file| (sum.0 + file.kind.size(), sum.1 + 1));
+    Share {
+        bytes: bytes as f64 / old.size().max(1) as f64,
+        files: f64::from(files) / old.files().count().max(1) as f64,
+    }
 }
 
-/// Two studios' games may have the same layout, if they use one engine.
+/// The same for `data/main-1.0.pak` and `data/main-5d41.pak`.
+fn pattern(path: &str) -> PieceHash {
+    let name = name_of(path);
+    let start = name.split(|letter: char| !letter.is_alphabetic()).next().unwrap_or_default();
+    let extension = name.rsplit_once('.').map_or("", |(_, extension)| extension);
+    folded(&format!("{}/{start}.{extension}", parent(path)))
+}
+
+/// The same for `kestrel-1.0` and `kestrel-v2.0.1`, but not for `sku104-1.0` and `sku209-1.0`.
+fn series(name: &str) -> Option<String> {
+    let is_version = |word: &str| {
+        word.trim_start_matches('v').chars().all(|it| it.is_ascii_digit() || it == '.')
+    };
+    Some(Vec::from_iter(name.split(['-', '_', '/', ' ']).filter(|it| !is_version(it))).join("-"))
+}
+
 fn studio(name: &str) -> Option<String> {
-    without_numbers(name.split_once('-')?.0)
+    Some(name.split_once('-')?.0.into())
+}
+
+fn stem(name: &str) -> &str {
+    &name[..name.find(|letter: char| letter.is_ascii_digit()).unwrap_or(name.len())]
 }

@@ -26,7 +26,8 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use journal::{Journal, Notes};
-use recognise::{likeness, share_present};
+use kinship::Names;
+use recognise::share_present;
 use record::Record;
 use room::check_download_fits;
 use route::{Route, decode_manifest};
@@ -38,7 +39,7 @@ use tidecast_console::{Name, Refusal};
 use transaction::Transaction;
 use work::{JOURNAL, TAKEN, Work};
 
-use crate::disk::{Disk, remove_all};
+use crate::disk::{Disk, Traces, remove_all};
 use crate::error::{Error, Result};
 use crate::index::{Index, Part, Patch, cheapest_route};
 use crate::manifest::{BuildId, Manifest, WORK};
@@ -48,14 +49,13 @@ const MAX_REPAIRS: usize = 3;
 /// An update that is refused keeps its downloads for the next try only if they are longer than this.
 const WORTH_KEEPING: u64 = 64 << 20;
 
-/// What to do if the folder holds a build that has nothing to do with the one that is wanted.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub enum AnotherGame {
-    /// Fail, and change nothing.
-    #[default]
-    Refuse,
-    /// Delete its files, like those of an old version.
-    Replace,
+/// How the application has asked for a build.
+#[derive(Clone, Default)]
+pub struct Request {
+    /// The branch that it named, unless it named the build.
+    pub branch: Option<Name>,
+    /// Whether to delete another game that the folder holds, instead of failing.
+    pub replace: bool,
 }
 
 /// Makes the folder the build of `index`, and returns how many patches that took.
@@ -63,9 +63,9 @@ pub fn update(
     disk: &mut dyn Disk,
     source: &mut dyn Source,
     index: &Index,
-    another_game: AnotherGame,
+    request: Request,
 ) -> Result<usize> {
-    let mut update = Update::new(Site::new(disk, source), index, another_game)?;
+    let mut update = Update::new(Site::new(disk, source), index, request)?;
     let outcome = update.run();
     update.site.source.stop();
     outcome.inspect_err(|error| _ = update.tidy_after(error))
@@ -73,7 +73,7 @@ pub fn update(
 
 /// Downloads the titles that an update to the build of `preview` will take, and changes no file.
 pub fn preload(disk: &mut dyn Disk, source: &mut dyn Source, preview: &Index) -> Result<()> {
-    let mut update = Update::new(Site::new(disk, source), preview, AnotherGame::Refuse)?;
+    let mut update = Update::new(Site::new(disk, source), preview, Request::default())?;
     let outcome = update.preload();
     update.site.source.stop();
     outcome
@@ -82,33 +82,26 @@ pub fn preload(disk: &mut dyn Disk, source: &mut dyn Source, preview: &Index) ->
 struct Update<'a> {
     site: Site<'a>,
     index: &'a Index,
-    another_game: AnotherGame,
+    request: Request,
     work: Work,
     /// What the journal says, or will once there is one. With no record, its base is the empty build.
     journal: Journal,
-    /// The name of the recorded build, if that is known.
-    installed_as: Option<Name>,
+    installed_as: Names,
     /// The patch that is being downloaded.
     arriving: Option<Patch>,
 }
 
 impl<'a> Update<'a> {
-    fn new(mut site: Site<'a>, index: &'a Index, another_game: AnotherGame) -> Result<Self> {
+    fn new(mut site: Site<'a>, index: &'a Index, request: Request) -> Result<Self> {
         let record = Record::decode(&site.disk.record()?).unwrap_or_default();
-        let (id, base) = (record.manifest.id(), Rc::new(record.manifest));
-        let leading_here = record.patches.iter().find(|patch| patch.to == id).map(|it| &it.part);
-        let installed_as = record.title.as_ref().or(leading_here).map(|part| part.owner.clone());
+        let (installed_as, base) = (record.names(), Rc::new(record.manifest));
         let journal = Journal::read(&mut site.disk, &base)?;
         let mut journal =
             journal.unwrap_or(Journal { target: base.clone(), base, ..Journal::default() });
         let known = std::mem::replace(&mut journal.patches, index.patches.clone());
-        for patch in known.into_iter().chain(record.patches) {
-            if !journal.patches.contains(&patch) && journal.patches.len() < 2 * Index::MAX_PATCHES {
-                journal.patches.push(patch);
-            }
-        }
+        journal.learn_patches([known, record.patches].concat());
         let work = Work::of(index.build);
-        Ok(Self { site, index, another_game, work, journal, installed_as, arriving: None })
+        Ok(Self { site, index, request, work, journal, installed_as, arriving: None })
     }
 
     fn run(&mut self) -> Result<usize> {
@@ -127,7 +120,12 @@ impl<'a> Update<'a> {
 
     fn preload(&mut self) -> Result<()> {
         self.journal.base = self.journal.target.clone();
-        self.recognise(Rc::default())?;
+        // The record may list a plain patch to the preload, which nobody gets before the release.
+        let Index { full, patches, .. } = self.index;
+        self.journal.patches.retain(|it| it.part.owner != full.owner || patches.contains(it));
+        if self.is_unknown()? {
+            self.recognise(Rc::default())?;
+        }
         if self.journal.base.id() == self.index.build {
             return Ok(());
         }
@@ -160,10 +158,11 @@ impl<'a> Update<'a> {
         }
         let wanted = self.wanted()?;
         self.check_kinship(&wanted)?;
+        let full = self.index.earlier.iter().find(|it| it.0 == unfinished).map(|it| &it.1);
         // Patches can only start from a whole build. It is not the wanted one, so the journal stays.
-        match Transaction::resume(&mut self.site, &mut self.journal, None).run() {
+        match Transaction::resume(&mut self.site, &mut self.journal, full).run() {
             Ok(()) => self.arrive(Notes { is_binding: true, ..Notes::default() })?,
-            Err(error @ Error::Download(_)) => return Err(error),
+            Err(error @ Error::Download(_)) if !is_unavailable(&error) => return Err(error),
             Err(error) if !self.journal.notes.pending.is_empty() => return Err(error),
             Err(_) => self.journal.abandon(),
         }
@@ -184,10 +183,6 @@ impl<'a> Update<'a> {
         if !self.journal.notes.is_binding && self.is_unknown()? {
             let wanted = self.wanted()?;
             self.recognise(wanted)?;
-        }
-        // To check the build that is installed must not end the download of the next.
-        if self.journal.base.id() != self.index.build || self.journal.notes.is_binding {
-            self.work.remove_others(&mut self.site.disk)?;
         }
         self.by_any_route(|this, patches| this.travel(patches))
     }
@@ -257,6 +252,14 @@ impl<'a> Update<'a> {
         let is_first = !self.journal.notes.is_binding && !self.has_anything()?;
         let titles =
             if is_first || !patches.is_empty() { self.titles(patches) } else { Vec::new() };
+        if titles.is_empty() {
+            let wanted = self.wanted()?;
+            self.aim_at(wanted)?;
+        }
+        // To check the build that is installed must not end the download of the next.
+        if self.journal.base.id() != self.index.build || self.journal.notes.is_binding || is_first {
+            self.work.remove_others(&mut self.site.disk)?;
+        }
         if !titles.is_empty() {
             self.work.make(&mut self.site.disk)?;
             self.check_room(&titles, is_first)?;
@@ -272,9 +275,9 @@ impl<'a> Update<'a> {
             let table = read(self.site.source, part, part.table_at..part.frames_at)?;
             route.add((*id, build.into()), part, &table)?;
         }
-        let target = if titles.is_empty() { self.wanted()? } else { route.end().clone() };
-        self.check_kinship(&target)?;
-        self.journal.target = target;
+        if !titles.is_empty() {
+            self.aim_at(route.end().clone())?;
+        }
         let mut transaction =
             Transaction::new(&mut self.site, &mut self.journal, route, &self.index.full);
         if !titles.is_empty() {
@@ -282,6 +285,16 @@ impl<'a> Update<'a> {
             self.arriving = None;
         }
         transaction.run()
+    }
+
+    fn aim_at(&mut self, target: Rc<Manifest>) -> Result<()> {
+        self.check_kinship(&target)?;
+        (self.journal.target, self.journal.notes.names) = (target, Some(self.names()));
+        Ok(())
+    }
+
+    fn names(&self) -> Names {
+        Names { build: Some(self.index.full.owner.clone()), branch: self.request.branch.clone() }
     }
 
     /// To find out after the downloads that they can't be applied would waste them.
@@ -297,10 +310,10 @@ impl<'a> Update<'a> {
         check_download_fits(&mut self.site.disk, certain, (growth, size))
     }
 
-    /// Fails if the folder holds another game, which the wanted build would delete.
+    /// Fails if the folder holds another game, which the wanted build would delete. It asks only once.
     fn check_kinship(&mut self, wanted: &Manifest) -> Result<()> {
-        let Index { build, full, earlier, .. } = self.index;
-        if std::mem::replace(&mut self.another_game, AnotherGame::Replace) == AnotherGame::Replace {
+        let (Index { build, earlier, .. }, names) = (self.index, self.names());
+        if std::mem::replace(&mut self.request.replace, true) {
             return Ok(());
         }
         let mut is_there = false;
@@ -309,50 +322,58 @@ impl<'a> Update<'a> {
             let leads = |ends| cheapest_route(&self.journal.patches, ends, |_| 1).is_some();
             let follows =
                 earlier.iter().any(|it| it.0 == id) || leads((id, *build)) || leads((*build, id));
-            let name = self.installed_as.as_ref();
-            if id == *build
-                || kinship::are_versions((old, name), (wanted, Some(&full.owner)), follows)
-            {
+            let mut known_as = self.journal.notes.names.iter().chain([&self.installed_as]);
+            let is_version = |it| kinship::are_versions((old, it), (wanted, &names), follows);
+            if id == *build || known_as.any(is_version) {
                 return Ok(());
             }
             // The record outlives a folder that was deleted.
             is_there |=
                 self.journal.notes.is_binding || recognise::is_there(&mut self.site.disk, old);
         }
-        let name =
-            self.installed_as.as_ref().map_or("a game".into(), |it| format!("{:?}", it.as_str()));
+        let name = self
+            .installed_as
+            .build
+            .as_ref()
+            .map_or("a game".into(), |it| format!("{:?}", it.as_str()));
         if is_there { Err(Error::AnotherGame(name)) } else { Ok(()) }
     }
 
     /// Whether the folder has files, and no record of the build that they are.
     fn is_unknown(&mut self) -> Result<bool> {
-        Ok(!self.index.earlier.is_empty()
-            && self.has_anything()?
-            && !recognise::is_there(&mut self.site.disk, &self.journal.base))
+        Ok(self.has_anything()? && !recognise::is_there(&mut self.site.disk, &self.journal.base))
     }
 
-    /// Guesses which earlier build a folder is, if it is more like one than like `best`. A guess only
-    /// says which hashes to look for and which patches to try.
+    /// Guesses which build a folder is, if it is more like one than like `best`. A guess only says which
+    /// hashes to look for and which patches to try.
     fn recognise(&mut self, mut best: Rc<Manifest>) -> Result<()> {
-        if !self.is_unknown()? {
-            return Ok(());
+        let Traces { label, records } = self.site.disk.traces();
+        for record in records.filter_map(|bytes| Record::decode(&bytes)) {
+            let names = record.names();
+            if self.consider(record.manifest.into(), names, &mut best) {
+                self.journal.learn_patches(record.patches);
+            }
         }
-        for (id, full) in &self.index.earlier {
-            let candidate = match self.fetch_manifest(full, *id) {
-                Err(error) if is_unavailable(&error) => continue,
-                candidate => candidate?,
-            };
-            let disk = &mut self.site.disk;
-            let own = likeness(disk, &candidate, &best);
-            if own > likeness(disk, &best, &candidate)
-                && own.max(likeness(disk, &candidate, &Manifest::default())) > 0.5
-            {
-                best = candidate;
-                (self.journal.base, self.journal.target) = (best.clone(), best.clone());
-                (self.journal.notes.is_guess, self.installed_as) = (true, Some(full.owner.clone()));
+        let labelled = minicbor::decode::<(BuildId, Part)>(&label).ok();
+        let labelled = labelled.filter(|(id, full)| *id != best.id() && full.check().is_ok());
+        for (id, full) in labelled.iter().chain(&self.index.earlier) {
+            let names = Names { build: Some(full.owner.clone()), branch: None };
+            match self.fetch_manifest(full, *id) {
+                Err(error) if is_unavailable(&error) => {}
+                candidate => _ = self.consider(candidate?, names, &mut best),
             }
         }
         Ok(())
+    }
+
+    /// Makes `candidate` the guess if the folder is more like it than like `best`, and says so.
+    fn consider(&mut self, candidate: Rc<Manifest>, names: Names, best: &mut Rc<Manifest>) -> bool {
+        let is_likelier = recognise::is_likelier(&mut self.site.disk, &candidate, best);
+        if is_likelier {
+            (self.journal.base, self.journal.target) = (candidate.clone(), candidate.clone());
+            (self.journal.notes.is_guess, self.installed_as, *best) = (true, names, candidate);
+        }
+        is_likelier
     }
 
     /// The manifest of the wanted build.
@@ -377,13 +398,24 @@ impl<'a> Update<'a> {
     fn record(&mut self) -> Result<()> {
         self.arrive(Notes::default())?;
         let (disk, build) = (&mut self.site.disk, &self.journal.target);
-        let encode = |title| Record::encode(build, (&self.journal.patches, title), &[]);
-        let (old, new) = (disk.record()?, encode(Some(&self.index.full)));
-        // A record of 0.5 will do, since to check a folder takes no right to write.
-        if old != new && old != encode(None) {
-            self.work.make(disk)?;
-            disk.set_record(&new)?;
+        let branch = self.request.branch.as_ref().map_or("", Name::as_str);
+        let new = Record::encode(
+            build,
+            (&self.journal.patches, Some(&self.index.full)),
+            branch.as_bytes(),
+        );
+        let old = disk.record()?;
+        if old != new {
+            let written = self.work.make(disk).and_then(|()| disk.set_record(&new));
+            // To check a folder takes no right to write.
+            if written.is_err()
+                && Record::decode(&old).is_none_or(|it| it.manifest.id() != self.index.build)
+            {
+                return written;
+            }
         }
+        let label = minicbor::to_vec((self.index.build, &self.index.full));
+        disk.set_label(&label.expect("a vector takes anything"));
         Journal::remove(disk)?;
         self.work.remove(disk)
     }

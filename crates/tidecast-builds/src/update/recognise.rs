@@ -8,9 +8,16 @@ const SAMPLES: usize = 64;
 /// How many evenly spaced bytes of a build are looked for.
 const PLACES: u64 = 1000;
 
+/// Whether the folder is much like `candidate`, and more so than like `rival`.
+pub fn is_likelier(disk: &mut dyn Disk, candidate: &Manifest, rival: &Manifest) -> bool {
+    let own = likeness(disk, candidate, rival);
+    own > likeness(disk, rival, candidate)
+        && own.max(likeness(disk, candidate, &Manifest::default())) > 0.5
+}
+
 /// The share of a sample of `candidate`'s pieces that the folder has. Only pieces that `rival` lacks
 /// are tried, since the others say nothing. If there are none, it is a half.
-pub fn likeness(disk: &mut dyn Disk, candidate: &Manifest, rival: &Manifest) -> f64 {
+fn likeness(disk: &mut dyn Disk, candidate: &Manifest, rival: &Manifest) -> f64 {
     let shared = candidate.unchanged_since(rival);
     let own = Vec::from_iter((0..shared.len()).filter(|number| !shared[*number]));
     let sample = own.iter().step_by(own.len().div_ceil(SAMPLES).max(1));

@@ -3,6 +3,7 @@
 
 use zstd::zstd_safe::{MAGIC_SKIPPABLE_START, find_frame_compressed_size};
 
+use super::kinship::Names;
 use crate::compression::{compress, inflate_within};
 use crate::index::{Part, Patch};
 use crate::manifest::{MAX_MANIFEST_BYTES, Manifest};
@@ -18,7 +19,7 @@ pub struct Record {
     pub patches: Vec<Patch>,
     /// In a record, the build's full title. In a journal of 0.5, the title that was being applied.
     pub title: Option<Part>,
-    /// More bytes, in a zstd frame of the kind that 0.5 skips.
+    /// A record's branch or a journal's notes, in a zstd frame of the kind that 0.5 skips.
     pub extra: Vec<u8>,
 }
 
@@ -35,6 +36,14 @@ impl Record {
             body.extend(header.as_flattened().iter().chain(extra));
         }
         [MAGIC, blake3::hash(&body).as_bytes(), &body].concat()
+    }
+
+    /// A record of 0.5 has the build's name only if a patch leads there.
+    pub fn names(&self) -> Names {
+        let id = self.manifest.id();
+        let leading_here = self.patches.iter().find(|patch| patch.to == id).map(|it| &it.part);
+        let build = self.title.as_ref().or(leading_here).map(|part| part.owner.clone());
+        Names { build, branch: str::from_utf8(&self.extra).ok().and_then(|it| it.parse().ok()) }
     }
 
     /// One that is torn or damaged counts as none.

@@ -1,9 +1,11 @@
 //! Publishes folders and updates others to them, with no fleet between.
 
 mod crashes;
+mod durability;
 mod hostile;
 mod meddling;
 mod memory_disk;
+mod obstacles;
 mod other_disks;
 mod ownership;
 mod patches;

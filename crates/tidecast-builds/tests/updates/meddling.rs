@@ -9,7 +9,9 @@ use crate::player::Player;
 use crate::studio::Studio;
 use crate::tree::{MIB, Node, Tree, noise};
 
+/// The environment variable of that name asks for more.
 const SEEDS: u64 = 16;
+const FOUND_BUGS: [u64; 1] = [257];
 const TRIALS: usize = 12;
 
 /// A player, and all that they have done to the folder.
@@ -195,7 +197,9 @@ fn play(seed: u64) -> (usize, usize) {
 
 #[test]
 fn no_byte_of_a_players_is_lost_and_a_folder_with_no_journal_is_a_build() {
-    let (journals, kept) =
-        (0..SEEDS).map(play).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    let (journals, kept) = (0..std::env::var("SEEDS").map_or(SEEDS, |it| it.parse().unwrap()))
+        .chain(FOUND_BUGS)
+        .map(play)
+        .fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
     assert!(journals >= 80 && kept >= 80, "{journals} and {kept}");
 }

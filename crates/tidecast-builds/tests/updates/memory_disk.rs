@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rand::prelude::*;
 use tidecast_builds::Error;
-use tidecast_builds::internals::{Change, Disk, FileStat, Proven, Room, Stat, User};
+use tidecast_builds::internals::{Change, Disk, FileStat, Proven, Room, Stat, Traces, User};
 
 use crate::tree::Node;
 
@@ -258,6 +258,12 @@ impl Disk for MemoryDisk {
         let path =
             files.iter().find(|it| self.inode(it).is_some_and(|it| self.in_use.contains(&it)))?;
         Some(User { path: (*path).into(), program: "the game".into(), is_writing: false })
+    }
+
+    fn set_label(&mut self, _: &[u8]) {}
+
+    fn traces(&mut self) -> Traces {
+        Traces { label: Vec::new(), records: Box::new(std::iter::empty()) }
     }
 
     fn record(&mut self) -> Result<Vec<u8>, Error> {

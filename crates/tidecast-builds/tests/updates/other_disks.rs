@@ -69,3 +69,14 @@ fn what_the_disk_cannot_hold_stops_the_update_before_any_change() {
         player.get_exactly(&studio, 0);
     }
 }
+
+#[test]
+fn a_respelled_file_is_still_the_builds_when_its_folder_becomes_a_file() {
+    let trees =
+        ["maps/Town", "maps/town", "maps"].map(|it| Tree::of(&[("game", 9000)]).file(it, "a"));
+    let (studio, mut player) = (Studio::publish(&trees.each_ref(), 0), <Player>::default());
+    player.disk.ignores_case = true;
+    player.get(&studio, 0);
+    player.get(&studio, 1);
+    player.get_exactly(&studio, 2);
+}

@@ -1,6 +1,6 @@
 //! Only its bytes make a file a build's.
 
-use tidecast_builds::internals::{AnotherGame, Change, Disk};
+use tidecast_builds::internals::{Change, Disk};
 use tidecast_builds::{Error, Replaced};
 
 use crate::player::Player;
@@ -92,10 +92,17 @@ fn another_game_is_refused_unless_it_is_to_replace_the_installed_one() {
     let remade = Tree::default().file("main.pak", noise(1, MIB));
     for (name, tree, patches, is_version) in [
         ("hawk-maps-1.0", &add_on.clone().file("readme", "maps"), 0, false),
-        ("kestrel-1.0-maps", &add_on, 1, false),
+        ("kestrel-1.0-maps", &add_on.clone().file("readme", game.bytes("readme")), 1, false),
+        ("kestrel2-1.0", &add_on, 0, false),
+        (
+            "kestrel-b07d442",
+            &game.clone().without("main.pak").file("main-7c21.pak", "new"),
+            0,
+            true,
+        ),
         ("hawk-1.0", &remade, 0, false),
         ("kestrel-3fa9c1", &remade, 0, true),
-        ("kestrel-2.0.1", &add_on, 0, true),
+        ("kestrel-2.0.1", &add_on, 1, true),
         ("renamed-1.1", &game.clone().without("readme"), 0, true),
     ] {
         let studio = Studio::with_names(&[("kestrel-1.0", &game), (name, tree)], patches, None);
@@ -107,8 +114,33 @@ fn another_game_is_refused_unless_it_is_to_replace_the_installed_one() {
             let mut uninstalled = <Player>::default();
             uninstalled.disk.set_record(&player.disk.record().unwrap()).unwrap();
             uninstalled.get_exactly(&studio, 1);
-            player.another_game = AnotherGame::Replace;
+            player.request.replace = true;
         }
         player.get_exactly(&studio, 1);
+    }
+}
+
+fn branch_that_shares_nothing() -> (Studio, Player) {
+    let trees = [Tree::of(&[("demo", 90_000)]), Tree::of(&[("data/main.pak", 90_000)])];
+    let studio = Studio::with_names(&[("alpha", &trees[0]), ("kestrel-1", &trees[1])], 0, None);
+    let mut player = <Player>::default();
+    player.request.branch = "kestrel-live".parse().ok();
+    (studio, player)
+}
+
+#[test]
+fn whatever_a_branch_names_next_is_a_version_of_its_game() {
+    let (studio, mut player) = branch_that_shares_nothing();
+    player.get_exactly(&studio, 0);
+    player.get_exactly(&studio, 1);
+}
+
+#[test]
+fn so_it_is_of_a_first_install_that_was_killed() {
+    let (studio, start) = branch_that_shares_nothing();
+    for fuse in 0..start.clone().get(&studio, 0).operations {
+        let mut player = Player { fuse: Some(fuse), ..start.clone() };
+        player.try_get(&studio, 0).unwrap_err();
+        Player { fuse: None, ..player }.get_exactly(&studio, 1);
     }
 }

@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 
 use tidecast_builds::internals::{
-    AnotherGame, Change, Disk, Proven, Room, Source, Stat, User, preload, update,
+    Change, Disk, Proven, Request, Room, Source, Stat, Traces, User, preload, update,
 };
 use tidecast_builds::{Error, Part, Replaced, Stage};
 use tidecast_console::{Name, Refusal};
@@ -22,7 +22,7 @@ pub struct Player<D = MemoryDisk> {
     pub disk: D,
     /// It is killed after this many more changes and syncs.
     pub fuse: Option<usize>,
-    pub another_game: AnotherGame,
+    pub request: Request,
     pub costs: Costs,
 }
 
@@ -46,7 +46,7 @@ pub type Meddler<'m, D> = &'m mut dyn FnMut(&mut D);
 
 impl<D: Disk> Player<D> {
     pub fn on(disk: D) -> Self {
-        Self { disk, fuse: None, another_game: AnotherGame::Refuse, costs: Costs::default() }
+        Self { disk, fuse: None, request: Request::default(), costs: Costs::default() }
     }
 
     /// Adds to its costs.
@@ -60,8 +60,8 @@ impl<D: Disk> Player<D> {
         number: usize,
         meddler: Meddler<D>,
     ) -> Result<usize, Error> {
-        let (index, another_game) = (&studio.indexes[number], self.another_game);
-        self.run(studio, meddler, |disk, line| update(disk, line, index, another_game))
+        let (index, request) = (&studio.indexes[number], self.request.clone());
+        self.run(studio, meddler, |disk, line| update(disk, line, index, request))
     }
 
     pub fn preload(&mut self, studio: &Studio, number: usize) {
@@ -204,6 +204,14 @@ impl<D: Disk> Disk for Shared<'_, '_, D> {
 
     fn user_of(&mut self, files: &[&str]) -> Option<User> {
         self.0.borrow_mut().disk.user_of(files)
+    }
+
+    fn set_label(&mut self, label: &[u8]) {
+        self.0.borrow_mut().disk.set_label(label);
+    }
+
+    fn traces(&mut self) -> Traces {
+        self.0.borrow_mut().disk.traces()
     }
 
     fn record(&mut self) -> Result<Vec<u8>, Error> {

@@ -68,3 +68,13 @@ fn a_preload_takes_just_the_titles_that_the_update_will() {
         );
     }
 }
+
+#[test]
+fn a_preload_asks_for_no_plain_patch_that_only_the_record_lists() {
+    let first = Tree::of(&[("main.pak", MIB)]);
+    let trees = [first.clone(), first.clone().file("sequel", "2"), first.file("fix", "1")];
+    let studio = Studio::with_preload(&trees.each_ref(), 2, Some(1));
+    let mut player = Player::with(&studio, 2);
+    player.preload(&studio, 1);
+    assert_eq!(Vec::from_iter(player.costs.downloads.into_keys()), [studio.indexes[1].full.name()]);
+}

@@ -12,28 +12,29 @@ use rand::prelude::*;
 use tempfile::TempDir;
 use tidecast_builds::internals::{Change, Disk, Folder};
 use tidecast_builds::{Build, Error, OutwardLinks};
-use tidecast_testing::{cut_power, system, with_private_mounts};
+use tidecast_testing::{system, with_private_mounts};
 
+use crate::durability::Image;
 use crate::player::Player;
 use crate::studio::{QUIET, Studio};
 use crate::tree::{MIB, Node, Tree};
 
 /// These tests take turns. A child that one is starting has the others' files open until it has `exec`ed.
-fn take_turn() -> MutexGuard<'static, ()> {
+pub fn take_turn() -> MutexGuard<'static, ()> {
     static TURN: Mutex<()> = Mutex::new(());
     TURN.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// A new process's view of the folder `game`.
-fn player(parent: impl AsRef<Path>) -> Player<Folder> {
+pub fn player(parent: impl AsRef<Path>) -> Player<Folder> {
     Player::on(Folder::open(&made(&parent.as_ref().join("game"))).unwrap())
 }
 
-fn made(folder: &Path) -> std::path::PathBuf {
+pub fn made(folder: &Path) -> std::path::PathBuf {
     fs::create_dir_all(folder).map(|()| folder.into()).unwrap()
 }
 
-fn shifted() -> Studio {
+pub fn shifted() -> Studio {
     let old =
         Tree::of(&[("data/main.pak", 3 * MIB), ("hotfixed", 3 * MIB), ("same", 9), ("old/x", 9)]);
     let new = old.clone().edit("data/main.pak", |bytes| bytes.insert(0, 1));
@@ -98,20 +99,16 @@ fn an_update_needs_room_for_a_tenth_of_the_build_and_is_refused_with_much_less()
 #[test]
 fn a_power_cut_on_ext4_costs_nothing_but_the_patch() {
     let _turn = take_turn();
-    let (studio, home) = (shifted(), TempDir::new().unwrap());
-    let (image, root) = (home.path().join("image"), made(&home.path().join("root")));
-    let mount = || system(&format!("mount -o loop {} {}", image.display(), root.display()));
+    let studio = shifted();
     with_private_mounts(|| {
-        system(&format!("mkfs.ext4 -q -b 4096 {} 64M", image.display()));
-        mount();
+        let disk = Image::mount("mkfs.ext4 -q -b 4096", 64);
+        let root = disk.root.clone();
         player(&root).get_exactly(&studio, 0);
         let operations = player(&root).get_exactly(&studio, 1).operations;
         for fuse in (0..=operations).rev().step_by(3) {
             player(&root).get_exactly(&studio, 0);
             let outcome = Player { fuse: Some(fuse), ..player(&root) }.try_get(&studio, 1);
-            cut_power(&root);
-            system(&format!("umount {}", root.display()));
-            mount();
+            disk.cut_power_and_restart();
             let found = player(&root).tree();
             let has_journal = found.0.contains_key(".tidecast/journal");
             let builds = &studio.trees[usize::from(outcome.is_ok())..];
@@ -252,14 +249,14 @@ fn a_user_who_is_not_root_updates_read_only_files_in_a_read_only_place() {
 }
 
 /// An install that belongs to a user who is not root.
-fn home_of_nobody(studio: &Studio) -> TempDir {
+pub fn home_of_nobody(studio: &Studio) -> TempDir {
     let home = TempDir::new().unwrap();
     player(&home).get_exactly(studio, 0);
     system(&format!("chown -R 65534 {}", home.path().display()));
     home
 }
 
-fn become_nobody() {
+pub fn become_nobody() {
     rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534)).unwrap();
 }
 
@@ -338,4 +335,23 @@ fn a_publisher_is_told_what_no_console_would_take() {
     );
     let pipe = |folder: &Path| drop(system(&format!("mkfifo {}/pipe", folder.display())));
     assert!(refusal(&pipe).0.contains("not a file"));
+}
+
+#[test]
+fn a_folder_that_has_moved_without_its_record_is_rolled_back_exactly() {
+    let _turn = take_turn();
+    let old = Tree::of(&[("main.pak", 3 * MIB)]).file("game", "1");
+    let mut studio = Studio::publish(&[&old, &old.clone().file("game", "2").file("added", "2")], 1);
+    with_private_mounts(|| {
+        let disk = Image::mount("mkfs.ext4 -q", 64);
+        // Far away only its label tells, and nearby the old record does, even of a withdrawn build.
+        for moved in [made(&disk.root.join("far")).join("game"), disk.root.join("renamed")] {
+            player(&disk.root).get_exactly(&studio, 1);
+            fs::rename(disk.root.join("game"), &moved).unwrap();
+            if moved.ends_with("renamed") {
+                studio.withdraw(1);
+            }
+            Player::on(Folder::open(&moved).unwrap()).get_exactly(&studio, 0);
+        }
+    });
 }

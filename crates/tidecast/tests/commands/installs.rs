@@ -1,0 +1,101 @@
+//! What an install tells a player, and what it does when the fleet or a token lets it down.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use tidecast_console::{Event, Options, Refusal, Wait};
+use tidecast_testing::{system, with_private_mounts};
+
+use crate::builds::{assert_installed, install_of, publish, publish_small};
+use crate::harness::Workdir;
+use crate::library::options_of;
+
+#[test]
+fn get_names_the_files_that_it_keeps_and_replaces_another_game_only_on_request() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "kestrel-1", "");
+    publish_small(&work, "hawk-1", "");
+    work.run("get --fleet fleet kestrel-1 -o game");
+    work.refuse("get --fleet fleet hawk-1 -o game", "holds \"kestrel-1\", which is no version");
+    work.run("get --fleet fleet hawk-1 -o game --replace");
+    work.tool("diff", &["-r", "small", "game"]);
+    fs::write(work.path("game/main.pak"), "a mod").unwrap();
+    let mut repair = work.start("get --fleet fleet hawk-1 -o game");
+    repair.succeed();
+    assert!(repair.printed().contains("kept as \"main.pak.yours-1\""), "{}", repair.printed());
+}
+
+#[test]
+fn a_patch_that_only_another_fleet_has_is_gone_round() {
+    let ((first, _up), (second, _also_up)) = (Workdir::with_fleet(), Workdir::with_fleet());
+    publish(&first, 1, "");
+    publish(&first, 2, "");
+    first.run("get --fleet fleet game-2 -o game");
+    second.run(&format!("publish --fleet fleet {} --name game-1", first.path("v1").display()));
+    second.run(&format!("get --fleet fleet game-1 -o {}", first.path("game").display()));
+    assert_installed(&first, 1);
+}
+
+#[test]
+fn a_refused_renewal_does_not_cost_the_next_part_its_token() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "game-1", "");
+    work.run("get --fleet fleet game-1 -o game");
+    publish_small(&work, "game-2", "");
+    publish_small(&work, "game-3", "--from game-2");
+    let install = install_of(options_of(&work, "game-3"));
+    let (control, other) = (install.control(), work.run("token --fleet fleet den --title other"));
+    control.renew_token("503 Service Unavailable");
+    control.renew_token(other);
+    assert_eq!(install.run(work.path("game"), &mut |_| {}).unwrap().patches, 2);
+    work.tool("diff", &["-r", "small", "game"]);
+}
+
+#[test]
+fn an_install_outwaits_a_token_that_expires_between_its_parts() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "game-1", "");
+    let token = |life: &str| work.run(&format!("token --fleet fleet den --valid-for {life}"));
+    let install = install_of(Options { token: token("3s"), ..options_of(&work, "game-1") });
+    let (control, mut has_index, mut has_waited) = (install.control(), false, false);
+    let events = &mut |event| match event {
+        // The next part can't start until this returns.
+        Event::Progress(_) if !std::mem::replace(&mut has_index, true) => {
+            thread::sleep(Duration::from_secs(5));
+        }
+        Event::Refused { reason: Some(Refusal::TokenExpired), .. } if !has_index => {
+            control.renew_token(token("3s"));
+        }
+        Event::Waiting(Wait::Token) => {
+            has_waited = true;
+            control.renew_token(token("1h"));
+        }
+        _ => {}
+    };
+    install.run(work.path("game"), events).unwrap();
+    assert!(has_waited);
+}
+
+#[test]
+fn disk_full_says_about_how_much_is_lacking_and_that_is_enough() {
+    with_private_mounts(|| {
+        let (work, _up) = Workdir::with_fleet();
+        let disk = work.path("disk").display().to_string();
+        fs::create_dir(&disk).unwrap();
+        system(&format!("mount -t tmpfs -o size=39000000 tmpfs {disk}"));
+        publish_small(&work, "game-1", "");
+        work.run("get --fleet fleet game-1 -o disk/game");
+        work.write("small/extra.pak", 40_000_000);
+        work.run("publish --fleet fleet small --name game-2");
+        let get = "get --fleet fleet game-2 -o disk/game --unicast-only";
+        let mut refused = work.start(get);
+        assert!(!refused.end().success());
+        let printed = refused.printed();
+        let (before, _) = printed.split_once(" more bytes").expect(&printed);
+        let needed: u64 = before.rsplit(' ').next().unwrap().parse().unwrap();
+        assert!(needed < 12_000_000, "{printed}");
+        system(&format!("mount -o remount,size={} {disk}", 39_000_000 + needed));
+        work.run(get);
+        system(&format!("umount {disk}"));
+    });
+}
