@@ -6,6 +6,7 @@ groups:
       - alert: TidecastNoMajority
         expr: >-
           sum by (job) (tidecast_serving) <= max by (job) (tidecast_edges) / 2
+          or sum by (job) (tidecast_admitting or tidecast_serving) == 0
           or sum by (job) (up{job=~"tidecast.*"}) == 0
         for: 30s
         labels: { severity: page }
@@ -15,7 +16,8 @@ groups:
             Run `tidecast status`. Start the edges that are down, or mend the network between them.
             If most have restarted, the archive must answer too.
       - alert: TidecastArchiveFailing
-        expr: max by (job) (tidecast_archive_failing) == 1
+        # The fault may pass from edge to edge with the lead, and each is scraped at its own time.
+        expr: max by (job) (max_over_time(tidecast_archive_failing[1m])) == 1
         for: 2m
         labels: { severity: page }
         annotations:

@@ -261,3 +261,20 @@ tests:
           - { labels: '{alertname="TidecastEdgeDown",job="tidecast",instance="w"}', value: 1 }
           - { labels: '{alertname="TidecastSiteLost",job="tidecast",site="west"}', value: 1 }
           - { labels: '{alertname="TidecastManyEdgesDown",job="tidecast"}', value: 1 }
+
+  - name: only the edges that just vote are left
+    interval: 1m
+    input_series:
+      - { series: 'tidecast_serving{job="tidecast",instance="a"}', values: 1x4 }
+      - { series: 'tidecast_serving{job="tidecast",instance="b"}', values: 1x4 }
+      - { series: 'tidecast_serving{job="tidecast",instance="c"}', values: 1 1 stale }
+      - { series: 'tidecast_admitting{job="tidecast",instance="a"}', values: 0x4 }
+      - { series: 'tidecast_admitting{job="tidecast",instance="b"}', values: 0x4 }
+      - { series: 'tidecast_edges{job="tidecast",instance="a"}', values: 3x4 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{ labels: '{alertname="TidecastNoMajority"}', value: 1 }]

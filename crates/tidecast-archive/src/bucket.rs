@@ -36,7 +36,7 @@ impl Bucket {
         let client =
             settings.with_bucket_name(name).with_allow_http(true).with_retry(retry).build();
         Ok(Self {
-            client: client.map_err(|cause| Error::of(&address, cause))?,
+            client: client.map_err(|cause| Error::of(&address, with_causes(&cause)))?,
             prefix: Path::parse(prefix).map_err(|cause| Error::of(&address, cause))?,
             address,
         })
@@ -69,6 +69,14 @@ impl Bucket {
     fn path(&self, key: &str) -> Path {
         self.prefix.parts().chain(key.split('/').map(Into::into)).collect()
     }
+}
+
+/// The library's own message may say only that its HTTP client failed.
+fn with_causes(error: &dyn std::error::Error) -> String {
+    let causes = std::iter::successors(error.source(), |it| it.source()).map(ToString::to_string);
+    causes.fold(error.to_string(), |text, cause| {
+        if text.contains(&cause) { text } else { format!("{text}: {cause}") }
+    })
 }
 
 impl fmt::Display for Bucket {

@@ -322,6 +322,9 @@ impl<'a> Driver<'a> {
             // The round before has left its channels.
             self.is_asleep = was_idle && is_idle && (is_long || grant.is_crowded);
             if self.is_asleep {
+                // Its last report tells the edge that it has not failed.
+                self.client.abandon(now());
+                self.transmit(socket);
                 self.client.hang_up();
                 self.transmit(socket);
             }

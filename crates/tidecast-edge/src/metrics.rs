@@ -183,7 +183,13 @@ fn figures(report: &EdgeReport) -> Vec<(&'static str, &'static str, Kind, u64)> 
     let reachable = fleet.reachable.len() as u64 + 1;
     let mut figures = stats.figures();
     figures.extend([
-        ("serving", "1 if this edge serves consoles.", Gauge, serving.into()),
+        (
+            "serving",
+            "1 if this edge serves consoles, or is meant only to vote and does.",
+            Gauge,
+            serving.into(),
+        ),
+        ("admitting", "1 if this edge serves consoles.", Gauge, health.admits_consoles().into()),
         (
             "archive_failing",
             "1 while this edge can't use the archive.",

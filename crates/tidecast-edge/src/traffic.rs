@@ -2,8 +2,8 @@
 
 use std::fs;
 use std::path::Path;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, UNIX_EPOCH};
 
 use crate::Stats;
 
@@ -11,6 +11,11 @@ use crate::Stats;
 const FILE_NAMES: [&str; 3] = ["traffic", "downloads", "crowds"];
 /// The most that a crash loses of them.
 const SAVE_EVERY: Duration = Duration::from_secs(1);
+
+/// When this machine's clock began, since 1970.
+static ORIGIN: LazyLock<Duration> = LazyLock::new(|| {
+    UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(tidecast_net::now().0)
+});
 
 /// Reads what earlier runs counted. A file that is missing or damaged counts as nothing.
 pub(crate) fn load(data_dir: &Path, stats: &Stats) {
@@ -20,7 +25,7 @@ pub(crate) fn load(data_dir: &Path, stats: &Stats) {
     let (sent, delivered) = bytes.trim().split_once(' ').and_then(parse).unwrap_or_default();
     stats.earlier_sent_bytes.add(sent);
     stats.earlier_delivered_bytes.add(delivered);
-    stats.set_earlier_outcomes(serde_json::from_str(&outcomes).unwrap_or_default());
+    stats.restore_outcomes(serde_json::from_str(&outcomes).unwrap_or_default(), *ORIGIN);
     stats.census.earlier.get_or_init(|| serde_json::from_str(&crowds).unwrap_or_default());
 }
 
@@ -56,7 +61,7 @@ fn texts(stats: &Stats) -> [String; 3] {
     let figures = stats.snapshot();
     [
         format!("{} {}\n", figures.total_sent_bytes(), figures.total_delivered_bytes()),
-        serde_json::to_string(&stats.outcomes()).expect("its keys are names"),
+        serde_json::to_string(&stats.save_outcomes(*ORIGIN)).expect("its keys are names"),
         serde_json::to_string(&stats.census.past_of_titles()).expect("its keys are names"),
     ]
 }

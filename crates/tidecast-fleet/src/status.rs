@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::{EdgeId, Name};
 
 use crate::history::entry::ArchiveId;
+use crate::history::lists::RestOfList;
 
 /// One edge's view of the fleet.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +59,9 @@ pub struct FleetStatus {
     /// Whether its copy counts toward seeding an archive. One that was only filled from other copies may lack
     /// changes that the edge had synced before it lost its disk.
     pub vouches: bool,
+    /// The long lists of consoles of which its history has only some parts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unfinished_lists: Vec<RestOfList>,
     /// The latest archive that it has heard of.
     pub archive: ArchiveId,
     /// Why it can't use the archive, while that lasts.

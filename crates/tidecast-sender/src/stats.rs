@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
@@ -12,7 +13,7 @@ pub use crate::base::count::Count;
 use crate::base::faults::Faults;
 use crate::base::lock::lock;
 use crate::census::Census;
-use crate::links::{LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays};
+use crate::links::{LinkStatus, LiveLinks, OutcomeCounter, Outcomes, Relays, SavedOutcomes};
 
 /// Whether a figure only rises.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,9 +157,14 @@ impl Stats {
         self.outcome_counter().settled.clone()
     }
 
+    /// What to keep of them through a restart. `origin` is when the edge's clock began, since 1970.
+    pub fn save_outcomes(&self, origin: Duration) -> SavedOutcomes {
+        self.outcome_counter().save(origin)
+    }
+
     /// Says how downloads ended before the edge last started.
-    pub fn set_earlier_outcomes(&self, outcomes: Outcomes) {
-        self.outcome_counter().earlier = outcomes;
+    pub fn restore_outcomes(&self, saved: SavedOutcomes, origin: Duration) {
+        self.outcome_counter().restore(saved, origin);
     }
 
     /// How many revoked consoles fit in an edge's memory, if that is known to be limited.

@@ -249,6 +249,7 @@ impl Session {
             6 | 7 => Request::Allow(number),
             8 => Request::Stalled(Duration::new(number, 999_999_999)),
             9..12 => Request::Report(Measurements {
+                is_idle: false,
                 elapsed_ms: number,
                 missing_blocks: number as u32,
                 channel_packets: number,

@@ -202,6 +202,9 @@ pub struct Measurements {
     /// What it has seen that bears on its links.
     #[cbor(n(11), default, skip_if = "is_default")]
     pub path: PathReport,
+    /// Whether it is about to leave because it needs nothing for now, and so has not failed.
+    #[cbor(n(20), default, skip_if = "is_default")]
+    pub is_idle: bool,
 }
 
 /// What a download's earlier edges have been told, so that the next counts the rest.

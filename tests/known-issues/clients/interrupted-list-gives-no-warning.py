@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A `revoke` of a long list is killed after its first parts. `status` should then warn that the list is half done.
-Whether the kill comes before the last part is a matter of chance. CONTROL=1 lets it finish.
+That is mended. CONTROL=1 lets it finish.
 
 Usage, as root: interrupted-list-gives-no-warning.py TIDECAST"""
 

@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
 use tidecast_fleet::{
-    Archive, Chain, Edge, Edit, Genesis, LocalCopy, Members, Outcome, Place, Position, Stamp,
-    Standing,
+    Archive, Chain, Edge, Edit, Genesis, LocalCopy, Members, Outcome, Place, Position, RestOfList,
+    Stamp, Standing,
 };
 use tidecast_trust::{ArchiveAddress, FleetDir, Heard, KeyAndCertificate};
 use tidecast_wire::catalogue::{Branch, Move};
@@ -414,18 +414,26 @@ impl Client {
     /// It is tried for 90 s, even with every edge down.
     pub fn begin_revoking(&self, consoles: &[ConsoleId]) -> Result<Outcome, Error> {
         let mut last = None;
-        for batch in consoles.chunks(BATCH) {
-            last = Some(self.revoke_batch(batch)?);
+        for (batch, rest) in parts(consoles, true) {
+            last = Some(self.revoke_batch(batch, rest)?);
         }
         // Entries are confirmed in order, so the last speaks for all.
         last.ok_or_else(|| Error::Refused("no console was named".into()))
     }
 
     /// A command that is still running has the last word, so it asks again if another came between.
-    fn revoke_batch(&self, consoles: &[ConsoleId]) -> Result<Outcome, Error> {
+    fn revoke_batch(
+        &self,
+        consoles: &[ConsoleId],
+        rest: Option<RestOfList>,
+    ) -> Result<Outcome, Error> {
         loop {
             let Head { place, .. } = self.ask_all(Request::Head {})?;
-            let request = Request::Revoke { stamp: Stamp::new(place), consoles: consoles.to_vec() };
+            let request = Request::Revoke {
+                stamp: Stamp::new(place),
+                consoles: consoles.to_vec(),
+                rest: rest.clone(),
+            };
             // No one edge that hangs can delay a short list. A long one would fill the operator's line.
             match if consoles.len() < BATCH { self.ask_all(request) } else { self.ask(request) } {
                 Err(Error::Overtaken(_)) => {}
@@ -466,8 +474,9 @@ impl Client {
     /// Lets consoles back in.
     pub fn unrevoke(&self, consoles: &[ConsoleId]) -> Result<(), Error> {
         let (seen, mut last) = (self.stamp()?.seen, Ok(()));
-        for consoles in consoles.chunks(BATCH).map(<[_]>::to_vec) {
-            last = self.change(Request::Unrevoke { stamp: Stamp::new(seen), consoles });
+        for (consoles, rest) in parts(consoles, false) {
+            let consoles = consoles.to_vec();
+            last = self.change(Request::Unrevoke { stamp: Stamp::new(seen), consoles, rest });
             if !matches!(last, Ok(()) | Err(Error::Waiting)) {
                 break;
             }
@@ -584,4 +593,16 @@ impl Client {
     fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
         self.runtime.block_on(ask_fleet(&self.fleet, &request))
     }
+}
+
+/// The edits that a list takes, each with what is left after it.
+fn parts(
+    list: &[ConsoleId],
+    revokes: bool,
+) -> impl Iterator<Item = (&[ConsoleId], Option<RestOfList>)> {
+    list.chunks(BATCH).zip(1..).map(move |(part, sent)| {
+        let consoles = list.len().saturating_sub(sent * BATCH) as u64;
+        let last = list.last().filter(|_| consoles > 0).cloned();
+        (part, last.map(|last| RestOfList { revokes, consoles, last }))
+    })
 }

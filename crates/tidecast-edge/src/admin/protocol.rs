@@ -12,7 +12,7 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidecast_archive::Location;
-use tidecast_fleet::{ArchiveId, Edge, Edit, Members, Place, Position, Stamp};
+use tidecast_fleet::{ArchiveId, Edge, Edit, Members, Place, Position, RestOfList, Stamp};
 use tidecast_store::Possession;
 use tidecast_trust::KeyAndCertificate;
 use tidecast_wire::catalogue::{Branch, Move};
@@ -100,13 +100,13 @@ pub(super) enum Request {
     /// [`Done`].
     Withdraw { stamp: Stamp, name: Name },
     /// [`Outcome`](tidecast_fleet::Outcome).
-    Revoke { stamp: Stamp, consoles: Vec<ConsoleId> },
+    Revoke { stamp: Stamp, consoles: Vec<ConsoleId>, rest: Option<RestOfList> },
     /// [`Lockout`], once the last epoch before the revocation is in use.
     AwaitLockout { revocation: Position },
     /// [`Revocations`]: the next of them in order of identity, or none at the end.
     Revocations { after: Option<ConsoleId> },
     /// [`Done`].
-    Unrevoke { stamp: Stamp, consoles: Vec<ConsoleId> },
+    Unrevoke { stamp: Stamp, consoles: Vec<ConsoleId>, rest: Option<RestOfList> },
     /// [`Edited`].
     HasEdited { edit: Edit },
     /// [`Revocations`]: this console, if it is revoked.

@@ -236,7 +236,16 @@ impl Status {
             });
         let archive = self.archive_fault.iter().map(|fault| format!("{fault}. Until that is mended, changes may wait for it, and so would a fleet that lost most of its voters"));
         let sites = best.into_iter().flat_map(|view| &view.vital_sites);
+        let lists = best.into_iter().flat_map(|view| &view.unfinished_lists).map(|rest| {
+            format!(
+                "a list for `{}` has {} consoles to go, up to {:?}. Unless that command is still running, run it again",
+                if rest.revokes { "revoke" } else { "unrevoke" },
+                rest.consoles,
+                rest.last.as_str()
+            )
+        });
         archive
+            .chain(lists)
             .chain(sites.map(vital_site_warning))
             .chain(unlisted)
             .chain(strays)

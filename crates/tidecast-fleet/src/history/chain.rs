@@ -9,6 +9,7 @@ use tidecast_wire::ids::ObjectId;
 
 use super::edit::Edit;
 use super::entry::{Appendix, ArchiveId, Body, Entry, Genesis, Place, Verdict, entry_name};
+use super::lists::{RestOfList, Unfinished};
 use super::seal::{Flaw, Seal};
 use super::state::State;
 use crate::codec;
@@ -24,6 +25,7 @@ pub struct Chain {
     state: State,
     /// The slot whose appendix was last seen to have each index.
     indexes: MapS<ObjectId, u64>,
+    lists: Unfinished,
 }
 
 /// An entry that can't be added to a chain.
@@ -52,6 +54,7 @@ impl Chain {
             seal: Seal::new(key),
             entries: Vec::new(),
             state: State::default(),
+            lists: Unfinished::default(),
             indexes: MapS::new(),
         }
     }
@@ -86,6 +89,11 @@ impl Chain {
         &self.state
     }
 
+    /// The long lists of consoles of which it has only some parts.
+    pub fn unfinished_lists(&self) -> Vec<RestOfList> {
+        self.lists.open(&self.state)
+    }
+
     /// What entry 1 says, if it has that.
     pub fn first_state(&self) -> Option<State> {
         self.place(1).map(|_| self.state_at(1, State::default()))
@@ -109,6 +117,7 @@ impl Chain {
             self.indexes.insert_cow(object_of(index), place.slot);
         }
         self.state.apply(place, body);
+        self.lists.note(appendix.lists, &self.state);
         self.entries.push((place, sealed));
         Ok(())
     }
@@ -188,7 +197,13 @@ impl Chain {
     pub(crate) fn prefix(&self, slot: u64) -> Self {
         let entries = self.entries[..slot as usize].to_vec();
         let state = self.state_at(slot, State::default());
-        Self { seal: self.seal.clone(), entries, state, indexes: self.indexes.clone() }
+        Self {
+            seal: self.seal.clone(),
+            entries,
+            state,
+            indexes: self.indexes.clone(),
+            lists: self.lists.until(slot),
+        }
     }
 
     /// The state after a slot. It is reached from `earlier`, if that is on the way.

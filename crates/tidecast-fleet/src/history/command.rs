@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::Name;
 
 use super::edit::Edit;
+use super::lists::RestOfList;
 
 /// An edit, with what the leader must know to work out all that follows from it.
 #[derive(Clone, Debug)]
@@ -17,7 +18,7 @@ pub struct Command {
     pub intent: Intent,
 }
 
-/// What an edit of a build does not say by itself.
+/// What an edit does not say by itself.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Intent {
@@ -29,6 +30,8 @@ pub struct Intent {
     pub parts: Option<BTreeSet<Name>>,
     /// Indexes and previews for the history to keep.
     pub indexes: Vec<Bytes>,
+    /// What is left of the list of which the edit is a part.
+    pub rest: Option<RestOfList>,
 }
 
 impl Intent {

@@ -17,6 +17,7 @@ use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::TokenKeys;
 
 use super::edit::Edit;
+use super::lists::RestOfList;
 use super::roster::{Members, Voters};
 use crate::error::Rejection;
 
@@ -99,6 +100,9 @@ pub struct Entry {
 pub struct Appendix {
     /// Builds' indexes and previews, which nobody could make again once the edges' copies are gone.
     pub indexes: Vec<Bytes>,
+    /// What is left of the lists of which the entry has parts.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lists: Vec<RestOfList>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

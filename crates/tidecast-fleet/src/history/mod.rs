@@ -6,6 +6,7 @@ pub mod command;
 pub mod edit;
 pub mod entry;
 mod guard;
+pub mod lists;
 mod orphans;
 mod releases;
 pub mod roster;

@@ -2,7 +2,9 @@ use serde::Serialize;
 use tidecast_trust::ArchiveKey;
 
 use super::chain::{BadEntry, Chain};
-use super::entry::{ArchiveId, Body, Genesis, Start, entry_name};
+use super::edit::Edit;
+use super::entry::{Appendix, ArchiveId, Body, Genesis, Start, Verdict, entry_name};
+use super::lists::RestOfList;
 use super::seal::Flaw;
 
 fn begin(key: u8) -> Chain {
@@ -68,9 +70,26 @@ fn the_newest_copy_is_not_always_the_longest() {
 fn an_index_is_kept_after_an_entry_where_a_reader_of_entries_alone_does_not_see_it() {
     let (mut chain, index) = (begin(1), bytes::Bytes::from("an index"));
     let object = tidecast_wire::ids::ObjectId(blake3::hash(&index).into());
-    let appendix = super::entry::Appendix { indexes: vec![index.clone()] };
+    let appendix = Appendix { indexes: vec![index.clone()], ..Appendix::default() };
     chain.push(chain.seal_with(Body::Reserve(1), appendix, [0; 12])).unwrap();
     assert!(chain.seal().open::<super::entry::Entry>(&entry_name(2), chain.sealed(2)).is_ok());
     assert_eq!(with(&chain, [Body::Reserve(2)]).index(object), Some(index));
     assert_eq!(with(&chain.prefix(1), [Body::Reserve(2)]).index(object), None);
+}
+
+#[test]
+fn a_list_is_unfinished_until_an_edit_names_its_last_console() {
+    let rest = RestOfList { revokes: true, consoles: 1, last: "z".parse().unwrap() };
+    let mut chain = begin(1);
+    let steps = [("z", false, 0), ("a", true, 1), ("b", false, 1), ("z", false, 0)];
+    for (id, (console, is_part, open)) in (0..).zip(steps) {
+        let made = Verdict::Made(Edit::Revoke(vec![console.parse().unwrap()]));
+        let appendix = Appendix {
+            lists: Vec::from_iter(is_part.then(|| rest.clone())),
+            ..Appendix::default()
+        };
+        chain.push(chain.seal_with(Body::Verdicts(vec![(id, made)]), appendix, [0; 12])).unwrap();
+        assert_eq!(chain.unfinished_lists().len(), open, "after {console}");
+    }
+    assert_eq!(chain.prefix(4).unfinished_lists(), [rest]);
 }

@@ -94,8 +94,10 @@ impl Node {
                 let seen = if host.breaks(Rule::GuardEdits) { Some(state.head) } else { seen };
                 let seen = seen.map_or(0, |seen| seen.slot);
                 let indexes = std::mem::take(&mut request.intent.indexes);
+                let rest = request.intent.rest.take();
                 let decided = (self.verdicts(&state, request, (seen, &served), host.now()))
                     .inspect(|_| appendix.indexes.extend(indexes))
+                    .inspect(|_| appendix.lists.extend(rest))
                     .unwrap_or_else(|rejection| vec![Verdict::Refused(rejection)]);
                 for (id, verdict) in ids_from(id).zip(decided) {
                     state.decide(id, &verdict, state.head.slot + 1);

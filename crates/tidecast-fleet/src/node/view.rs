@@ -144,6 +144,7 @@ impl Node {
             current: timing.is_current(now),
             waiting_for: self.waiting_for(now),
             epoch: epoch.map(|epoch| epoch.sequence),
+            unfinished_lists: self.chain.unfinished_lists(),
             applied: self.chain.head().slot,
             confirmed: self.confirmed().head.slot,
             vouches: self.saver.notes().vouches,

@@ -42,7 +42,9 @@ impl DownloadState {
     pub(crate) fn leave_channels(&mut self, now: Time) {
         if let Some(transfer) = self.transfer.as_mut().filter(|_| !self.finished) {
             transfer.membership.choose(now, None, &mut self.outbox);
-            self.outbox.send(Request::Report(transfer.measurements(now)));
+            let is_idle = !self.wanted.has_line() && !self.wanted.lacks_any();
+            self.outbox
+                .send(Request::Report(Measurements { is_idle, ..transfer.measurements(now) }));
         }
     }
 

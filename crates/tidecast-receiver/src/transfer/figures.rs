@@ -41,6 +41,7 @@ impl Transfer {
             line_bps: self.rate.line_bps().unwrap_or(0.0) as u64,
             channel_bps: channel.map_or(0.0, Channel::joined_bps) as u64,
             layers: self.layers_in_reach,
+            is_idle: false,
             jammed: self.breaker.is_open(),
             repeater: self.repeater_in_use(),
             obstacle: match self.routes.takes_layers() {

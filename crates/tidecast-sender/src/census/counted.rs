@@ -100,6 +100,18 @@ impl Counted {
         });
     }
 
+    /// Counts it as getting nothing, until it reports again.
+    pub fn stall(&mut self) {
+        if let Part::Measured { missing_bytes, bps, is_silent } = self.part
+            && bps.total() > 0
+        {
+            self.count_as(
+                Part::Measured { missing_bytes, bps: ByRoute::default(), is_silent },
+                |_, _| {},
+            );
+        }
+    }
+
     pub fn complete(&mut self, elapsed_ms: u64) {
         let seconds = elapsed_ms.div_ceil(1000);
         self.count_as(Part::Unmeasured, |crowd, digits| {

@@ -22,7 +22,7 @@ use super::transmitter::{Transmitter, Transmitters};
 use crate::base::blocks::Blocks;
 use crate::base::faults::Fault;
 use crate::base::moment::Moment;
-use crate::links::{EdgeLoads, LinkReview};
+use crate::links::{ASKED_AT_ONCE, EdgeLoads, LinkReview};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
@@ -298,7 +298,7 @@ impl ChannelSender {
                 items.push(Item::Unreached { source, link, is_only_sender });
             }
             let departed = shared.stats.outcome_counter().ask(now, self.peers.is_certain());
-            items.extend((!departed.is_empty()).then_some(Item::Departed(departed)));
+            items.extend(departed.chunks(ASKED_AT_ONCE).map(|it| Item::Departed(it.into())));
         }
         demand.titles.retain(|title, demand| {
             if let Some(title_state) = self.title_states.get_mut(title) {

@@ -5,7 +5,7 @@
 //! again. The download counts as failed only while none says that it has.
 //!
 //! A console that gets no answer to its report of completion repeats that to another edge, which
-//! counts it. That edge asks in the same way whether the first did too, and if so takes its own back.
+//! counts it. That edge asks in the same way whether the first did too, and if so drops its own.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -18,17 +18,21 @@ use tidecast_wire::network_map::{LinkIndex, NetworkMap};
 use tidecast_wire::time::Time;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The downloads that are asked about in one round. They fit in a heartbeat.
-const ASKED_AT_ONCE: usize = 60;
+/// The downloads that fit in a heartbeat.
+pub(crate) const ASKED_AT_ONCE: usize = 60;
+/// The heartbeats in a round for downloads that are not counted yet, and for those that are.
+const HEARTBEATS: [usize; 2] = [16, 4];
 /// A download has failed once so many rounds have not found it. That is 3 s at the least.
 const ROUNDS: u32 = 7;
 /// How long a console can take to come back and be taken out of the count.
 const AWAITED: Duration = Duration::from_mins(10);
 /// An edge remembers the downloads that began in the last [`AWAITED`], up to this many, and awaits as many.
 const MOST_DOWNLOADS: usize = 500_000;
+/// The most failures that it goes on asking about after a restart.
+const MOST_SAVED: usize = 10_000;
 
 /// A hash of a console's identity and its title.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode, Serialize, Deserialize)]
 pub struct DownloadId {
     /// The XXH3 of the identity, seeded with the title's number.
     #[n(0)]
@@ -60,21 +64,38 @@ pub struct Outcomes {
     pub failed_titles: BTreeMap<Name, u64>,
 }
 
+/// What an edge keeps on disk.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SavedOutcomes {
+    #[serde(flatten)]
+    total: Outcomes,
+    /// The failures among those that may yet be taken back.
+    #[serde(default)]
+    awaited: Vec<SavedFailure>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct SavedFailure {
+    id: DownloadId,
+    title: Name,
+    links: Vec<Name>,
+    /// When it began and when it left, since 1970.
+    times: [Duration; 2],
+}
+
 /// Works out an edge's [`Outcomes`].
 #[derive(Debug, Default)]
 pub(crate) struct OutcomeCounter {
     /// Those from before the edge last started.
-    pub earlier: Outcomes,
-    /// Those since, but for failures that may yet be taken back. These counts only rise.
+    earlier: Outcomes,
+    /// Those since, but for those that may yet be taken back. These counts only rise.
     pub settled: Outcomes,
-    /// The completions among those that another edge has counted too.
-    repeated: Outcomes,
     /// When downloads last began here, in the present period and the one before.
     began: [HashMap<DownloadId, Time>; 2],
     period_ends: Time,
     awaited: HashMap<DownloadId, Awaited>,
-    /// The order in which those are asked about, each with when it left.
-    turns: VecDeque<(DownloadId, Time)>,
+    /// The order in which those are asked about, each with when it left. The first have had under [`ROUNDS`].
+    turns: [VecDeque<(DownloadId, Time)>; 2],
     now: Time,
 }
 
@@ -83,11 +104,17 @@ struct Awaited {
     title: Name,
     began: Time,
     left: Time,
-    map: Arc<NetworkMap>,
-    link: LinkIndex,
+    links: Links,
     rounds: u32,
     /// Whether it is a completion that another edge may have counted, and so no failure.
     is_complete: bool,
+}
+
+/// The links above a download.
+#[derive(Debug)]
+enum Links {
+    Above(Arc<NetworkMap>, LinkIndex),
+    Named(Vec<Name>),
 }
 
 impl DownloadId {
@@ -125,12 +152,11 @@ impl OutcomeCounter {
         if previous.is_some_and(|id| self.has_begun_since(id, began)) {
             return false;
         }
-        self.settled.count_completed(title, map, link);
-        if let Some(id) = previous.filter(|_| self.turns.len() < MOST_DOWNLOADS) {
-            let (title, map) = (title.clone(), map.clone());
-            let awaited = Awaited { title, began, left, map, link, rounds: 0, is_complete: true };
-            self.awaited.insert(id, awaited);
-            self.turns.push_back((id, left));
+        let (title, links) = (title.clone(), Links::Above(map.clone(), link));
+        let download = Awaited { title, began, left, links, rounds: 0, is_complete: true };
+        match previous.filter(|_| self.has_room()) {
+            Some(id) => self.await_news(id, download),
+            None => download.count(&mut self.settled, u64::saturating_add),
         }
         true
     }
@@ -143,12 +169,22 @@ impl OutcomeCounter {
         map: Arc<NetworkMap>,
         link: LinkIndex,
     ) {
-        if self.turns.len() < MOST_DOWNLOADS && !self.has_begun_since(id, began) {
-            let left = self.now;
-            let awaited = Awaited { title, began, left, map, link, rounds: 0, is_complete: false };
-            self.awaited.insert(id, awaited);
-            self.turns.push_back((id, self.now));
+        if self.has_room() && !self.has_begun_since(id, began) {
+            let (left, links) = (self.now, Links::Above(map, link));
+            self.await_news(
+                id,
+                Awaited { title, began, left, links, rounds: 0, is_complete: false },
+            );
         }
+    }
+
+    fn has_room(&self) -> bool {
+        self.turns.iter().map(VecDeque::len).sum::<usize>() < MOST_DOWNLOADS
+    }
+
+    fn await_news(&mut self, id: DownloadId, download: Awaited) {
+        self.turns[usize::from(download.rounds >= ROUNDS)].push_back((id, download.left));
+        self.awaited.insert(id, download);
     }
 
     /// Begins a round, and returns the downloads to ask about. An edge that is not `in_touch` with
@@ -156,21 +192,31 @@ impl OutcomeCounter {
     pub fn ask(&mut self, now: Time, in_touch: bool) -> Vec<Departed> {
         self.now = now;
         let mut asked = Vec::new();
-        for _ in 0..if in_touch { self.turns.len() } else { 0 } {
-            let Some((id, left)) = self.turns.pop_front_if(|_| asked.len() < ASKED_AT_ONCE) else {
-                break;
-            };
-            let Some(download) = self.awaited.get_mut(&id).filter(|it| it.left == left) else {
-                continue;
-            };
-            if now - left < AWAITED {
-                download.rounds += 1;
-                let age_ms = (now - download.began).as_millis().try_into().unwrap_or(u32::MAX);
-                asked.push(Departed { id, age_ms });
-                self.turns.push_back((id, left));
-            } else {
-                download.count_if_failed(&mut self.settled);
-                self.awaited.remove(&id);
+        for queue in [1, 0].into_iter().filter(|_| in_touch) {
+            let mut turns = Vec::new();
+            while let Some((id, left)) =
+                self.turns[queue].pop_front_if(|_| turns.len() < HEARTBEATS[queue] * ASKED_AT_ONCE)
+            {
+                let Some(download) = self.awaited.get_mut(&id).filter(|it| it.left == left) else {
+                    continue;
+                };
+                if now - left < AWAITED || download.rounds < ROUNDS {
+                    download.rounds += 1;
+                    let age_ms = (now - download.began).as_millis().try_into().unwrap_or(u32::MAX);
+                    asked.push(Departed { id, age_ms });
+                    turns.push(((id, left), download.rounds));
+                } else {
+                    download.count(&mut self.settled, u64::saturating_add);
+                    self.awaited.remove(&id);
+                }
+            }
+            // Those that are not counted yet keep their places, so that a crowd's first show at once.
+            for (turn, rounds) in turns {
+                if rounds < ROUNDS {
+                    self.turns[0].push_front(turn)
+                } else {
+                    self.turns[1].push_back(turn)
+                }
             }
         }
         asked
@@ -184,10 +230,31 @@ impl OutcomeCounter {
 
     /// Notes that another edge has taken these downloads on.
     pub fn note_found(&mut self, found: &[DownloadId]) {
-        for download in found.iter().filter_map(|id| self.awaited.remove(id)) {
-            if download.is_complete {
-                self.repeated.count_completed(&download.title, &download.map, download.link);
-            }
+        found.iter().for_each(|id| _ = self.awaited.remove(id));
+    }
+
+    /// What to keep through a restart. `origin` is when the edge's clock began, since 1970.
+    pub fn save(&self, origin: Duration) -> SavedOutcomes {
+        let failed = self.awaited.iter().filter(|(_, it)| it.has_failed()).take(MOST_SAVED);
+        let awaited = failed.map(|(id, it)| SavedFailure {
+            id: *id,
+            title: it.title.clone(),
+            links: it.links.names(),
+            times: [it.began, it.left].map(|time| origin + time.0),
+        });
+        SavedOutcomes { total: self.total(), awaited: awaited.collect() }
+    }
+
+    /// Takes that up again.
+    pub fn restore(&mut self, saved: SavedOutcomes, origin: Duration) {
+        self.earlier = saved.total;
+        for SavedFailure { id, title, links, times } in saved.awaited {
+            let ([began, left], links) =
+                (times.map(|time| Time(time.saturating_sub(origin))), Links::Named(links));
+            let download =
+                Awaited { title, began, left, links, rounds: ROUNDS, is_complete: false };
+            download.count(&mut self.earlier, u64::saturating_sub);
+            self.await_news(id, download);
         }
     }
 
@@ -217,13 +284,7 @@ impl OutcomeCounter {
                 *sum = sum.saturating_add(count);
             }
         }
-        let repeats = [&self.repeated.titles, &self.repeated.completed];
-        for (sums, repeats) in [&mut total.titles, &mut total.completed].into_iter().zip(repeats) {
-            for (name, count) in repeats {
-                sums.entry(name.clone()).and_modify(|sum| *sum -= count);
-            }
-        }
-        self.awaited.values().for_each(|download| download.count_if_failed(&mut total));
+        self.awaited.values().for_each(|download| download.count(&mut total, u64::saturating_add));
         total
     }
 
@@ -232,27 +293,35 @@ impl OutcomeCounter {
     }
 }
 
-impl Outcomes {
-    fn count_completed(&mut self, title: &Name, map: &NetworkMap, link: LinkIndex) {
-        *self.titles.entry(title.clone()).or_default() += 1;
-        count_on_path(&mut self.completed, map, link);
-    }
-}
-
 impl Awaited {
-    fn count_if_failed(&self, outcomes: &mut Outcomes) {
-        if self.rounds >= ROUNDS && !self.is_complete {
-            count_on_path(&mut outcomes.failed, &self.map, self.link);
-            let count = outcomes.failed_titles.entry(self.title.clone()).or_default();
-            *count = count.saturating_add(1);
+    fn has_failed(&self) -> bool {
+        self.rounds >= ROUNDS && !self.is_complete
+    }
+
+    /// Adds it to the counts or takes it away, if it has finished or failed.
+    fn count(&self, outcomes: &mut Outcomes, sum: fn(u64, u64) -> u64) {
+        let (titles, links) = match self.is_complete {
+            true => (&mut outcomes.titles, &mut outcomes.completed),
+            false if self.has_failed() => (&mut outcomes.failed_titles, &mut outcomes.failed),
+            false => return,
+        };
+        for (counts, names) in [(titles, vec![self.title.clone()]), (links, self.links.names())] {
+            for name in names {
+                let count = counts.entry(name).or_default();
+                *count = sum(*count, 1);
+            }
         }
     }
 }
 
-fn count_on_path(counts: &mut BTreeMap<Name, u64>, map: &NetworkMap, link: LinkIndex) {
-    for link in map.path(link) {
-        let count = counts.entry(map.link(link).name.clone()).or_default();
-        *count = count.saturating_add(1);
+impl Links {
+    fn names(&self) -> Vec<Name> {
+        match self {
+            Self::Above(map, link) => {
+                map.path(*link).map(|link| map.link(link).name.clone()).collect()
+            }
+            Self::Named(names) => names.clone(),
+        }
     }
 }
 
@@ -296,8 +365,41 @@ mod tests {
         }
     }
 
+    /// An edge that so many downloads have left, after so many rounds of half a second.
+    fn after_failures(downloads: u64, rounds: u32) -> OutcomeCounter {
+        let (mut counter, map) = (OutcomeCounter::default(), simplest_map());
+        for hash in 0..downloads {
+            counter.leave(
+                (DownloadId { hash }, "patch".parse().unwrap()),
+                Time::default(),
+                map.clone(),
+                0,
+            );
+        }
+        (0..rounds)
+            .for_each(|round| _ = counter.ask(Time(Duration::from_millis(500) * round), true));
+        counter
+    }
+
     #[test]
-    fn a_crowd_that_never_returns_is_asked_about_a_heartbeat_at_a_time_and_then_forgotten() {
+    fn a_crowd_that_fails_shows_as_soon_as_one_console_would() {
+        let failed =
+            |rounds| after_failures(3000, rounds).total().failed_titles.into_values().sum::<u64>();
+        assert_eq!([failed(ROUNDS), failed(4 * ROUNDS)], [960, 3000]);
+    }
+
+    #[test]
+    fn a_console_that_returns_after_its_edge_has_restarted_leaves_the_count() {
+        let (before, mut after) = (after_failures(2, ROUNDS), OutcomeCounter::default());
+        after.restore(before.save(Duration::from_secs(100)), Duration::from_secs(110));
+        assert_eq!(after.total(), before.total());
+        assert_eq!(after.ask(Time::default(), true).len(), 2);
+        after.note_found(&[DownloadId { hash: 1 }]);
+        assert_eq!(after.total(), after_failures(1, ROUNDS).total());
+    }
+
+    #[test]
+    fn a_crowd_that_never_returns_is_asked_about_a_few_heartbeats_at_a_time_and_then_forgotten() {
         let map = simplest_map();
         let (mut counter, start) = (OutcomeCounter::default(), Time(Duration::from_hours(9)));
         counter.ask(start, true);
@@ -307,9 +409,15 @@ mod tests {
         });
         for second in 0..=AWAITED.as_secs() {
             let asked = counter.ask(start + Duration::from_secs(second), true);
-            assert!(minicbor::to_vec(asked).unwrap().len() < 1000);
+            assert!(asked.len() <= HEARTBEATS.iter().sum::<usize>() * ASKED_AT_ONCE);
+            assert!(
+                asked.chunks(ASKED_AT_ONCE).all(|it| minicbor::to_vec(it).unwrap().len() < 1000)
+            );
         }
         assert_eq!(Vec::from_iter(counter.settled.failed.values()), [&1000]);
-        assert_eq!((counter.total(), counter.turns.len()), (counter.settled.clone(), 0));
+        assert_eq!(
+            (counter.total(), counter.turns.iter().flatten().count()),
+            (counter.settled.clone(), 0)
+        );
     }
 }

@@ -77,6 +77,12 @@ impl Contact {
         self.expected = interval.clamp(PROMPT_REPORTS, EPOCH_LENGTH);
     }
 
+    /// Whether it has sent no packet since well before its report was due. A sleeping edge hears none.
+    pub fn is_overdue(&self, now: Time, last_packet: impl FnOnce() -> Time) -> bool {
+        let is_old = |time: Time| now - time > self.expected + CALM_REPORTS;
+        is_old(self.heard) && is_old(last_packet()) && !self.has_edge_just_slept(now)
+    }
+
     /// Whether it reports only when a key comes.
     pub fn reports_with_keys(&self) -> bool {
         self.expected == EPOCH_LENGTH

@@ -38,6 +38,7 @@ use crate::base::moment::Moment;
 use crate::base::places::Place;
 use crate::base::tuning::{HELLO_PATIENCE, MESSAGES_A_TURN, SWAMPED_TURN, SWEEP, TURNS_AT_ONCE};
 use crate::channels::shared::{FleetView, SharedState};
+use crate::links::DownloadId;
 
 /// The time between ticks. After a handover, members that are not joined for the new sender are
 /// told within the longer.
@@ -401,6 +402,11 @@ impl SessionTable {
                 let place = shared.places.take(&identity.console, room).ok_or(reason)?;
                 let map = &self.fleet_view.links.map;
                 let link = map.link(map.link_of(address_of(session_id, connections)));
+                // One that was sent back to wait has not failed.
+                if let Some(title) = moment.catalogue.titles.get(&identity.name) {
+                    let id = DownloadId::new(&identity.console, title.number);
+                    shared.stats.outcome_counter().begin(moment.now, id);
+                }
                 let waiter = Waiter::new(identity, place, &link.name, shared);
                 self.entries[session_id] = Some(Entry::Waiting(Box::new(waiter), Rest::default()));
                 self.review(moment, session_id, blocks, connections)

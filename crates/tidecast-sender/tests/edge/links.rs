@@ -285,3 +285,32 @@ fn a_download_counts_as_failed_only_while_no_edge_has_taken_it_on() {
     assert_eq!(failures(&mut fleet).last(), Some(&0), "it has come back");
     assert!((0..3).all(|edge| fleet.edge(edge).stats.settled_outcomes().failed.is_empty()));
 }
+
+#[test]
+fn a_console_that_leaves_because_it_needs_nothing_has_not_failed() {
+    let mut fleet = fleet(100 * LINE_BPS);
+    assert_eq!(fleet.shards[0].hello(WEST, "gateway"), Told::Offer);
+    let last = Measurements { missing_blocks: 1, is_idle: true, ..Measurements::default() };
+    fleet.shards[0].say(WEST, Request::Report(last));
+    fleet.shards[0].session_tables[0].disconnect(WEST);
+    assert_eq!(failures(&mut fleet), [0]);
+}
+
+#[test]
+fn a_crowd_that_has_gone_silent_is_not_shown_as_receiving() {
+    let mut fleet = fleet(100 * LINE_BPS);
+    (0..40).for_each(|it| _ = fleet.shards[0].hello(2 * it, &format!("home-{it}")));
+    fleet.run(2000);
+    let report = Measurements {
+        elapsed_ms: 2000,
+        missing_blocks: 9,
+        unicast_bytes: 1 << 14,
+        ..Measurements::default()
+    };
+    (0..40).for_each(|it| _ = fleet.shards[0].say(2 * it, Request::Report(report)));
+    let crowd = |fleet: &Fleet| fleet.edge(0).stats.census.title(&crate::title_name(0)).unwrap();
+    assert!(crowd(&fleet).delivered_bps.total() > 0);
+    fleet.run(14_000);
+    assert!(crowd(&fleet).missing_bytes > 0, "the edge waits out an outage");
+    assert_eq!(crowd(&fleet).delivered_bps.total(), 0);
+}

@@ -169,3 +169,17 @@ fn a_studios_page_has_only_its_own_titles() {
     assert!(shown["fleet"].is_null() && !shown.to_string().contains("rival"), "{shown}");
     assert!(in_browser(&work, &page).contains(">game-1</option>"));
 }
+
+#[test]
+fn a_console_that_is_sent_back_to_wait_has_not_failed() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("patch", 20_000_000);
+    let [_waits, _gives_up] = ["a --wait", "b"]
+        .map(|it| work.start(&format!("get --fleet fleet patch --max-rate 1Mbit -o {it}")));
+    let title = || work.status()["titles"][0].clone();
+    wait_for("both downloads", || title()["consoles"] == 2);
+    work.run("reschedule --fleet fleet patch --release-in 1d");
+    wait_for("one failure", || title()["failed"] == 1);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    wait_for("no other", || title()["failed"] == 1);
+}

@@ -278,8 +278,10 @@ impl Server {
             Request::Withdraw { stamp, name } => {
                 confirm(send, self.edit(stamp, Edit::Withdraw(name))).await
             }
-            Request::Revoke { stamp, consoles } => {
-                reply(send, agreed(self.edit(stamp, Edit::Revoke(consoles))).await).await
+            Request::Revoke { stamp, consoles, rest } => {
+                let intent = Intent { rest, ..Intent::default() };
+                reply(send, agreed(self.edit_with(stamp, Edit::Revoke(consoles), intent)).await)
+                    .await
             }
             Request::AwaitLockout { revocation } => {
                 let epoch = agreed(fleet.await_lockout(revocation).boxed()).await;
@@ -289,8 +291,9 @@ impl Server {
                 let page = agreed(fleet.revocations(after, REVOCATIONS_PAGE).boxed()).await;
                 reply(send, page.map(|consoles| Revocations { consoles })).await
             }
-            Request::Unrevoke { stamp, consoles } => {
-                confirm(send, self.edit(stamp, Edit::Unrevoke(consoles))).await
+            Request::Unrevoke { stamp, consoles, rest } => {
+                let intent = Intent { rest, ..Intent::default() };
+                confirm(send, self.edit_with(stamp, Edit::Unrevoke(consoles), intent)).await
             }
             Request::HasEdited { edit } => {
                 reply(send, Ok(Edited { has: fleet.has_edited(&edit) })).await

@@ -1,15 +1,24 @@
 //! Counts and logs how a download ended at this edge.
 
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
 
 use super::Session;
 use crate::base::tuning::PATIENCE;
 use crate::channels::shared::SharedState;
-use crate::links::DownloadId;
+use crate::links::{DownloadId, Reception};
 
 impl Session {
     pub fn is_complete(&self) -> bool {
         self.progress.is_complete()
+    }
+
+    /// Stops believing the last report of a console from which not even an acknowledgement comes.
+    pub fn note_last_heard(&mut self, now: Time, last_heard: impl FnOnce() -> Time) {
+        if self.contact.is_overdue(now, last_heard) {
+            self.progress.reception = Reception::Unknown;
+            self.counted.iter_mut().for_each(|counted| counted.stall());
+        }
     }
 
     pub(super) fn count_outcome(&mut self, shared: &SharedState) {
@@ -26,7 +35,7 @@ impl Session {
             if counter.complete(came, reports, &self.identity.name, (map, link)) {
                 self.counted.iter_mut().for_each(|counted| counted.complete(measured.elapsed_ms));
             }
-        } else {
+        } else if !self.progress.latest().0.is_idle {
             counter.leave((id, self.identity.name.clone()), self.began, map.clone(), link);
         }
     }

@@ -165,6 +165,7 @@ impl SessionTable {
                 let (address, time) =
                     (address_of(session_id, connections), connections.time_of_day());
                 session.standing(context, time)?;
+                session.note_last_heard(moment.now, || connections.last_heard(session_id));
                 if may_be_stale(&self.fleet_view, connections) && session.needs_unicast(moment.now)
                 {
                     return Err(Refusal::NoQuorum);
