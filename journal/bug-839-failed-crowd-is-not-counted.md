@@ -6,7 +6,7 @@
 
 **Cause.** An edge asked about 60 departures a round, in one circle, and counted one only after its seventh turn. It saved only sums. It counted a repeated completion first and took it back later, which a counter can't do.
 
-**Fix.** Departures that are not counted yet have a queue of their own, keep their places until they are, and go 960 a round. None is dropped uncounted. Up to 10,000 counted ones are saved with the sums. A repeated completion is in `status` at once, and reaches the metrics only when it can no longer be taken back.
+**Fix.** Departures that are not counted yet have a queue of their own, keep their places until they are, and go 960 a round. None is dropped uncounted. Up to 10,000 are saved with the sums, which also counts those that ended just before a drain. A repeated completion is in `status` at once, and reaches the metrics only when it can no longer be taken back.
 
 **Cost.** While a crowd fails, an edge sends each other edge up to 40 kB/s of questions, where it sent 2. Completions that were reported twice reach Prometheus 10 minutes late. The histogram of times still keeps a repeat.
 

@@ -50,6 +50,7 @@ pub struct Download {
     sockets: &'static dyn Sockets,
     on_one_thread: bool,
     hurries_all_wanted: bool,
+    only_looks: bool,
     takes_wanted_on_top: bool,
     outwaits_expiry: bool,
     settings: Settings,
@@ -124,6 +125,7 @@ impl Download {
             sockets: &KernelSockets,
             on_one_thread: false,
             hurries_all_wanted: false,
+            only_looks: false,
             takes_wanted_on_top: false,
             outwaits_expiry: false,
             observer: Box::new(|_| {}),
@@ -286,7 +288,7 @@ impl Download {
     /// trying until it has an answer or is cancelled.
     pub fn look_up(self, events: &mut dyn FnMut(Event)) -> Result<Layout, Error> {
         let mut sink = LayoutOnly(None);
-        let outcome = self.run(&mut sink, events);
+        let outcome = Self { only_looks: true, ..self }.run(&mut sink, events);
         sink.0.map_or_else(|| outcome.map(|summary| summary.layout), Ok)
     }
 
@@ -309,6 +311,9 @@ impl Download {
             }
             if self.takes_wanted_on_top {
                 client.take_wanted_on_top();
+            }
+            if self.only_looks {
+                client.only_look();
             }
             if self.hurries_all_wanted {
                 client.hurry_all_wanted();

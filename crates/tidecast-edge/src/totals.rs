@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidecast_fleet::{Error, Fleet, Service, rpc};
 use tidecast_sender::census::Crowd;
+use tidecast_sender::links::Outcomes;
 use tidecast_sender::stats::Stats;
 use tidecast_wire::ids::{EdgeId, Name};
 use tokio::sync::watch;
@@ -21,6 +24,9 @@ const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// So many titles fit in one message, with the longest names and histograms.
 const TITLES_AT_ONCE: usize = 500;
+const LINKS_AT_ONCE: usize = 2000;
+/// A map may have 16,000 links, so their counts are copied only this often.
+const LINKS_EVERY: Duration = Duration::from_secs(1);
 
 /// One edge's counts, through its restarts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +34,12 @@ pub(crate) struct Totals {
     pub sent_bytes: u64,
     pub delivered_bytes: u64,
     pub titles: BTreeMap<Name, TitleTotals>,
+    /// The downloads that have finished and that have failed below each link.
+    #[serde(default)]
+    pub links: BTreeMap<Name, (u64, u64)>,
+    /// Set in place of all that by an edge with a new disk, which asks for the copy of its own.
+    #[serde(default)]
+    pub is_question: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,19 +65,51 @@ impl Totals {
         }
         let (sent_bytes, delivered_bytes) =
             (figures.total_sent_bytes(), figures.total_delivered_bytes());
-        Self { sent_bytes, delivered_bytes, titles }
+        Self { sent_bytes, delivered_bytes, titles, ..Self::default() }
+    }
+
+    fn with_links(mut self, stats: &Stats) -> Self {
+        let Outcomes { completed, failed, .. } = stats.outcomes();
+        completed
+            .into_iter()
+            .for_each(|(link, count)| self.links.entry(link).or_default().0 = count);
+        failed.into_iter().for_each(|(link, count)| self.links.entry(link).or_default().1 = count);
+        self
+    }
+
+    /// Makes them what an edge had counted before it started.
+    fn give_to(self, stats: &Stats) {
+        let (mut outcomes, mut crowds) = (Outcomes::default(), BTreeMap::new());
+        for (name, TitleTotals { completed, failed, crowd }) in self.titles {
+            outcomes.titles.insert(name.clone(), completed);
+            outcomes.failed_titles.insert(name.clone(), failed);
+            crowds.insert(name, crowd);
+        }
+        for (name, (completed, failed)) in self.links {
+            outcomes.completed.insert(name.clone(), completed);
+            outcomes.failed.insert(name, failed);
+        }
+        stats.earlier_sent_bytes.add(self.sent_bytes);
+        stats.earlier_delivered_bytes.add(self.delivered_bytes);
+        stats.set_earlier_outcomes(outcomes);
+        stats.census.earlier.get_or_init(|| crowds);
     }
 
     /// Takes in what the edge itself says has changed.
     pub fn update(&mut self, news: Self) {
         (self.sent_bytes, self.delivered_bytes) = (news.sent_bytes, news.delivered_bytes);
         self.titles.extend(news.titles);
+        self.links.extend(news.links);
     }
 
     /// Takes what is later in another copy of the same edge's totals.
     pub fn keep_later(&mut self, other: Self) {
         self.sent_bytes = self.sent_bytes.max(other.sent_bytes);
         self.delivered_bytes = self.delivered_bytes.max(other.delivered_bytes);
+        for (name, theirs) in other.links {
+            let own = self.links.entry(name).or_default();
+            *own = theirs.max(*own);
+        }
         let progress = |it: &TitleTotals| (it.crowd.delivered_bytes.total(), it.completed);
         for (name, theirs) in other.titles {
             let own = self.titles.entry(name).or_default();
@@ -81,14 +125,27 @@ impl Totals {
         let changed = self.titles.iter().filter(|(name, it)| copy.titles.get(*name) != Some(it));
         let titles = changed.take(TITLES_AT_ONCE).map(|(name, it)| (name.clone(), it.clone()));
         let titles = BTreeMap::from_iter(titles);
+        let changed = self.links.iter().filter(|(name, it)| copy.links.get(*name) != Some(it));
+        let links =
+            BTreeMap::from_iter(changed.take(LINKS_AT_ONCE).map(|(name, it)| (name.clone(), *it)));
         let is_same = (sent_bytes, delivered_bytes) == (copy.sent_bytes, copy.delivered_bytes);
-        (!is_same || !titles.is_empty()).then_some(Self { sent_bytes, delivered_bytes, titles })
+        (!is_same || !titles.is_empty() || !links.is_empty()).then_some(Self {
+            sent_bytes,
+            delivered_bytes,
+            titles,
+            links,
+            is_question: false,
+        })
     }
 }
 
 /// Brings the other edges' copies up to date in turn, so that an edge's cost does not grow with
 /// its fleet. One that is slow to answer holds up no other.
 pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
+    if stats.census.earlier.get().is_none() {
+        recall(&fleet).await.give_to(&stats);
+    }
+    let mut links_due = Instant::now();
     let (mut tasks, mut copies, mut last) = (JoinSet::new(), BTreeMap::new(), fleet.status().edge);
     loop {
         let began = Instant::now();
@@ -98,12 +155,29 @@ pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
                 tasks.spawn(keep_told(fleet.clone(), edge, totals));
                 copy
             });
-            copy.send_replace(Totals::of(&stats));
+            let mut totals = Totals::of(&stats);
+            if began >= links_due {
+                (totals, links_due) = (totals.with_links(&stats), began + LINKS_EVERY);
+            }
+            copy.send_replace(totals);
             last = edge;
         }
         // Shards wait for the same lock, and a crowd that has failed takes long to count.
         sleep(SHARE_EVERY.max(20 * began.elapsed())).await;
     }
+}
+
+/// The latest copy that another edge has of what this one had counted on its last disk.
+async fn recall(fleet: &Fleet) -> Totals {
+    while !fleet.status().current {
+        sleep(SHARE_EVERY).await;
+    }
+    let (question, mut latest) =
+        (Totals { is_question: true, ..Totals::default() }, Totals::default());
+    let ask = |edge| timeout(ANSWER_WAIT, tell(fleet, edge, &question));
+    let answers = join_all(fleet.status().reachable.into_iter().map(ask)).await;
+    answers.into_iter().flatten().flatten().for_each(|copy| latest.keep_later(copy));
+    latest
 }
 
 fn next_after(last: EdgeId, edges: &[EdgeId]) -> Option<EdgeId> {
@@ -127,7 +201,7 @@ async fn keep_told(fleet: Fleet, edge: EdgeId, mut totals: watch::Receiver<Total
     }
 }
 
-async fn tell(fleet: &Fleet, edge: EdgeId, news: &Totals) -> Result<(), Error> {
+async fn tell<T: DeserializeOwned>(fleet: &Fleet, edge: EdgeId, news: &Totals) -> Result<T, Error> {
     let (mut send, mut receive) = fleet.open(edge, Service::Totals).await?;
     rpc::send(&mut send, news).await?;
     rpc::receive(&mut receive).await

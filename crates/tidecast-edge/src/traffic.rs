@@ -25,8 +25,15 @@ pub(crate) fn load(data_dir: &Path, stats: &Stats) {
     let (sent, delivered) = bytes.trim().split_once(' ').and_then(parse).unwrap_or_default();
     stats.earlier_sent_bytes.add(sent);
     stats.earlier_delivered_bytes.add(delivered);
-    stats.restore_outcomes(serde_json::from_str(&outcomes).unwrap_or_default(), *ORIGIN);
-    stats.census.earlier.get_or_init(|| serde_json::from_str(&crowds).unwrap_or_default());
+    stats.restore_outcomes(
+        serde_json::from_str(&outcomes).unwrap_or_default(),
+        *ORIGIN,
+        tidecast_net::now(),
+    );
+    // On a new disk this stays unset, until the other edges have been asked for their copies.
+    if FILE_NAMES.iter().any(|name| data_dir.join(name).exists()) {
+        stats.census.earlier.get_or_init(|| serde_json::from_str(&crowds).unwrap_or_default());
+    }
 }
 
 pub(crate) async fn keep_saved(data_dir: Arc<Path>, stats: Arc<Stats>) {

@@ -262,6 +262,8 @@ fn open_history(folder: &Path) -> io::Result<File> {
 }
 
 fn open_private(path: &Path) -> io::Result<File> {
+    // This gives it its folder's owner. If that fails, so does the next line.
+    tidecast_trust::create_private(path).ok();
     File::options().write(true).create(true).truncate(false).mode(0o600).open(path)
 }
 

@@ -367,6 +367,11 @@ impl Client {
         self.download.hurry_all_wanted();
     }
 
+    /// Tells edges that it only looks the title up, so that they count no download.
+    pub fn only_look(&mut self) {
+        self.download.only_look();
+    }
+
     /// Says whether it has the line. A client that is never told has it to itself.
     pub fn set_turn(&mut self, turn: Turn) {
         self.download.set_turn(turn);

@@ -213,6 +213,10 @@ impl DownloadState {
         self.wanted.hurries_all = true;
     }
 
+    pub(crate) fn only_look(&mut self) {
+        self.wanted.is_none = true;
+    }
+
     /// Says whether it has the line.
     pub fn set_turn(&mut self, turn: Turn) {
         self.wanted.turn = turn;
@@ -301,7 +305,13 @@ impl DownloadState {
         self.connection = Some((now, false));
         let (token, name) = (self.token.for_hello(now), self.settings.name.clone());
         let (grace, max_channels) = (*self.token.tokens.grace(), Some(MAX_CHANNELS as u8));
-        let hello = Request::Hello { token, name, grace, max_channels };
+        let hello = Request::Hello {
+            token,
+            name,
+            grace,
+            max_channels,
+            only_looks: self.wanted.is_none.then_some(true),
+        };
         self.outbox.commands.push_back(Command::Send(Message::Own(hello)));
     }
 

@@ -187,6 +187,7 @@ impl Edge {
             name,
             grace: None,
             max_channels: Some(u8::MAX),
+            only_looks: None,
         };
         self.say(moment, session, hello);
         self.say(moment, session, Request::Join(0));

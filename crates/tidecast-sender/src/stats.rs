@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::refusal::Refusal;
+use tidecast_wire::time::Time;
 
 pub use crate::base::admissions::Admissions;
 pub use crate::base::count::Count;
@@ -163,8 +164,13 @@ impl Stats {
     }
 
     /// Says how downloads ended before the edge last started.
-    pub fn restore_outcomes(&self, saved: SavedOutcomes, origin: Duration) {
-        self.outcome_counter().restore(saved, origin);
+    pub fn restore_outcomes(&self, saved: SavedOutcomes, origin: Duration, now: Time) {
+        self.outcome_counter().restore(saved, origin, now);
+    }
+
+    /// The same from only the sums.
+    pub fn set_earlier_outcomes(&self, outcomes: Outcomes) {
+        self.outcome_counter().earlier = outcomes;
     }
 
     /// How many revoked consoles fit in an edge's memory, if that is known to be limited.

@@ -131,6 +131,7 @@ impl Hostile {
                 name,
                 grace: None,
                 max_channels: Some(u8::MAX),
+                only_looks: None,
             }));
             self.connection = Some((connection, around.now));
             return;
@@ -295,6 +296,7 @@ impl Session {
                 name: title_name(0),
                 grace: None,
                 max_channels: Some(u8::MAX),
+                only_looks: None,
             },
         })
     }

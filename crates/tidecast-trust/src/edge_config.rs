@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -242,7 +242,11 @@ fn check_ipv6(main: SocketAddr, added: Option<SocketAddr>) -> Result<(), String>
 }
 
 pub(crate) fn check_reachable(address: SocketAddr) -> Result<(), String> {
-    if address.ip().is_unspecified() || address.ip().is_multicast() || address.port() == 0 {
+    if address.ip() == Ipv4Addr::BROADCAST
+        || address.ip().is_unspecified()
+        || address.ip().is_multicast()
+        || address.port() == 0
+    {
         return Err(format!("{address} is not an address at which an edge can be reached"));
     }
     Ok(())

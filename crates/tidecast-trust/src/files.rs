@@ -50,7 +50,7 @@ pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
 }
 
 /// Makes an empty file that only its folder's owner can read, unless it is there.
-pub(crate) fn create_private(path: &Path) -> Result<(), Error> {
+pub fn create_private(path: &Path) -> Result<(), Error> {
     give_if_new(path, File::options().write(true).create_new(true).mode(0o600).open(path))
 }
 

@@ -34,7 +34,7 @@ pub use channel_settings::ChannelSettings;
 pub use credentials::Credentials;
 pub use edge_config::{EdgeConfig, Peer};
 pub use error::Error;
-pub use files::{parse_toml, read_text, read_toml, write_private};
+pub use files::{create_private, parse_toml, read_text, read_toml, write_private};
 pub use fleet_dir::{EdgeSpec, FleetDir, FleetSpec, Heard, Record};
 pub use identity::console_id;
 pub use key_search::KeySearch;

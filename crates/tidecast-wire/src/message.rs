@@ -116,6 +116,9 @@ pub enum Request {
         /// The most channels that it can follow, or 3 if absent. Of a title with more, it is offered the first.
         #[n(4)]
         max_channels: Option<u8>,
+        /// Set if it wants only the offer, so that its leaving is no failed download.
+        #[n(20)]
+        only_looks: Option<bool>,
     },
     /// Asks for a channel's announcement, keys and `MC_JOIN`.
     #[n(1)]

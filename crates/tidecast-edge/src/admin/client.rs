@@ -107,7 +107,12 @@ impl Client {
         let (status, mut fleet) = (self.brief_status(), self.fleet.clone());
         let mut reports = status.edges.iter().filter_map(|edge| edge.report.as_ref());
         let current = reports.find(|it| it.fleet.current).map(|it| it.fleet.edge);
-        Roster { is_current: false, ..status.roster }.apply_to(&mut fleet);
+        Roster { is_current: false, ..status.roster.clone() }.apply_to(&mut fleet);
+        // The folder lacks an earlier edge. Either it never heard of that, or the fleet has lost its removal.
+        if status.roster.apply_to(&mut fleet.clone()) && self.copy_history_within(EDGE_WAIT).is_ok()
+        {
+            status.roster.apply_to(&mut fleet);
+        }
         let ask = |edge| self.runtime.block_on(ask_edge(&fleet, edge, &Request::TimeOfDay {})).ok();
         let is_sure = |it: &TimeOfDay| it.latest < it.earliest + SURE_TIME;
         let time = current.and_then(ask).filter(is_sure).map(|time| time.earliest);

@@ -122,10 +122,14 @@ impl Status {
         self.edges.iter().find(|status| status.id == edge)?.report.as_ref()
     }
 
-    pub(super) fn add_bytes_of(&mut self, absent: &Copies) {
+    pub(super) fn add_totals_of(&mut self, absent: &Copies) {
         for totals in absent.edges.values() {
             self.sent_bytes = self.sent_bytes.saturating_add(totals.sent_bytes);
             self.delivered_bytes = self.delivered_bytes.saturating_add(totals.delivered_bytes);
+            for link in self.links.iter_mut().flatten() {
+                let (completed, failed) = totals.links.get(&link.name).copied().unwrap_or_default();
+                (link.completed, link.failed) = (link.completed + completed, link.failed + failed);
+            }
         }
         self.backbone_saved_bytes = self.delivered_bytes.saturating_sub(self.sent_bytes);
     }
@@ -278,7 +282,7 @@ pub(super) async fn gather(fleet: &FleetDir, links: bool, detail: Detail) -> Sta
     }
     let absent = Copies::of_absent(fleet.clone(), answering(&replies)).await;
     let mut status = assemble(&fleet, &replies, links);
-    status.add_bytes_of(&absent);
+    status.add_totals_of(&absent);
     absent.add_to(&mut status.titles);
     status
 }

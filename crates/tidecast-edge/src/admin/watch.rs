@@ -62,7 +62,7 @@ impl Watcher {
         let mut look = self.ask(fleet).await;
         self.recall_absent(fleet).await;
         self.absent.add_to(&mut look.titles);
-        look.status.iter_mut().for_each(|status| status.add_bytes_of(&self.absent));
+        look.status.iter_mut().for_each(|status| status.add_totals_of(&self.absent));
         self.roster.apply_to(fleet);
         fleet.edges().iter().all(|edge| self.reports.answers.contains_key(&edge.id)).then_some(look)
     }

@@ -61,6 +61,8 @@ pub(crate) struct Wanted {
     pub turn: Turn,
     /// Whether channels make room past the budget too. They still start only so much later.
     pub hurries_all: bool,
+    /// Whether it only looks the title up.
+    pub is_none: bool,
     /// Whether they come on top of the channels, as the line has room for both.
     pub is_on_top: bool,
     /// Most urgent first. Each loses its start as that is proven.

@@ -28,7 +28,7 @@ const ROUNDS: u32 = 7;
 const AWAITED: Duration = Duration::from_mins(10);
 /// An edge remembers the downloads that began in the last [`AWAITED`], up to this many, and awaits as many.
 const MOST_DOWNLOADS: usize = 500_000;
-/// The most failures that it goes on asking about after a restart.
+/// The most departures that it goes on asking about after a restart.
 const MOST_SAVED: usize = 10_000;
 
 /// A hash of a console's identity and its title.
@@ -69,7 +69,7 @@ pub struct Outcomes {
 pub struct SavedOutcomes {
     #[serde(flatten)]
     total: Outcomes,
-    /// The failures among those that may yet be taken back.
+    /// The failures among those that may yet be taken back, and the departures that are not counted yet.
     #[serde(default)]
     awaited: Vec<SavedFailure>,
 }
@@ -81,13 +81,14 @@ struct SavedFailure {
     links: Vec<Name>,
     /// When it began and when it left, since 1970.
     times: [Duration; 2],
+    is_counted: bool,
 }
 
 /// Works out an edge's [`Outcomes`].
 #[derive(Debug, Default)]
 pub(crate) struct OutcomeCounter {
     /// Those from before the edge last started.
-    earlier: Outcomes,
+    pub earlier: Outcomes,
     /// Those since, but for those that may yet be taken back. These counts only rise.
     pub settled: Outcomes,
     /// When downloads last began here, in the present period and the one before.
@@ -235,24 +236,40 @@ impl OutcomeCounter {
 
     /// What to keep through a restart. `origin` is when the edge's clock began, since 1970.
     pub fn save(&self, origin: Duration) -> SavedOutcomes {
-        let failed = self.awaited.iter().filter(|(_, it)| it.has_failed()).take(MOST_SAVED);
-        let awaited = failed.map(|(id, it)| SavedFailure {
-            id: *id,
-            title: it.title.clone(),
-            links: it.links.names(),
-            times: [it.began, it.left].map(|time| origin + time.0),
-        });
+        let departed = |is_counted| {
+            self.awaited
+                .iter()
+                .filter(move |(_, it)| !it.is_complete && it.has_failed() == is_counted)
+        };
+        let awaited =
+            departed(true).chain(departed(false)).take(MOST_SAVED).map(|(id, it)| SavedFailure {
+                is_counted: it.has_failed(),
+                id: *id,
+                title: it.title.clone(),
+                links: it.links.names(),
+                times: [it.began, it.left].map(|time| origin + time.0),
+            });
         SavedOutcomes { total: self.total(), awaited: awaited.collect() }
     }
 
     /// Takes that up again.
-    pub fn restore(&mut self, saved: SavedOutcomes, origin: Duration) {
+    pub fn restore(&mut self, saved: SavedOutcomes, origin: Duration, now: Time) {
         self.earlier = saved.total;
-        for SavedFailure { id, title, links, times } in saved.awaited {
+        for SavedFailure { id, title, links, times, is_counted } in saved.awaited {
             let ([began, left], links) =
                 (times.map(|time| Time(time.saturating_sub(origin))), Links::Named(links));
-            let download =
-                Awaited { title, began, left, links, rounds: ROUNDS, is_complete: false };
+            let download = Awaited {
+                title,
+                began,
+                left,
+                links,
+                rounds: if is_counted { ROUNDS } else { 0 },
+                is_complete: false,
+            };
+            // The other edges may have forgotten by now that it came to them.
+            if !is_counted && now - left >= AWAITED {
+                continue;
+            }
             download.count(&mut self.earlier, u64::saturating_sub);
             self.await_news(id, download);
         }
@@ -391,10 +408,22 @@ mod tests {
     #[test]
     fn a_console_that_returns_after_its_edge_has_restarted_leaves_the_count() {
         let (before, mut after) = (after_failures(2, ROUNDS), OutcomeCounter::default());
-        after.restore(before.save(Duration::from_secs(100)), Duration::from_secs(110));
+        after.restore(
+            before.save(Duration::from_secs(100)),
+            Duration::from_secs(110),
+            Time::default(),
+        );
         assert_eq!(after.total(), before.total());
         assert_eq!(after.ask(Time::default(), true).len(), 2);
         after.note_found(&[DownloadId { hash: 1 }]);
+        assert_eq!(after.total(), after_failures(1, ROUNDS).total());
+    }
+
+    #[test]
+    fn a_download_that_ends_just_before_its_edge_is_counted_after_the_restart() {
+        let mut after = OutcomeCounter::default();
+        after.restore(after_failures(1, 0).save(Duration::ZERO), Duration::ZERO, Time::default());
+        (0..ROUNDS).for_each(|_| _ = after.ask(Time::default(), true));
         assert_eq!(after.total(), after_failures(1, ROUNDS).total());
     }
 

@@ -35,6 +35,8 @@ pub(super) struct Identity {
     branch: Option<Box<Name>>,
     /// The most channels that its program can follow.
     pub max_channels: u8,
+    /// Whether it has said that it wants only the offer.
+    pub only_looks: bool,
     voucher: Voucher,
     expires: u64,
     /// The seconds of its key's grace, which count only once its download has begun.
@@ -105,6 +107,7 @@ impl Identity {
             name,
             branch,
             max_channels,
+            only_looks: false,
             voucher,
             expires,
             grace,
@@ -132,6 +135,7 @@ impl Identity {
             name,
             branch,
             max_channels: DEFAULT_MAX_CHANNELS,
+            only_looks: false,
             voucher,
             expires: lapses,
             grace: 0,
@@ -149,9 +153,9 @@ impl Identity {
         Some(Terms { console, name, token_key, lapses: self.lapses(), seat, since })
     }
 
-    /// Notes how many channels its hello says that it can follow.
-    pub fn following(self, max_channels: Option<u8>) -> Self {
-        Self { max_channels: max_channels.unwrap_or(self.max_channels), ..self }
+    /// Notes how many channels its hello says that it can follow, and whether it only looks.
+    pub fn following(self, max_channels: Option<u8>, only_looks: bool) -> Self {
+        Self { max_channels: max_channels.unwrap_or(self.max_channels), only_looks, ..self }
     }
 
     /// Takes the title that its branch names now, if it asked for one. A session keeps its title.

@@ -101,7 +101,9 @@ impl Session {
         if !identity.is_relay() {
             shared.stats.begin_download(title.number);
             let id = DownloadId::new(&identity.console, title.number);
-            shared.stats.outcome_counter().begin(now, id);
+            if !identity.only_looks {
+                shared.stats.outcome_counter().begin(now, id);
+            }
         }
         let (stack, progress) = (moment.catalogue.stack_of(address), Progress::new(now));
         let lines = fleet_view.links.map.description();

@@ -206,7 +206,7 @@ impl SessionTable {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
             (
                 Some(Entry::Unadmitted { .. }),
-                Message::Own(Request::Hello { token, name, grace, max_channels }),
+                Message::Own(Request::Hello { token, name, grace, max_channels, only_looks }),
             ) => {
                 self.fleet_view = self.shared.fleet_view();
                 // An edge that is alone has only its own wall clock, so it passes no final judgement.
@@ -214,7 +214,7 @@ impl SessionTable {
                     .and_then(|()| {
                         Identity::accept((&token, name, grace), moment.catalogue, connections)
                     })
-                    .map(|who| who.following(max_channels))
+                    .map(|who| who.following(max_channels, only_looks == Some(true)))
                     .inspect(|who| who.confirm(&token, session_id, connections))
                     .and_then(|who| self.admit(moment, (session_id, who), blocks, connections))
             }

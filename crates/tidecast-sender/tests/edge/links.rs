@@ -308,9 +308,10 @@ fn a_crowd_that_has_gone_silent_is_not_shown_as_receiving() {
         ..Measurements::default()
     };
     (0..40).for_each(|it| _ = fleet.shards[0].say(2 * it, Request::Report(report)));
-    let crowd = |fleet: &Fleet| fleet.edge(0).stats.census.title(&crate::title_name(0)).unwrap();
-    assert!(crowd(&fleet).delivered_bps.total() > 0);
+    let crowd =
+        |fleet: &mut Fleet| fleet.edge(0).stats.census.title(&crate::title_name(0)).unwrap();
+    assert!(crowd(&mut fleet).delivered_bps.total() > 0);
     fleet.run(14_000);
-    assert!(crowd(&fleet).missing_bytes > 0, "the edge waits out an outage");
-    assert_eq!(crowd(&fleet).delivered_bps.total(), 0);
+    assert!(crowd(&mut fleet).missing_bytes > 0, "the edge waits out an outage");
+    assert_eq!(crowd(&mut fleet).delivered_bps.total(), 0);
 }

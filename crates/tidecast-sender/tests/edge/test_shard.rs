@@ -222,6 +222,7 @@ impl TestShard {
                 name: title_name(title),
                 grace: self.transcript.grace,
                 max_channels: self.transcript.max_channels,
+                only_looks: None,
             },
         )[0]
     }

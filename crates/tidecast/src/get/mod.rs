@@ -246,6 +246,9 @@ impl Get {
                     meter.say(&format!("The title is released in {}", HumanDuration(left)))
                 }
                 Ok(News::Event(Event::Waiting(why))) => (wait, refusal) = (Some(why), None),
+                Ok(News::Event(Event::Connected(_))) => {
+                    _ = refusal.take_if(|why| why.needs_another_token())
+                }
                 Ok(News::Event(Event::NoMulticast(cause))) => {
                     meter.say(&format!("No multicast, so this comes by unicast: {cause}"))
                 }
@@ -271,7 +274,9 @@ impl Get {
             if latest != bytes || on_disk || is_decoding {
                 // Pieces of a block still trickle in on a slow link.
                 wait.take_if(|why| *why != Wait::SlowLink || latest.0 != bytes.0);
-                (bytes, advanced, refusal) = (latest, Instant::now(), None);
+                (bytes, advanced) = (latest, Instant::now());
+                // The last bytes may be counted after the refusal that ended them.
+                refusal.take_if(|why| !why.needs_another_token());
             }
             let has_fetched = progress.multicast_bytes + progress.unicast_bytes > 0;
             let state = match (on_disk, is_decoding) {

@@ -183,3 +183,36 @@ fn a_console_that_is_sent_back_to_wait_has_not_failed() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     wait_for("no other", || title()["failed"] == 1);
 }
+
+#[test]
+fn an_edges_counts_outlast_its_death_and_its_disk() {
+    let (work, up) = Workdir::with_fleet();
+    work.publish("patch", 1000);
+    work.run("status --fleet fleet --wait 60s");
+    std::fs::write(work.path("token"), work.run("token --fleet fleet den")).unwrap();
+    for edge in [0, 1] {
+        work.run(&format!(
+            "get --profile {} --token-file token patch -o {edge}",
+            work.profile_for(edge)
+        ));
+    }
+    let counts_both = || {
+        let status = work.command("status --fleet fleet --json --links").output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap();
+        status["titles"][0]["completed"] == 2 && status["links"][0]["completed"] == 2
+    };
+    // A frozen edge can still pass its counts on later, if it has not done so yet.
+    let edge = up.children()[1];
+    wait_for("another edge to have its counts", || {
+        kill_process(edge, Signal::CONT).unwrap();
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        kill_process(edge, Signal::STOP).unwrap();
+        counts_both()
+    });
+    kill_process(edge, Signal::KILL).unwrap();
+    wait_for("the edge to end", || up.printed().contains("edge-0/edge.log) ended"));
+    std::fs::remove_dir_all(work.path("fleet/edge-0/data")).unwrap();
+    let _edge = crate::rollbacks::start_edge(&work, 0);
+    work.wait_until_serving(0);
+    wait_for("its counts to come back", counts_both);
+}

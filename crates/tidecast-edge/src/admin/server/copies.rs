@@ -16,7 +16,11 @@ pub(super) struct Kept(Mutex<BTreeMap<EdgeId, Totals>>);
 
 impl Kept {
     pub async fn take_in(&self, edge: EdgeId, mut send: SendStream, mut receive: RecvStream) {
-        if let Ok(news) = rpc::receive(&mut receive).await {
+        let Ok(news) = rpc::receive::<Totals>(&mut receive).await else { return };
+        if news.is_question {
+            let copy = self.0.lock().await.get(&edge).cloned().unwrap_or_default();
+            let _others_are_asked_too = rpc::send(&mut send, &copy).await;
+        } else {
             self.0.lock().await.entry(edge).or_default().update(news);
             let _sent_again_otherwise = rpc::send(&mut send, &()).await;
         }

@@ -35,7 +35,7 @@ impl Session {
             if counter.complete(came, reports, &self.identity.name, (map, link)) {
                 self.counted.iter_mut().for_each(|counted| counted.complete(measured.elapsed_ms));
             }
-        } else if !self.progress.latest().0.is_idle {
+        } else if !self.progress.latest().0.is_idle && !self.identity.only_looks {
             counter.leave((id, self.identity.name.clone()), self.began, map.clone(), link);
         }
     }
