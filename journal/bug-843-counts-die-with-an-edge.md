@@ -6,7 +6,7 @@
 
 **Cause.** The other edges' copies were used only for an edge that did not answer, and had no links.
 
-**Fix.** An edge that starts with no saved counts asks the others for theirs before it gives them new ones. Links' counts are copied too, once a second, and only those that have changed.
+**Fix.** An edge that starts with no saved counts asks the others for theirs before it gives them new ones. That kept only 6 of the 9, since edges that had just restarted got the third's copy only after 30 s. An edge that has been out of reach now gets everything again at once. Links' counts are copied too, once a second, and only those that have changed.
 
 **Cost.** An edge adds up its links once a second. A link is listed only if a running edge has had a console below it. The counts of an edge that is removed still leave with it.
 

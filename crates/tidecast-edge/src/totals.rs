@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// How far the latest copy can be behind. Reports from that long before a death go uncounted.
 const SHARE_EVERY: Duration = Duration::from_millis(25);
-/// An edge that has restarted has no copies, so everything is sent again this often.
+/// An edge may restart unnoticed and lose its copies, so everything is sent again this often.
 const REPEAT_EVERY: Duration = Duration::from_secs(30);
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
@@ -149,7 +149,11 @@ pub(crate) async fn share(fleet: Fleet, stats: Arc<Stats>) {
     let (mut tasks, mut copies, mut last) = (JoinSet::new(), BTreeMap::new(), fleet.status().edge);
     loop {
         let began = Instant::now();
-        if let Some(edge) = next_after(last, &fleet.status().reachable) {
+        // One that has been away may have restarted, so it gets everything again.
+        let reachable = fleet.status().reachable;
+        copies.retain(|edge, _| reachable.contains(edge));
+        while tasks.try_join_next().is_some() {}
+        if let Some(edge) = next_after(last, &reachable) {
             let copy = copies.entry(edge).or_insert_with(|| {
                 let (copy, totals) = watch::channel(Totals::default());
                 tasks.spawn(keep_told(fleet.clone(), edge, totals));
@@ -188,6 +192,9 @@ async fn keep_told(fleet: Fleet, edge: EdgeId, mut totals: watch::Receiver<Total
     loop {
         let (mut copy, repeat_at) = (Totals::default(), Instant::now() + REPEAT_EVERY);
         while Instant::now() < repeat_at {
+            if totals.has_changed().is_err() {
+                return;
+            }
             let news = totals.borrow_and_update().news_for(&copy);
             let Some(news) = news else {
                 let _looks_again = timeout_at(repeat_at, totals.changed()).await;

@@ -311,6 +311,8 @@ fn a_crowd_that_has_gone_silent_is_not_shown_as_receiving() {
     let crowd =
         |fleet: &mut Fleet| fleet.edge(0).stats.census.title(&crate::title_name(0)).unwrap();
     assert!(crowd(&mut fleet).delivered_bps.total() > 0);
+    // The harness gives signs of life for this many.
+    fleet.shards[0].consoles = 0;
     fleet.run(14_000);
     assert!(crowd(&mut fleet).missing_bytes > 0, "the edge waits out an outage");
     assert_eq!(crowd(&mut fleet).delivered_bps.total(), 0);
