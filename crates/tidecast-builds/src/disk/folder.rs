@@ -17,7 +17,7 @@ use twox_hash::XxHash3_64;
 
 use super::operations::{Change, Disk, FileStat, Proven, Room, Stat, Traces, User};
 use super::parents::Parents;
-use super::records::{self, replace};
+use super::records::{self, if_present, replace};
 use super::{extents, users};
 use crate::error::{Error, Result, cant};
 use crate::manifest::{WORK, parent};
@@ -361,15 +361,6 @@ fn sync_one(file: File) -> io::Result<()> {
     // A read-only image has nothing to sync, and says so.
     file.sync_all()
         .or_else(|it| if it.kind() == ErrorKind::InvalidInput { Ok(()) } else { Err(it) })
-}
-
-pub(super) fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
-    match outcome {
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
-            Ok(None)
-        }
-        outcome => outcome.map(Some),
-    }
 }
 
 fn or_top(path: &str) -> &str {

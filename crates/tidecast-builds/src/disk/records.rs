@@ -1,13 +1,12 @@
 //! Where a folder's record is kept, and what is left to go by once the folder has moved without it.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 
-use super::folder::if_present;
 use super::operations::Traces;
 
 const EXTENSION: &str = "tidecast";
@@ -55,4 +54,13 @@ fn label(folder: &Path) -> Vec<u8> {
     let length = getxattr(folder, LABEL, &mut label[..]).unwrap_or(0);
     label.truncate(length);
     label
+}
+
+pub fn if_present<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    match outcome {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(None)
+        }
+        outcome => outcome.map(Some),
+    }
 }

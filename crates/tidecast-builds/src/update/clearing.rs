@@ -5,11 +5,9 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use minicbor::{Decode, Encode};
-
 use super::claim::{KEPT_UP_TO, Refuge, Whose, claim, refuge};
 use super::guard::is_in_work;
-use super::journal::Journal;
+use super::journal::{Action, Journal};
 use super::site::{Hashes, Site};
 use super::source::Replaced;
 use super::survey::{Leaver, Standing, Survey};
@@ -21,21 +19,6 @@ use crate::manifest::{Manifest, folded, join, name_of, parent};
 const OWNER_MAY_DO_ALL: u16 = 0o700;
 /// An empty file has this name for a moment in each folder that gains an entry.
 const TRIAL: &str = ".tidecast-trial";
-
-#[derive(Clone, Encode, Decode)]
-pub enum Action {
-    /// Sets a mode, from the first to the second.
-    #[n(0)]
-    SetMode(#[n(0)] String, #[n(1)] u16, #[n(2)] u16),
-    #[n(1)]
-    Move(#[n(0)] String, #[n(1)] String),
-    /// Removes an empty folder that has this mode.
-    #[n(2)]
-    RemoveFolder(#[n(0)] String, #[n(1)] u16),
-    /// Moves a file from the work folder to this path, and back.
-    #[n(3)]
-    Try(#[n(0)] String),
-}
 
 /// Something that leaves its place, as it was when that was decided.
 struct Departure {

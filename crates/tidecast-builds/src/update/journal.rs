@@ -5,17 +5,14 @@ use std::rc::Rc;
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 
-use super::clearing::Action;
 use super::kinship::Names;
 use super::record::{Record, pack, unpack};
 use super::source::Replaced;
-use super::work::JOURNAL;
+use super::work::{DRAFT, JOURNAL};
 use crate::disk::{Change, Disk, Stat, remove_all};
 use crate::error::{Error, Result};
 use crate::index::{Index, Part, Patch};
 use crate::manifest::{BuildId, Manifest};
-
-pub const DRAFT: &str = ".tidecast/journal.new";
 
 #[derive(Clone, Default)]
 pub struct Journal {
@@ -51,6 +48,22 @@ pub struct Notes {
     /// The target's.
     #[n(6)]
     pub names: Option<Names>,
+}
+
+/// A change that can be undone.
+#[derive(Clone, Encode, Decode)]
+pub enum Action {
+    /// Sets a mode, from the first to the second.
+    #[n(0)]
+    SetMode(#[n(0)] String, #[n(1)] u16, #[n(2)] u16),
+    #[n(1)]
+    Move(#[n(0)] String, #[n(1)] String),
+    /// Removes an empty folder that has this mode.
+    #[n(2)]
+    RemoveFolder(#[n(0)] String, #[n(1)] u16),
+    /// Moves a file from the work folder to this path, and back.
+    #[n(3)]
+    Try(#[n(0)] String),
 }
 
 impl Journal {

@@ -1,5 +1,6 @@
 //! Installs, updates or repairs a folder: chooses the titles to take, and applies them in one transaction.
 
+mod budget;
 mod claim;
 mod clearing;
 mod commit;

@@ -5,9 +5,9 @@ use std::collections::HashSet;
 use super::site::Site;
 use super::survey::{Standing, Survey};
 use super::work::Work;
-use crate::disk::{Change, Disk, Stat, Walk, remove_all};
+use crate::disk::{Change, Disk, remove_all};
 use crate::error::{Error, Result};
-use crate::manifest::{Kind, Manifest, OWNER_MAY_ENTER, join, name_of};
+use crate::manifest::{Kind, Manifest, join, name_of};
 
 /// Fails if the disk can't hold a new link or name, as exFAT can't. Each file system has rules of its
 /// own, so every name is tried.
@@ -37,17 +37,4 @@ pub fn check_disk_holds(
         let made = site.disk.change(&join(&folder, "link"), Change::Link("trial"));
         made.map_err(|error| unfit(link.path, error))
     })
-}
-
-/// Opens the folders of a build that their owner has shut, since nothing in them could be checked.
-pub fn let_owner_enter(disk: &mut dyn Disk, build: &Manifest) -> Result<()> {
-    let mut walk = Walk::default();
-    for folder in build.entries().filter(|entry| entry.kind.is_folder()) {
-        if let Some(Stat::Folder(mode)) = walk.stat(disk, folder)?
-            && mode & OWNER_MAY_ENTER != OWNER_MAY_ENTER
-        {
-            disk.change(folder.path, Change::SetMode(mode | OWNER_MAY_ENTER))?;
-        }
-    }
-    Ok(())
 }

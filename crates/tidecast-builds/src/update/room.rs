@@ -1,15 +1,8 @@
 //! How much room an update takes.
 
-use super::plan::{Batch, Staged};
-use super::reclaim::Reclaim;
-use super::route::Route;
-use super::schedule::{Demand, Schedule};
-use super::site::Site;
-use super::survey::Survey;
-use super::{claim::Whose, guard::is_in_work};
-use crate::disk::{Disk, Stat};
+use crate::disk::Disk;
 use crate::error::{Error, Result};
-use crate::manifest::{Entry, Manifest, PIECE};
+use crate::manifest::{Entry, PIECE};
 
 /// The unit in which file systems give out room.
 pub const DISK_BLOCK: u64 = 4096;
@@ -17,77 +10,6 @@ pub const DISK_BLOCK: u64 = 4096;
 const ALLOWANCE_SHARE: u64 = 20;
 /// It frees at least one part in this many at a time.
 const BATCH_SHARE: u64 = 64;
-/// The room that an entry or a piece takes in folders, two journals and the record.
-const BOOKKEEPING: u64 = 160;
-/// An update begins only with this much to spare, so that it still fits if it is cut short.
-const SPARE: u64 = 256 << 10;
-
-pub struct Budget {
-    pub reclaim: Reclaim,
-    demand: Demand,
-    allowance: u64,
-    /// The room that is needed besides that of the staged pieces.
-    reserve: u64,
-    free: u64,
-}
-
-impl Budget {
-    pub fn new(
-        (site, survey): (&mut Site, &Survey),
-        (route, target): (&Route, &Manifest),
-        (batches, staged): (&[Batch], &Staged),
-    ) -> Result<Self> {
-        let room = site.disk.room()?;
-        let reclaim = match room.can_punch {
-            true => Reclaim::new((site, survey), (route, target), (batches, staged))?,
-            false => Reclaim::default(),
-        };
-        let costs = Vec::from_iter(batches.iter().flat_map(|it| it.needs.costs.iter().copied()));
-        let mut gains = reclaim.gains(costs.len());
-        // An earlier run has used up some of the allowance, if it staged more than it freed.
-        let builds = route.on_the_way().iter().map(|leg| &*leg.build).chain([target]).zip(staged);
-        let made =
-            builds.flat_map(|(build, it)| build.files().map(|file| bytes_of(file, |at| it[at])));
-        let made: u64 = made.sum();
-        let growth = (made + costs.iter().sum::<u64>())
-            .saturating_sub(reclaim.holes() + gains.iter().sum::<u64>());
-        let allowance = (growth + allowance(target.size()))
-            .saturating_sub(made.saturating_sub(reclaim.holes()));
-
-        let is_staged = staged.last().expect("the target is the last");
-        let mut reserve = room_to_commit((site, survey), (target, is_staged), &reclaim)?;
-        if room.can_punch {
-            let applied = gains[1..].iter_mut().zip(batches.iter().flat_map(|it| &it.needs.places));
-            applied.for_each(|(gain, frame)| *gain += frame.end - frame.start);
-        } else {
-            // The gaps between staged pieces take room too.
-            for leg in route.on_the_way().iter().filter(|_| !batches.is_empty()) {
-                let gaps =
-                    leg.build.files().map(|it| (bytes_of(it, |at| leg.is_unchanged[at]), it));
-                reserve += gaps.filter(|it| it.0 < it.1.kind.size()).map(|it| it.0).sum::<u64>();
-            }
-        }
-        let demand = Demand { costs, gains, batch: batch(target.size()) };
-        Ok(Self { reclaim, demand, allowance, reserve, free: room.free })
-    }
-
-    /// When to free old bytes. It fails if the disk is too small even so.
-    pub fn schedule(&self, has_begun: bool) -> Result<Schedule> {
-        let reserve = self.reserve + if has_begun { 0 } else { SPARE };
-        let schedule = self.demand.schedule(self.allowance.min(self.free.saturating_sub(reserve)));
-        match (schedule.peak + reserve).saturating_sub(self.free) {
-            0 => Ok(schedule),
-            needed => Err(Error::DiskFull { needed }),
-        }
-    }
-
-    /// How many frames can be staged with the old build whole, while a download takes so many bytes.
-    pub fn frames_beside(&self, download: u64) -> usize {
-        let Schedule { frees, peak } = self.demand.schedule(self.allowance);
-        let fits = peak + self.reserve + download <= self.free;
-        frees.iter().take_while(|frees| fits && !**frees).count()
-    }
-}
 
 /// Fails if there is no room for so many bytes. The figure is then for the whole update, which adds
 /// `growth` to make a build of `size`.
@@ -112,30 +34,6 @@ pub fn bytes_of(file: Entry, counts: impl Fn(usize) -> bool) -> u64 {
     file.pieces().filter(|piece| counts(piece.number)).map(|piece| piece.len as u64).sum()
 }
 
-fn allowance(size: u64) -> u64 {
+pub fn allowance(size: u64) -> u64 {
     (size / ALLOWANCE_SHARE).max(PIECE)
-}
-
-fn room_to_commit(
-    (site, survey): (&mut Site, &Survey),
-    (target, is_staged): (&Manifest, &[bool]),
-    reclaim: &Reclaim,
-) -> Result<u64> {
-    let (mut folders, mut moved, mut copied) = (0, 0, 0);
-    let can_punch = site.disk.room()?.can_punch;
-    for entry in survey.wrong(target) {
-        folders += u64::from(entry.kind.is_folder());
-        let kept @ 1.. = bytes_of(entry, |it| survey.is_kept[it]) else { continue };
-        let (old, rest) = (survey.old(site, entry.path), entry.kind.size() - kept);
-        let is_claimed = survey.leaving.get(&old).is_some_and(|it| it.whose != Whose::Player);
-        let may_write = (is_claimed || is_in_work(&old))
-            && matches!(site.disk.stat(&old)?, Some(Stat::File(old)) if !old.is_shared);
-        match reclaim.has(&old) || can_punch && may_write && kept >= rest {
-            true => moved += kept.min(rest),
-            false => copied += bytes_of(entry, |it| survey.is_kept[it] && !is_staged[it]),
-        }
-    }
-    copied += moved.min(batch(target.size()).max(PIECE));
-    let items = (survey.standing.len() + survey.is_kept.len()) as u64;
-    Ok(copied + (folders + 16) * DISK_BLOCK + items * BOOKKEEPING)
 }

@@ -4,13 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::claim::{Whose, claim};
 use super::journal::Journal;
-use super::obstacles::let_owner_enter;
 use super::site::Site;
 use super::source::Stage;
 use super::work::{TAKEN, slot};
-use crate::disk::{Disk, Stat, Walk};
+use crate::disk::{Change, Disk, Stat, Walk};
 use crate::error::{Error, Result};
-use crate::manifest::{Entry, Kind, Manifest, join};
+use crate::manifest::{Entry, Kind, Manifest, OWNER_MAY_ENTER, join};
 
 /// Its paths are [places](super::spelling::Spelling::of).
 #[derive(Default, PartialEq)]
@@ -204,4 +203,17 @@ impl Survey {
         self.emptied.push(folder);
         Ok(())
     }
+}
+
+/// Opens the folders of a build that their owner has shut, since nothing in them could be checked.
+fn let_owner_enter(disk: &mut dyn Disk, build: &Manifest) -> Result<()> {
+    let mut walk = Walk::default();
+    for folder in build.entries().filter(|entry| entry.kind.is_folder()) {
+        if let Some(Stat::Folder(mode)) = walk.stat(disk, folder)?
+            && mode & OWNER_MAY_ENTER != OWNER_MAY_ENTER
+        {
+            disk.change(folder.path, Change::SetMode(mode | OWNER_MAY_ENTER))?;
+        }
+    }
+    Ok(())
 }

@@ -6,12 +6,13 @@
 //!   been [cleared](clear).
 //! - Bytes are freed only once every piece that is made from them is durable.
 
+use super::budget::Budget;
 use super::clearing::clear;
 use super::commit::{Commit, set_modes};
 use super::journal::Journal;
 use super::obstacles::check_disk_holds;
 use super::plan::{Batch, Staged, batches, find_staged, forecast};
-use super::room::{Budget, batch};
+use super::room::batch;
 use super::route::Route;
 use super::site::Site;
 use super::source::{Stage, read};

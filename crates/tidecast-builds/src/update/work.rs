@@ -5,13 +5,13 @@
 //! *staged* files. Each of those is named by its number in the manifest, and has new pieces at their
 //! true offsets, with holes between. Each build on the way has a folder of staged files in there.
 
-use super::journal::DRAFT;
 use crate::disk::{Change, Disk, Stat, remove_all};
 use crate::error::{Error, Result};
 use crate::index::Part;
 use crate::manifest::{BuildId, Entry, WORK, folded, join};
 
 pub const JOURNAL: &str = ".tidecast/journal";
+pub const DRAFT: &str = ".tidecast/journal.new";
 pub const TAKEN: &str = ".tidecast/taken";
 /// Whoever may start the game must be able to see the journal.
 const ANYONE_MAY_LOOK: u16 = 0o055;
