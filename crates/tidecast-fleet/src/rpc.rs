@@ -16,6 +16,11 @@ use crate::error::Error;
 /// The largest message that [`receive`] takes.
 pub const MAX_MESSAGE: usize = 4 << 20;
 
+/// How many bytes a message has.
+pub fn length<T: Serialize + ?Sized>(message: &T) -> usize {
+    codec::encode(message).len()
+}
+
 /// Sends one message.
 pub async fn send<T: Serialize + ?Sized>(
     stream: &mut SendStream,
@@ -32,6 +37,15 @@ pub async fn send<T: Serialize + ?Sized>(
 /// Receives one message of at most [`MAX_MESSAGE`] bytes.
 pub async fn receive<T: DeserializeOwned>(stream: &mut RecvStream) -> Result<T, Error> {
     receive_within(stream, MAX_MESSAGE).await
+}
+
+/// The same however long it takes, unless no byte comes for `stall`.
+pub async fn receive_steadily<T: DeserializeOwned>(
+    stream: &mut RecvStream,
+    stall: Duration,
+) -> Result<T, Error> {
+    let length = timeout(stall, receive_length(stream, MAX_MESSAGE)).await;
+    receive_body(stream, length.map_err(|elapsed| Error::Stream(elapsed.into()))??, stall).await
 }
 
 /// Receives one message of at most `limit` bytes.

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow::{Break, Continue};
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt, TryFutureExt};
 use quinn::{RecvStream, SendStream};
 use serde::de::DeserializeOwned;
 use tidecast_archive::MAX_OBJECT;
@@ -16,6 +17,7 @@ use tidecast_fleet::{
 };
 use tidecast_trust::FleetDir;
 use tidecast_wire::ids::EdgeId;
+use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::protocol::{Answer, Done, Failure, Request};
@@ -31,6 +33,10 @@ const OUTAGE_WAIT: Duration = Duration::from_secs(90);
 pub(super) const RETRY: Duration = Duration::from_millis(200);
 /// How long an answer that has begun may bring no byte.
 const STALL: Duration = Duration::from_secs(10);
+/// A request over this size gets the time that the line needs, and goes to one edge at a time.
+const LONG_REQUEST: usize = 8 << 10;
+/// The next edge gets it once the last has been silent for this long, or has had all of it for as long.
+const STAGGER: Duration = Duration::from_secs(2);
 /// The largest answer, which is a page of the history with its largest entry.
 const MAX_ANSWER: usize = MAX_OBJECT + (1 << 20);
 
@@ -56,21 +62,56 @@ impl Link {
         Ok((send, receive))
     }
 
-    /// The answer must begin within `wait`. A long one then has as much time as the line needs.
+    /// The answer must begin within `wait` of the request. A long one then has as much time as the line needs.
     pub async fn ask<T: DeserializeOwned>(&self, request: &Request, wait: Duration) -> Answer<T> {
-        let begin = async {
-            let (_, mut stream) = self.start(request).await?;
-            let length = rpc::receive_length(&mut stream, MAX_ANSWER).await.map_err(failure)?;
-            Ok((length, stream))
-        };
+        self.ask_and_notify(request, wait, &Notify::new()).await
+    }
+
+    /// Asks while no other edge is being sent a copy, since copies that share a slow line would all be late.
+    async fn ask_in_turn<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        line: &Mutex<()>,
+    ) -> Answer<T> {
+        let Done {} = self.ask(&Request::Ready {}, FLEET_WAIT).await?;
+        let (turn, delivered) = (line.lock().await, Notify::new());
+        let mut answer = pin!(self.ask_and_notify(request, FLEET_WAIT, &delivered));
+        tokio::select! {
+            answer = &mut answer => return answer,
+            () = self.0.silence(STAGGER) => {}
+            () = delivered.notified().then(|()| sleep(STAGGER)) => {}
+        }
+        drop(turn);
+        answer.await
+    }
+
+    async fn ask_and_notify<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        wait: Duration,
+        delivered: &Notify,
+    ) -> Answer<T> {
         let answer = async {
-            let (length, mut stream) = within(wait, begin).await?;
+            let (mut send, mut stream) = within(wait, self.start(request)).await?;
+            if is_long(request) && send.finish().is_ok() {
+                tokio::select! {
+                    _ = send.stopped() => delivered.notify_one(),
+                    () = self.0.silence(STALL) => return Err(silent("it stopped taking the request")),
+                }
+            }
+            drop(send);
+            let length = rpc::receive_length(&mut stream, MAX_ANSWER).map_err(failure);
+            let length = within(wait, length).await?;
             rpc::receive_body::<Answer<T>>(&mut stream, length, STALL).await.map_err(failure)?
         };
         answer.await.map_err(|failure| {
             self.0.why_shut_out().map_or(failure, |why| Failure::Refused(why.to_string()))
         })
     }
+}
+
+fn is_long(request: &Request) -> bool {
+    rpc::length(request) > LONG_REQUEST
 }
 
 pub(super) async fn answer<T: DeserializeOwned>(stream: &mut RecvStream) -> Answer<T> {
@@ -195,10 +236,16 @@ pub(super) async fn ask_all<T: DeserializeOwned>(
     except: &[EdgeId],
     request: &Request,
 ) -> Result<T, Error> {
+    let line = &is_long(request).then(Mutex::default);
     let ask = |edge, pause| async move {
         sleep(pause).await;
-        let answer =
-            async { Link::connect_patiently(fleet, edge).await?.ask(request, FLEET_WAIT).await };
+        let answer = async {
+            let link = Link::connect_patiently(fleet, edge).await?;
+            match line {
+                Some(line) => link.ask_in_turn(request, line).await,
+                None => link.ask(request, FLEET_WAIT).await,
+            }
+        };
         (edge, answer.await)
     };
     let edges = fleet.edges().iter().filter(|edge| !except.contains(&edge.id));

@@ -31,6 +31,14 @@ impl AdminConnection {
         open_stream(&self.0, service).await
     }
 
+    /// Resolves once nothing has come from the edge for between `span` and twice that.
+    pub async fn silence(&self, span: Duration) {
+        let mut heard = None;
+        while heard.replace(self.0.stats().udp_rx.datagrams) != heard {
+            sleep(span).await;
+        }
+    }
+
     /// The edge's reason, if it has closed the connection because of the operator's certificate.
     pub fn why_shut_out(&self) -> Option<Error> {
         why_shut_out(&self.0)

@@ -39,7 +39,7 @@ mod token_keys;
 
 /// Streams served at once. More are closed unanswered, and their askers try another edge.
 const MAX_STREAMS: usize = 1024;
-/// How long an open stream may take to state its call.
+/// How long an open stream may bring no byte of its call.
 const REQUEST_WAIT: Duration = Duration::from_secs(10);
 /// So many of the longest identities fit one answer.
 const REVOCATIONS_PAGE: usize = 100_000;
@@ -111,9 +111,9 @@ impl Server {
     ) {
         match (caller.role(), service) {
             (Some(Role::Admin | Role::Studio), Service::Admin) => {
-                match timeout(REQUEST_WAIT, rpc::receive(&mut receive)).await {
-                    Ok(Ok(request)) => self.answer(request, &caller, &mut send, &mut receive).await,
-                    Ok(Err(tidecast_fleet::Error::Malformed(cause))) => {
+                match rpc::receive_steadily(&mut receive, REQUEST_WAIT).await {
+                    Ok(request) => self.answer(request, &caller, &mut send, &mut receive).await,
+                    Err(tidecast_fleet::Error::Malformed(cause)) => {
                         let cause = format!(
                             "it runs Tidecast {VERSION}, which does not know this call: {cause}"
                         );
