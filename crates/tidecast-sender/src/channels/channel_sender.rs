@@ -13,6 +13,7 @@ use super::candidates::Candidate;
 use super::election::{Change, Review};
 use super::fitness::{Fitness, Standing};
 use super::heartbeat::{self, Item};
+use super::lacking;
 use super::peers::{Peer, Peers, SILENCE};
 use super::reach::{OwnReach, Reach};
 use super::regions::Miss;
@@ -35,8 +36,6 @@ const REFRESH: Duration = Duration::from_millis(500);
 /// An edge that is cut off and has no next key lets its members go this long before the switch,
 /// so that they can get one elsewhere.
 const LAST_CALL: Duration = Duration::from_secs(3);
-/// Titles that a heartbeat can name as lacking. An edge that lacks more is not ready.
-const MAX_LACKING: usize = 64;
 
 /// Decides which channels this edge sends, and keeps the session tables' fleet view current.
 pub struct ChannelSender {
@@ -155,6 +154,7 @@ impl ChannelSender {
                     Peer { heard: now, hears_me, ready, standing, lacks, vouches, connections },
                 );
             }
+            Item::AlsoLacks { page, bits } => self.peers.also_lacking.hear(now, from, page, bits),
             Item::Link(item) => self.links.hear(now, from, &item),
             Item::Relay(item) => self.shared.stats.relays.hear(now, from, item),
             Item::Reach { source, reach } => {
@@ -219,14 +219,12 @@ impl ChannelSender {
         }
         let mut demand_items = Vec::new();
         self.gather_demand(now, beat, &mut demand_items);
-        let lacks = self.title_states.iter().filter(|(_, title_state)| !title_state.is_sendable());
-        let lacks: Vec<u32> = lacks.map(|(title, _)| title.number()).take(MAX_LACKING).collect();
         let can_send = moment.lease().is_some()
             && moment.catalogue.edges.contains_key(&self.me)
             && !self.draining
             && !self.peers.is_left_out()
             && (frozen || !self.transmitters.is_any_hung(now));
-        let ready = can_send && self.peers.is_in_touch() && lacks.len() < MAX_LACKING;
+        let ready = can_send && self.peers.is_in_touch();
 
         let mut items = Vec::new();
         let moved = self.review_titles(moment, (can_send, ready), beat, &mut items);
@@ -236,6 +234,11 @@ impl ChannelSender {
             let Standing { impaired, missed_percent, unheard } = self.fitness.standing();
             let (hears, vouches) = (self.peers.hears(), self.peers.vouches(now));
             let connections = self.shared.stats.connections.get();
+            let unsendable = self.title_states.iter().filter(|(_, it)| !it.is_sendable());
+            let mut unsendable = Vec::from_iter(unsendable.map(|(title, _)| title.number()));
+            unsendable.sort_unstable();
+            let (lacks, pages) = lacking::tell(&unsendable);
+            items.extend(pages);
             items.push(Item::Edge {
                 ready,
                 hears,
@@ -369,6 +372,8 @@ impl ChannelSender {
         let cut_off = self.peers.is_cut_off(moment.now);
         let keys_end = moment.catalogue.epochs.last().map(|epoch| epoch.end).unwrap_or_default();
         let keys_run_out = moment.fleet_now.is_none_or(|now| now + LAST_CALL >= keys_end);
+        let state = |number| self.title_states.get(self.numbered.get(&number)?);
+        let can_send = |number| state(number).is_some_and(TitleState::is_sendable);
         let own_load = (self.me, self.shared.stats.connections.get());
         self.shared.publish(FleetView {
             in_touch: !cut_off && self.has_ranked,
@@ -380,7 +385,7 @@ impl ChannelSender {
             loads: EdgeLoads {
                 limit: self.shared.limits.members.min(self.shared.limits.connections),
                 me: Some(self.me),
-                connections: self.peers.loads().chain([own_load]).collect(),
+                connections: self.peers.loads(can_send).chain([own_load]).collect(),
             },
             sources: self
                 .title_states

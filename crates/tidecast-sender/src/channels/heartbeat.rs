@@ -32,7 +32,7 @@ pub enum Item {
         /// The edges that it hears.
         #[n(1)]
         hears: Vec<EdgeId>,
-        /// Titles that it can't send, as it has not precoded the object.
+        /// The newest titles that it can't send, as it has not precoded the object.
         #[n(2)]
         lacks: Vec<u32>,
         /// How many consoles it has.
@@ -144,6 +144,16 @@ pub enum Item {
         #[n(1)]
         downloads: Vec<DownloadId>,
     },
+    /// More titles that it can't send.
+    #[n(14)]
+    AlsoLacks {
+        /// Which 4,096 numbers these are.
+        #[n(0)]
+        page: u32,
+        /// A bit for each, the lowest first.
+        #[cbor(n(1), with = "minicbor::bytes")]
+        bits: Vec<u8>,
+    },
 }
 
 impl Item {
@@ -154,6 +164,7 @@ impl Item {
             | Self::Sending { title, channel, .. }
             | Self::Abandoned { title, channel } => Some((title, channel)),
             Self::Edge { .. }
+            | Self::AlsoLacks { .. }
             | Self::Link(_)
             | Self::Relay(_)
             | Self::Reach { .. }

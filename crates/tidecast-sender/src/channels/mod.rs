@@ -14,6 +14,7 @@ mod election;
 mod emitter;
 mod fitness;
 pub mod heartbeat;
+mod lacking;
 mod output;
 mod peers;
 pub(crate) mod reach;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::fitness::Standing;
+use super::lacking::Pages;
 use crate::base::moment::Moment;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::ids::EdgeId;
@@ -26,6 +27,7 @@ pub(super) struct Peers {
     heard: BTreeMap<EdgeId, Peer>,
     /// The same for voters that serve no console.
     witnesses: BTreeMap<EdgeId, Peer>,
+    pub also_lacking: Pages,
     /// When each edge was last heard, if it heard this one too.
     last_mutual: BTreeMap<EdgeId, Option<Time>>,
     /// Edges that this one does not hear, but that most of its peers or a witness hear and find ready.
@@ -57,6 +59,7 @@ impl Peers {
             me,
             heard: BTreeMap::new(),
             witnesses: BTreeMap::new(),
+            also_lacking: Pages::default(),
             last_mutual: BTreeMap::new(),
             vouched: Vec::new(),
             in_touch: false,
@@ -87,6 +90,7 @@ impl Peers {
         self.witnesses.extend(self.heard.extract_if(.., |edge, _| !edges.contains_key(edge)));
         self.witnesses.retain(|edge, peer| now - peer.heard < SILENCE && voters.contains(edge));
         self.heard.retain(|_, peer| now - peer.heard < SILENCE);
+        self.also_lacking.forget_old(now);
         let is_majority = |window| {
             let heard = |edge| self.last_mutual.get(edge).copied().flatten();
             let all = voters.iter().chain(edges.keys().filter(|_| voters.is_empty()));
@@ -159,14 +163,19 @@ impl Peers {
     /// The standing of another edge, if it could take on a title's channels.
     pub fn standing(&self, edge: EdgeId, title: u32) -> Option<Standing> {
         match self.heard.get(&edge) {
-            Some(peer) => (peer.ready && !peer.lacks.contains(&title)).then_some(peer.standing),
+            Some(peer) => {
+                let lacks = peer.lacks.contains(&title) || self.also_lacking.lacks(edge, title);
+                (peer.ready && !lacks).then_some(peer.standing)
+            }
             None => self.is_vouched_for(edge).then(Standing::default),
         }
     }
 
-    /// How many consoles each other edge has, of those that are fit to take any console.
-    pub fn loads(&self) -> impl Iterator<Item = (EdgeId, u64)> {
-        let fit = |peer: &Peer| peer.ready && !peer.standing.impaired && peer.lacks.is_empty();
+    /// How many consoles each other edge has, of those that are fit to take any console that this one could.
+    pub fn loads(&self, can_send: impl Fn(u32) -> bool) -> impl Iterator<Item = (EdgeId, u64)> {
+        let fit = move |peer: &Peer| {
+            peer.ready && !peer.standing.impaired && !peer.lacks.iter().any(|it| can_send(*it))
+        };
         let fit = self.heard.iter().filter(move |(_, peer)| fit(peer));
         fit.map(|(edge, peer)| (*edge, peer.connections))
     }

@@ -99,6 +99,7 @@ impl TitleState {
                 self.has_new_claim |= election.note_claim(claim);
             }
             Item::Edge { .. }
+            | Item::AlsoLacks { .. }
             | Item::Link(_)
             | Item::Relay(_)
             | Item::Reach { .. }

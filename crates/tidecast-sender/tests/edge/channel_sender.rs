@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidecast_sender::heartbeat::{self, Item};
+use tidecast_wire::catalogue::Title;
 use tidecast_wire::ids::EdgeId;
 
 use crate::{Edge, room_for};
@@ -150,4 +151,17 @@ fn an_edge_never_sends_a_title_whose_packets_its_build_would_make_otherwise() {
     let mut edge = Edge::numbered(0, 3, 30, room_for(1));
     Arc::make_mut(edge.catalogue.titles.values_mut().next().unwrap()).reference[0] ^= 1;
     assert_eq!(run_beside_peer(&mut edge, 400, 3, &[0]), [0; 0]);
+}
+
+#[test]
+fn titles_that_no_edge_can_send_cost_the_others_nothing() {
+    let mut edge = Edge::new(3, room_for(1));
+    let sound = edge.catalogue.titles.values().next().unwrap().clone();
+    for number in 1..=70 {
+        let mut lost = Title { number, ..Title::clone(&sound) };
+        lost.reference[0] ^= 1;
+        edge.catalogue.titles.insert(format!("z{number}").parse().unwrap(), lost.into());
+    }
+    run_beside_peer(&mut edge, 800, 0, &[0]);
+    assert_eq!(run_beside_peer(&mut edge, 100, 3, &[0]), [0, 1, 2]);
 }
