@@ -1,7 +1,7 @@
 //! What a download asks for with its key pass, and what it does with the answer.
 
 use tidecast_wire::key_pass::Ask;
-use tidecast_wire::message::{MAX_NOTICE_LEN, ToConsole};
+use tidecast_wire::message::{MAX_NOTICE_LEN, Message, Notice, ToConsole};
 use tidecast_wire::time::Time;
 
 use super::DownloadState;
@@ -31,6 +31,9 @@ impl DownloadState {
         let Some(transfer) = &mut self.transfer else { return };
         let announced = &mut None;
         while let Ok(Some(message)) = ToConsole::decode(&mut messages, MAX_NOTICE_LEN) {
+            if let Message::Own(Notice::Refused { reason, retry_after, .. }) = message {
+                return self.refused(now, reason, retry_after);
+            }
             if let Err(fault) = dispatch(now, message, transfer, announced, &mut self.outbox) {
                 return tracing::debug!(%fault, "an edge answered a key pass wrongly");
             }

@@ -86,6 +86,8 @@ pub const SWEPT_AT_ONCE: usize = 256;
 /// It looks at more if it would otherwise take longer than this to go round. A member whose reports
 /// are shed gets its keys only then, and needs one for every epoch.
 pub const SLOWEST_SWEEP: Duration = millis(8000);
+/// A shard that has had no turn for this long may not get its next in time, so it sends keys ahead.
+pub const LONG_ABSENCE: Duration = millis(3000);
 /// A shard gives this many turns of unicast, or offers to consoles that have waited, before it reads
 /// its socket again.
 pub const TURNS_AT_ONCE: usize = 128;

@@ -42,6 +42,8 @@ pub(super) struct LinkState {
     own: LinkUsage,
     others: BTreeMap<EdgeId, (Time, LinkUsage)>,
     total: LinkUsage,
+    /// How many edges may have consoles below a link that is new, and when all will have said so.
+    presumed_edges: Option<(f64, Time)>,
     /// By title number, for this edge's consoles or any other's.
     titles: BTreeMap<CostKey, LinkTitle>,
     multicast_bps: u64,
@@ -87,6 +89,21 @@ impl LinkState {
             room: Room::new(supply.rate_bps, lower_effort),
             ..Self::default()
         }
+    }
+
+    /// Starts from what was known of the same link in the last map. Its own consoles are counted anew.
+    pub fn take_over(&mut self, now: Time, old: &Self) {
+        (self.others, self.told_bps) = (old.others.clone(), old.told_bps);
+        self.presumed_edges = old.presumed_edges;
+        for title in old.titles.values() {
+            self.title(&title.cost).others = title.others.clone();
+        }
+        let estimate = old.room.told(now).filter(|_| old.supply.rate_bps == self.supply.rate_bps);
+        estimate.into_iter().for_each(|estimate| self.room.hear(now, estimate));
+    }
+
+    pub fn presume_edges(&mut self, now: Time, edges: f64) {
+        self.presumed_edges = Some((edges, now + 2 * IDLE_REVIEW));
     }
 
     pub fn hear_link(
@@ -219,6 +236,7 @@ impl LinkState {
             return None;
         }
         self.reviewed = (now, self.own.consoles);
+        self.presumed_edges.take_if(|(_, until)| now >= *until);
         if may_forget {
             self.forget(now);
         }
@@ -329,8 +347,9 @@ impl LinkState {
     }
 
     /// The edges that have consoles below it, and this one.
-    fn edges(&self) -> f64 {
-        (1 + self.others.values().filter(|(_, usage)| usage.consoles > 0).count()) as f64
+    pub fn edges(&self) -> f64 {
+        let heard = 1 + self.others.values().filter(|(_, usage)| usage.consoles > 0).count();
+        self.presumed_edges.map_or(0.0, |(edges, _)| edges).max(heard as f64)
     }
 
     fn title(&mut self, cost: &Arc<TitleCost>) -> &mut LinkTitle {

@@ -20,7 +20,7 @@ use crate::base::tally::Tally;
 const LINGERING: Duration = Duration::from_millis(2600);
 
 pub(super) struct LinkTitle {
-    cost: Arc<TitleCost>,
+    pub cost: Arc<TitleCost>,
     /// This edge's consoles, by the layers that they want and by those that they may be on.
     wanted: Tally,
     flowing: [Tally; MAX_CHANNELS],

@@ -102,7 +102,7 @@ impl LinkReview {
         Moment { now, catalogue, .. }: Moment<'_>,
         in_touch: bool,
     ) -> Vec<LinkItem> {
-        self.follow(catalogue);
+        self.follow(now, catalogue);
         let Self { table, me, next, .. } = self;
         let (map, end) = (table.map.digest(), table.map.indices().end);
         let (mut items, mut told) = (Vec::new(), 0);
@@ -144,10 +144,10 @@ impl LinkReview {
         items
     }
 
-    fn follow(&mut self, catalogue: &Catalogue) {
+    fn follow(&mut self, now: Time, catalogue: &Catalogue) {
         let current = self.table.map.digest();
         if let Some(map) = catalogue.network.as_ref().filter(|map| map.digest() != current) {
-            self.table = Arc::new(LinkTable::new(map.clone()));
+            self.table = Arc::new(self.table.succeeded_by(now, map.clone()));
         }
         let titles = catalogue.titles.values();
         let is_known =

@@ -76,6 +76,21 @@ impl LinkTable {
         }
     }
 
+    /// The table for a new map. Without what this one has heard, each edge would take every link for its own.
+    pub fn succeeded_by(&self, now: Time, map: Arc<NetworkMap>) -> Self {
+        let by_name =
+            BTreeMap::from_iter(self.map.indices().map(|it| (&self.map.link(it).name, it)));
+        let most_edges = self.map.indices().map(|it| self.state(it).edges()).fold(1.0, f64::max);
+        let table = Self::new(map);
+        for index in table.map.indices() {
+            match by_name.get(&table.map.link(index).name) {
+                Some(old) => table.state(index).take_over(now, &self.state(*old)),
+                None => table.state(index).presume_edges(now, most_edges),
+            }
+        }
+        table
+    }
+
     /// Every link that has had consoles on this edge, worst first.
     pub fn statuses(&self, outcomes: &Outcomes, census: &Census) -> Vec<LinkStatus> {
         let crowds = self.map.indices().zip(census.links(&self.map));

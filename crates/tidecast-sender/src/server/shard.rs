@@ -10,7 +10,7 @@ use tidecast_quic::{
     Arrival, Availability, ConnectionEvent, Endpoint, Incoming, PROBE, Transmit, is_from_newcomer,
 };
 use tidecast_wire::key_pass::{self, KeyRequest};
-use tidecast_wire::message::{Message, Request};
+use tidecast_wire::message::{Message, Notice, Request, ToConsole};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -201,7 +201,7 @@ impl<S: Service> Server<S> {
         }
         for (from, datagram) in std::mem::take(&mut self.passes) {
             match self.answer_pass(moment, (from, &datagram), host) {
-                Some(()) => self.shared.stats.keys_by_pass.add(1),
+                Some(has_key) => self.shared.stats.keys_by_pass.add(has_key.into()),
                 // A console that is looking for an edge shows its pass in place of a probe.
                 None => self.route(moment.now, (from, PROBE), true, host),
             }
@@ -315,23 +315,30 @@ impl<S: Service> Server<S> {
         }
     }
 
+    /// Returns whether the answer had a key, if there was one.
     fn answer_pass(
         &mut self,
         moment: Moment<'_>,
         (from, datagram): (SocketAddr, &[u8]),
         host: &mut dyn Host,
-    ) -> Option<()> {
+    ) -> Option<bool> {
         let request = KeyRequest::open(datagram, moment.catalogue)?;
         let Self { connections: table, sessions, control_bytes, .. } = self;
-        let messages = sessions.answer_pass(
+        let answer = sessions.answer_pass(
             moment,
             (from.ip(), &request),
             &Hosted { table, host, control_bytes },
         )?;
+        let has_key = answer.is_ok();
+        let messages = answer.unwrap_or_else(|reason| {
+            let (retry_after, edges, mut message) = Default::default();
+            ToConsole::Own(Notice::Refused { reason, retry_after, edges }).encode(&mut message);
+            message
+        });
         self.endpoint.send_bare(from, request.reply.seal(&messages)?);
         host.observe_answer(from, &messages);
         *control_bytes += messages.len();
-        Some(())
+        Some(has_key)
     }
 
     /// Answers every console, since one that is ignored waits in silence. Returns false if its

@@ -27,6 +27,9 @@ use crate::links::Class;
 /// A turn's bytes: what fills two packets, and what fills one batched send.
 const TURN_BYTES: RangeInclusive<usize> = 2560..=57_344;
 
+/// The unicast of a console whose join was refused for want of CPU. More would keep its shard short.
+const RATIONED_BPS: u64 = 1_000_000;
+
 pub(super) struct Fetches {
     layout: Layout,
     /// The next span of the hash list to send, and the read of that list once it has begun.
@@ -45,6 +48,8 @@ pub(super) struct Fetches {
     allowed_bps: u64,
     slowest_line_bps: u64,
     hash_cap_bps: u64,
+    /// Whether it is kept to [`RATIONED_BPS`].
+    pub is_rationed: bool,
     /// The rate of the layers that it is on.
     pub channel_bps: u64,
     /// Bytes sent on this connection, and in about the last [`READ_AHEAD`], as of when.
@@ -98,6 +103,7 @@ impl Fetches {
             allowed_bps,
             slowest_line_bps,
             hash_cap_bps: u64::MAX,
+            is_rationed: false,
             channel_bps,
             sent,
             recent,
@@ -143,6 +149,7 @@ impl Fetches {
             }
             Some(_) => self.allowed_bps.max(self.slowest_line_bps).min(self.hash_cap_bps),
         };
+        let rate_bps = if self.is_rationed { rate_bps.min(RATIONED_BPS) } else { rate_bps };
         let block = self.layout.proven_len(0);
         let trickle_bps = rate_bps.min(wire_bits(block) / MOST_COPIES.1.as_secs());
         match self.sent as f64 / (block as f64 * f64::from(self.layout.blocks() + 1)) {

@@ -68,6 +68,10 @@ impl Grants {
         self.held().next().is_some()
     }
 
+    pub fn has_ever_joined(&self) -> bool {
+        !self.channels.is_empty()
+    }
+
     pub fn prefetch(&self) {
         prefetch(&self.channels[..]);
     }

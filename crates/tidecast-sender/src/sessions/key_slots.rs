@@ -9,7 +9,7 @@ use tidecast_wire::catalogue::KEY_LEAD;
 use super::connections::SessionId;
 use super::grants::current_and_coming;
 use crate::base::moment::Moment;
-use crate::base::tuning::KEY_SPREAD;
+use crate::base::tuning::{KEY_SPREAD, LONG_ABSENCE};
 
 const SLOTS: usize = 1 << 10;
 /// Keys that were committed late go out this many times as fast, which makes up for 4 s by the last slot.
@@ -38,7 +38,10 @@ impl KeySlots {
             return Vec::new();
         };
         let slots_in = |span: Duration| span.div_duration_f64(KEY_SPREAD).min(1.0) * SLOTS as f64;
-        let due = epoch.sequence * SLOTS as u64 + slots_in(KEY_LEAD - (epoch.start - now)) as u64;
+        // A shard that has been away for seconds may be again, so it serves the slots of that time too.
+        let ahead = if elapsed > LONG_ABSENCE { elapsed } else { Duration::ZERO };
+        let due =
+            epoch.sequence * SLOTS as u64 + slots_in(KEY_LEAD + ahead - (epoch.start - now)) as u64;
         let first = self.served.clamp(due.saturating_sub(SLOTS as u64), due);
         self.served = due.min(first + (CATCH_UP * slots_in(elapsed)).ceil() as u64);
         let ids = |slot| (mirrored(slot as usize)..sessions).step_by(SLOTS);

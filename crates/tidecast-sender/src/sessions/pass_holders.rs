@@ -1,56 +1,119 @@
-//! What a shard keeps for the holders of key passes: their channels' layers, and a limit on answers.
+//! What a shard keeps for the holders of key passes: their layers on each link, and a limit on answers.
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use tidecast_wire::catalogue::{LayerIndex, Title};
-use tidecast_wire::ids::ChannelIndex;
+use tidecast_wire::catalogue::{LayerIndex, Stack, Title};
+use tidecast_wire::ids::{ChannelIndex, Name};
 use tidecast_wire::pacer::Pacer;
 use tidecast_wire::time::Time;
 use tidecast_wire::title_id::TitleId;
 
-use crate::base::tuning::{PASS_COST, PASS_PACERS};
+use crate::base::tuning::{PASS_COST, PASS_PACERS, SWEEP};
 use crate::channels::shared::SharedState;
+use crate::links::{Attachment, Claim, LinkTable, Needs};
 
 /// It does not grow with their number.
 pub(super) struct PassHolders {
-    /// Until when some holder may use so many layers of a channel.
-    wanted: BTreeMap<(TitleId, ChannelIndex, LayerIndex), (Arc<Title>, Time)>,
+    /// By title, channel, layers and link, and whether they are on the added IPv6 stack.
+    groups: BTreeMap<(TitleId, ChannelIndex, LayerIndex, Name, bool), Group>,
+    next_review: Time,
     pacers: Vec<Pacer>,
     /// Makes passes that share a pacer here unlikely to share one at another edge.
     salt: u64,
 }
 
-impl PassHolders {
-    pub fn new(seed: u64) -> Self {
-        Self { wanted: BTreeMap::new(), pacers: Vec::new(), salt: seed }
-    }
+/// What a holder has asked for.
+pub(super) struct Wish {
+    pub title: Arc<Title>,
+    pub channel: ChannelIndex,
+    pub layers: LayerIndex,
+    pub from: (IpAddr, Stack),
+}
 
-    /// Stops counting holders whose keys have run out.
-    pub fn expire(&mut self, now: Time, shared: &SharedState) {
-        for ((_, channel, layers), (title, _)) in self.wanted.extract_if(.., |_, it| it.1 <= now) {
-            let mut demand = shared.demand();
-            demand.move_member((&title, channel), Some(layers), None);
-            demand.title(&title).receivers -= 1;
+/// Holders below one link that wish for the same. They count as one member, until their keys have run out.
+struct Group {
+    wish: Wish,
+    attachment: Attachment,
+    /// How many layers are kept up for them.
+    layers: Option<LayerIndex>,
+    until: Time,
+}
+
+impl Wish {
+    fn needs(&self, links: &LinkTable) -> Needs {
+        let lines = links.lines(links.map.link_of(self.from.0));
+        Needs {
+            layers: self.layers,
+            channels: std::array::from_fn(|at| at == usize::from(self.channel)),
+            line_bps: links.map.description().fastest_line_bps,
+            claim: Claim::new(None, &self.title.layout, (0, false), lines),
+            ..Needs::default()
         }
     }
 
-    /// Has the channel's sender keep layers up, as it would for one member.
+    fn attach(&self, now: Time, links: &Arc<LinkTable>) -> Attachment {
+        Attachment::new(now, links.clone(), self.from, &self.title, self.needs(links))
+    }
+}
+
+impl Group {
+    fn follow_links(&mut self, now: Time, links: &Arc<LinkTable>, shared: &SharedState) {
+        match Arc::ptr_eq(links, self.attachment.table()) {
+            true => self.attachment.update(now, self.wish.needs(links)),
+            false => self.attachment = self.wish.attach(now, links),
+        }
+        let open = self.attachment.opening()[usize::from(self.wish.channel)];
+        self.set_layers(Some(self.wish.layers.min(open)), shared);
+    }
+
+    fn set_layers(&mut self, layers: Option<LayerIndex>, shared: &SharedState) {
+        let before = std::mem::replace(&mut self.layers, layers);
+        if before != layers {
+            shared.demand().move_member((&self.wish.title, self.wish.channel), before, layers);
+        }
+    }
+}
+
+impl PassHolders {
+    pub fn new(seed: u64) -> Self {
+        let (groups, next_review, pacers) = Default::default();
+        Self { groups, next_review, pacers, salt: seed }
+    }
+
+    /// Stops counting holders whose keys have run out, and keeps the others to what their links allow.
+    pub fn review(&mut self, now: Time, links: &Arc<LinkTable>, shared: &SharedState) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + SWEEP;
+        for (_, mut group) in self.groups.extract_if(.., |_, it| it.until <= now) {
+            group.set_layers(None, shared);
+            shared.demand().title(&group.wish.title).receivers -= 1;
+        }
+        self.groups.values_mut().for_each(|group| group.follow_links(now, links, shared));
+    }
+
+    /// Has the channel's sender keep layers up, as it would for one member. Returns that member's place on its links.
     pub fn want(
         &mut self,
-        (title, channel, layers): (&Arc<Title>, ChannelIndex, LayerIndex),
-        until: Time,
+        wish: Wish,
+        (now, until): (Time, Time),
+        links: &Arc<LinkTable>,
         shared: &SharedState,
-    ) {
-        let (_, end) = self.wanted.entry((title.id(), channel, layers)).or_insert_with(|| {
-            let mut demand = shared.demand();
-            demand.title(title).receivers += 1;
-            demand.move_member((title, channel), None, Some(layers));
-            (title.clone(), until)
+    ) -> &Attachment {
+        let link = links.map.link(links.map.link_of(wish.from.0)).name.clone();
+        let key =
+            (wish.title.id(), wish.channel, wish.layers, link, wish.from.1 == Stack::AddedIpv6);
+        let group = self.groups.entry(key).or_insert_with(|| {
+            shared.demand().title(&wish.title).receivers += 1;
+            Group { attachment: wish.attach(now, links), wish, layers: None, until }
         });
-        *end = until.max(*end);
+        group.until = until.max(group.until);
+        group.follow_links(now, links, shared);
+        &group.attachment
     }
 
     /// Each home has its own allowance, or an onlooker's copies could use up the holder's.

@@ -36,7 +36,7 @@ pub trait Service {
         _: Moment<'_>,
         _: (IpAddr, &KeyRequest),
         _: &dyn Connections,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Result<Vec<u8>, Refusal>> {
         None
     }
     fn connect(&mut self, now: Time, session_id: SessionId);
@@ -102,7 +102,7 @@ impl Service for SessionTable {
         moment: Moment<'_>,
         request: (IpAddr, &KeyRequest),
         connections: &dyn Connections,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Result<Vec<u8>, Refusal>> {
         self.answer_pass(moment, request, connections)
     }
 

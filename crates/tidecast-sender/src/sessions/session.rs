@@ -28,6 +28,7 @@ use super::lull::Lull;
 use super::progress::Progress;
 use super::relay_session::NearRelays;
 use super::silence::Contact;
+use super::strain::Strain;
 use super::turn::Turn;
 use crate::base::moment::Moment;
 use crate::base::places::Place;
@@ -76,6 +77,7 @@ pub(super) struct Context<'a> {
     pub moment: Moment<'a>,
     pub shared: &'a SharedState,
     pub fleet_view: &'a FleetView,
+    pub strain: Strain,
 }
 
 /// Tells a console that has waited too long when to ask again. A starved crowd asks ever less.
@@ -95,7 +97,7 @@ impl Session {
         context: Context<'_>,
         tell: Tell<'_>,
     ) -> Self {
-        let Context { moment, shared, fleet_view } = context;
+        let Context { moment, shared, fleet_view, .. } = context;
         let (title, links, now) = (keyring.title(), fleet_view.links.clone(), moment.now);
         shared.demand().title(title).receivers += 1;
         if !identity.is_relay() {
@@ -191,14 +193,15 @@ impl Session {
     }
 
     /// Sends the keys and sources that are due unasked. `turn` is its place among all, from 0 to 1.
-    /// A shard that `is_swamped` sends keys early with a hold, since its next look may come late.
-    pub fn review(&mut self, turn: f32, is_swamped: bool, context: Context<'_>, tell: Tell<'_>) {
-        let Context { moment, shared, fleet_view } = context;
+    /// A shard that is swamped sends keys early with a hold, since its next look may come late.
+    pub fn review(&mut self, turn: f32, context: Context<'_>, tell: Tell<'_>) {
+        let Context { moment, shared, fleet_view, strain } = context;
+        self.fetches.is_rationed &= strain != Strain::None;
         self.grants.count_lateness(moment, shared);
         let is_in_touch = self.progress.is_fresh(moment.now) && !self.contact.is_link_jammed;
         let (latest, earliest) =
             if is_in_touch { LEAST_KEY_LEAD } else { UNASKED_KEY_LEAD }.into_inner();
-        let has_hold = is_swamped && self.contact.is_held_from(moment.now);
+        let has_hold = strain == Strain::Swamped && self.contact.is_held_from(moment.now);
         let lead = match self.key_slot() {
             _ if has_hold => KEY_LEAD,
             Some(_) => KEY_LEAD - KEY_SPREAD,

@@ -201,7 +201,12 @@ impl SessionTable {
             self.note_flood(moment.now, session_id);
         }
         self.swamped_turn = self.swamped_turn - SWAMPED_TURN / MESSAGES_A_TURN;
-        let context = Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
+        let context = Context {
+            moment,
+            shared: &self.shared,
+            fleet_view: &self.fleet_view,
+            strain: self.strain,
+        };
         let outcome = match (self.entries.get_mut(session_id).and_then(Option::as_mut), message) {
             (None | Some(Entry::Unadmitted { refused: true, .. }), _) => return,
             (
@@ -346,7 +351,7 @@ impl SessionTable {
         if moment.now >= self.last_sweep + tick {
             self.fleet_view = self.shared.fleet_view();
             self.shared.port.review(moment.now, self.shared.stats.multicast_bytes.get());
-            self.passes.expire(moment.now, &self.shared);
+            self.passes.review(moment.now, &self.fleet_view.links, &self.shared);
             self.sweep_sources(moment.now - self.last_sweep, connections);
             self.hand_out_keys(moment, connections);
             self.plan_sweep(moment, connections.time_of_day());
@@ -461,7 +466,12 @@ impl SessionTable {
         let session = Session::new(
             (identity, place, address_of(session_id, connections)),
             (self.keyring(title).clone(), lead_of(session_id)),
-            Context { moment, shared: &self.shared, fleet_view: &self.fleet_view },
+            Context {
+                moment,
+                shared: &self.shared,
+                fleet_view: &self.fleet_view,
+                strain: self.strain,
+            },
             &mut |offer| connections.tell(session_id, &offer),
         );
         self.entries[session_id] = Some(Entry::Admitted(Box::new(session)));

@@ -7,12 +7,13 @@ use tidecast_wire::frame::{self, Frame};
 use tidecast_wire::ids::ChannelId;
 use tidecast_wire::key_pass::{Ask, KeyPass, KeyRequest, RENEWALS};
 use tidecast_wire::message::{MAX_NOTICE_LEN, MAX_SOURCES, Message, Notice, ToConsole};
+use tidecast_wire::refusal::Refusal;
 use tidecast_wire::secret::Secret;
 use tidecast_wire::time::FleetTime;
 use tidecast_wire::token::{Claims, PublicKey, TokenKey, TokenKeys};
 
-use crate::test_shard::TestShard;
-use crate::{moment, room_for};
+use crate::test_shard::{TestShard, console_address};
+use crate::{LAYERS, LINE_BPS, moment, room_for};
 
 const HOME: IpAddr = IpAddr::V6(Ipv6Addr::LOCALHOST);
 
@@ -21,6 +22,9 @@ struct Orphan {
     shard: TestShard,
     pass: KeyPass,
     ask: Ask,
+    home: IpAddr,
+    refusal: Option<Refusal>,
+    told_open: Option<u8>,
 }
 
 fn token_key(grace: Option<u64>) -> TokenKey {
@@ -48,6 +52,9 @@ impl Orphan {
             shard,
             pass: first.transcript.key_pass.unwrap(),
             ask: Ask { has: Some(2), layers: 1, channel: 0 },
+            home: HOME,
+            refusal: None,
+            told_open: None,
         }
     }
 
@@ -61,14 +68,16 @@ impl Orphan {
             (self.request(), &mut self.shard);
         let answer = session_tables[0].answer_pass(
             moment(edge.now, &edge.catalogue),
-            (HOME, &request),
+            (self.home, &request),
             transcript,
         )?;
+        let answer = answer.inspect_err(|reason| self.refusal = Some(*reason)).ok()?;
         let mut messages = &answer[..];
         while let Some(message) = ToConsole::decode(&mut messages, MAX_NOTICE_LEN).unwrap() {
             match message {
                 Message::Draft(Frame::Key(key)) => self.ask.has = Some(key.sequence),
                 Message::Own(Notice::KeyPass(next)) => self.pass = next,
+                Message::Own(Notice::ChannelStatus(it)) => self.told_open = Some(it.open_layers[0]),
                 _ => {}
             }
         }
@@ -200,4 +209,37 @@ fn a_request_pays_for_the_longest_answer() {
         orphan.ask.has = has;
         assert!(orphan.request().reply.seal(&vec![0; bytes]).is_some(), "{bytes} bytes");
     }
+}
+
+#[test]
+fn a_holder_is_told_of_a_ban_but_not_of_a_token_that_it_may_have_replaced() {
+    let causes: [fn(&mut TestShard); _] =
+        [|it| it.revoke("0"), |it| it.title().withdrawn = true, |it| trust(it, None)];
+    let refusals = causes.map(|cause| {
+        let mut orphan = Orphan::new(None);
+        cause(&mut orphan.shard);
+        orphan.show();
+        orphan.refusal
+    });
+    assert_eq!(refusals, [Some(Refusal::Revoked), Some(Refusal::Withdrawn), None]);
+}
+
+#[test]
+fn a_holder_is_kept_to_what_a_new_map_allows_and_is_told_so() {
+    let mut orphan = Orphan::new(None);
+    (orphan.home, orphan.ask.layers) = (console_address(0).ip(), LAYERS.len() as u8);
+    orphan.shard.edge.catalogue.network = Some(crate::links::map(100 * LINE_BPS));
+    orphan.shard.run_until(15_500);
+    assert_eq!(orphan.show(), Some(3));
+    let mut layers_until = |millis, west_bps| {
+        orphan.shard.edge.catalogue.network = Some(crate::links::map(west_bps));
+        orphan.shard.run_until(millis - 1000);
+        orphan.shard.edge.output.take_layers();
+        orphan.shard.run_until(millis);
+        orphan.shard.edge.output.take_layers().len() as u8
+    };
+    assert_eq!(layers_until(18_000, 100 * LINE_BPS), LAYERS.len() as u8);
+    let left = layers_until(22_000, LINE_BPS / 4);
+    assert!(left < LAYERS.len() as u8);
+    assert_eq!((orphan.show(), orphan.told_open), (Some(4), Some(left)));
 }

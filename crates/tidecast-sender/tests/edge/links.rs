@@ -25,6 +25,11 @@ fn fleet(west_bps: u64) -> Fleet {
 }
 
 fn set_map(fleet: &mut Fleet, west_bps: u64) {
+    (0..3).for_each(|edge| fleet.edge(edge).catalogue.network = Some(map(west_bps)));
+    fleet.run(1000);
+}
+
+pub fn map(west_bps: u64) -> Arc<NetworkMap> {
     let link = |name: &str, rate_bps, first: Option<SessionId>| Link {
         name: name.parse().unwrap(),
         parent: first.map(|_| 0),
@@ -42,9 +47,7 @@ fn set_map(fleet: &mut Fleet, west_bps: u64) {
     ];
     let (slowest_line_bps, fastest_line_bps) = (LINE_BPS, 16 * LINE_BPS);
     let map = NetworkMap::try_from(Description { slowest_line_bps, fastest_line_bps, links });
-    let map = Arc::new(map.unwrap());
-    (0..3).for_each(|edge| fleet.edge(edge).catalogue.network = Some(map.clone()));
-    fleet.run(1000);
+    Arc::new(map.unwrap())
 }
 
 /// Puts a console on the edge that its number picks, and has it fetch for ever.
@@ -316,4 +319,17 @@ fn a_crowd_that_has_gone_silent_is_not_shown_as_receiving() {
     fleet.run(14_000);
     assert!(crowd(&mut fleet).missing_bytes > 0, "the edge waits out an outage");
     assert_eq!(crowd(&mut fleet).delivered_bps.total(), 0);
+}
+
+#[test]
+fn a_new_map_does_not_give_each_edge_the_whole_of_a_full_link() {
+    let mut fleet = fleet(2 * LINE_BPS);
+    for console in WEST..WEST + 3 {
+        fetch(&mut fleet, console);
+        fleet.shards[console].say(console, Request::Allow(16 * LINE_BPS));
+    }
+    fleet.run(3000);
+    (0..3).for_each(|edge| fleet.edge(edge).catalogue.network = Some(map(2 * LINE_BPS - 1)));
+    let lines = [(); 3].map(|()| lines_sent(&mut fleet));
+    assert!(lines.iter().all(|lines| (1.0..2.3).contains(lines)), "{lines:?}");
 }

@@ -86,9 +86,7 @@ fn keys_go_before_the_socket_on_a_shard_that_has_no_time_for_both() {
     assert_eq!([keyed_in_time(&[8, 16]), keyed_in_time(&[6, 12, 18])], [500; 2]);
 }
 
-/// A known issue. A key is made 14 s before its use, and this shard takes longer to come round.
 #[test]
-#[should_panic(expected = "lack the key")]
 fn members_get_their_keys_on_a_shard_that_has_next_to_no_time() {
     assert_eq!(keyed_in_time(&[5, 11]), 500, "some lack the key");
 }
@@ -157,9 +155,19 @@ fn answer_to_a_join() -> Vec<Told> {
     shard.say(0, Request::Join(0))
 }
 
-/// A known issue. Promise 5 has joins refused first, but unicast would take far more CPU.
 #[test]
-#[should_panic(expected = "it was let join")]
 fn an_edge_that_is_out_of_cpu_refuses_joins_no_later_than_newcomers() {
     assert_eq!(answer_to_a_join(), [Told::JoinRefused], "it was let join");
+}
+
+#[test]
+fn it_still_lets_its_own_members_join_and_those_of_another_edge() {
+    let mut shard = TestShard::new(room_for(10));
+    shard.enrol(0);
+    shard.hello(2, "2");
+    shard.say(2, Request::Moved(Default::default()));
+    shard.run_until(1000);
+    shard.session_tables[0].set_strain(Strain::Full);
+    assert!([0, 2].iter().all(|id| !shard.say(*id, Request::Join(0)).contains(&Told::JoinRefused)));
+    assert_eq!(shard.edge.stats.members.get(), 2);
 }

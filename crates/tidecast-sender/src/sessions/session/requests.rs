@@ -17,6 +17,7 @@ use crate::base::tuning::{BURST, JOIN_COST};
 use crate::links::Asking;
 use crate::sessions::connections::Tell;
 use crate::sessions::silence::hold_off;
+use crate::sessions::strain::Strain;
 
 impl Session {
     pub fn hear(
@@ -25,7 +26,7 @@ impl Session {
         context: Context<'_>,
         tell: Tell<'_>,
     ) -> Result<(), Refusal> {
-        let Context { moment: moment @ Moment { now, .. }, shared, fleet_view } = context;
+        let Context { moment: moment @ Moment { now, .. }, shared, fleet_view, .. } = context;
         self.contact.heard = now;
         // A complaint may have left before the offer came.
         if !matches!(message, Message::Own(Request::Stalled(_))) {
@@ -96,7 +97,7 @@ impl Session {
     fn join(
         &mut self,
         channel: ChannelIndex,
-        context @ Context { moment, shared, fleet_view }: Context<'_>,
+        context @ Context { moment, shared, fleet_view, .. }: Context<'_>,
         tell: Tell<'_>,
     ) -> Result<(), Refusal> {
         let title = self.grants.title();
@@ -104,7 +105,11 @@ impl Session {
             return Err(Refusal::Misbehaved);
         }
         let is_open = self.attachment.opening()[usize::from(channel)] > 0;
+        // Each member adds a deadline. Refusing those of a dead edge would only make a flood of unicast.
+        let is_first = !self.grants.has_ever_joined() && self.progress.earlier.is_none();
+        self.fetches.is_rationed = is_open && is_first && context.strain != Strain::None;
         let granted = is_open
+            && !self.fetches.is_rationed
             && self.joins.try_spend(moment.now, JOIN_COST, BURST)
             && fleet_view.sources.get(&title.id()).is_some_and(|sources| {
                 self.grants.grant((channel, sources.of(channel, self.stack)), moment, shared, tell)
@@ -123,7 +128,7 @@ impl Session {
     }
 
     fn report(&mut self, measured: Measurements, context: Context<'_>, tell: Tell<'_>) {
-        let Context { moment, shared, fleet_view } = context;
+        let Context { moment, shared, fleet_view, .. } = context;
         let (layout, open_bps) = (self.grants.title().layout, self.attachment.open_bps());
         shared.stats.reports.add(1);
         if measured.jammed {

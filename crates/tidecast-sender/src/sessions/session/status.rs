@@ -22,7 +22,7 @@ use crate::sessions::identity::DEFAULT_MAX_CHANNELS;
 impl Session {
     /// Follows changes in its address, the map, and what its links allow.
     pub fn review_links(&mut self, address: IpAddr, context: Context<'_>, tell: Tell<'_>) {
-        let Context { moment, shared, fleet_view } = context;
+        let Context { moment, shared, fleet_view, .. } = context;
         if !Arc::ptr_eq(&fleet_view.links, self.attachment.table()) || address != self.address {
             let (links, title) = (fleet_view.links.clone(), self.grants.title());
             self.attachment = Attachment::new(
@@ -92,7 +92,7 @@ impl Session {
     /// rest can wait for its next keys.
     pub(super) fn follow_links(
         &mut self,
-        Context { moment, shared, fleet_view }: Context<'_>,
+        Context { moment, shared, fleet_view, .. }: Context<'_>,
         tell: Tell<'_>,
     ) {
         self.is_edge_stuttering = fleet_view.is_stuttering;

@@ -1,14 +1,17 @@
 //! Gives a member its next key or its next channel for its key pass, with no connection.
 //!
-//! A pass gets a key only if a session with the same identity would. Any other is answered as
-//! a probe, and its console hears why from the edge that it next connects to.
+//! A pass gets a key only if a session with the same identity would. A console that is revoked,
+//! or whose title is withdrawn, is told so. Any other is answered as a probe, and hears why from the
+//! edge that it next connects to.
 
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use tidecast_wire::catalogue::{LayerIndex, Stack, Title};
+use tidecast_wire::crowding::LinkAdvice;
 use tidecast_wire::key_pass::{Ask, KeyPass, KeyRequest, RENEWALS};
-use tidecast_wire::message::{Notice, ToConsole};
+use tidecast_wire::layer_set::LayerSet;
+use tidecast_wire::message::{ChannelStatus, Notice, ToConsole};
 use tidecast_wire::refusal::Refusal;
 
 use super::SessionTable;
@@ -17,6 +20,7 @@ use crate::sessions::admission::{in_service, released, standing};
 use crate::sessions::connections::{Connections, Tell};
 use crate::sessions::grants::{current_and_coming, tell_sources};
 use crate::sessions::identity::Identity;
+use crate::sessions::pass_holders::Wish;
 
 impl SessionTable {
     /// The encoded messages that answer a request: the sources, the next key and the next pass. A
@@ -26,11 +30,16 @@ impl SessionTable {
         moment: Moment<'_>,
         (from, request): (IpAddr, &KeyRequest),
         connections: &dyn Connections,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<Result<Vec<u8>, Refusal>> {
         let KeyRequest { terms, ask, reply } = request;
         let Ask { has, layers, channel } = *ask;
         self.passes.afford(moment.now, reply.mark(), from).then_some(())?;
-        let title = self.title_of_pass(moment, request, connections).ok()?;
+        let title = match self.title_of_pass(moment, request, connections) {
+            Ok(title) => title,
+            // Its holder may have a later token than the pass was made for, so no token is refused here.
+            Err(reason @ (Refusal::Revoked | Refusal::Withdrawn)) => return Some(Err(reason)),
+            Err(_) => return None,
+        };
         let lacked = current_and_coming(moment)
             .filter(|it| Some(it.sequence) > has && it.sequence <= terms.since + RENEWALS);
         let epochs = Vec::from_iter(lacked.take(if has.is_some() { 1 } else { usize::MAX }));
@@ -53,12 +62,40 @@ impl SessionTable {
             tell(ToConsole::Own(Notice::Epoch { sequence, start, end }));
             keyring.send_key(channel, epoch, tell);
         }
-        tell(ToConsole::Own(Notice::KeyPass(KeyPass::new(terms, last))));
 
-        let layers = layers.min(open_layers).min(title.plan.layers.len() as LayerIndex);
-        let until = moment.now + (last.end - moment.fleet_now?);
-        self.passes.want((title, channel, layers), until, &self.shared);
-        Some(messages)
+        let most = title.plan.layers.len() as LayerIndex;
+        let wish =
+            Wish { title: title.clone(), channel, layers: layers.min(most), from: (from, stack) };
+        let (now, at) = (moment.now, moment.fleet_now?);
+        let links = self.passes.want(
+            wish,
+            (now, now + (last.end - at)),
+            &self.fleet_view.links,
+            &self.shared,
+        );
+        let status = ChannelStatus {
+            at,
+            open_layers: links.opening().into_iter().take(terms.seat.open_layers.len()).collect(),
+            spare_unicast: false,
+            has_relays: false,
+            jammed: links.is_jammed(),
+            repeaters: links.repeaters().iter().map(|(_, address)| *address).collect(),
+            // It can report no trial.
+            advice: LinkAdvice { on_trial: LayerSet::NONE, ..links.advice(now) },
+        };
+        let mut both = status.open_layers.iter().zip(&terms.seat.open_layers);
+        if both.any(|(new, old)| most.min(*new) != most.min(*old)) || !status.advice.gaps.is_empty()
+        {
+            let (mut longer, mut terms) = (messages.clone(), terms.clone());
+            terms.seat.open_layers.clone_from(&status.open_layers);
+            ToConsole::Own(Notice::KeyPass(KeyPass::new(&terms, last))).encode(&mut longer);
+            ToConsole::Own(Notice::ChannelStatus(status)).encode(&mut longer);
+            if reply.seal(&longer).is_some() {
+                return Some(Ok(longer));
+            }
+        }
+        ToConsole::Own(Notice::KeyPass(KeyPass::new(terms, last))).encode(&mut messages);
+        Some(Ok(messages))
     }
 
     fn title_of_pass<'a>(

@@ -10,7 +10,7 @@ use tidecast_wire::time::{Time, TimeOfDay};
 use super::{Entry, SessionTable, TICK, address_of};
 use crate::base::blocks::Blocks;
 use crate::base::moment::Moment;
-use crate::base::tuning::{HOLD, SLOWEST_SWEEP, SWEEP, SWEPT_AT_ONCE, TURNS_AT_ONCE};
+use crate::base::tuning::{HOLD, LONG_ABSENCE, SLOWEST_SWEEP, SWEEP, SWEPT_AT_ONCE, TURNS_AT_ONCE};
 use crate::channels::Urgency;
 use crate::sessions::admission::may_be_stale;
 use crate::sessions::connections::{Connections, SessionId, Tell};
@@ -38,7 +38,12 @@ impl SessionTable {
     /// Sends the keys whose slots have come. They go ahead of any datagrams that are unread.
     pub(super) fn hand_out_keys(&mut self, moment: Moment<'_>, connections: &mut dyn Connections) {
         let due = self.key_slots.take_due(moment, moment.now - self.last_sweep, self.entries.len());
-        let context = Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
+        let context = Context {
+            moment,
+            shared: &self.shared,
+            fleet_view: &self.fleet_view,
+            strain: self.strain,
+        };
         let time = connections.time_of_day();
         for (at, &session_id) in due.iter().enumerate() {
             self.prefetch_ahead(&due[at..]);
@@ -58,7 +63,8 @@ impl SessionTable {
         let share = elapsed.div_duration_f64(SWEEP).min(1.0);
         self.unswept += (self.entries.len() as f64 * share).ceil() as usize;
         self.unswept = self.unswept.min(self.entries.len());
-        let keys_share = elapsed.div_duration_f64(SLOWEST_SWEEP);
+        let keys_share =
+            if elapsed > LONG_ABSENCE { 1.0 } else { elapsed.div_duration_f64(SLOWEST_SWEEP) };
         self.overdue = (self.entries.len() as f64 * keys_share).ceil() as usize;
         if self.shared.stats.waiting.get() > 0 {
             self.outlook = Outlook::new((moment, time), (&self.shared, &self.fleet_view));
@@ -160,8 +166,12 @@ impl SessionTable {
                 connections.close(session_id);
             }
             Some(Entry::Admitted(session)) => {
-                let context =
-                    Context { moment, shared: &self.shared, fleet_view: &self.fleet_view };
+                let context = Context {
+                    moment,
+                    shared: &self.shared,
+                    fleet_view: &self.fleet_view,
+                    strain: self.strain,
+                };
                 let (address, time) =
                     (address_of(session_id, connections), connections.time_of_day());
                 session.standing(context, time)?;
@@ -174,7 +184,7 @@ impl SessionTable {
                 session.identity.warn_of_expiry(time, tell);
                 // Multiples of the golden ratio spread evenly, however many there are.
                 let turn = (session_id as f64 * 0.618_033_988_749_895).fract() as f32;
-                session.review(turn, self.strain == Strain::Swamped, context, tell);
+                session.review(turn, context, tell);
                 // Recounting a crowd that waits for unicast would keep a shard behind.
                 if !self.has_backlog {
                     session.review_links(address, context, tell);
