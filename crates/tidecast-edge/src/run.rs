@@ -101,13 +101,17 @@ async fn serve(
         }
     });
     let store = Store::open(config)?;
-    let max_revoked = crate::memory::max_revoked(config.threads);
-    let (fleet, inbox) = Fleet::start_within(config, max_revoked).await?;
+    let memory = crate::memory::spare(config.threads);
+    let (fleet, inbox) = Fleet::start_within(config, memory).await?;
     let stats = Arc::new(Stats::default());
-    stats.set_max_revoked(config.id, max_revoked.map(|most| most as u64));
+    stats.set_max_revoked(config.id, memory.map(|it| it.max_revoked() as u64));
     traffic::load(&config.data_dir, &stats);
     tokio::spawn(traffic::keep_saved(config.data_dir.as_path().into(), stats.clone()));
-    let connections = config.max_connections.unwrap_or(MAX_CONNECTIONS).into();
+    let most = memory.map_or(u64::MAX, crate::memory::max_connections).min(MAX_CONNECTIONS.into());
+    let connections = config.max_connections.map_or(most, u64::from);
+    if config.max_connections.is_none() && most < MAX_CONNECTIONS.into() {
+        tracing::info!(consoles = most, "the limit on its memory leaves room for only so many");
+    }
     let limits = Limits { connections, members: config.max_members.map_or(connections, u64::from) };
     let shared = SharedState::new(stats.clone(), limits, config.provider);
     config.port_rate.inspect(|rate| shared.set_port_rate(rate.0));
@@ -155,7 +159,7 @@ async fn serve(
 
     let mut failure = None;
     tokio::select! {
-        Some(error) = fleet.outgrown(max_revoked) => failure = Some(error),
+        Some(error) = fleet.outgrown(memory) => failure = Some(error),
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
         () = until(|| *drain.borrow()) => {}

@@ -10,7 +10,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes};
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tidecast_trust::ArchiveKey;
@@ -19,6 +19,8 @@ use crate::error::Error;
 use crate::history::chain::Chain;
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
+use crate::history::memory::SpareMemory;
+use crate::history::seal::Flaw;
 use crate::number_file;
 
 /// The name of the file that holds the entries.
@@ -74,41 +76,38 @@ pub struct Notes {
 impl CopyBytes {
     /// The chain, the notes, and whether the history is empty or damaged.
     pub(crate) fn parse(self, key: &ArchiveKey) -> (Chain, Notes, bool) {
-        self.parse_while(key, |_| true)
+        self.parse_within(key, None).expect("it has no limit")
     }
 
-    /// Fails, before it has taken the memory for them, if the entries revoke over `most` consoles.
-    pub(crate) fn check_room(self, key: &ArchiveKey, most: usize) -> Result<(), Error> {
-        let fits = |chain: &Chain| chain.state().catalogue.revoked.len() <= most;
-        if fits(&self.parse_while(key, fits).0) { Ok(()) } else { Err(Error::NoRoom(most)) }
-    }
-
-    fn parse_while(
+    /// The same, unless the history outgrows an edge's memory.
+    pub(crate) fn parse_within(
         mut self,
         key: &ArchiveKey,
-        goes_on: impl Fn(&Chain) -> bool,
-    ) -> (Chain, Notes, bool) {
-        let (mut chain, mut is_damaged) = (Chain::new(key), false);
+        memory: Option<SpareMemory>,
+    ) -> Option<(Chain, Notes, bool)> {
+        let (mut chain, mut is_damaged) = (Chain::new(key).within(memory), false);
         let (expected, mut taken) = (self.synced.unwrap_or(self.history.len() as u64), 0);
-        while goes_on(&chain)
-            && let Ok(length) = self.history.try_get_u32()
+        while let Ok(length) = self.history.try_get_u32()
             && length as usize <= self.history.len()
         {
             let sealed = self.history.split_to(length as usize);
             if let Err(error) = chain.push(sealed) {
+                if error.flaw == Flaw::NoRoom {
+                    return None;
+                }
                 tracing::warn!(%error, "the local copy of the history ends early");
                 is_damaged = true;
                 break;
             }
             taken += 4 + u64::from(length);
         }
-        if taken < expected && !is_damaged && goes_on(&chain) {
+        if taken < expected && !is_damaged {
             tracing::warn!(taken, expected, "the local copy of the history ends early");
             is_damaged = true;
         }
         let notes = chain.seal().open(NOTES_FILE, &self.notes).unwrap_or_default();
         let has_lost_entries = is_damaged || chain.head().slot == 0;
-        (chain, notes, has_lost_entries)
+        Some((chain, notes, has_lost_entries))
     }
 }
 
@@ -116,7 +115,7 @@ impl CopyWrite {
     /// Makes a file that has the first `kept` entries of a chain hold all of it.
     pub(crate) fn of(chain: &Chain, kept: u64) -> Self {
         let offset = chain.after(0).take(kept as usize).map(|it| 4 + it.len() as u64).sum();
-        let mut entries = Vec::new();
+        let mut entries = Vec::with_capacity(chain.after(kept).map(|it| 4 + it.len()).sum());
         for sealed in chain.after(kept) {
             entries.put_u32(sealed.len() as u32);
             entries.put(sealed);
@@ -187,6 +186,17 @@ impl LocalCopy {
         if let Ok(metadata) = self.file.metadata() {
             fallocate(&self.file, FallocateFlags::KEEP_SIZE, metadata.len(), SPARE_ROOM).ok();
         }
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.file.metadata().map_or(0, |it| it.len())
+    }
+
+    /// How many more bytes of entries its disk can take.
+    pub(crate) fn room(&self) -> Option<u64> {
+        let disk = fstatvfs(&self.file).ok().filter(|disk| disk.f_blocks > 0)?;
+        let kept = self.file.metadata().map(|it| (it.blocks() * 512).saturating_sub(it.len()));
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(kept.ok()?))
     }
 
     fn write_entries(&mut self, write: &CopyWrite) -> io::Result<()> {

@@ -30,10 +30,10 @@ pub enum Error {
     /// A write to the local copy has failed or hangs, for this reason.
     #[error("{0}")]
     NotSynced(String),
-    /// The history has more revoked consoles than the so many for which this edge has room.
+    /// The history has outgrown the memory of this edge, which has room for so many revoked consoles.
     #[error(
         "the limit on this edge's memory leaves room for {0} revoked consoles, and the fleet's \
-         history has more. Raise the limit"
+         history needs more. Raise the limit"
     )]
     NoRoom(usize),
     /// There is no working connection to an edge.
@@ -158,6 +158,9 @@ pub enum Rejection {
     /// The list of branches is full.
     #[error("the fleet has {MAX_BRANCHES} branches, which is the limit")]
     TooManyBranches,
+    /// An edge's memory or the voters' disks can't hold the edit, as this says. It is never stored in a verdict.
+    #[error("{0}")]
+    NoRoom(String),
 }
 
 /// Names edges for the operator.

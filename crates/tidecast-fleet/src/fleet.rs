@@ -21,6 +21,7 @@ use crate::error::{Error, Rejection};
 use crate::history::command::Command;
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Place, Stamp};
+use crate::history::memory::SpareMemory;
 use crate::history::roster::Members;
 use crate::history::state::State;
 use crate::node::{CALL_TIMEOUT, Call, Node, Outcome, Position, Standing, TICK};
@@ -54,20 +55,20 @@ impl Fleet {
         Self::start_within(config, None).await
     }
 
-    /// As [`Self::start`], for an edge whose memory holds only so many revoked consoles.
+    /// As [`Self::start`], for an edge whose memory is limited.
     pub async fn start_within(
         config: &EdgeConfig,
-        max_revoked: Option<usize>,
+        memory: Option<SpareMemory>,
     ) -> Result<(Self, Inbox), Error> {
         let (stop, stopping) = watch::channel(false);
-        let (node, inbox) = thread::spawn(config.clone(), max_revoked, stopping).await?;
+        let (node, inbox) = thread::spawn(config.clone(), memory, stopping).await?;
         Ok((Self { node, stop }, inbox))
     }
 
-    /// Resolves if the node stops because it has learnt of more than that `max_revoked`.
-    pub async fn outgrown(&self, max_revoked: Option<usize>) -> Option<Error> {
-        let (most, mut view) = (max_revoked?, self.node.view.clone());
-        view.wait_for(|view| !view.has_room(most)).await.ok().map(|_| Error::NoRoom(most))
+    /// Resolves if the node stops because the history has outgrown that `memory`.
+    pub async fn outgrown(&self, memory: Option<SpareMemory>) -> Option<Error> {
+        let (most, mut view) = (memory?.max_revoked(), self.node.view.clone());
+        view.wait_for(|view| view.is_outgrown).await.ok().map(|_| Error::NoRoom(most))
     }
 
     /// What the fleet has agreed on. It is empty until this edge has caught up with a leader.

@@ -75,14 +75,17 @@ impl Signer {
     }
 
     /// A revocation list in PEM. Lists only grow, so its length serves as its number.
+    /// An entry has a reason only if it is known to be an admin's or a studio's.
     pub(crate) fn revoke(
         &self,
         revoked: BTreeMap<Serial, OffsetDateTime>,
+        is_no_edges: impl Fn(&Serial) -> bool,
     ) -> Result<String, Error> {
         let entry = |(serial, revocation_time): (Serial, _)| RevokedCertParams {
+            reason_code: is_no_edges(&serial)
+                .then_some(rcgen::RevocationReason::PrivilegeWithdrawn),
             serial_number: serial.0.into(),
             revocation_time,
-            reason_code: None,
             invalidity_date: None,
         };
         let params = CertificateRevocationListParams {

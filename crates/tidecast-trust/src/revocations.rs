@@ -114,6 +114,16 @@ impl Revocations {
         lists.flat_map(BTreeMap::into_keys).map(|serial| serial.0)
     }
 
+    /// Those of them that may be an edge's.
+    pub fn edges_serials_in(text: &str) -> Vec<Vec<u8>> {
+        let read = |pem: Pem| {
+            let (_, list) = x509_parser::parse_x509_crl(pem.contents()).ok()?;
+            let entries = list.iter_revoked_certificates().filter(|it| it.reason_code().is_none());
+            Some(Vec::from_iter(entries.map(|it| it.serial().to_bytes_be())))
+        };
+        pem::parse_many(text).unwrap_or_default().into_iter().filter_map(read).flatten().collect()
+    }
+
     /// The lists, in the form that [`parse`](Self::parse) reads.
     pub fn to_pem(&self) -> String {
         let config = EncodeConfig::new().set_line_ending(LineEnding::LF);

@@ -49,6 +49,11 @@ pub fn cutoff(holder: &str, generation: u32) -> Vec<u8> {
     [&[CUTOFF], &hash.as_bytes()[..11], &generation.to_be_bytes()].concat()
 }
 
+/// Whether a serial number is one of a holder's cutoffs.
+pub fn is_cutoff_of(holder: &str, serial: &[u8]) -> bool {
+    serial.last_chunk().is_some_and(|it| cutoff(holder, u32::from_be_bytes(*it)) == serial)
+}
+
 /// The serial numbers in the fleet's revocation lists. Clones share them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RevokedSerials(Arc<BTreeSet<Vec<u8>>>);
@@ -57,6 +62,11 @@ impl RevokedSerials {
     /// Whether a certificate is revoked, by its number or by its holder.
     pub fn covers(&self, holder: &str, serial: &[u8]) -> bool {
         self.0.contains(serial) || Age::of(serial).generation < self.generation_of(holder)
+    }
+
+    /// Whether the lists have this very number.
+    pub fn contains(&self, serial: &[u8]) -> bool {
+        self.0.contains(serial)
     }
 
     /// The lowest generation of a holder's that is not revoked.

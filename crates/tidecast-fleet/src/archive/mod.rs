@@ -11,6 +11,7 @@ mod succession;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures_util::future::{try_join, try_join_all, try_join3};
@@ -20,7 +21,8 @@ use tidecast_trust::ArchiveKey;
 
 pub use self::succession::Move;
 use crate::history::chain::{BadEntry, Chain, page};
-use crate::history::entry::{ArchiveId, Entry, Place, entry_name};
+use crate::history::entry::{ArchiveId, Place, entry_name};
+use crate::history::memory::{SpareMemory, footprint};
 use crate::history::seal::{Flaw, Seal};
 
 /// Objects that are read or written at once.
@@ -43,6 +45,7 @@ const LISTED_TOGETHER: usize = 900;
 pub struct Archive {
     store: Arc<dyn Store>,
     seal: Seal,
+    memory: Option<SpareMemory>,
 }
 
 /// Why an archive can't be used.
@@ -172,7 +175,12 @@ impl Tail {
 impl Archive {
     /// The archive in a store. Its calls take as long as the store's do.
     pub fn new(store: Arc<dyn Store>, key: &ArchiveKey) -> Self {
-        Self { store, seal: Seal::new(key) }
+        Self { store, seal: Seal::new(key), memory: None }
+    }
+
+    /// Has it give up a read that would outgrow an edge's memory.
+    pub(crate) fn within(self, memory: Option<SpareMemory>) -> Self {
+        Self { memory, ..self }
     }
 
     /// Writes a whole chain, and can be repeated. A fleet's first archive has the default ID.
@@ -296,7 +304,7 @@ impl Archive {
         let (entries, unbroken) = self.get_tail(&slots, known, &fetched).await?;
         // No edge may take the ID of an archive that is under another key.
         if let Some((slot, sealed)) = entries.first() {
-            let opened = self.seal.open::<Entry>(&entry_name(*slot), sealed);
+            let opened = self.seal.decrypt(&entry_name(*slot), sealed);
             opened.map_err(|flaw| BadEntry { slot: *slot, flaw })?;
         }
         Ok(Tail { archive, entries, unbroken })
@@ -417,7 +425,15 @@ impl Archive {
     }
 
     async fn get_all(&self, slots: Vec<u64>, fetched: &Fetched) -> Result<Entries, ArchiveError> {
+        let total = AtomicU64::new(0);
+        let outgrows = |bytes: u64| {
+            let total = total.fetch_add(bytes, Relaxed) + bytes;
+            self.memory.is_some_and(|memory| footprint(total, 0) > memory.limit())
+        };
         let get = async |slot| match self.get(&entry_name(slot), fetched).await? {
+            Some(sealed) if outgrows(sealed.len() as u64) => {
+                Err(BadEntry { slot, flaw: Flaw::NoRoom }.into())
+            }
             Some(sealed) => Ok(self.unpack(slot, sealed)),
             None => Err(ArchiveError::from(BadEntry { slot, flaw: Flaw::Missing })),
         };

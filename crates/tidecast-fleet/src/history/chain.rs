@@ -10,9 +10,12 @@ use tidecast_wire::ids::ObjectId;
 use super::edit::Edit;
 use super::entry::{Appendix, ArchiveId, Body, Entry, Genesis, Place, Verdict, entry_name};
 use super::lists::{RestOfList, Unfinished};
-use super::seal::{Flaw, Seal};
+use super::memory::{SpareMemory, consoles_in_genesis, footprint};
+use super::repeats::Repeats;
+use super::seal::{self, Flaw, Seal};
 use super::state::State;
 use crate::codec;
+use crate::error::Rejection;
 
 /// A page takes no further entry that would bring it over this size.
 const PAGE_BYTES: usize = 1 << 20;
@@ -26,6 +29,9 @@ pub struct Chain {
     /// The slot whose appendix was last seen to have each index.
     indexes: MapS<ObjectId, u64>,
     lists: Unfinished,
+    /// The size of its entries.
+    bytes: u64,
+    memory: Option<SpareMemory>,
 }
 
 /// An entry that can't be added to a chain.
@@ -56,7 +62,14 @@ impl Chain {
             state: State::default(),
             lists: Unfinished::default(),
             indexes: MapS::new(),
+            bytes: 0,
+            memory: None,
         }
+    }
+
+    /// Has it refuse any entry that would outgrow an edge's memory.
+    pub(crate) fn within(self, memory: Option<SpareMemory>) -> Self {
+        Self { memory, ..self }
     }
 
     /// A new history. The nonce is random.
@@ -111,12 +124,14 @@ impl Chain {
 
     /// Adds the next entry. Nothing changes if that fails.
     pub fn push(&mut self, sealed: Bytes) -> Result<(), BadEntry> {
+        self.check_room(&sealed).map_err(|flaw| BadEntry { slot: self.head().slot + 1, flaw })?;
         let (body, appendix) = self.open_after(self.head(), &sealed)?;
         let place = Place::of(self.head().slot + 1, &sealed);
         for index in &appendix.indexes {
             self.indexes.insert_cow(object_of(index), place.slot);
         }
-        self.state.apply(place, body);
+        self.state.apply(place, (body, &appendix));
+        self.bytes += sealed.len() as u64;
         self.lists.note(appendix.lists, &self.state);
         self.entries.push((place, sealed));
         Ok(())
@@ -144,6 +159,10 @@ impl Chain {
         self.entries.iter().skip(slot as usize).map(|(_, sealed)| sealed.clone())
     }
 
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// Panics if it has no such slot.
     pub(crate) fn sealed(&self, slot: u64) -> &Bytes {
         &self.entries[slot as usize - 1].1
@@ -168,7 +187,21 @@ impl Chain {
     }
 
     /// The same, with as much of an appendix as the chain lacks.
-    pub(crate) fn seal_with(&self, body: Body, mut appendix: Appendix, nonce: [u8; 12]) -> Bytes {
+    pub(crate) fn seal_with(
+        &self,
+        mut body: Body,
+        mut appendix: Appendix,
+        nonce: [u8; 12],
+    ) -> Bytes {
+        if let Body::Verdicts(verdicts) = &mut body {
+            appendix.repeats = Repeats::take(verdicts, &self.state);
+            for (id, verdict) in verdicts {
+                if let Verdict::Refused(Rejection::NoRoom(why)) = verdict {
+                    appendix.shortages.push((*id, std::mem::take(why)));
+                    *verdict = Verdict::Refused(Rejection::TooManyRevoked);
+                }
+            }
+        }
         let Place { slot, hash: previous } = self.head();
         let mut encoded = codec::encode(&Entry { previous, body });
         appendix.indexes.retain(|index| self.index(object_of(index)).is_none());
@@ -184,9 +217,10 @@ impl Chain {
         sealed: &[u8],
     ) -> Result<(Body, Appendix), BadEntry> {
         let slot = previous.slot + 1;
-        match self.seal.open_with_rest::<Entry>(&entry_name(slot), sealed) {
+        let plain = self.seal.decrypt(&entry_name(slot), sealed);
+        match plain.as_deref().map_err(Flaw::clone).and_then(seal::read::<Entry>) {
             Ok((entry, rest)) if entry.previous == previous.hash => {
-                Ok((entry.body, codec::decode(&rest).unwrap_or_default()))
+                Ok((entry.body, codec::decode(rest).unwrap_or_default()))
             }
             Ok(_) => Err(BadEntry { slot, flaw: Flaw::Diverges }),
             Err(flaw) => Err(BadEntry { slot, flaw }),
@@ -199,6 +233,8 @@ impl Chain {
         let state = self.state_at(slot, State::default());
         Self {
             seal: self.seal.clone(),
+            bytes: entries.iter().map(|(_, sealed)| sealed.len() as u64).sum(),
+            memory: self.memory,
             entries,
             state,
             indexes: self.indexes.clone(),
@@ -213,8 +249,8 @@ impl Chain {
         }
         let is_on_the_way = earlier.head.slot <= slot && self.contains(earlier.head);
         let mut state = if is_on_the_way { earlier } else { State::default() };
-        for (place, body) in self.bodies(state.head.slot + 1..=slot) {
-            state.apply(place, body);
+        for (place, (body, appendix)) in self.opened(state.head.slot + 1..=slot) {
+            state.apply(place, (body, &appendix));
         }
         state
     }
@@ -228,17 +264,34 @@ impl Chain {
         &self,
         slots: RangeInclusive<u64>,
     ) -> impl Iterator<Item = (u64, Verdict)> {
-        self.bodies(slots).flat_map(|(_, body)| match body {
+        self.opened(slots).flat_map(|(_, (body, _))| match body {
             Body::Verdicts(verdicts) => verdicts,
             _ => Vec::new(),
         })
     }
 
-    pub(super) fn bodies(&self, slots: RangeInclusive<u64>) -> impl Iterator<Item = (Place, Body)> {
+    /// Only the first entry can name so many consoles that they must be counted before it is read.
+    fn check_room(&self, next: &[u8]) -> Result<(), Flaw> {
+        let Some(memory) = self.memory else { return Ok(()) };
+        let check = |consoles| {
+            let fits = footprint(self.bytes + next.len() as u64, consoles) <= memory.limit();
+            if fits { Ok(()) } else { Err(Flaw::NoRoom) }
+        };
+        check(self.state.consoles())?;
+        match self.entries.is_empty() {
+            true => check(consoles_in_genesis(&self.seal.decrypt(&entry_name(1), next)?)),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn opened(
+        &self,
+        slots: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = (Place, (Body, Appendix))> {
         slots.map(|slot| {
             let (place, sealed) = &self.entries[slot as usize - 1];
-            let entry = self.seal.open::<Entry>(&entry_name(slot), sealed);
-            (*place, entry.expect("it opened when it was added").body)
+            let entry = self.place(slot - 1).and_then(|last| self.open_after(last, sealed).ok());
+            (*place, entry.expect("it opened when it was added"))
         })
     }
 }

@@ -18,6 +18,8 @@ use tidecast_wire::token::TokenKeys;
 
 use super::edit::Edit;
 use super::lists::RestOfList;
+use super::memory::SpareMemory;
+use super::repeats::Repeats;
 use super::roster::{Members, Voters};
 use crate::error::Rejection;
 
@@ -94,7 +96,7 @@ pub struct Entry {
     pub body: Body,
 }
 
-/// What may follow an [`Entry`] under the same seal. It changes no state, so a build that does not know it skips it.
+/// What may follow an [`Entry`] under the same seal. It changes nothing that an edge serves by, so a build that does not know it skips it.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Appendix {
@@ -103,6 +105,14 @@ pub struct Appendix {
     /// What is left of the lists of which the entry has parts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lists: Vec<RestOfList>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub repeats: Option<Repeats>,
+    /// Edges whose limits on memory have changed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub limits: Vec<(EdgeId, Option<SpareMemory>)>,
+    /// Why edits found no room, by their stamps' IDs. Their verdicts have a refusal that 0.5 can read.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shortages: Vec<(u64, String)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -91,6 +91,18 @@ impl Guard {
         }
     }
 
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The consoles that edits have named, in order from one on. Stored entries count on this having them all.
+    pub fn consoles(&self, first: &ConsoleId) -> impl Iterator<Item = &ConsoleId> {
+        self.0.range(Subject::Console(first.clone())..).map_while(|(subject, _)| match subject {
+            Subject::Console(console) => Some(console),
+            _ => None,
+        })
+    }
+
     pub fn last(&self, subject: &Subject) -> LastEdits {
         self.0.get(subject).copied().unwrap_or_default()
     }

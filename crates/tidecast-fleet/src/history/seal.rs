@@ -32,6 +32,9 @@ pub enum Flaw {
     /// Later entries exist, and this one does not.
     #[error("is missing")]
     Missing,
+    /// The history would outgrow the limit on this edge's memory.
+    #[error("does not fit in the limit on this edge's memory")]
+    NoRoom,
 }
 
 impl Seal {
@@ -56,21 +59,21 @@ impl Seal {
     }
 
     pub fn open<T: DeserializeOwned>(&self, name: &str, sealed: &[u8]) -> Result<T, Flaw> {
-        self.open_with_rest(name, sealed).map(|(value, _)| value)
+        read(&self.decrypt(name, sealed)?).map(|(value, _)| value)
     }
 
-    /// The first value, and the bytes that follow it.
-    pub fn open_with_rest<T: DeserializeOwned>(
-        &self,
-        name: &str,
-        sealed: &[u8],
-    ) -> Result<(T, Vec<u8>), Flaw> {
+    pub fn decrypt(&self, name: &str, sealed: &[u8]) -> Result<Vec<u8>, Flaw> {
         let (nonce, body) = sealed.split_first_chunk().ok_or(Flaw::Damaged)?;
         let mut body = body.to_vec();
         let plain =
             self.0.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(name), &mut body);
-        codec::decode_exactly(plain.or(Err(Flaw::Damaged))?)
-            .map(|(value, rest)| (value, rest.to_vec()))
-            .map_err(|error| Flaw::TooNew(error.to_string()))
+        let length = plain.or(Err(Flaw::Damaged))?.len();
+        body.truncate(length);
+        Ok(body)
     }
+}
+
+/// The first value in an object's plain text, and the bytes that follow it.
+pub fn read<T: DeserializeOwned>(plain: &[u8]) -> Result<(T, &[u8]), Flaw> {
+    codec::decode_exactly(plain).map_err(|error| Flaw::TooNew(error.to_string()))
 }

@@ -10,8 +10,9 @@ use tidecast_wire::catalogue::{Catalogue, Title};
 use tidecast_wire::ids::{EdgeId, Name};
 
 use super::edit::Edit;
-use super::entry::{Body, Place, Start, Verdict};
+use super::entry::{Appendix, Body, Place, Start, Verdict};
 use super::guard::Guard;
+use super::memory::SpareMemory;
 use super::roster::Members;
 use crate::error::Rejection;
 
@@ -28,12 +29,16 @@ pub struct State {
     pub(crate) former: Arc<BTreeMap<EdgeId, Former>>,
     /// Lists of revoked certificates, in PEM.
     pub revoked_certificates: Arc<BTreeSet<String>>,
+    /// How many there were with the last that may have shut an edge out.
+    last_expelling_list: usize,
     /// The last `Start`, whose place names the present group.
     pub(crate) group: Place,
     pub(crate) start: Arc<Start>,
     /// The highest epoch number that any group has been given.
     pub(crate) reserved: u64,
     pub(super) guard: Guard,
+    /// The last that a leader knew of each edge whose memory can't hold a full list of revoked consoles.
+    pub(crate) limits: MapS<EdgeId, SpareMemory>,
     /// The slot of each branch's last rollback, unless it has gone forward since.
     rollbacks: MapS<Name, u64>,
     /// The slot in which each edit was decided, by its stamp's ID, with any refusal.
@@ -49,8 +54,11 @@ pub struct Former {
 }
 
 impl State {
-    pub(super) fn apply(&mut self, place: Place, body: Body) {
+    pub(super) fn apply(&mut self, place: Place, (body, appendix): (Body, &Appendix)) {
         self.head = place;
+        for edit in appendix.repeats.as_ref().map(|it| it.edits(self)).iter().flatten() {
+            self.guard.note(edit, place.slot, !edit.is_ban());
+        }
         match body {
             Body::Genesis(first) => {
                 let catalogue = self.catalogue();
@@ -70,6 +78,15 @@ impl State {
             Body::Reserve(last_epoch) => self.reserved = last_epoch,
             Body::Voters(voters) => self.edit_members(|members| members.voters = voters),
             Body::Joined(edge) => self.edit_members(|members| _ = members.joining.remove(&edge)),
+        }
+        for &(edge, limit) in &appendix.limits {
+            match limit {
+                Some(limit) => self.limits.insert_cow(edge, limit),
+                None => self.limits.remove_cow(&edge),
+            };
+        }
+        for (id, why) in &appendix.shortages {
+            self.decide(*id, &Verdict::Refused(Rejection::NoRoom(why.clone())), place.slot);
         }
     }
 
@@ -141,6 +158,10 @@ impl State {
                 self.catalogue().token_keys.get_or_insert(keys.clone().into());
             }
             Edit::RevokeCertificates(lists) => {
+                let known = &self.catalogue.revoked_serials;
+                if Revocations::edges_serials_in(lists).iter().any(|it| !known.contains(it)) {
+                    self.last_expelling_list = self.revoked_certificates.len() + 1;
+                }
                 self.catalogue().revoked_serials.extend(Revocations::serials_in(lists));
                 Arc::make_mut(&mut self.revoked_certificates).insert(lists.clone());
             }
@@ -164,7 +185,7 @@ impl State {
     pub(crate) fn expulsions(&self) -> usize {
         let Members { edges, removed, .. } = &*self.members;
         let gone = removed.iter().filter(|id| !edges.contains_key(id)).count();
-        removed.len() + gone + self.revoked_certificates.len()
+        removed.len() + gone + self.last_expelling_list
     }
 
     /// Whether a branch's last move was a rollback that came after this slot.

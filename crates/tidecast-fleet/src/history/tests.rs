@@ -1,10 +1,14 @@
 use serde::Serialize;
 use tidecast_trust::ArchiveKey;
+use tidecast_wire::ids::ConsoleId;
 
 use super::chain::{BadEntry, Chain};
 use super::edit::Edit;
+use super::edit::Edit;
 use super::entry::{Appendix, ArchiveId, Body, Genesis, Start, Verdict, entry_name};
+use super::guard::Subject;
 use super::lists::RestOfList;
+use super::memory::SpareMemory;
 use super::seal::Flaw;
 
 fn begin(key: u8) -> Chain {
@@ -92,4 +96,47 @@ fn a_list_is_unfinished_until_an_edit_names_its_last_console() {
         assert_eq!(chain.unfinished_lists().len(), open, "after {console}");
     }
     assert_eq!(chain.prefix(4).unfinished_lists(), [rest]);
+}
+
+fn consoles(numbers: impl Iterator<Item = u32>) -> Vec<ConsoleId> {
+    numbers.map(|number| format!("console-{number:032}").parse().unwrap()).collect()
+}
+
+fn made(edits: impl IntoIterator<Item = Edit>) -> Body {
+    Body::Verdicts((0..).zip(edits.into_iter().map(Verdict::Made)).collect())
+}
+
+#[test]
+fn a_repeated_list_takes_little_room_and_still_defeats_an_older_edit() {
+    let [even, odd] = [0, 1].map(|first| consoles((first..3000).step_by(2)));
+    let first = with(&begin(1), [made([Edit::Revoke(even), Edit::Unrevoke(odd)])]);
+    let [revoked, let_in] = [0, 3].map(|first| consoles((first..3000).step_by(6)));
+    let again =
+        with(&first, [made([Edit::Revoke(revoked), Edit::Unrevoke(let_in)]), Body::Reserve(1)]);
+    assert!(again.bytes() - first.bytes() < 1000);
+    for state in [again.state(), again.prefix(3).state()] {
+        assert_eq!(state.catalogue.revoked, first.state().catalogue.revoked);
+        for (number, console) in consoles(0..3000).into_iter().enumerate() {
+            let last = state.guard.last(&Subject::Console(console));
+            let any = if number % 3 == 0 { 3 } else { 2 };
+            assert_eq!((last.any, last.grant), (any, if number % 2 == 1 { any } else { 0 }));
+        }
+    }
+}
+
+#[test]
+fn a_list_that_one_entry_lets_in_and_revokes_again_stays_revoked() {
+    let [revoke, unrevoke] = [Edit::Revoke, Edit::Unrevoke].map(|edit| edit(consoles(0..500)));
+    let chain = with(&begin(1), [made([revoke.clone()]), made([unrevoke, revoke])]);
+    assert_eq!(chain.state().catalogue.revoked.len(), 500);
+}
+
+#[test]
+fn a_first_entry_that_would_outgrow_an_edge_is_not_read() {
+    for (count, flaw) in [(1000, None), (300_000, Some(Flaw::NoRoom))] {
+        let (key, revoked) = (ArchiveKey::new([1; 32]), consoles(0..count).into_iter().collect());
+        let whole = Chain::begin(&key, Genesis { revoked, ..Genesis::default() }, [0; 12]);
+        let mut small = Chain::new(&key).within(Some(SpareMemory(0)));
+        assert_eq!(small.push(whole.sealed(1).clone()).err().map(|it| it.flaw), flaw);
+    }
 }

@@ -123,7 +123,16 @@ impl Node {
         let Some(member) = &mut self.member else { return };
         let Member { term, incarnation, .. } = *member;
         let archive = self.saver.notes().archive;
-        let mut ack = Ack { term, round: 0, incarnation, holds, archive, time: None, floor: None };
+        let mut ack = Ack {
+            term,
+            round: 0,
+            incarnation,
+            holds,
+            archive,
+            time: None,
+            floor: None,
+            room: self.room,
+        };
         if let Some(following) = member.following.as_mut().filter(|it| it.leader == to) {
             following.told = Some(holds);
             ack.round = following.round;

@@ -9,6 +9,7 @@ use tidecast_wire::time::{FleetTime, Time};
 
 use super::call::{Answer, Call};
 use super::message::Message;
+use super::room::Room;
 use crate::archive::{ArchiveError, ArchiveReply, ArchiveRequest};
 use crate::clock::Era;
 use crate::copy::CopyWrite;
@@ -65,6 +66,8 @@ pub enum Input {
     Archive(Result<ArchiveReply, ArchiveError>),
     /// The application wants something, under a number of its choice.
     Call(u64, Call),
+    /// The edge has measured its room.
+    Room(Room),
     /// The edge is about to stop, so another should lead.
     Stopping,
 }

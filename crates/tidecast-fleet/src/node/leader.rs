@@ -135,7 +135,16 @@ impl Node {
         let (term, round, incarnation) = (member.term, leader.round, member.incarnation);
         let archive = self.saver.notes().archive;
         let own = leader.followers.entry(self.id).or_default();
-        own.ack = Some(Ack { term, round, incarnation, holds, archive, time: None, floor: None });
+        own.ack = Some(Ack {
+            term,
+            round,
+            incarnation,
+            holds,
+            archive,
+            time: None,
+            floor: None,
+            room: self.room,
+        });
         own.heard = Some(now);
         own.bore_out = self.clock.at(now).map_or(0, |_| round);
 

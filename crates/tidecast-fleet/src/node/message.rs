@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::agreed::{Agreed, Proposal, Version};
+use super::room::Room;
 use crate::clock::{Era, Reading};
 use crate::history::chain::Summary;
 use crate::history::command::{Command, Intent};
@@ -88,6 +89,8 @@ pub struct Ack {
     pub time: Option<Reading>,
     /// What it has counted since it heard of the era, if it has no time to give.
     pub floor: Option<(Era, FleetTime)>,
+    #[serde(default)]
+    pub room: Room,
 }
 
 /// How far a member has got.

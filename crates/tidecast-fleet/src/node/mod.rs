@@ -23,6 +23,7 @@ mod leader;
 mod message;
 mod proposals;
 mod reads;
+mod room;
 mod seats;
 mod state;
 mod view;
@@ -38,6 +39,7 @@ use self::host::within;
 pub use self::host::{Host, Input, Rule};
 use self::message::GroupMessage;
 pub use self::message::Message;
+pub use self::room::Room;
 pub use self::state::Node;
 use self::state::archive_client::ArchiveClient;
 use self::state::calls::Calls;
@@ -48,7 +50,9 @@ pub use self::view::Timing;
 pub use crate::archive::{ArchiveReply, ArchiveRequest};
 use crate::clock::Clock;
 pub use crate::clock::Era;
+use crate::copy::Notes;
 pub use crate::copy::{CopyBytes, CopyWrite};
+use crate::history::chain::Chain;
 use crate::history::roster::Edge;
 
 /// How often a node must be given [`Input::Tick`].
@@ -59,7 +63,14 @@ const LEADERLESS_AFTER: Duration = Duration::from_millis(1500);
 impl Node {
     /// A node that starts from what its local copy holds, however old that is.
     pub fn new(id: EdgeId, key: &ArchiveKey, copy: CopyBytes) -> Self {
-        let (chain, mut notes, has_lost_entries) = copy.parse(key);
+        Self::from_copy(id, copy.parse(key), Room::default())
+    }
+
+    pub(crate) fn from_copy(
+        id: EdgeId,
+        (chain, mut notes, has_lost_entries): (Chain, Notes, bool),
+        room: Room,
+    ) -> Self {
         notes.archive = notes.archive.max(chain.archive());
         Self {
             id,
@@ -79,6 +90,7 @@ impl Node {
             calls: Calls::default(),
             fetched_at: None,
             unreadable: None,
+            room,
             is_stopping: false,
         }
     }
@@ -105,6 +117,7 @@ impl Node {
             Input::CopyDamaged(_) => {}
             Input::Archive(reply) => self.hear_archive(reply.map(|reply| reply.0), host),
             Input::Call(number, call) => self.begin_call(number, call, host.now()),
+            Input::Room(room) => self.room = room,
             Input::Stopping => self.is_stopping = true,
         }
         if host.breaks(Rule::CheckTime) {

@@ -1,5 +1,6 @@
 //! What the leader proposes next: operators' edits, and whatever else has fallen due.
 
+use bytes::Bytes;
 use rand::Rng;
 use tidecast_wire::catalogue::Catalogue;
 use tidecast_wire::time::Time;
@@ -7,7 +8,9 @@ use tidecast_wire::time::Time;
 use super::agreed::Agreed;
 use super::host::{Host, Rule};
 use super::message::Request;
+use super::room::Growth;
 use super::state::Node;
+use crate::codec;
 use crate::error::Rejection;
 use crate::history::edit::Edit;
 use crate::history::entry::{Appendix, Body, Place, Verdict};
@@ -50,7 +53,9 @@ impl Node {
         let upkeep = |node: &Self, host: &dyn Host| {
             node.next_reservation(&last).or_else(|| node.next_change_of_members(host))
         };
-        let (verdicts, appendix) = self.next_verdicts(is_started, host).unzip();
+        let verdicts = self.next_verdicts(is_started, host);
+        let (verdicts, appendix) =
+            verdicts.or_else(|| self.next_limits().filter(|_| is_started)).unzip();
         let body = verdicts.or_else(|| upkeep(self, host).filter(|_| is_started));
         let is_marked = self.leader.as_ref().is_some_and(|leader| leader.archiver.marked > 0);
         let serves = last.serves || is_marked || host.breaks(Rule::MarkEpochs);
@@ -70,12 +75,17 @@ impl Node {
         true
     }
 
+    fn next_limits(&self) -> Option<(Body, Appendix)> {
+        let limits = Some(self.new_limits()).filter(|limits| !limits.is_empty())?;
+        Some((Body::Verdicts(Vec::new()), Appendix { limits, ..Appendix::default() }))
+    }
+
     /// Until its `Start` is confirmed, a group may lack bans that a grant must not undo.
     fn next_verdicts(&mut self, is_started: bool, host: &mut dyn Host) -> Option<(Body, Appendix)> {
         let queue = std::mem::take(&mut self.leader.as_mut()?.queue);
         queue.front()?;
         let (mut state, mut verdicts, mut weight) = (self.chain.state().clone(), Vec::new(), 0);
-        let mut appendix = Appendix::default();
+        let (mut appendix, mut bytes) = (Appendix::default(), 0);
         // What an edge shows is from an earlier group until then.
         let served = if is_started { self.served.in_effect() } else { &state.catalogue }.clone();
         for mut request in queue {
@@ -95,7 +105,20 @@ impl Node {
                 let seen = seen.map_or(0, |seen| seen.slot);
                 let indexes = std::mem::take(&mut request.intent.indexes);
                 let rest = request.intent.rest.take();
+                // What was in force once must not be lost for want of room.
+                let is_orphan = request.is_orphan || request.is_lost_publish;
                 let decided = (self.verdicts(&state, request, (seen, &served), host.now()))
+                    .and_then(|decided| {
+                        let growth =
+                            Growth { edit: bulk(&state, &decided, &indexes), earlier: bytes };
+                        let mut after = state.clone();
+                        decided.iter().for_each(|it| after.decide(id, it, state.head.slot + 1));
+                        if !is_orphan {
+                            self.check_room((&state, &after), growth, host.now())?;
+                        }
+                        bytes += growth.edit;
+                        Ok(decided)
+                    })
                     .inspect(|_| appendix.indexes.extend(indexes))
                     .inspect(|_| appendix.lists.extend(rest))
                     .unwrap_or_else(|rejection| vec![Verdict::Refused(rejection)]);
@@ -131,6 +154,16 @@ impl Node {
             }
         }
     }
+}
+
+/// About how many bytes a command's verdicts add to the history, if they are of a kind that can be large.
+fn bulk(state: &State, verdicts: &[Verdict], indexes: &[Bytes]) -> u64 {
+    let bytes = verdicts.iter().map(|verdict| match verdict {
+        Verdict::Made(edit @ (Edit::Revoke(_) | Edit::Unrevoke(_))) => state.stored_bytes(edit),
+        Verdict::Made(Edit::SetNetwork(map)) => codec::encode(map).len(),
+        _ => 0,
+    });
+    bytes.chain(indexes.iter().map(Bytes::len)).sum::<usize>() as u64
 }
 
 /// The IDs of one command's verdicts. They are hashed, since an orphan has the next ID after its edit's.

@@ -35,16 +35,15 @@ impl Driver {
         Self { node, machine, mesh, callers, calls_made, catalogue, view }
     }
 
-    /// Runs until it is dropped, or has come to hold over `max_revoked` revoked consoles.
+    /// Runs until it is dropped, or the history has outgrown its memory.
     pub async fn run(
         mut self,
         mut events: mpsc::Receiver<Event>,
         mut arrivals: mpsc::Receiver<Arrival>,
-        max_revoked: Option<usize>,
     ) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while max_revoked.is_none_or(|most| self.view.borrow().has_room(most)) {
+        while !self.view.borrow().is_outgrown {
             let input = tokio::select! {
                 _ = ticks.tick() => {
                     self.follow_members();

@@ -54,20 +54,19 @@ pub struct View {
     pub committed: State,
     pub confirmed: State,
     pub has_orphans: bool,
+    pub is_outgrown: bool,
 }
 
 impl View {
-    pub fn has_room(&self, max_revoked: usize) -> bool {
-        self.committed.catalogue.revoked.len() <= max_revoked
-    }
-
     pub fn of(node: &Node) -> Self {
         let (committed, confirmed) = (node.chain().state().clone(), node.confirmed().clone());
+        let now = tidecast_net::now();
         Self {
-            status: node.status(tidecast_net::now()),
+            status: node.status(now),
             committed,
             confirmed,
             has_orphans: node.has_orphans(),
+            is_outgrown: node.is_outgrown(now),
         }
     }
 }

@@ -14,8 +14,12 @@ use super::handle::Event;
 use crate::archive::{Archive, ArchiveRequest};
 use crate::copy::{CopyWrite, LocalCopy};
 use crate::error::Error;
-use crate::node::{Answer, Host, Input, Message};
+use crate::history::memory::SpareMemory;
+use crate::node::{Answer, Host, Input, Message, Room};
 use crate::transport::datagram::Clocks;
+
+/// The room on the disk is measured this often, and after each write.
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Machine {
     /// Straight from the kernel: a generator in memory would repeat itself in a cloned machine.
@@ -32,7 +36,7 @@ pub struct Machine {
 impl Machine {
     /// Starts a thread for the disk, which ends when this is dropped.
     pub fn new(
-        mut copy: LocalCopy,
+        (mut copy, memory): (LocalCopy, Option<SpareMemory>),
         archive: Archive,
         clocks: Arc<Clocks>,
         events: mpsc::Sender<Event>,
@@ -40,10 +44,18 @@ impl Machine {
         let ((writes, queue), written) = (blocking::channel(), events.clone());
         std::thread::Builder::new().name("fleet-disk".into()).spawn(move || {
             copy.keep_room();
-            for write in queue {
-                let outcome = copy.write(&write).map_err(|error| error.to_string());
-                written.blocking_send(Event::Input(Input::Written(outcome))).ok();
-                copy.keep_room();
+            let tell = |input| _ = written.blocking_send(Event::Input(input));
+            loop {
+                let outcome = match queue.recv_timeout(MEASURE_EVERY) {
+                    Ok(write) => Some(copy.write(&write).map_err(|error| error.to_string())),
+                    Err(blocking::RecvTimeoutError::Timeout) => None,
+                    Err(blocking::RecvTimeoutError::Disconnected) => return,
+                };
+                tell(Input::Room(Room { memory, disk: copy.room() }));
+                if let Some(outcome) = outcome {
+                    tell(Input::Written(outcome));
+                    copy.keep_room();
+                }
             }
         })?;
         let (messages, answers) = Default::default();

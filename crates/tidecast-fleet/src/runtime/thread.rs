@@ -16,7 +16,8 @@ use super::{pause_watch, upkeep};
 use crate::archive::Archive;
 use crate::copy::LocalCopy;
 use crate::error::Error;
-use crate::node::{Input, Node};
+use crate::history::memory::{SpareMemory, footprint};
+use crate::node::{Input, Node, Room};
 use crate::transport::certificates;
 use crate::transport::datagram::Clocks;
 use crate::transport::listener::{Inbox, listen};
@@ -24,6 +25,8 @@ use crate::transport::mesh::Mesh;
 
 /// Events that may wait for the node. Later ones wait for room.
 const EVENT_QUEUE: usize = 1024;
+/// The stack of each thread that waits for the archive. A limit on memory counts all of it, used or not.
+const STACK_BYTES: usize = 512 << 10;
 /// How long a leader that stops waits for its successor.
 const HANDOVER_TIMEOUT: Duration = Duration::from_millis(700);
 
@@ -31,19 +34,22 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_millis(700);
 /// receiver once the socket is closed.
 pub async fn spawn(
     config: EdgeConfig,
-    max_revoked: Option<usize>,
+    memory: Option<SpareMemory>,
     mut stop: watch::Receiver<bool>,
 ) -> Result<(Running, Inbox), Error> {
     let (application, (started, outcome)) = (Handle::current(), oneshot::channel());
     let run = move || {
-        let runtime =
-            Builder::new_current_thread().thread_name("fleet-archive").enable_all().build();
+        let runtime = Builder::new_current_thread()
+            .thread_name("fleet-archive")
+            .thread_stack_size(STACK_BYTES)
+            .enable_all()
+            .build();
         let runtime = match runtime {
             Ok(runtime) => runtime,
             Err(error) => return drop(started.send(Err(cant_start(error)))),
         };
         runtime.block_on(async {
-            let outcome = start(&config, max_revoked, application);
+            let outcome = start(&config, memory, application);
             let running = outcome.as_ref().ok().map(|(running, _)| running.clone());
             started.send(outcome).ok();
             if let Some(running) = running {
@@ -60,25 +66,32 @@ pub async fn spawn(
 
 fn start(
     config: &EdgeConfig,
-    max_revoked: Option<usize>,
+    memory: Option<SpareMemory>,
     application: Handle,
 ) -> Result<(Running, Inbox), Error> {
     let key = config.archive_key()?;
     let mesh = Arc::new(Mesh::bind(config, application, Arc::new(Clocks::new(config)))?);
     let copy = LocalCopy::open(&config.data_dir)?;
-    let bytes = copy.read()?;
-    max_revoked.map_or(Ok(()), |most| bytes.clone().check_room(&key, most))?;
-    let node = Node::new(config.id, &key, bytes).among(config.peers.iter().map(|peer| peer.id));
+    let no_room = || Error::NoRoom(memory.map_or(usize::MAX, SpareMemory::max_revoked));
+    if memory.is_some_and(|memory| footprint(copy.bytes(), 0) > memory.limit()) {
+        return Err(no_room());
+    }
+    let parsed = copy.read()?.parse_within(&key, memory).ok_or_else(no_room)?;
+    let node = Node::from_copy(config.id, parsed, Room { memory, disk: copy.room() });
+    let node = node.among(config.peers.iter().map(|peer| peer.id));
+    if node.is_outgrown(tidecast_net::now()) {
+        return Err(no_room());
+    }
     let store = tidecast_archive::for_edge(&config.archive, mesh.gatekeeper.credentials.clone());
-    let archive = Archive::new(with_deadlines(store.map_err(cant_start)?), &key);
+    let archive = Archive::new(with_deadlines(store.map_err(cant_start)?), &key).within(memory);
     let (events, queue) = mpsc::channel(EVENT_QUEUE);
-    let machine =
-        Machine::new(copy, archive, mesh.clocks.clone(), events.clone()).map_err(cant_start)?;
+    let machine = Machine::new((copy, memory), archive, mesh.clocks.clone(), events.clone())
+        .map_err(cant_start)?;
     let driver = Driver::new(node, machine, mesh.clone());
     let (catalogue, view) = (driver.catalogue.subscribe(), driver.view.subscribe());
     let (arrivals, inbox) = listen(mesh.clone());
     pause_watch::start(events.clone()).map_err(cant_start)?;
-    tokio::spawn(driver.run(queue, arrivals, max_revoked));
+    tokio::spawn(driver.run(queue, arrivals));
     tokio::spawn(certificates::spread(mesh.clone()));
     tokio::spawn(certificates::store(mesh.clone()));
     tokio::spawn(upkeep::remember_time(mesh.clocks.clone()));

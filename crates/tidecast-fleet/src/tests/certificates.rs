@@ -145,3 +145,23 @@ async fn certificates_still_expire_in_a_fleet_that_shrank_to_one_edge() {
         (cluster.dir.admin_certificate().unwrap(), &cluster.edge(0).node.mesh.gatekeeper);
     until("it has expired", || gatekeeper.check(&certificate).is_err()).await;
 }
+
+#[test]
+fn only_an_edges_revocation_voids_key_passes() {
+    let (cluster, mut state) = (Cluster::prepare(1), crate::State::default());
+    let (dir, life) = (&cluster.dir, std::time::Duration::from_secs(3600));
+    let studio = dir.issue_admin("studio-kestrel", &dir.path().with_extension("ci"), life).unwrap();
+    let serials = [
+        vec![studio.certificate().unwrap().serial, dir.cutoff("studio-kestrel").unwrap()],
+        vec![dir.cutoff("edge-0").unwrap()],
+        vec![dir.admin_certificate().unwrap().serial],
+        vec!["ab".repeat(16).parse().unwrap()],
+    ];
+    let voids = serials.map(|serials| {
+        let before = state.expulsions();
+        dir.revoke(&serials).unwrap();
+        state.restrict(&crate::Edit::RevokeCertificates(dir.revocations().unwrap().to_pem()));
+        state.expulsions() > before
+    });
+    assert_eq!(voids, [false, true, false, true]);
+}

@@ -22,7 +22,7 @@ use super::relay::{Cuts, relay};
 use crate::wall_clock::{MEMORY_FILE, REACHED_FILE};
 use crate::{
     Archive, ArchiveId, COPY_FILE, Chain, Edit, Error, Fleet, Genesis, Inbox, Members, Position,
-    Stamp, Standing,
+    SpareMemory, Stamp, Standing,
 };
 
 /// How long anything that must happen may take.
@@ -31,6 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Cluster {
     pub dir: FleetDir,
     pub configs: BTreeMap<u16, EdgeConfig>,
+    /// The edges whose memory is limited from their next start.
+    pub limited: BTreeMap<u16, SpareMemory>,
     running: BTreeMap<u16, (Fleet, Inbox)>,
     cuts: Cuts,
     confirmed: Vec<Name>,
@@ -71,6 +73,7 @@ impl Cluster {
         Self {
             dir,
             configs,
+            limited: BTreeMap::new(),
             running: BTreeMap::new(),
             cuts: Cuts::default(),
             confirmed: Vec::new(),
@@ -88,9 +91,14 @@ impl Cluster {
             let chain = Chain::begin(&key, Genesis { members, ..Genesis::default() }, [0; 12]);
             Archive::new(store, &key).seed(&chain, ArchiveId::default()).await.unwrap();
         }
-        let starts = edges
-            .into_iter()
-            .map(async |edge| (edge, Fleet::start(&self.configs[&edge]).await.unwrap()));
+        let starts = edges.into_iter().map(async |edge| {
+            (
+                edge,
+                Fleet::start_within(&self.configs[&edge], self.limited.get(&edge).copied())
+                    .await
+                    .unwrap(),
+            )
+        });
         let started = join_all(starts).await;
         self.running.extend(started);
     }

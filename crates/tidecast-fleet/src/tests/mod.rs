@@ -7,4 +7,5 @@ mod cluster;
 mod connections;
 mod old_commands;
 mod relay;
+mod room;
 mod working;

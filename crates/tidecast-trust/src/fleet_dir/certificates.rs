@@ -140,7 +140,13 @@ impl FleetDir {
         for serial in serials {
             entries.entry(serial.clone()).or_insert_with(OffsetDateTime::now_utc);
         }
-        let list = self.signer()?.revoke(entries)?;
+        let record = self.record()?;
+        let is_no_edges = |serial: &Serial| {
+            let mut others =
+                record.all().filter(|it| matches!(it.role(), Some(Role::Admin | Role::Studio)));
+            others.any(|it| it.serial == *serial || serials::is_cutoff_of(&it.holder, &serial.0))
+        };
+        let list = self.signer()?.revoke(entries, is_no_edges)?;
         self.learn_revocations(
             &self.parse_revocations(&list).expect("the authority has just signed it"),
         )?;

@@ -18,6 +18,7 @@ use self::leader::Leader;
 use self::member::Member;
 use self::saver::Saver;
 use self::served::Served;
+use super::room::Room;
 use crate::clock::Clock;
 use crate::history::chain::{BadEntry, Chain};
 use crate::history::entry::Place;
@@ -47,5 +48,6 @@ pub struct Node {
     pub(super) fetched_at: Option<Time>,
     /// The last entry that another edge sent, if the chain would not take it.
     pub(super) unreadable: Option<BadEntry>,
+    pub(super) room: Room,
     pub(super) is_stopping: bool,
 }

@@ -1,0 +1,119 @@
+//! Whether the edges have room for an edit. Only the leader judges that, so edits that race can't pass together.
+
+use serde::{Deserialize, Serialize};
+use tidecast_wire::ids::EdgeId;
+use tidecast_wire::time::Time;
+
+use super::reads::STOPPED_AFTER;
+use super::state::Node;
+use crate::archive::ArchiveError;
+use crate::error::{Rejection, edge_list};
+use crate::history::chain::BadEntry;
+use crate::history::memory::{SpareMemory, footprint};
+use crate::history::seal::Flaw;
+use crate::history::state::State;
+use crate::limits::MAX_REVOKED;
+
+/// No edit of up to this many bytes is refused for its size, so that the operator can always make room.
+const SMALL_EDIT: u64 = 2048;
+/// A larger one must leave room on a disk for so many more like it, or else so many bytes.
+const LEFT_ON_DISK: (u64, u64) = (64, 8 << 20);
+
+/// What an edge has for the history, where that is limited.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Room {
+    /// Its memory.
+    pub memory: Option<SpareMemory>,
+    /// The bytes by which its local copy can grow.
+    pub disk: Option<u64>,
+}
+
+/// The bytes that an edit adds to the next entry, and those that the entry has so far.
+#[derive(Clone, Copy)]
+pub(super) struct Growth {
+    pub edit: u64,
+    pub earlier: u64,
+}
+
+impl Node {
+    /// Whether the fleet's history needs more memory than this edge has, so that it must stop.
+    pub(crate) fn is_outgrown(&self, now: Time) -> bool {
+        let Some(memory) = self.room.memory else { return false };
+        let lacks_room = |bad: &BadEntry| bad.flaw == Flaw::NoRoom;
+        // Until it is current, a later entry may yet let consoles back in.
+        let state = self.chain.state();
+        let is_final = self.timing().is_current(now)
+            || footprint(self.chain.bytes(), state.consoles()) > memory.budget();
+        is_final && state.catalogue.revoked.len() > memory.max_revoked()
+            || self.unreadable.as_ref().is_some_and(lacks_room)
+            || matches!(&self.archive.fault, Some((_, ArchiveError::Entry(bad))) if lacks_room(bad))
+    }
+
+    /// The limits that the history should note, so that later leaders know those of edges that are down.
+    pub(super) fn new_limits(&self) -> Vec<(EdgeId, Option<SpareMemory>)> {
+        let state = self.chain.state();
+        let changed = |edge: &EdgeId| {
+            let memory = self.leader.as_ref()?.ack(*edge)?.room.memory;
+            let memory = memory.filter(|it| it.max_revoked() < MAX_REVOKED);
+            (memory != state.limits.get(edge).copied()).then_some((*edge, memory))
+        };
+        state.members.edges.keys().filter_map(changed).collect()
+    }
+
+    pub(super) fn check_room(
+        &self,
+        (before, after): (&State, &State),
+        growth: Growth,
+        now: Time,
+    ) -> Result<(), Rejection> {
+        let lack = self.lack_of_memory(before, after, growth);
+        lack.or_else(|| self.lack_of_disk(growth, now)).map(Rejection::NoRoom).map_or(Ok(()), Err)
+    }
+
+    /// Each edge holds the whole history, so the smallest decides.
+    fn lack_of_memory(&self, before: &State, after: &State, growth: Growth) -> Option<String> {
+        let leader = self.leader.as_ref()?;
+        let limit = |edge: &EdgeId| {
+            let noted = after.limits.get(edge).copied();
+            Some((leader.ack(*edge).map_or(noted, |ack| ack.room.memory)?, *edge))
+        };
+        let (memory, edge) = after.members.edges.keys().filter_map(limit).min()?;
+        let (most, bytes) = (memory.max_revoked(), self.chain.bytes() + growth.earlier);
+        let most_footprint = footprint(bytes, before.consoles()).max(memory.budget());
+        let lack = if after.catalogue.revoked.len() > before.catalogue.revoked.len().max(most) {
+            format!("room for {most} revoked consoles, and these would pass that")
+        } else if growth.edit > SMALL_EDIT
+            && footprint(bytes + growth.edit, after.consoles()) > most_footprint
+        {
+            "no room in the fleet's history for so large a change".to_owned()
+        } else {
+            return None;
+        };
+        Some(format!(
+            "the limit on edge {edge}'s memory leaves {lack}. Raise the limit, and restart that edge"
+        ))
+    }
+
+    /// A minority of full disks stops nothing, like any other fault.
+    fn lack_of_disk(&self, Growth { edit, earlier }: Growth, now: Time) -> Option<String> {
+        let leader = self.leader.as_ref().filter(|_| edit > SMALL_EDIT)?;
+        let members = &self.chain.state().members;
+        let needed = earlier + edit + (edit * LEFT_ON_DISK.0).min(LEFT_ON_DISK.1);
+        let has_room = |edge: EdgeId| {
+            let ack = leader.recent(edge, STOPPED_AFTER, now)?;
+            let unsynced: u64 = self.chain.after(ack.holds.synced).map(|it| it.len() as u64).sum();
+            Some(ack.room.disk.is_none_or(|room| room >= unsynced + needed))
+        };
+        let is_full =
+            |edge: &EdgeId| members.voters.contains(*edge) && has_room(*edge) == Some(false);
+        let full = Vec::from_iter(members.edges.keys().copied().filter(is_full));
+        let is_spared =
+            full.is_empty() || members.voters.is_quorum(|it| has_room(it) == Some(true));
+        (!is_spared).then(|| {
+            format!(
+                "too little disk is left on {} for so large a change. Withdraw a title, or free other room there",
+                edge_list(&full)
+            )
+        })
+    }
+}
