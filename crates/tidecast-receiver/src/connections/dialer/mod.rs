@@ -26,6 +26,9 @@ const QUEUE_REST: Duration = Duration::from_secs(3);
 const QUEUE_GAP: Duration = Duration::from_millis(1500);
 /// It hurries in this last part of its 10 s, which is time for a round of 24 edges and a handshake.
 const QUEUE_HURRY: Duration = Duration::from_millis(2750);
+/// A console that has neither blocks nor any answer goes round the fleet this often. One edge that
+/// returns then gets seven tries in its 10 s, which is enough for a line that loses a fifth each way.
+const OUTAGE_ROUND: Duration = Duration::from_millis(1250);
 /// If another edge is overloaded, the console's own probably is too, and has this long to say so.
 pub(super) const OVERLOADED_GRACE: Duration = Duration::from_millis(2500);
 /// A download fails if one search rejects every edge within this long.
@@ -220,6 +223,7 @@ impl Dialer {
             (edge.dialled, edge.answered) = (Some(now), None);
             return Some(Call::Handshake(edge.address));
         }
+        let is_lost = self.is_outage() && self.silence >= STALL && !self.is_path_full;
         let search = self.search.as_mut().filter(|search| now >= search.next_probe)?;
         let count = self.edges.len();
         let until_hurry = LONGEST_SILENCE.saturating_sub(self.silence + QUEUE_HURRY);
@@ -244,6 +248,9 @@ impl Dialer {
             _ if self.is_queueing => until_hurry.mul_f32(0.6).clamp(HURRIED_GAP, QUEUE_GAP),
             _ if self.edges[index].dialled == Some(now) => 2 * FIRST_GAP,
             Pace::Hurried => HURRIED_GAP,
+            _ if is_lost => {
+                longest.min(OUTAGE_ROUND / count.clamp(3, 24) as u32).min(ROUND / count as u32)
+            }
             _ if is_late => longest.min(ROUND / 2 / count.max(3) as u32),
             _ => longest.min(doubled(search.probes)).min(ROUND / count.max(3) as u32),
         };
