@@ -35,8 +35,8 @@ impl Chain {
         if group.slot <= fork.slot {
             return fork;
         }
-        let is_later = |(_, body): &(Place, Body)| matches!(body, Body::Start(it) if it.first_epoch > start.first_epoch || it.archive > start.archive);
-        let later = self.bodies(fork.slot + 1..=head.slot).find(is_later);
+        let is_later = |(_, (body, _)): &(Place, (Body, _))| matches!(body, Body::Start(it) if it.first_epoch > start.first_epoch || it.archive > start.archive);
+        let later = self.opened(fork.slot + 1..=head.slot).find(is_later);
         later.and_then(|(place, _)| self.place(place.slot - 1)).unwrap_or(head)
     }
 }

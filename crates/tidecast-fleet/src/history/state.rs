@@ -57,7 +57,7 @@ impl State {
     pub(super) fn apply(&mut self, place: Place, (body, appendix): (Body, &Appendix)) {
         self.head = place;
         for edit in appendix.repeats.as_ref().map(|it| it.edits(self)).iter().flatten() {
-            self.guard.note(edit, place.slot, !edit.is_ban());
+            self.guard.note(edit, place.slot, Some(&self.catalogue));
         }
         match body {
             Body::Genesis(first) => {

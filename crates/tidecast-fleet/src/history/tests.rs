@@ -4,7 +4,6 @@ use tidecast_wire::ids::ConsoleId;
 
 use super::chain::{BadEntry, Chain};
 use super::edit::Edit;
-use super::edit::Edit;
 use super::entry::{Appendix, ArchiveId, Body, Genesis, Start, Verdict, entry_name};
 use super::guard::Subject;
 use super::lists::RestOfList;

@@ -117,3 +117,33 @@ impl Node {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::cluster::Cluster;
+
+    #[tokio::test]
+    async fn a_large_edit_is_refused_only_while_most_voters_lack_the_disk_for_it() {
+        let cluster = Cluster::start(3).await;
+        let hears_all = |node: &Node| {
+            node.leader.as_ref().is_some_and(|it| (0..3).all(|edge| it.ack(EdgeId(edge)).is_some()))
+        };
+        let mut node = loop {
+            let node =
+                cluster.edge(cluster.settle().await).node.inspect(Node::clone).await.unwrap();
+            if hears_all(&node) {
+                break node;
+            }
+        };
+        let now = tidecast_net::now();
+        let refusals = [(1, 1 << 20), (2, 1 << 20), (2, 20_000), (3, 100)].map(|(full, edit)| {
+            for (edge, follower) in &mut node.leader.as_mut().unwrap().followers {
+                follower.heard = Some(now);
+                follower.ack.as_mut().unwrap().room.disk = (edge.0 < full).then_some(4 << 20);
+            }
+            node.lack_of_disk(Growth { edit, earlier: 0 }, now).is_some()
+        });
+        assert_eq!(refusals, [false, true, false, false]);
+    }
+}

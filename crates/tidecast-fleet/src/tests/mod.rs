@@ -3,7 +3,7 @@
 mod certificates;
 mod chaos;
 mod clocks;
-mod cluster;
+pub mod cluster;
 mod connections;
 mod old_commands;
 mod relay;

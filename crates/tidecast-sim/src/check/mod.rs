@@ -214,6 +214,7 @@ impl<'a> Checks<'a> {
         (edge, console): (usize, usize),
         message: &ToConsole<'_>,
     ) {
+        self.refusals.told(console, message);
         if let Message::Draft(Frame::Key(key)) = message {
             self.trace(now, format_args!("edge {edge} answers console {console}'s pass: {key:?}"));
             let result = self.lockout.keyed(console, key);

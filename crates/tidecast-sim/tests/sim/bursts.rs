@@ -61,7 +61,7 @@ fn a_lone_edge_that_returns_is_found_in_time_through_bursts() {
     }
 }
 
-/// A known issue: a console asks each of 24 edges only once in 4 s.
+/// A known issue: one console's seven probes to the edge that runs all go unanswered.
 #[test]
 #[should_panic(expected = "no block and no refusal")]
 fn the_one_edge_of_24_that_returns_is_found_in_time_through_loss() {

@@ -78,9 +78,7 @@ fn a_revoked_console_stops_renewing_its_expired_token() {
     }
 }
 
-/// A known issue: late in a search, a console asks the one edge that it can reach only five times in 10 s.
 #[test]
-#[should_panic(expected = "no block and no refusal")]
 fn the_one_edge_of_two_that_returns_is_found_in_time_through_heavy_loss() {
     // It takes a run of lost packets, so the home that had one gets 30 twins, and many seeds.
     let mut scenario = Scenario::calm(7000021).with_faults().with_other_faults();
