@@ -10,7 +10,7 @@ use tidecast_edge::admin::{self, Client};
 use tidecast_wire::catalogue::{Branch, Move};
 use tidecast_wire::ids::Name;
 
-use crate::titles::Release;
+use crate::titles::{Release, seconds};
 use crate::{FleetOption, note, print_json, print_table, say};
 
 #[derive(Subcommand)]
@@ -108,6 +108,13 @@ impl OneBranch {
         let is_repeat = rolling_back.contains(&self.name);
         let target = builds.iter().nth_back(usize::from(!is_repeat));
         let build = target.context("it has no earlier build")?.clone();
+        let index = client.committed_titles(Some(&build))?.into_iter().find(|it| it.name == build);
+        // The edge that released it a moment ago may be slightly ahead of the one that answers.
+        let now = seconds(client.time_of_day()?.earliest);
+        ensure!(
+            index.is_none_or(|index| index.release_at <= Some(now + 1)),
+            "that would release {build} before its time. `branch set` does so, or names another build"
+        );
         let outcome = match is_repeat {
             true => Err(admin::Error::Waiting),
             false => {
@@ -153,6 +160,18 @@ pub fn report_withdrawal(client: &Client, build: &Name, mut before: BTreeMap<Nam
             );
         } else if awaits(&before[name]) {
             note!("Called off the move of {name} to {build}");
+        }
+    }
+}
+
+/// Warns of the branches that are still to move to `build` before its new `time`.
+pub fn report_postponement(client: &Client, build: &Name, time: u64) {
+    for (name, branch) in client.committed_branches().unwrap_or_default().0 {
+        if branch.next.as_ref().is_some_and(|next| next.build == *build && next.at < time) {
+            note!(
+                "Warning: {name} is {}, and its players must then wait. `tidecast branch set` puts that off too",
+                describe(&branch)
+            );
         }
     }
 }

@@ -1,11 +1,11 @@
 //! Keeps the private keys of fleets, studios and login services out of what is published.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, BufRead, BufReader, Cursor, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use flate2::read::{DeflateDecoder, GzDecoder};
+use flate2::bufread::{DeflateDecoder, GzDecoder};
 use memchr::memmem::find_iter;
 use tidecast_edge::admin::Client;
 use tidecast_trust::KeySearch;
@@ -19,6 +19,9 @@ const MAGICS: [&[u8]; 3] = [b"\x1f\x8b\x08", b"PK\x03\x04", b"\x28\xb5\x2f\xfd"]
 const LAYERS: u8 = 3;
 /// So much is searched of something that is compressed inside something compressed.
 const OF_AN_INNER_LAYER: u64 = 1 << 20;
+
+/// Pixels or samples can repeat a magic number. It is given up after so many false starts in one chunk.
+const FALSE_STARTS: usize = 64;
 
 /// Fails if a file has such a key.
 pub fn check_file(fleet: &FleetOption, client: &Client, file: &Path) -> Result<()> {
@@ -65,25 +68,35 @@ fn find(
 
 /// Searches the file at `path`, or with a `layer` above 0, something that is compressed in it.
 fn read(search: &mut KeySearch, path: &Path, stream: &mut dyn Read, layer: u8) -> io::Result<()> {
-    let (mut bytes, mut offset) = (Vec::new(), 0);
+    let (mut bytes, mut offset, mut unpacked_until) = (Vec::new(), 0, [0; MAGICS.len()]);
     loop {
         // What came before an error is searched too, since a pack may cut a stream short.
         let outcome = (&mut *stream).take(CHUNK_BYTES).read_to_end(&mut bytes);
         let has_more = outcome.as_ref().is_ok_and(|length| *length as u64 == CHUNK_BYTES);
         let done = bytes.len() - if has_more { KeySearch::LONGEST } else { 0 };
         search.note(&bytes, path);
-        let starts = MAGICS.iter().filter(|_| layer < LAYERS).flat_map(|it| find_iter(&bytes, it));
-        for start in starts.filter(|start| *start < done) {
-            let (packed, most): (Box<dyn Read>, _) = match layer {
-                0 => {
-                    let mut file = File::open(path)?;
-                    file.seek(SeekFrom::Start(offset + start as u64))?;
-                    (Box::new(file), u64::MAX)
+        for (magic, until) in MAGICS.iter().zip(&mut unpacked_until).filter(|_| layer < LAYERS) {
+            let mut false_starts = 0;
+            for start in find_iter(&bytes, magic).take_while(|start| *start < done) {
+                let (head, at) = (&bytes[start..], offset + start as u64);
+                if at < *until || false_starts == FALSE_STARTS {
+                    continue;
                 }
-                _ => (Box::new(&bytes[start..]), OF_AN_INNER_LAYER),
-            };
-            if let Some(inner) = unpacked(&bytes[start..], packed) {
-                let _may_be_chance = read(search, path, &mut inner.take(most), layer + 1);
+                let mut open = |packed: &mut dyn BufRead, most| {
+                    let outcome = unpacked(head, packed)
+                        .map(|it| read(search, path, &mut it.take(most), layer + 1));
+                    false_starts += usize::from(outcome.is_some_and(|it| it.is_err()));
+                };
+                *until = if layer == 0 {
+                    let mut file = BufReader::new(File::open(path)?);
+                    file.seek(SeekFrom::Start(at))?;
+                    open(&mut file, u64::MAX);
+                    file.stream_position()?
+                } else {
+                    let mut rest = Cursor::new(head);
+                    open(&mut rest, OF_AN_INNER_LAYER);
+                    at + rest.position()
+                };
             }
         }
         if !has_more {
@@ -95,7 +108,7 @@ fn read(search: &mut KeySearch, path: &Path, stream: &mut dyn Read, layer: u8) -
 }
 
 /// What `packed` holds. It begins with `head`.
-fn unpacked<'a>(head: &[u8], mut packed: Box<dyn Read + 'a>) -> Option<Box<dyn Read + 'a>> {
+fn unpacked<'a>(head: &[u8], packed: &'a mut dyn BufRead) -> Option<Box<dyn Read + 'a>> {
     const DEFLATE: u64 = 8;
     let number = |at| Some(u64::from(u16::from_le_bytes(*head.get(at..)?.first_chunk()?)));
     Some(match head {
@@ -103,7 +116,7 @@ fn unpacked<'a>(head: &[u8], mut packed: Box<dyn Read + 'a>) -> Option<Box<dyn R
         [b'P', ..] => {
             // The header has the method at 8, and the lengths of the two fields that follow it at 26 and 28.
             number(8).filter(|method| *method == DEFLATE)?;
-            io::copy(&mut (&mut packed).take(30 + number(26)? + number(28)?), &mut io::sink())
+            io::copy(&mut (&mut *packed).take(30 + number(26)? + number(28)?), &mut io::sink())
                 .ok()?;
             Box::new(DeflateDecoder::new(packed))
         }

@@ -163,7 +163,12 @@ pub fn put(
 
 /// Fails unless the fleet has a change. Changes are confirmed in order, so a command's last speaks for all.
 pub fn check_taken<T>(outcome: Result<T, admin::Error>) -> Result<(), admin::Error> {
-    outcome.map(drop).or_else(|error| if error.is_unconfirmed() { Ok(()) } else { Err(error) })
+    if is_taken(&outcome) { Ok(()) } else { outcome.map(drop) }
+}
+
+/// Whether the fleet has a change, confirmed or not.
+pub fn is_taken<T>(outcome: &Result<T, admin::Error>) -> bool {
+    outcome.as_ref().err().is_none_or(admin::Error::is_unconfirmed)
 }
 
 impl Reschedule {
@@ -171,7 +176,12 @@ impl Reschedule {
         let name = &self.name;
         let title = self.fleet.change(|client| {
             let time = self.release.time(client, name)?.expect("one of the two is required");
-            Ok(builds::parts::follow(client, name, client.reschedule(name.clone(), time))?)
+            let outcome =
+                builds::parts::follow(client, name, client.reschedule(name.clone(), time));
+            if is_taken(&outcome) {
+                crate::branches::report_postponement(client, name, time);
+            }
+            Ok(outcome?)
         })?;
         Ok(say!("{name} is {}", state(&title, now(&self.fleet.client()?)))?)
     }
@@ -221,7 +231,7 @@ impl Withdraw {
         self.fleet.change(|client| {
             let (before, _) = client.committed_branches()?;
             let outcome = builds::parts::follow(client, name, client.withdraw(name.clone()));
-            if outcome.as_ref().err().is_none_or(admin::Error::is_unconfirmed) {
+            if is_taken(&outcome) {
                 crate::branches::report_withdrawal(client, name, before);
             }
             Ok(outcome?)

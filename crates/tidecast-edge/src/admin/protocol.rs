@@ -203,6 +203,7 @@ impl Request {
             self,
             Self::Head {}
                 | Self::TimeOfDay {}
+                | Self::Titles { of: Some(_), .. }
                 | Self::Branches { .. }
                 | Self::TokenKeys { .. }
                 | Self::HasEdited { .. }

@@ -5,6 +5,7 @@ use tidecast_wire::ids::Name;
 
 use super::command::Intent;
 use super::edit::Edit;
+use super::releases::first_arrival;
 use crate::error::Rejection;
 
 /// What the leader decides by.
@@ -38,15 +39,15 @@ impl Builds<'_> {
         }
     }
 
-    /// An index as it is to be listed. A hold spares a build that is up or that a branch has, so that a
-    /// publish which is run again never stops a game that is out.
-    pub fn index(&self, build: &Name, index: Title, hold: bool) -> Title {
+    /// An index as it is to be listed. A hold lasts until a branch comes to the build. It spares one that is out,
+    /// so that a publish which is run again never stops a game.
+    pub fn index(&self, build: &Name, index: Title, intent: &Intent) -> Title {
+        let Some((now, _)) = intent.time.filter(|_| intent.hold) else { return index };
         let is_up = |it: &Catalogue| it.titles.get(build).is_some_and(|old| !old.withdrawn);
-        let has_branch = self.committed.branches.values().any(|branch| branch.has(build));
-        let is_spared = is_up(self.committed) && is_up(self.served) || has_branch;
-        match hold && !is_spared {
-            true => Title { release_at: Some(HELD), ..index },
-            false => index,
+        let is_out = is_up(self.committed) && is_up(self.served) && !self.is_unreleased(build, now);
+        match first_arrival(self.committed.branches.values(), build, now) {
+            until if is_out || until == now => index,
+            until => Title { release_at: index.release_at.max(Some(until)), ..index },
         }
     }
 

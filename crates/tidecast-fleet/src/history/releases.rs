@@ -14,9 +14,11 @@ impl Builds<'_> {
         let branch = asked.map(|asked| {
             let mut branch = Branch { next: None, ..old.clone() };
             let Some(next) = asked.last_move() else { return branch };
-            // A move that has given players nothing yet can still be put off.
-            let is_put_off = next.at > now && self.is_unreleased(&next.build, now);
-            branch.builds.pop_if(|last| is_put_off && *last == next.build);
+            // A build that it names and players can't have is no build to stay on, or to go back to.
+            branch.builds.pop_if(|last| match *last == next.build {
+                true => self.is_unreleased(last, now),
+                false => next.at <= now && release_time(self.committed, last) > Some(now),
+            });
             branch.with_move(next, now)
         });
         let target = branch.as_ref().and_then(Branch::last_move);
@@ -47,8 +49,7 @@ impl Builds<'_> {
         let Some(present) = present.filter(|_| self.is_unreleased(build, now)) else {
             return Vec::new();
         };
-        let others = other_branches.filter_map(|it| it.arrival(build, now)).min().unwrap_or(HELD);
-        let time = at.min(present.max(others));
+        let time = at.min(present.max(first_arrival(other_branches, build, now)));
         let time = if time <= now { time.min(present) } else { time };
         let parts = self.committed.parts(build).filter(|it| !self.committed.is_open(build, it.1));
         [build].into_iter().chain(parts.map(|it| it.0)).map(|name| (name.clone(), time)).collect()
@@ -58,6 +59,15 @@ impl Builds<'_> {
     pub fn is_unreleased(&self, build: &Name, now: u64) -> bool {
         release_time(self.committed, build).max(release_time(self.served, build)) > Some(now)
     }
+}
+
+/// When one of these branches names a build: now, at a coming move, or never, which is [`HELD`].
+pub(super) fn first_arrival<'a>(
+    branches: impl Iterator<Item = &'a Branch>,
+    build: &Name,
+    now: u64,
+) -> u64 {
+    branches.filter_map(|branch| branch.arrival(build, now)).min().unwrap_or(HELD)
 }
 
 fn release_time(catalogue: &Catalogue, build: &Name) -> Option<u64> {

@@ -27,7 +27,7 @@ impl State {
                 let title = self.listing(name.clone(), title)?;
                 let title = match name.owner() {
                     Some(it) => builds.part(&it, title, is_newer(&Subject::Title(it.clone())))?,
-                    None => builds.index(&name, title, intent.hold),
+                    None => builds.index(&name, title, intent),
                 };
                 Edit::Publish(name, title)
             }

@@ -195,11 +195,11 @@ impl State {
 
     fn note_rollback(&mut self, edit: &Edit, slot: u64) {
         let Edit::SetBranch { name, branch, now, .. } = edit else { return };
-        let before = self.catalogue.branches.get(name).and_then(|old| old.current(*now));
-        match (before, branch) {
-            (Some(before), Some(new)) if new.current(*now) == Some(before) => {}
-            (Some(before), Some(new)) if !new.builds.contains(before) => {
-                self.rollbacks.insert_cow(name.clone(), slot);
+        let old = self.catalogue.branches.get(name).cloned().unwrap_or_default();
+        match branch.as_ref().and_then(|new| new.current(*now)) {
+            Some(build) if old.current(*now) == Some(build) => {}
+            Some(build) if old.builds.contains(build) => {
+                _ = self.rollbacks.insert_cow(name.clone(), slot)
             }
             _ => _ = self.rollbacks.remove_cow(name),
         }

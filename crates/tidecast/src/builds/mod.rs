@@ -13,7 +13,6 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use tidecast_builds::{Part, Release, Report, Task};
 use tidecast_edge::admin::{Client, PublishOptions};
-use tidecast_fleet::HELD;
 use tidecast_wire::ids::Name;
 
 use self::earlier::{Own, Shelf};
@@ -21,7 +20,7 @@ use self::spool::Spool;
 use self::summary::{Download, Summary};
 use crate::meter::Meter;
 use crate::source::{Source, cant_write};
-use crate::titles::{now, state};
+use crate::titles::now;
 use crate::{FleetOption, note};
 
 #[derive(Args)]
@@ -156,13 +155,15 @@ impl Publisher<'_> {
         let published = (!choices.dry_run).then(upload).transpose()?;
         if let Some(title) = published.as_ref().map(|published| &published.title)
             && self.holds(choices)
-            && title.release_at != Some(HELD)
+            && title.release_at <= Some(now(self.client))
         {
             note!(
-                "Warning: {} was published before, and stays {}. To keep it from players, reschedule or withdraw it",
-                self.name,
-                state(title, now(self.client))
+                "Warning: {} was published before, and stays released. To keep it from players, reschedule or withdraw it",
+                self.name
             );
+        }
+        if published.as_ref().is_some_and(|it| it.rescheduled) && self.holds(choices) {
+            note!("{} had a release time, and now waits for a branch instead", self.name);
         }
         Ok(Summary {
             name: self.name.clone(),

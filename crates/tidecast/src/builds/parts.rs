@@ -3,11 +3,11 @@
 use tidecast_edge::admin::{Client, Error, TitleStatus};
 use tidecast_wire::ids::Name;
 
-use crate::titles::check_taken;
+use crate::titles::{check_taken, is_taken};
 
 /// Makes the parts of `build` agree with its index, if the fleet has taken the change that had this `outcome`.
 pub fn follow<T>(client: &Client, build: &Name, outcome: Result<T, Error>) -> Result<T, Error> {
-    if outcome.as_ref().is_err_and(|error| !error.is_unconfirmed()) {
+    if !is_taken(&outcome) {
         return outcome;
     }
     let titles = client.committed_titles(Some(build))?;

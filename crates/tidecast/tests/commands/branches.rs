@@ -217,3 +217,14 @@ fn a_name_that_has_no_preload_is_not_said_to_be_unknown() {
         "nor a branch that is set to move to one",
     );
 }
+
+#[test]
+fn a_rollback_does_not_release_a_build_that_was_put_off() {
+    let (work, _up) = Workdir::with_fleet();
+    for build in ["game-1", "game-2"] {
+        publish_small(&work, build, "--no-patches");
+        work.run(&format!("branch set --fleet fleet live {build}"));
+    }
+    work.run("reschedule --fleet fleet game-1 --release-in 1d");
+    work.refuse("branch back --fleet fleet live", "would release game-1 before its time");
+}

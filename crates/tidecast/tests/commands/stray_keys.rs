@@ -78,3 +78,11 @@ fn a_key_of_an_earlier_release_is_known_by_its_certificate_or_by_the_fleets_fold
         work.refuse("publish --fleet fleet build --name game-1", OURS);
     }
 }
+
+#[test]
+fn a_key_is_found_after_a_million_pixels_that_each_look_like_the_start_of_a_gzip() {
+    let (work, _up) = Workdir::with_fleet();
+    std::fs::write(work.path("grass"), [0x1f, 0x8b, 0x08].repeat(1 << 20)).unwrap();
+    build_with(&work, "(cat grass; head -c 1M /dev/zero; gzip <fleet/admin.key) >build/x");
+    work.refuse("publish --fleet fleet build --name game-1", OURS);
+}

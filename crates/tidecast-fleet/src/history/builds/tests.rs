@@ -248,15 +248,19 @@ fn a_hold_takes_a_build_that_players_do_not_have_and_spares_one_that_is_out() {
     for build in ["out", "withdrawn"] {
         fleet.publish(build, &[1], None);
     }
+    fleet.publish("coming", &[1], Some(SOON));
+    for build in ["withdrawn", "old"] {
+        fleet.set("beta", build, 0);
+    }
     for build in ["old", "withdrawn"] {
         fleet.edit(Edit::Withdraw(name(build)));
     }
     fleet.is_archive_down = true;
     fleet.publish("waiting", &[1], None);
-    let builds = ["out", "old", "withdrawn", "waiting"];
+    let builds = ["out", "old", "withdrawn", "waiting", "coming"];
     builds.iter().for_each(|build| fleet.publish(build, &[1], Some(HELD)));
     fleet.confirm();
-    assert_eq!(builds.map(|build| fleet.out(build, TOMORROW)), [2, 2, 0, 0]);
+    assert_eq!(builds.map(|build| fleet.out(build, TOMORROW)), [2, 2, 0, 0, 0]);
 }
 
 #[test]
@@ -327,4 +331,16 @@ fn a_ban_that_returns_is_dropped_only_for_an_edit_that_would_undo_it() {
         let is_kept = |ban: &Edit| fleet.committed.reinstate(ban.clone(), fork).is_ok();
         assert_eq!([&withdrawal, &embargo].map(is_kept), returns);
     }
+}
+
+#[test]
+fn a_branch_that_moves_on_forgets_a_build_that_was_put_off() {
+    let mut fleet = Fleet::new();
+    fleet.publish("new", &[1], Some(HELD));
+    fleet.publish("hotfix", &[1], Some(HELD));
+    fleet.set("live", "new", SOON);
+    fleet.edit(Edit::Reschedule(name("new"), TOMORROW));
+    fleet.now = SOON;
+    fleet.set("live", "hotfix", 0);
+    assert_eq!(fleet.shown().branches[&name("live")].builds, ["old", "hotfix"].map(name));
 }
