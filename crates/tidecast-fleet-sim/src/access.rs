@@ -26,7 +26,7 @@ pub static ALL: LazyLock<Vec<Access>> = LazyLock::new(|| {
     consoles.chain(titles).collect()
 });
 
-static TITLE: LazyLock<Title> = LazyLock::new(|| {
+pub static TITLE: LazyLock<Title> = LazyLock::new(|| {
     let layout = Layout::new(ObjectId([1; 32]), 1 << 20, 16).expect("it is a usual layout");
     Title::new(layout, Plan::default(), Secret::new([0; 32]))
 });
@@ -78,14 +78,15 @@ impl Access {
     }
 }
 
-/// The titles that a fleet starts with.
-pub fn first_titles() -> BTreeMap<Name, Arc<Title>> {
+/// The titles that a fleet starts with, and these further ones.
+pub fn first_titles(held: impl Iterator<Item = Name>) -> BTreeMap<Name, Arc<Title>> {
     let part = name("build").part(ObjectId([2; 32])).expect("the name is short");
     let title = |((name, at), number)| {
         (name, Title { number, release_at: Some(at), ..TITLE.clone() }.into())
     };
     [(name("patch"), EARLY), (name("build"), HELD), (part, HELD)]
         .into_iter()
+        .chain(held.map(|name| (name, HELD)))
         .zip(0..)
         .map(title)
         .collect()
@@ -96,6 +97,6 @@ fn set_branch(next: Option<Move>) -> Edit {
     Edit::SetBranch { name: name("live"), branch, now: 0, releases: Vec::new() }
 }
 
-fn name(text: &str) -> Name {
+pub fn name(text: &str) -> Name {
     text.parse().expect("it is a name")
 }

@@ -42,6 +42,9 @@ pub enum Breach {
         "machine {0} begins epoch {1}, which is open to a console that was said to be locked out"
     )]
     LateLockout(usize, u64),
+    /// The confirmed history is not what the studio's commands give, one after another.
+    #[error("the studio's commands have no order: {0}")]
+    NoOrder(String),
     /// A group ended although most of its members never stopped.
     #[error("a group that could have gone on was replaced")]
     NeedlessStart,

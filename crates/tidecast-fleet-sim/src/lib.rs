@@ -13,6 +13,7 @@ mod mix;
 mod network;
 mod operator;
 mod store;
+mod studio;
 mod trial;
 
 pub use access::Access;

@@ -17,6 +17,8 @@ use crate::faults::{Backup, Episode, Fault, draw_victims};
 use crate::limits::Limits;
 use crate::mix::{Kind, Mix};
 use crate::operator::Operators;
+use crate::studio::Studio;
+use crate::studio::titles::first_names;
 
 /// The chance of a backup in each tick.
 const BACKUP_RATE: f64 = 0.005;
@@ -35,6 +37,8 @@ pub struct Tally {
     pub confirmed: u64,
     /// Commands that were told that the archive lacks it.
     pub unconfirmed: u64,
+    /// A studio's commands that were checked against the model.
+    pub modelled: u64,
     /// Epochs that came into use.
     pub epochs: u64,
     /// Runs whose archive was harmed, and had to be seeded again at the end.
@@ -48,6 +52,7 @@ impl AddAssign for Tally {
         self.faults += other.faults;
         self.confirmed += other.confirmed;
         self.unconfirmed += other.unconfirmed;
+        self.modelled += other.modelled;
         self.epochs += other.epochs;
         self.seeded += other.seeded;
         self.slow += other.slow;
@@ -58,6 +63,7 @@ struct Trial {
     kind: Kind,
     cluster: Cluster,
     operators: Operators,
+    studio: Studio,
     checks: Checks,
     limits: Limits,
     tally: Tally,
@@ -80,7 +86,7 @@ pub fn run(seed: u64, mix: &Mix, broken: Option<Rule>) -> Result<Tally, Breach> 
     let outcomes = &mut trial.operators.outcomes;
     let confirmed = outcomes.remove(&Standing::Confirmed).unwrap_or(0);
     let (unconfirmed, epochs) = (outcomes.values().sum(), trial.checks.epochs_used());
-    Ok(Tally { confirmed, unconfirmed, epochs, ..trial.tally })
+    Ok(Tally { confirmed, unconfirmed, epochs, modelled: trial.studio.checked, ..trial.tally })
 }
 
 impl Trial {
@@ -90,7 +96,7 @@ impl Trial {
         let in_site = |id| Edge { site: format!("site-{}", id % 3).parse().ok(), ..edge(id) };
         let genesis = Genesis {
             members: Members::first((0..mix.edges).map(in_site)),
-            titles: first_titles(),
+            titles: first_titles(first_names()),
             ..Genesis::default()
         };
         let mut cluster = Cluster::new(rng.random(), genesis, Time(Duration::from_secs(1000)));
@@ -103,6 +109,7 @@ impl Trial {
             kind,
             cluster,
             operators: Operators::default(),
+            studio: Studio::new(seed),
             checks,
             limits: Limits::default(),
             tally: Tally::default(),
@@ -123,6 +130,7 @@ impl Trial {
             if cluster.rng.random_bool(command_rate) {
                 self.operators.begin_command(cluster);
             }
+            self.studio.maybe_begin_command(command_rate, cluster);
             if cluster.rng.random_bool(BACKUP_RATE) {
                 backups.push(Backup::of(cluster));
             }
@@ -225,6 +233,7 @@ impl Trial {
     fn step(&mut self) -> Result<(), Breach> {
         self.cluster.run_for(TICK);
         self.operators.step(&mut self.cluster, &mut self.checks);
-        self.checks.look(&self.cluster)
+        self.checks.look(&self.cluster)?;
+        self.studio.look(&self.cluster, &mut self.checks)
     }
 }

@@ -15,7 +15,10 @@ fn the_first_seeds_break_no_promise() {
     (0..200).for_each(|seed| {
         all += run(seed, &Mix::of(seed), None).unwrap_or_else(|it| panic!("seed {seed}: {it}"))
     });
-    assert!(all.confirmed > 1000 && all.unconfirmed > 100 && all.seeded > 0, "{all:?}");
+    assert!(
+        all.confirmed > 1000 && all.unconfirmed > 100 && all.seeded > 0 && all.modelled > 1000,
+        "{all:?}"
+    );
 }
 
 #[test]
@@ -46,6 +49,8 @@ planted! {
         SyncBeforeInForce, Crashes, 1, [ArchiveDown, ArchiveDown, FailingDisks, FailingDisks, PowerCut] => LostBan(..),
     a_grant_that_does_not_wait_is_seen:
         GrantsWait, Crashes, 3, [ArchiveDown] => EarlyGrant(..),
+    a_build_that_is_changed_without_its_parts_is_seen:
+        WholeBuilds, Crashes, 3, [ArchiveDown] => NoOrder(_),
     an_unguarded_old_command_lifts_a_ban:
         GuardEdits, Crashes, 3, [Pause] => LostBan(..),
     a_start_from_the_archive_alone_loses_a_change:

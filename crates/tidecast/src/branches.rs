@@ -115,12 +115,12 @@ impl OneBranch {
             index.is_none_or(|index| index.release_at <= Some(now + 1)),
             "that would release {build} before its time. `branch set` does so, or names another build"
         );
-        let outcome = match is_repeat {
-            true => Err(admin::Error::Waiting),
-            false => {
-                client.set_branch(self.name.clone(), Some(Move { build: build.clone(), at: 0 }))
-            }
-        };
+        ensure!(
+            !is_repeat || self.stays_unconfirmed(client)?,
+            "another command has just rolled it back to {build}, so this one was not carried out"
+        );
+        let outcome =
+            client.set_branch(self.name.clone(), Some(Move { build: build.clone(), at: 0 }));
         let (fleet, branch) = (self.fleet.fleet.display().to_string(), self.name.clone());
         match outcome {
             Err(error @ (admin::Error::Refused(_) | admin::Error::Overtaken(_))) => {
@@ -130,6 +130,12 @@ impl OneBranch {
         }
     }
 
+    /// A rollback that stays unconfirmed has told its operator so, who may only be asking for it again.
+    fn stays_unconfirmed(&self, client: &Client) -> Result<bool> {
+        std::thread::sleep(tidecast_fleet::node::CALL_TIMEOUT);
+        Ok(client.committed_branches()?.1.contains(&self.name))
+    }
+
     fn change(&self, edit: impl FnOnce(&Client, &Name) -> Result<()>) -> Result<()> {
         let name = &self.name;
         let changed = self.fleet.change(|client| {
@@ -137,7 +143,18 @@ impl OneBranch {
             Ok(client.branches()?.remove(name))
         });
         match changed.with_context(|| format!("can't change the branch {name}"))? {
-            Some(branch) => Ok(say!("{name} is {}", describe(&branch))?),
+            Some(branch) => {
+                if let Some(next) =
+                    branch.next.as_ref().filter(|it| branch.builds.last() == Some(&it.build))
+                {
+                    note!(
+                        "Warning: players have {} already, so this puts nothing off. To stop them, \
+                         move {name} back or reschedule the build",
+                        next.build
+                    );
+                }
+                Ok(say!("{name} is {}", describe(&branch))?)
+            }
             None => Ok(say!("Removed {name}")?),
         }
     }

@@ -1,6 +1,6 @@
 //! A build is one thing: its parts follow its index, in the same entry.
 
-use tidecast_wire::catalogue::{Branch, Catalogue, HELD, Title};
+use tidecast_wire::catalogue::{Catalogue, HELD, Title};
 use tidecast_wire::ids::Name;
 
 use super::command::Intent;
@@ -66,16 +66,18 @@ impl Builds<'_> {
     }
 
     fn call_off(&self, build: &Name, now: u64) -> Vec<Edit> {
-        let awaits = |branch: &Branch| branch.coming(now).is_some_and(|it| it.build == *build);
-        let others = self.committed.branches.values().filter(|branch| !awaits(branch));
-        let awaiting = self.committed.branches.iter().filter(|(_, branch)| awaits(branch));
-        let stay = |(name, branch): (&Name, &Branch)| Edit::SetBranch {
-            name: name.clone(),
-            branch: Some(Branch { next: None, ..branch.clone() }),
+        let (mut branches, mut called_off) = (self.committed.branches.clone(), Vec::new());
+        for (name, branch) in &mut branches {
+            let next = branch.next.take_if(|next| next.build == *build && now < next.at);
+            called_off.extend(next.map(|_| name.clone()));
+        }
+        let stay = |name: Name| Edit::SetBranch {
+            branch: branches.get(&name).cloned(),
+            name,
             now,
-            releases: self.releases(build, HELD, others.clone(), now),
+            releases: self.releases(build, HELD, branches.values(), now),
         };
-        awaiting.map(stay).collect()
+        called_off.into_iter().map(stay).collect()
     }
 
     /// Gives the parts their index's new time, and withdraws what interrupted publishes have left.

@@ -8,6 +8,7 @@ pub mod entry;
 mod guard;
 pub mod lists;
 pub mod memory;
+mod order;
 mod orphans;
 mod releases;
 mod repeats;

@@ -105,6 +105,8 @@ pub enum Rule {
     WatchNextSlot,
     /// It makes a quorum read before it dissolves the group.
     ReadBeforeDissolving,
+    /// The entry that changes a build changes its parts and the moves to it.
+    WholeBuilds,
     /// An epoch number is used only once its reservation is confirmed.
     ReserveEpochs,
     /// Each epoch is marked in the archive.

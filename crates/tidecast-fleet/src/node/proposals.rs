@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use rand::Rng;
 use tidecast_wire::catalogue::Catalogue;
-use tidecast_wire::time::Time;
 
 use super::agreed::Agreed;
 use super::host::{Host, Rule};
@@ -107,7 +106,7 @@ impl Node {
                 let rest = request.intent.rest.take();
                 // What was in force once must not be lost for want of room.
                 let is_orphan = request.is_orphan || request.is_lost_publish;
-                let decided = (self.verdicts(&state, request, (seen, &served), host.now()))
+                let decided = (self.verdicts(&state, request, (seen, &served), host))
                     .and_then(|decided| {
                         let growth =
                             Growth { edit: bulk(&state, &decided, &indexes), earlier: bytes };
@@ -136,7 +135,7 @@ impl Node {
         state: &State,
         request: Request,
         (seen, served): (u64, &Catalogue),
-        now: Time,
+        host: &dyn Host,
     ) -> Result<Vec<Verdict>, Rejection> {
         match request.edit {
             edit if request.is_orphan => {
@@ -145,12 +144,13 @@ impl Node {
             Edit::Publish(name, title) if request.is_lost_publish => {
                 Ok(vec![Verdict::Reinstated(state.list_again(name, title, seen)?)])
             }
-            Edit::RemoveEdge(edge) if !self.can_spare(&state.members, edge, now) => {
+            Edit::RemoveEdge(edge) if !self.can_spare(&state.members, edge, host.now()) => {
                 Err(Rejection::NeededForQuorum(edge))
             }
             edit => {
                 let edits = state.judge((edit, &request.intent), seen, served)?;
-                Ok(edits.into_iter().map(Verdict::Made).collect())
+                let most = if host.breaks(Rule::WholeBuilds) { 1 } else { edits.len() };
+                Ok(edits.into_iter().take(most).map(Verdict::Made).collect())
             }
         }
     }

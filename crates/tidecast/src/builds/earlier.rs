@@ -97,6 +97,9 @@ impl<'a> Shelf<'a> {
             );
         }
         self.mark_current(bases.iter_mut().flat_map(|base| &mut base.known))?;
+        for known in bases.iter_mut().flat_map(|base| &mut base.known) {
+            known.is_current = self.had_patch_back(name, &known.name).unwrap_or(known.is_current);
+        }
         if choices.from.is_empty() {
             let mut rank = 0..;
             bases.retain(|base| rank.next() < Some(NEWEST) || base.is_current());
@@ -190,13 +193,29 @@ impl<'a> Shelf<'a> {
 
     /// The builds that `name` may follow, the newest first.
     fn series_before(&self, name: &Name) -> Result<Vec<Known>> {
-        let alike = self.builds().filter(|title| self.may_follow(name, &title.name));
+        let is_earlier =
+            |other: &Name| self.number(name).is_none_or(|own| self.number(other) < Some(own));
+        let alike =
+            self.builds().filter(|it| self.may_follow(name, &it.name) && is_earlier(&it.name));
         let mut series = alike.map(|title| self.known(title)).collect::<Result<Vec<_>>>()?;
-        // An edge of 0.5 gives no numbers.
-        let number = |known: &Known| self.committed(&known.name).and_then(|title| title.number);
-        series
-            .sort_by_key(|known| Reverse((number(known), known.index.serial, known.name.clone())));
+        series.sort_by_key(|known| {
+            Reverse((self.number(&known.name), known.index.serial, known.name.clone()))
+        });
         Ok(series)
+    }
+
+    /// A title's place in the order of publishing. An edge of 0.5 does not tell it.
+    fn number(&self, name: &Name) -> Option<u32> {
+        self.committed(name)?.number
+    }
+
+    /// Whether the first publish of `name` made a patch back to `base`. Its titles were listed in a row.
+    fn had_patch_back(&self, name: &Name, base: &Name) -> Option<bool> {
+        let parts =
+            |build: Name| self.committed.iter().filter(move |it| it.name.whole() == build.as_str());
+        let (last, first) =
+            (self.number(name)?, parts(name.clone()).filter_map(|it| it.number).min()?);
+        Some(parts(base.clone()).filter_map(|it| it.number).any(|it| (first..last).contains(&it)))
     }
 
     fn may_follow(&self, name: &Name, other: &Name) -> bool {

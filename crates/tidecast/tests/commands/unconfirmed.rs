@@ -16,11 +16,15 @@ fn in_an_outage<const N: usize>(work: &Workdir, commands: [&str; N]) -> [String;
         assert_eq!(running.end().code(), Some(3), "{command}: {}", running.printed());
         running.printed()
     });
+    end_outage(work);
+    said
+}
+
+fn end_outage(work: &Workdir) {
     fs::rename(work.path("away"), work.path("fleet.archive")).unwrap();
     // Changes are confirmed in order.
     let client = Client::new(&FleetDir::open(work.path("fleet")).unwrap()).unwrap();
     wait_for("the archive", || client.unrevoke(&["nobody".parse().unwrap()]).is_ok());
-    said
 }
 
 #[test]
@@ -30,15 +34,26 @@ fn a_rollback_in_an_outage_goes_back_once_whatever_follows_it() {
         publish_small(&work, build, "--no-patches");
         work.run(&format!("branch set --fleet fleet live {build}"));
     }
-    let [first, _, second] = in_an_outage(
+    let [first, second, _] = in_an_outage(
         &work,
-        ["branch back live", "branch set live game-3 --release-in 1d", "branch back live"],
+        ["branch back live", "branch back live", "branch set live game-3 --release-in 1d"],
     );
     assert!(work.run("branch list --fleet fleet").contains("game-2, and game-3 from"));
     assert_eq!(first, second);
     let advice = first.split_once("use `tidecast ").unwrap().1.trim_end_matches(['`', '\n']);
     assert_eq!(work.run(advice), "live is game-2\n");
-    work.refuse("branch set --fleet fleet live game-2 --release-in 1d", "would put nothing off");
+}
+
+#[test]
+fn a_move_is_not_scheduled_while_it_waits_for_the_archive_and_is_no_postponement_once_made() {
+    let (work, _up) = Workdir::with_fleet();
+    publish_small(&work, "game-1", "--hold");
+    let later = "branch set --fleet fleet live game-1 --release-in 1d";
+    fs::rename(work.path("fleet.archive"), work.path("away")).unwrap();
+    assert_eq!(work.start("branch set --fleet fleet live game-1").end().code(), Some(3));
+    work.refuse(later, "move it back first");
+    end_outage(&work);
+    work.start(later).wait_to_print("this puts nothing off");
 }
 
 #[test]

@@ -31,13 +31,16 @@ impl Server {
     ) -> Answer<Done> {
         let old = self.catalogue(true).branches.get(&name).cloned().unwrap_or_default();
         let now = self.seconds();
+        // Whether this put the move off or came after it would depend on when the archive answers.
         if let Some(Move { build, at }) = &to
             && *at > now
             && old.current(now) == Some(build)
-            && [true, false].iter().all(|it| is_released(&self.catalogue(*it), build, now))
+            && is_released(&self.catalogue(true), build, now)
+            && self.catalogue(false).branches.get(&name).and_then(|it| it.current(now))
+                != Some(build)
         {
             return Err(refused(format_args!(
-                "it names {build} already, so that would put nothing off. Move it back first, or reschedule {build}"
+                "it moves to {build} as soon as the archive answers. To put that off, move it back first"
             )));
         }
         let branch = to.clone().map(|next| old.with_move(next, now));

@@ -1,4 +1,4 @@
-use tidecast_wire::catalogue::{Move, Plan};
+use tidecast_wire::catalogue::{Branch, Move, Plan};
 use tidecast_wire::ids::ObjectId;
 use tidecast_wire::layout::Layout;
 use tidecast_wire::refusal::Refusal;
@@ -273,7 +273,7 @@ fn a_preload_stays_open_when_it_is_put_off_unless_its_keys_have_been_out() {
         for at in [TOMORROW + 1, TOMORROW] {
             fleet.edit(Edit::Reschedule(name("new"), at));
         }
-        fleet.publish("new", &[1, 0], Some(HELD));
+        fleet.publish("new", &[1, 0], None);
         assert_eq!([fleet.out("new", SOON), fleet.out("new", TOMORROW)], [open, 3]);
     }
 }

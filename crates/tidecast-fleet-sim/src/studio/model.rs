@@ -1,0 +1,131 @@
+//! What a studio's commands do when they come one at a time. It knows nothing of parts, edges or the archive.
+
+use tidecast_fleet::HELD;
+
+pub const BUILDS: usize = 3;
+pub const BRANCHES: usize = 2;
+
+/// Builds and branches go by number, and times are in seconds.
+#[derive(Clone, Copy, Debug)]
+pub enum Wish {
+    Publish {
+        build: usize,
+        hold: bool,
+    },
+    /// Another build's publish adds a patch back to this one.
+    AddPatch {
+        build: usize,
+        patch: u8,
+    },
+    Withdraw {
+        build: usize,
+    },
+    Reschedule {
+        build: usize,
+        at: u64,
+    },
+    Move {
+        branch: usize,
+        build: usize,
+        at: u64,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Model {
+    pub builds: [Build; BUILDS],
+    pub branches: [Branch; BRANCHES],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Build {
+    pub withdrawn: bool,
+    pub release_at: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Branch {
+    pub builds: Vec<usize>,
+    pub next: Option<(usize, u64)>,
+}
+
+impl Default for Build {
+    fn default() -> Self {
+        Self { withdrawn: false, release_at: HELD }
+    }
+}
+
+impl Model {
+    /// `is_pending` says of a build that its release has not reached players, as it waits for the archive.
+    pub fn after(mut self, wish: Wish, now: u64, is_pending: impl Fn(usize) -> bool) -> Self {
+        let is_unreleased =
+            |model: &Self, build: usize| model.builds[build].release_at > now || is_pending(build);
+        match wish {
+            Wish::AddPatch { .. } => {}
+            Wish::Reschedule { build, at } => self.builds[build].release_at = at,
+            Wish::Publish { build, hold } => {
+                let was_withdrawn = std::mem::take(&mut self.builds[build].withdrawn);
+                if hold
+                    && (was_withdrawn || is_unreleased(&self, build))
+                    && self.arrival(build, now) > now
+                {
+                    self.hold(build, now);
+                }
+            }
+            Wish::Withdraw { build } => {
+                self.builds[build].withdrawn = true;
+                let call_off =
+                    |it: &mut Branch| it.next.take_if(|next| next.0 == build && next.1 > now);
+                if self.branches.iter_mut().filter_map(call_off).count() > 0
+                    && is_unreleased(&self, build)
+                {
+                    self.hold(build, now);
+                }
+            }
+            Wish::Move { branch, build, at } => {
+                let (before, mut old) = (self.clone(), std::mem::take(&mut self.branches[branch]));
+                if let Some((due, _)) = old.next.take_if(|next| next.1 <= now) {
+                    old.go_to(due);
+                }
+                let is_put_off = |build: usize| before.builds[build].release_at > now;
+                let mut new =
+                    Branch { builds: old.builds.clone(), next: (at > now).then_some((build, at)) };
+                if at > now {
+                    new.builds.pop_if(|last| *last == build && is_unreleased(&before, build));
+                } else {
+                    new.builds.pop_if(|last| is_put_off(*last));
+                    new.go_to(build);
+                }
+                let left =
+                    old.builds.iter().filter(|it| !new.builds.contains(it) && !is_put_off(**it));
+                let touched = left.copied().chain(old.next.map(|next| next.0)).chain([build]);
+                touched.filter(|it| is_unreleased(&before, *it)).for_each(|it| self.hold(it, now));
+                let release_at = &mut self.builds[build].release_at;
+                (*release_at, self.branches[branch]) = (at.max(now).min(*release_at), new);
+            }
+        }
+        self
+    }
+
+    /// Keeps a build from players until a branch comes to it.
+    fn hold(&mut self, build: usize, now: u64) {
+        let until = Some(self.arrival(build, now)).filter(|at| *at > now);
+        self.builds[build].release_at = self.builds[build].release_at.max(until.unwrap_or(0));
+    }
+
+    fn arrival(&self, build: usize, now: u64) -> u64 {
+        let of_branch = |branch: &Branch| match branch.next {
+            Some((next, at)) if at <= now => (next == build).then_some(now),
+            _ if branch.builds.last() == Some(&build) => Some(now),
+            next => next.filter(|next| next.0 == build).map(|next| next.1),
+        };
+        self.branches.iter().filter_map(of_branch).min().unwrap_or(HELD)
+    }
+}
+
+impl Branch {
+    fn go_to(&mut self, build: usize) {
+        self.builds =
+            self.builds.iter().copied().take_while(|it| *it != build).chain([build]).collect();
+    }
+}

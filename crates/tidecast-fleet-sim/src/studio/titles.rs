@@ -1,0 +1,74 @@
+//! Between the model's builds and the fleet's titles.
+
+use std::array::from_fn;
+
+use tidecast_fleet::{Command, Edit, Intent};
+use tidecast_wire::catalogue::{self, Catalogue, Move};
+use tidecast_wire::ids::{Name, ObjectId};
+
+use super::model::{BUILDS, Branch, Build, Model, Wish};
+use crate::access::{TITLE, name};
+
+/// Each build starts with its index and one part.
+pub fn first_names() -> impl Iterator<Item = Name> {
+    (0..BUILDS).flat_map(|build| [index(build), part(build, 1)])
+}
+
+pub fn command(wish: Wish, now: u64) -> Command {
+    let edit = match wish {
+        Wish::Publish { build, .. } => Edit::Publish(index(build), TITLE.clone()),
+        Wish::AddPatch { build, patch } => Edit::Publish(part(build, patch), TITLE.clone()),
+        Wish::Withdraw { build } => Edit::Withdraw(index(build)),
+        Wish::Reschedule { build, at } => Edit::Reschedule(index(build), at),
+        Wish::Move { branch, build, at } => {
+            let moved =
+                catalogue::Branch::default().with_move(Move { build: index(build), at }, now);
+            Edit::SetBranch {
+                name: branch_name(branch),
+                branch: Some(moved),
+                now,
+                releases: Vec::new(),
+            }
+        }
+    };
+    let hold = matches!(wish, Wish::Publish { hold: true, .. });
+    Command { edit, intent: Intent { time: Some((now, now)), hold, ..Intent::default() } }
+}
+
+pub fn model_of(catalogue: &Catalogue) -> Model {
+    let number =
+        |name: &Name| (0..BUILDS).find(|it| index(*it) == *name).expect("it is the studio's");
+    let build = |build| {
+        let title = &catalogue.titles[&index(build)];
+        Build { withdrawn: title.withdrawn, release_at: title.release_at.unwrap_or(0) }
+    };
+    let branch = |branch| {
+        let catalogue::Branch { builds, next } = catalogue.branches.get(&branch_name(branch))?;
+        let next = next.as_ref().map(|next| (number(&next.build), next.at));
+        Some(Branch { builds: builds.iter().map(number).collect(), next })
+    };
+    Model { builds: from_fn(build), branches: from_fn(|it| branch(it).unwrap_or_default()) }
+}
+
+/// A part that is up, though its build is withdrawn or has another release time.
+pub fn stray_part(catalogue: &Catalogue) -> Option<Name> {
+    (0..BUILDS).map(index).find_map(|build| {
+        let index = &catalogue.titles[&build];
+        let mut parts = catalogue.parts(&build).filter(|(_, part)| !part.withdrawn);
+        parts
+            .find(|(_, it)| index.withdrawn || it.release_at != index.release_at)
+            .map(|it| it.0.clone())
+    })
+}
+
+fn index(build: usize) -> Name {
+    name(&format!("game-{build}"))
+}
+
+fn part(build: usize, nth: u8) -> Name {
+    index(build).part(ObjectId([nth; 32])).expect("the name is short")
+}
+
+fn branch_name(branch: usize) -> Name {
+    name(&format!("branch-{branch}"))
+}
