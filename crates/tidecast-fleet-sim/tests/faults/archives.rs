@@ -512,3 +512,27 @@ fn a_start_after_a_long_list_reads_little_of_it_again() {
     fleet.settle();
     assert!(fleet.store.contents().bytes_read < fleet.machines[0].disk.history.len() / 2);
 }
+
+#[test]
+fn the_first_changes_of_a_backlog_are_confirmed_before_the_last_is_written() {
+    let mut fleet = fleet(3);
+    fleet.confirm(revoke("pardoned"));
+    fleet.set_archive_up(false);
+    fleet.edit(0, unrevoke("pardoned")).unwrap();
+    ban_each(&mut fleet, 0..200);
+    fleet.archive_latency = s(0.3);
+    fleet.set_archive_up(true);
+    assert!(fleet.run_until(s(15.0), |it| !it.is_revoked(0, "pardoned")));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the fleet waits for the second restart")]
+fn two_of_three_voters_can_move_to_a_new_archive_one_at_a_time() {
+    let mut fleet = fleet(3);
+    fleet.stop(2);
+    assert!(fleet.seed_archive(&[0, 1], None));
+    fleet.machines[0].store = fleet.store.clone();
+    fleet.restart(0);
+    assert!(fleet.run_until(s(10.0), |it| it.serves(0)), "the fleet waits for the second restart");
+}

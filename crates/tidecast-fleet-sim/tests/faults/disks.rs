@@ -247,3 +247,22 @@ fn no_epoch_number_is_used_again_when_every_clock_goes_back() {
         assert!(fleet.epoch(0) > last, "{seconds}");
     }
 }
+
+#[test]
+fn nor_when_the_clock_overtakes_the_first_number_of_a_group_that_began_ahead_of_it() {
+    let mut fleet = fleet(1);
+    for wall_clock in [Some(s(1.8e9)), None] {
+        fleet.wall_clock = wall_clock;
+        fleet.restart(0);
+        fleet.settle();
+    }
+    fleet.set_archive_up(false);
+    fleet.run_for(s(520.0));
+    let last = fleet.epoch(0);
+    fleet.wall_clock = Some(s(1.8e9));
+    fleet.restart(0);
+    fleet.run_for(s(1.0));
+    fleet.set_archive_up(true);
+    fleet.settle();
+    assert!(fleet.epoch(0) > last);
+}

@@ -136,3 +136,14 @@ fn a_founder_serves_as_soon_as_its_followers() {
         assert!(fleet.run_until(s(0.1), |it| it.serves(it.leader().unwrap())), "seed {seed}");
     }
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it failed after")]
+fn an_edge_that_reaches_every_voter_but_the_leader_goes_on_serving() {
+    let mut fleet = fleet(5);
+    let [leader, cut, ..] = fleet.roles::<5>();
+    fleet.network.cut(&[leader], &[cut]);
+    fleet.run_for(s(10.0));
+    fleet.holds_for(10.0, |it| it.serves(cut));
+}

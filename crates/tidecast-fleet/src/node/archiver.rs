@@ -17,6 +17,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const STARTS_WITHIN: Duration = Duration::from_secs(4);
 /// How long a leader that gets nothing confirmed keeps the lead. The others have tried their archives by then.
 const PATIENCE: Duration = Duration::from_secs(7);
+/// A backlog is written and confirmed in steps of so many entries.
+const STORED_TOGETHER: u64 = 16;
 
 impl Node {
     /// The last slot that the leader has stored, and that most voters have found in their own archives.
@@ -60,9 +62,10 @@ impl Node {
         if reaches < in_force {
             // An entry that was there before most voters had it, as a `Start` is, is only looked for again.
             let after = found.clamp(reaches, in_force);
-            let entries = self.chain.after(after).take((in_force - after) as usize).collect();
+            let last = in_force.min(after + STORED_TOGETHER);
+            let entries = self.chain.after(after).take((last - after) as usize).collect();
             let job = Job::Write { after: self.chain.place(after)?, entries, may_batch: false };
-            return Some((Purpose::Store(group, in_force), job));
+            return Some((Purpose::Store(group, last), job));
         }
         let is_starting = !member.applied.serves
             && host.now() - member.entered < STARTS_WITHIN

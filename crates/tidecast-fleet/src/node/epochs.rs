@@ -57,7 +57,11 @@ impl Node {
         let spans = host.time_of_day().and_then(|time| time.checked_sub(NUMBERS_BEGAN));
         let by_clock = spans.map(|it| (it.as_millis() / NUMBER_EVERY.as_millis()) as u64);
         let by_clock = by_clock.filter(|number| *number <= LAST_BY_CLOCK).unwrap_or(0);
-        let used = (state.start.first_epoch + PROBATION).max(self.served.last_epoch());
+        // A group that began ahead of the clock may have used any of its numbers.
+        let used = match state.start.last_epoch >= state.start.first_epoch + FIRST_RESERVATION {
+            true => (state.start.first_epoch + PROBATION).max(self.served.last_epoch()),
+            false => state.reserved,
+        };
         // It is random, as the same copy may seed another archive.
         let leap = LEAP + u64::from(archive.random) % (3 * LEAP);
         let first = match () {
@@ -66,7 +70,8 @@ impl Node {
             () if archive == state.start.archive => by_clock.max(state.reserved + 1),
             () => by_clock.max(state.reserved + 1 + leap),
         };
-        first..=state.reserved.max(first + FIRST_RESERVATION - 1)
+        // One more number shows the next founder that this group began by the clock.
+        first..=state.reserved.max(first + FIRST_RESERVATION - 1 + u64::from(first == by_clock))
     }
 
     /// The group's value with its next epoch, if that is due.
