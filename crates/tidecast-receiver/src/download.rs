@@ -15,9 +15,9 @@ mod silence;
 mod summary;
 mod tokens;
 mod waiting;
+mod wishes;
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use self::dispatch::{LONGEST_RETRY, OUT_OF_TURN, dispatch};
@@ -27,7 +27,7 @@ use crate::blocks::Holdings;
 use crate::edge_fault::{EdgeFault, check_channel_status};
 use crate::event::{Event, Progress, TimeSpent, Wait};
 use crate::outbox::{Command, Failure, Outbox, Output};
-use crate::policy::{DiskSpeed, LineUse, Turn, Wanted};
+use crate::policy::{DiskSpeed, LineUse, Wanted};
 use crate::release::ReleaseWait;
 use crate::reporter::Reporter;
 use crate::stall::{HOPELESS, LONGEST_SILENCE, PATIENCE, STALL, StallTimer};
@@ -198,28 +198,6 @@ impl DownloadState {
     pub fn restrain(&mut self, cap_bps: Option<u64>, paused: bool) {
         self.cap_bps = cap_bps.map(|bps| if bps < LEAST_ALLOWED_BPS { 0 } else { bps });
         self.paused = paused;
-    }
-
-    /// Replaces the ranges of bytes to fetch before the rest.
-    pub fn want(&mut self, ranges: Vec<Range<u64>>) {
-        self.wanted.replace(ranges);
-    }
-
-    pub(crate) fn take_wanted_on_top(&mut self) {
-        self.wanted.is_on_top = true;
-    }
-
-    pub(crate) fn hurry_all_wanted(&mut self) {
-        self.wanted.hurries_all = true;
-    }
-
-    pub(crate) fn only_look(&mut self) {
-        self.wanted.is_none = true;
-    }
-
-    /// Says whether it has the line.
-    pub fn set_turn(&mut self, turn: Turn) {
-        self.wanted.turn = turn;
     }
 
     /// Takes back a block's buffer.

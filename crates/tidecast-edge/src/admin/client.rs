@@ -1,5 +1,7 @@
 //! The operator's side.
 
+mod consoles;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
@@ -7,13 +9,10 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, select_ok};
 use serde::de::DeserializeOwned;
-use tidecast_fleet::{
-    Archive, Chain, Edge, Edit, Genesis, LocalCopy, Members, Outcome, Place, Position, RestOfList,
-    Stamp, Standing,
-};
+use tidecast_fleet::{Archive, Chain, Edge, Genesis, LocalCopy, Members, Place, Stamp};
 use tidecast_trust::{ArchiveAddress, FleetDir, Heard, KeyAndCertificate};
 use tidecast_wire::catalogue::{Branch, Move};
-use tidecast_wire::ids::{ConsoleId, EdgeId, Name, ObjectId};
+use tidecast_wire::ids::{EdgeId, Name, ObjectId};
 use tidecast_wire::layout::Layout;
 use tidecast_wire::network_map::NetworkMap;
 use tidecast_wire::token::{Fingerprint, TokenKey, TokenKeys};
@@ -24,8 +23,8 @@ use tokio::time::{sleep, timeout};
 use super::link::{EDGE_WAIT, FLEET_WAIT, Link, RETRY, ask_all, ask_edge, ask_fleet, ask_fleet_if};
 use super::maintenance::Locks;
 use super::protocol::{
-    Branches, Detail, Done, Edited, Failure, Head, Lockout, Network, Passed, Prepared, Recognised,
-    Report, Request, Revocations, TimeOfDay, Titles, TrustedKeys,
+    Branches, Detail, Done, Failure, Head, Network, Passed, Prepared, Recognised, Report, Request,
+    TimeOfDay, Titles, TrustedKeys,
 };
 use super::roster::Roster;
 use super::{
@@ -407,88 +406,6 @@ impl Client {
         self.change(Request::Withdraw { stamp: self.stamp()?, name })
     }
 
-    /// Removes consoles, and returns the first key epoch that locks them out.
-    pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
-        let Outcome { standing, position } = self.begin_revoking(&consoles)?;
-        let epoch = self.await_lockout(position)?;
-        if standing == Standing::Confirmed { Ok(epoch) } else { Err(Error::InForce) }
-    }
-
-    /// The first step of [`Self::revoke`], which returns once the ban is in force.
-    ///
-    /// It is tried for 90 s, even with every edge down.
-    pub fn begin_revoking(&self, consoles: &[ConsoleId]) -> Result<Outcome, Error> {
-        let mut last = None;
-        for (batch, rest) in parts(consoles, true) {
-            last = Some(self.revoke_batch(batch, rest)?);
-        }
-        // Entries are confirmed in order, so the last speaks for all.
-        last.ok_or_else(|| Error::Refused("no console was named".into()))
-    }
-
-    /// A command that is still running has the last word, so it asks again if another came between.
-    fn revoke_batch(
-        &self,
-        consoles: &[ConsoleId],
-        rest: Option<RestOfList>,
-    ) -> Result<Outcome, Error> {
-        loop {
-            let Head { place, .. } = self.ask_all(Request::Head {})?;
-            let request = Request::Revoke {
-                stamp: Stamp::new(place),
-                consoles: consoles.to_vec(),
-                rest: rest.clone(),
-            };
-            // No one edge that hangs can delay a short list. A long one would fill the operator's line.
-            match if consoles.len() < BATCH { self.ask_all(request) } else { self.ask(request) } {
-                Err(Error::Overtaken(_)) => {}
-                outcome => return outcome,
-            }
-        }
-    }
-
-    /// The second step, which takes up to one key epoch.
-    pub fn await_lockout(&self, revocation: Position) -> Result<u64, Error> {
-        self.ask_all(Request::AwaitLockout { revocation }).map(|Lockout { epoch }| epoch)
-    }
-
-    /// The consoles that are revoked, in order of identity.
-    pub fn revocations(&self) -> Result<Vec<ConsoleId>, Error> {
-        let mut all = Vec::new();
-        loop {
-            let after = all.last().cloned();
-            let Revocations { consoles } = self.ask(Request::Revocations { after })?;
-            if consoles.is_empty() {
-                return Ok(all);
-            }
-            all.extend(consoles);
-        }
-    }
-
-    /// Whether one console is revoked.
-    pub fn is_revoked(&self, console: &ConsoleId) -> Result<bool, Error> {
-        let Revocations { consoles } = self.ask(Request::IsRevoked { console: console.clone() })?;
-        Ok(!consoles.is_empty())
-    }
-
-    /// Whether everything that an edit names has been changed before, which tells a repeat from a slip.
-    pub fn has_edited(&self, edit: Edit) -> Result<bool, Error> {
-        self.ask(Request::HasEdited { edit }).map(|Edited { has }| has)
-    }
-
-    /// Lets consoles back in.
-    pub fn unrevoke(&self, consoles: &[ConsoleId]) -> Result<(), Error> {
-        let (seen, mut last) = (self.stamp()?.seen, Ok(()));
-        for (consoles, rest) in parts(consoles, false) {
-            let consoles = consoles.to_vec();
-            last = self.change(Request::Unrevoke { stamp: Stamp::new(seen), consoles, rest });
-            if !matches!(last, Ok(()) | Err(Error::Waiting)) {
-                break;
-            }
-        }
-        last
-    }
-
     /// The edges that the log has, which may not be those of the folder.
     pub fn members(&self) -> Result<Members, Error> {
         self.ask(Request::Members {})
@@ -598,16 +515,4 @@ impl Client {
     fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
         self.runtime.block_on(ask_fleet(&self.fleet, &request))
     }
-}
-
-/// The edits that a list takes, each with what is left after it.
-fn parts(
-    list: &[ConsoleId],
-    revokes: bool,
-) -> impl Iterator<Item = (&[ConsoleId], Option<RestOfList>)> {
-    list.chunks(BATCH).zip(1..).map(move |(part, sent)| {
-        let consoles = list.len().saturating_sub(sent * BATCH) as u64;
-        let last = list.last().filter(|_| consoles > 0).cloned();
-        (part, last.map(|last| RestOfList { revokes, consoles, last }))
-    })
 }

@@ -9,11 +9,12 @@ use tidecast_wire::ids::ObjectId;
 
 use super::edit::Edit;
 use super::entry::{Appendix, ArchiveId, Body, Entry, Genesis, Place, Verdict, entry_name};
-use super::lists::{RestOfList, Unfinished};
+use super::lists::RestOfList;
 use super::memory::{SpareMemory, consoles_in_genesis, footprint};
 use super::repeats::Repeats;
 use super::seal::{self, Flaw, Seal};
 use super::state::State;
+use super::unfinished::Unfinished;
 use crate::codec;
 use crate::error::Rejection;
 

@@ -18,3 +18,4 @@ pub mod seal;
 pub mod state;
 #[cfg(test)]
 mod tests;
+mod unfinished;

@@ -1,0 +1,104 @@
+//! Revoking consoles, and letting them back in.
+
+use tidecast_fleet::{Edit, Outcome, Position, RestOfList, Stamp, Standing};
+use tidecast_wire::ids::ConsoleId;
+
+use super::{BATCH, Client};
+use crate::admin::Error;
+use crate::admin::protocol::{Edited, Head, Lockout, Request, Revocations};
+
+impl Client {
+    /// Removes consoles, and returns the first key epoch that locks them out.
+    pub fn revoke(&self, consoles: Vec<ConsoleId>) -> Result<u64, Error> {
+        let Outcome { standing, position } = self.begin_revoking(&consoles)?;
+        let epoch = self.await_lockout(position)?;
+        if standing == Standing::Confirmed { Ok(epoch) } else { Err(Error::InForce) }
+    }
+
+    /// The first step of [`Self::revoke`], which returns once the ban is in force.
+    ///
+    /// It is tried for 90 s, even with every edge down.
+    pub fn begin_revoking(&self, consoles: &[ConsoleId]) -> Result<Outcome, Error> {
+        let mut last = None;
+        for (batch, rest) in parts(consoles, true) {
+            last = Some(self.revoke_batch(batch, rest)?);
+        }
+        // Entries are confirmed in order, so the last speaks for all.
+        last.ok_or_else(|| Error::Refused("no console was named".into()))
+    }
+
+    /// A command that is still running has the last word, so it asks again if another came between.
+    fn revoke_batch(
+        &self,
+        consoles: &[ConsoleId],
+        rest: Option<RestOfList>,
+    ) -> Result<Outcome, Error> {
+        loop {
+            let Head { place, .. } = self.ask_all(Request::Head {})?;
+            let request = Request::Revoke {
+                stamp: Stamp::new(place),
+                consoles: consoles.to_vec(),
+                rest: rest.clone(),
+            };
+            // No one edge that hangs can delay a short list. A long one would fill the operator's line.
+            match if consoles.len() < BATCH { self.ask_all(request) } else { self.ask(request) } {
+                Err(Error::Overtaken(_)) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// The second step, which takes up to one key epoch.
+    pub fn await_lockout(&self, revocation: Position) -> Result<u64, Error> {
+        self.ask_all(Request::AwaitLockout { revocation }).map(|Lockout { epoch }| epoch)
+    }
+
+    /// The consoles that are revoked, in order of identity.
+    pub fn revocations(&self) -> Result<Vec<ConsoleId>, Error> {
+        let mut all = Vec::new();
+        loop {
+            let after = all.last().cloned();
+            let Revocations { consoles } = self.ask(Request::Revocations { after })?;
+            if consoles.is_empty() {
+                return Ok(all);
+            }
+            all.extend(consoles);
+        }
+    }
+
+    /// Whether one console is revoked.
+    pub fn is_revoked(&self, console: &ConsoleId) -> Result<bool, Error> {
+        let Revocations { consoles } = self.ask(Request::IsRevoked { console: console.clone() })?;
+        Ok(!consoles.is_empty())
+    }
+
+    /// Whether everything that an edit names has been changed before, which tells a repeat from a slip.
+    pub fn has_edited(&self, edit: Edit) -> Result<bool, Error> {
+        self.ask(Request::HasEdited { edit }).map(|Edited { has }| has)
+    }
+
+    /// Lets consoles back in.
+    pub fn unrevoke(&self, consoles: &[ConsoleId]) -> Result<(), Error> {
+        let (seen, mut last) = (self.stamp()?.seen, Ok(()));
+        for (consoles, rest) in parts(consoles, false) {
+            let consoles = consoles.to_vec();
+            last = self.change(Request::Unrevoke { stamp: Stamp::new(seen), consoles, rest });
+            if !matches!(last, Ok(()) | Err(Error::Waiting)) {
+                break;
+            }
+        }
+        last
+    }
+}
+
+/// The edits that a list takes, each with what is left after it.
+fn parts(
+    list: &[ConsoleId],
+    revokes: bool,
+) -> impl Iterator<Item = (&[ConsoleId], Option<RestOfList>)> {
+    list.chunks(BATCH).zip(1..).map(move |(part, sent)| {
+        let consoles = list.len().saturating_sub(sent * BATCH) as u64;
+        let last = list.last().filter(|_| consoles > 0).cloned();
+        (part, last.map(|last| RestOfList { revokes, consoles, last }))
+    })
+}
