@@ -5,17 +5,8 @@ use tidecast_wire::ids::Name;
 
 use super::command::Intent;
 use super::edit::Edit;
-use super::releases::first_arrival;
+use super::releases::{Builds, first_arrival};
 use crate::error::Rejection;
-
-/// What the leader decides by.
-#[derive(Clone, Copy)]
-pub(super) struct Builds<'a> {
-    /// With every change so far, confirmed or not.
-    pub committed: &'a Catalogue,
-    /// What consoles get, which lacks the grants that wait for the archive.
-    pub served: &'a Catalogue,
-}
 
 impl Builds<'_> {
     /// A part as it is to be listed. `is_stale` says that its build has been edited since the command began.

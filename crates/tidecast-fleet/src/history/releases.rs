@@ -3,8 +3,16 @@
 use tidecast_wire::catalogue::{Branch, Catalogue, HELD};
 use tidecast_wire::ids::Name;
 
-use super::builds::Builds;
 use super::edit::Edit;
+
+/// What the leader decides by.
+#[derive(Clone, Copy)]
+pub(super) struct Builds<'a> {
+    /// With every change so far, confirmed or not.
+    pub committed: &'a Catalogue,
+    /// What consoles get, which lacks the grants that wait for the archive.
+    pub served: &'a Catalogue,
+}
 
 impl Builds<'_> {
     /// Makes the last move of `asked` on the branch as it is committed, or with `None`, removes the branch.

@@ -4,10 +4,10 @@ use tidecast_wire::catalogue::{Branch, Catalogue, MAX_CHANNELS, Title};
 use tidecast_wire::ids::Name;
 use tidecast_wire::token::{Fingerprint, MAX_TOKEN_KEYS, TokenKey};
 
-use super::builds::Builds;
 use super::command::Intent;
 use super::edit::Edit;
 use super::guard::{LastEdits, Subject, subjects};
+use super::releases::Builds;
 use super::state::State;
 use crate::error::Rejection;
 use crate::limits::{MAX_BRANCHES, MAX_REVOKED, MAX_TITLES};

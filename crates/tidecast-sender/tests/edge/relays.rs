@@ -1,5 +1,7 @@
 //! What an edge gives relays and their consoles, and what a relay then serves.
 
+mod status;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -450,60 +452,6 @@ fn an_edge_that_restarts_at_once_does_not_keep_its_dead_relay_up() {
     };
     assert!(is_up_after(&mut shard.edge, 30));
     assert!(!is_up_after(&mut Edge::new(1, room_for(1)), 400));
-}
-
-#[test]
-fn a_relay_is_awaited_while_it_fetches_a_title_or_lacks_one_that_is_yet_to_be_released() {
-    let full = RelayState { titles_left_out: 1, ..RelayState::default() };
-    for (state, awaited) in [
-        (Some(RelayState { titles: vec![0], ..RelayState::default() }), [false, false]),
-        (Some(RelayState { titles_lacking: 1, ..RelayState::default() }), [true, true]),
-        // It has not heard of the title yet.
-        (Some(RelayState::default()), [true, true]),
-        (Some(full), [false, true]),
-        (None, [false, true]),
-    ] {
-        let mut shard = edge_with(vec![relay(0, 1, 1)]);
-        shard.run_until(1200);
-        let (sent, caches) = (shard.edge.now, Vec::new());
-        match state.clone() {
-            Some(state) => _ = ask(&mut shard, RELAY, RelayRequest::Report { sent, state, caches }),
-            None => _ = shard.run_until(5000),
-        }
-        let is_awaited = |release_at| {
-            shard.title().release_at = release_at;
-            let Edge { stats, catalogue, .. } = &shard.edge;
-            stats.relays.statuses(catalogue, UNIX_EPOCH)[0].awaited_title.is_some()
-        };
-        assert_eq!([None, Some(60)].map(is_awaited), awaited, "{state:?}");
-    }
-}
-
-#[test]
-fn no_relay_is_awaited_for_the_index_of_a_preload() {
-    let Edge { stats, catalogue, .. } = &mut edge_with(vec![relay(0, 0, 1)]).edge;
-    let (index, title) = catalogue.titles.first_key_value().unwrap();
-    let (preview, mut title) = (index.preview().unwrap(), title.as_ref().clone());
-    title.number = 1;
-    catalogue.titles.insert(preview, title.into());
-    assert_eq!(stats.relays.statuses(catalogue, UNIX_EPOCH)[0].titles_missing, 1);
-}
-
-#[test]
-fn a_cache_lists_no_title_outside_its_prefix() {
-    let (origin, title_prefix) = (Some(key_and_credential(0).0), "other/".parse().ok());
-    let mut shard = edge_with(vec![relay(0, 0, 1)]);
-    set_relays(
-        &mut shard.edge,
-        vec![relay(0, 0, 1), Relay { origin, title_prefix, ..relay(1, 1, 10) }],
-    );
-    shard.run_until(1000);
-    let state = RelayState { titles: vec![0], ..RelayState::default() };
-    let (sent, caches) = (shard.edge.now, vec![(key_and_credential(1).0, 0)]);
-    ask(&mut shard, RELAY, RelayRequest::Report { sent, state, caches });
-    let statuses = shard.edge.stats.relays.statuses(&shard.edge.catalogue, UNIX_EPOCH);
-    let titles = statuses.iter().map(|it| it.state.is_some().then_some(it.titles.len()));
-    assert_eq!(Vec::from_iter(titles), [Some(1), Some(0)]);
 }
 
 #[test]
