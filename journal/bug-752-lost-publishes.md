@@ -13,3 +13,5 @@
 **Cost.** A publish that exited 3 and was then given up by `continue-without` also comes back with its voter. Other grants, such as `unrevoke`, a token key or a branch's move, still have to be made again.
 
 **Test.** `voters_that_return_bring_back_the_publishes_that_nothing_has_overtaken`, in both orders of return.
+
+The tester of the fixes found that a voter could now bring back a publish whose withdrawal it had missed, and that the operator could not withdraw the title again beforehand, since the fleet did not know it. The refusal of such a command is stored, so it now keeps that title's lost publish out. If nobody repeats the withdrawal, no copy has it, and the title comes back.

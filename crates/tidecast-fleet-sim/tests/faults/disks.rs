@@ -194,7 +194,9 @@ fn voters_that_return_bring_back_the_publishes_that_nothing_has_overtaken() {
         fleet.confirm(publish("back"));
         let (old, archive) = (fleet.machines.clone(), fleet.store.contents().clone());
         fleet.confirm(withdraw("back"));
-        ["back", "new", "pulled", "overtaken"].iter().for_each(|it| fleet.confirm(publish(it)));
+        ["back", "new", "pulled", "overtaken", "unwanted"]
+            .iter()
+            .for_each(|it| fleet.confirm(publish(it)));
         fleet.run_for(s(1.0));
         fleet.stop(3);
         fleet.confirm(withdraw("pulled"));
@@ -204,6 +206,7 @@ fn voters_that_return_bring_back_the_publishes_that_nothing_has_overtaken() {
         (0..3).for_each(|index| fleet.restart_with(index, old[index].disk.clone()));
         fleet.confirm(publish("overtaken"));
         fleet.confirm(withdraw("overtaken"));
+        fleet.edit(0, withdraw("unwanted")).unwrap_err();
         for index in order {
             fleet.start(index);
             fleet.run_for(s(10.0));

@@ -19,7 +19,6 @@ use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidecast_archive::{Created, Store};
 use tidecast_trust::ArchiveKey;
 
-pub use self::succession::Move;
 use crate::history::chain::{BadEntry, Chain, page};
 use crate::history::entry::{ArchiveId, Place, entry_name};
 use crate::history::memory::{SpareMemory, footprint};
@@ -46,6 +45,15 @@ pub struct Archive {
     store: Arc<dyn Store>,
     seal: Seal,
     memory: Option<SpareMemory>,
+}
+
+/// An archive's word of its successor.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Move {
+    /// Where that is.
+    pub place: String,
+    /// Its ID, unless version 0.5 left the word.
+    pub id: Option<ArchiveId>,
 }
 
 /// Why an archive can't be used.

@@ -6,19 +6,10 @@
 
 use futures_util::future::{try_join, try_join_all};
 
-use super::{Archive, ArchiveError};
+use super::{Archive, ArchiveError, Move};
 use crate::history::entry::ArchiveId;
 
 const MOVED: &str = "moved";
-
-/// An archive's word of its successor.
-#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Move {
-    /// Where that is.
-    pub place: String,
-    /// Its ID, unless version 0.5 left the word.
-    pub id: Option<ArchiveId>,
-}
 
 impl Archive {
     /// The ID with which it was last founded or seeded. The name says it all, so damage to the object does no harm.

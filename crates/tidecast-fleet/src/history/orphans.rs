@@ -1,9 +1,12 @@
 //! What a chain's last entries leave to be proposed again, when another history has taken their slots.
 
+use tidecast_wire::ids::Name;
+
 use super::chain::Chain;
 use super::edit::Edit;
 use super::entry::{Body, Place, Stamp, Verdict};
 use super::state::State;
+use crate::error::Rejection;
 
 /// What is added to an edit's ID. Under its own, an orphan could be mistaken for a retry that was refused.
 const RESTRICTION: u64 = 1;
@@ -42,6 +45,14 @@ impl Chain {
 }
 
 impl State {
+    /// Whether a command since `seen` has failed for want of a title. It may have been a withdrawal that was made again
+    /// after a restore, which a lost publish must not undo.
+    pub(crate) fn has_missed(&self, name: &Name, seen: u64) -> bool {
+        let missed = Rejection::UnknownTitle(name.clone());
+        let mut verdicts = self.decided.into_iter();
+        verdicts.any(|(_, (slot, refusal))| *slot > seen && refusal.as_deref() == Some(&missed))
+    }
+
     fn still_published(&self, verdict: Verdict) -> Option<Edit> {
         let (Verdict::Made(Edit::Publish(name, _)) | Verdict::Reinstated(Edit::Publish(name, _))) =
             verdict

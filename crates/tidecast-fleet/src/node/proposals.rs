@@ -142,6 +142,9 @@ impl Node {
                 Ok(vec![Verdict::Reinstated(state.reinstate(edit, seen)?)])
             }
             Edit::Publish(name, title) if request.is_lost_publish => {
+                if state.has_missed(&name.owner().unwrap_or_else(|| name.clone()), seen) {
+                    return Err(Rejection::Withdrawn(name));
+                }
                 Ok(vec![Verdict::Reinstated(state.list_again(name, title, seen)?)])
             }
             Edit::RemoveEdge(edge) if !self.can_spare(&state.members, edge, host.now()) => {
