@@ -8,10 +8,11 @@ use tidecast_trust::ArchiveKey;
 use tidecast_wire::ids::ObjectId;
 
 use super::edit::Edit;
-use super::entry::{Appendix, ArchiveId, Body, Entry, Genesis, Place, Verdict, entry_name};
+use super::entry::{
+    Appendix, ArchiveId, Body, Entry, Genesis, Place, Repeats, Verdict, entry_name,
+};
 use super::lists::RestOfList;
 use super::memory::{SpareMemory, consoles_in_genesis, footprint};
-use super::repeats::Repeats;
 use super::seal::{self, Flaw, Seal};
 use super::state::State;
 use super::unfinished::Unfinished;

@@ -19,7 +19,6 @@ use tidecast_wire::token::TokenKeys;
 use super::edit::Edit;
 use super::lists::RestOfList;
 use super::memory::SpareMemory;
-use super::repeats::Repeats;
 use super::roster::{Members, Voters};
 use crate::error::Rejection;
 
@@ -113,6 +112,14 @@ pub struct Appendix {
     /// Why edits found no room, by their stamps' IDs. Their verdicts have a refusal that 0.5 can read.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub shortages: Vec<(u64, String)>,
+}
+
+/// Consoles that an entry's edits named, and left revoked or not as they were.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Repeats {
+    pub first: ConsoleId,
+    /// A bit for each console that earlier verdicts have named, in order from `first`. The lowest bit comes first.
+    pub bits: Bytes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,6 @@
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
-use super::state::State;
 use crate::codec;
 
 /// The least memory in which an edge runs has room for so many revoked consoles, and each further one needs so many bytes.
@@ -37,13 +36,6 @@ impl SpareMemory {
 /// The memory that a history takes. Its entries count twice, as they are copied to be synced or compared.
 pub fn footprint(sealed_bytes: u64, consoles: usize) -> u64 {
     2 * sealed_bytes + CONSOLE_BYTES * consoles as u64
-}
-
-impl State {
-    /// How many consoles count toward its footprint.
-    pub(crate) fn consoles(&self) -> usize {
-        self.catalogue.revoked.len() + self.guard.len()
-    }
 }
 
 /// How many consoles the plain text of entry 1 revokes. Counting them takes no memory.

@@ -4,26 +4,16 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::ConsoleId;
 
 use super::edit::Edit;
-use super::entry::Verdict;
+use super::entry::{Repeats, Verdict};
 use super::guard::Subject;
 use super::state::State;
 use crate::codec;
 
 /// Names that take less than this stay, so that a leader of 0.5 sees them too.
 const LEAST_BYTES: usize = 4096;
-
-/// Consoles that an entry's edits named, and left revoked or not as they were.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub struct Repeats {
-    first: ConsoleId,
-    /// A bit for each console that earlier verdicts have named, in order from `first`. The lowest bit comes first.
-    bits: Bytes,
-}
 
 impl Repeats {
     /// Takes them out of the verdicts that follow a state, if that saves room.

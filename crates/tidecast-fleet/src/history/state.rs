@@ -180,6 +180,11 @@ impl State {
         }
     }
 
+    /// How many consoles count toward its footprint.
+    pub(crate) fn consoles(&self) -> usize {
+        self.catalogue.revoked.len() + self.guard.len()
+    }
+
     /// A count that rises whenever an edge may have lost its right to epochs' secrets. A removed voter
     /// counts twice, as it gets them until it has given up its vote.
     pub(crate) fn expulsions(&self) -> usize {

@@ -8,8 +8,7 @@ use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::call::{Answer, Call};
-use super::message::Message;
-use super::room::Room;
+use super::message::{Message, Room};
 use crate::archive::{ArchiveError, ArchiveReply, ArchiveRequest};
 use crate::clock::Era;
 use crate::copy::CopyWrite;

@@ -7,12 +7,12 @@ use serde::{Deserialize, Serialize};
 use tidecast_wire::time::{FleetTime, Time};
 
 use super::agreed::{Agreed, Proposal, Version};
-use super::room::Room;
 use crate::clock::{Era, Reading};
 use crate::history::chain::Summary;
 use crate::history::command::{Command, Intent};
 use crate::history::edit::Edit;
 use crate::history::entry::{ArchiveId, Incarnation, Place, Stamp};
+use crate::history::memory::SpareMemory;
 
 /// A message between edges. Any that matters is repeated until it has had its effect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,6 +91,15 @@ pub struct Ack {
     pub floor: Option<(Era, FleetTime)>,
     #[serde(default)]
     pub room: Room,
+}
+
+/// What an edge has for the history, where that is limited.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Room {
+    /// Its memory.
+    pub memory: Option<SpareMemory>,
+    /// The bytes by which its local copy can grow.
+    pub disk: Option<u64>,
 }
 
 /// How far a member has got.

@@ -1,6 +1,5 @@
 //! Whether the edges have room for an edit. Only the leader judges that, so edits that race can't pass together.
 
-use serde::{Deserialize, Serialize};
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -18,15 +17,6 @@ use crate::limits::MAX_REVOKED;
 const SMALL_EDIT: u64 = 2048;
 /// A larger one must leave room on a disk for so many more like it, or else so many bytes.
 const LEFT_ON_DISK: (u64, u64) = (64, 8 << 20);
-
-/// What an edge has for the history, where that is limited.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Room {
-    /// Its memory.
-    pub memory: Option<SpareMemory>,
-    /// The bytes by which its local copy can grow.
-    pub disk: Option<u64>,
-}
 
 /// The bytes that an edit adds to the next entry, and those that the entry has so far.
 #[derive(Clone, Copy)]

@@ -1,9 +1,9 @@
 //! The titles that an edge can't send, where they are too many to list in one heartbeat.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::heartbeat::Item;
-use super::peers::SILENCE;
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
@@ -36,8 +36,8 @@ impl Pages {
         self.0.insert((from, page), (now, bits));
     }
 
-    pub fn forget_old(&mut self, now: Time) {
-        self.0.retain(|_, (heard, _)| now - *heard < 2 * SILENCE);
+    pub fn forget_old(&mut self, now: Time, age: Duration) {
+        self.0.retain(|_, (heard, _)| now - *heard < age);
     }
 
     pub fn lacks(&self, edge: EdgeId, title: u32) -> bool {

@@ -90,7 +90,7 @@ impl Peers {
         self.witnesses.extend(self.heard.extract_if(.., |edge, _| !edges.contains_key(edge)));
         self.witnesses.retain(|edge, peer| now - peer.heard < SILENCE && voters.contains(edge));
         self.heard.retain(|_, peer| now - peer.heard < SILENCE);
-        self.also_lacking.forget_old(now);
+        self.also_lacking.forget_old(now, 2 * SILENCE);
         let is_majority = |window| {
             let heard = |edge| self.last_mutual.get(edge).copied().flatten();
             let all = voters.iter().chain(edges.keys().filter(|_| voters.is_empty()));

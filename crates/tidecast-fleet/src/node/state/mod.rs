@@ -18,7 +18,7 @@ use self::leader::Leader;
 use self::member::Member;
 use self::saver::Saver;
 use self::served::Served;
-use super::room::Room;
+use super::message::Room;
 use crate::clock::Clock;
 use crate::history::chain::{BadEntry, Chain};
 use crate::history::entry::Place;
