@@ -60,6 +60,8 @@ fn no_late_forgery_passes_in_a_trickle_of_multicast() {
     for seeds in Vec::from_iter((184..300).chain(32..184)).chunks(6) {
         let breaches = tidecast_sim::in_parallel(seeds, 3, breach);
         let is_wrong = |it: &Breach| matches!(it, Breach::WrongRow { .. });
+        let others = Vec::from_iter(breaches.iter().flatten().filter(|it| !is_wrong(it)));
+        assert!(others.is_empty(), "{seeds:?}: {others:?}");
         assert!(!breaches.iter().flatten().any(is_wrong), "{seeds:?}: {breaches:?}");
     }
 }

@@ -120,7 +120,10 @@ fn consoles_recover_on_seeds_where_a_belief_once_outlasted_its_cause() {
 #[test]
 fn heavy_loss_just_as_edges_die_silences_the_edges_but_not_the_library() {
     // Which probes are lost is luck, so only the share of runs with a silence can be bounded.
-    let silent = sweep(Trial::Deaths, 0..30, 2, false).1;
+    let breach = |&seed: &u64| Trial::Deaths.run(seed, false).err().map(|it| (seed, it));
+    let breaches = tidecast_sim::in_parallel(&Vec::from_iter(0..30), 2, breach);
+    let silent = Vec::from_iter(breaches.into_iter().flatten());
+    assert!(silent.iter().all(|it| matches!(it.1, Breach::Silence { .. })), "{silent:?}");
     assert!(silent.len() <= 3, "{silent:?}");
     assert_eq!(Trial::Recovery.run(2126, false).err(), None);
     let runs = [20, 72, 84, 93, 96].map(|seed| Trial::Deaths.run(seed, false).err());
