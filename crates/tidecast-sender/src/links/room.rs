@@ -178,9 +178,16 @@ impl Room {
                 now,
                 Estimate { serial, rate_bps, floor_bps, cut_at: None, is_limit, stood_s: 0 },
             );
-        } else if is_limit {
+        } else if is_limit && !self.has_carried_more_than(rate_bps) {
             self.confirm(now);
         }
+    }
+
+    /// Whether the estimate is from a trial that got clearly more through, and met no limit. A burst of loss
+    /// on a console's own line reads as a lower limit, and must not keep such an estimate from growing.
+    fn has_carried_more_than(&self, rate_bps: u64) -> bool {
+        let last = self.last();
+        !last.is_limit && (rate_bps as f64) < (1.0 - NOISE) * last.rate_bps as f64
     }
 
     /// The link has been seen to have no more room.
@@ -282,5 +289,28 @@ mod tests {
     fn a_lower_effort_class_that_stays_narrow_is_cut_to_its_room() {
         let bps = room_after(3, |load_bps| 200e6 / load_bps);
         assert!((200e6..220e6).contains(&bps), "{bps}");
+    }
+
+    /// The room of a link that was cut, 8 s after a trial got 22 Mbit/s through and the next met a limit.
+    fn room_after_trials(first_met_limit: bool, limit_bps: u64) -> u64 {
+        let (mut room, cut) = (Room::new(65_000_000, false), Time::default() + CROWDED);
+        let verdict =
+            Verdict { share: 0.5, least_bps: 0.0, is_firm: true, has_queue: true, branches: 8 };
+        room.note_verdict(cut, verdict, 25e6);
+        let tried = cut + SETTLING;
+        room.raise(tried, 22_000_000, first_met_limit);
+        room.raise(tried + HOLD.1, limit_bps, true);
+        room.bps(tried + HOLD.1 + Duration::from_secs(8))
+    }
+
+    #[test]
+    fn a_trial_that_reads_low_does_not_make_a_limit_of_what_got_through_freely() {
+        assert_eq!(room_after_trials(false, 18_000_000), 65_000_000);
+    }
+
+    #[test]
+    fn a_limit_holds_if_it_is_met_at_the_estimate_or_was_met_before() {
+        assert_eq!(room_after_trials(false, 21_800_000), 22_000_000);
+        assert_eq!(room_after_trials(true, 18_000_000), 22_000_000);
     }
 }
