@@ -50,13 +50,29 @@ fn hostile_members_cost_little_where_they_once_cost_a_third() {
     }
 }
 
+/// Its breaches are rare, so the one home of this scenario that gets a trickle of multicast has 30 twins.
+fn breach_in_a_trickle(seed: u64) -> Option<Breach> {
+    let mut scenario = Scenario::calm(9301761).with_faults().with_other_faults();
+    scenario.customers.extend(vec![scenario.customers[1].clone(); 30]);
+    run(&Scenario { seed, ..scenario }, false).err()
+}
+
+const SILENT_SEED: u64 = 37;
+
+/// A known issue: on a line that loses bursts, one edge of two dies soon after the other has been drained.
+#[test]
+#[should_panic(expected = "Silence")]
+fn a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn() {
+    assert_eq!(breach_in_a_trickle(SILENT_SEED), None);
+}
+
 #[test]
 #[should_panic(expected = "WrongRow")]
 fn no_late_forgery_passes_in_a_trickle_of_multicast() {
-    // It is rare, so the one such home of this scenario gets 30 twins.
-    let mut scenario = Scenario::calm(9301761).with_faults().with_other_faults();
-    scenario.customers.extend(vec![scenario.customers[1].clone(); 30]);
-    let breach = |&seed: &u64| run(&Scenario { seed, ..scenario.clone() }, false).err();
+    let breach = |&seed: &u64| {
+        breach_in_a_trickle(seed)
+            .filter(|it| !matches!((seed, it), (SILENT_SEED, Breach::Silence { .. })))
+    };
     for seeds in Vec::from_iter((184..300).chain(32..184)).chunks(6) {
         let breaches = tidecast_sim::in_parallel(seeds, 3, breach);
         let is_wrong = |it: &Breach| matches!(it, Breach::WrongRow { .. });

@@ -1,0 +1,33 @@
+# Checking the tests that were replaced after 0.5
+
+Someone who wrote none of the changes read every test that lost a line between 7778b48a and 029d9417. They were read, and not run against the old code.
+
+## Weaker, and sent to their authors
+
+| Test | What it lost |
+|---|---|
+| `one_damaged_byte_costs_one_frame` | Its bound on bytes written was deleted. A short file is now kept and written anew, so the old bound could not hold, but none took its place. Only files over 64 MiB keep one. |
+| `a_founder_serves_as_soon_as_its_followers` | Its limit rose from 2 s to 4.5 s. The new wait of 2.5 s is a recorded cost, but it overlaps the rest of the start, so about 3 s should do. |
+| The fleet's seeds | A stuck fleet may now also be seeded with `--give-up-later-changes`. Only runs with a newly drawn harm get that, but the excuse lasts to the end of the run, even once most voters have the change again. |
+| `a_founder_that_asks_only_the_edges_of_its_history_loses_a_change` | Its planted breach now takes away both the config's edges and the listening, so it no longer shows that the config's edges are needed. |
+| `with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_restarts` | Its new branch puts no upper bound on `latest`. Its `reboot` also deletes `reached-time`, which a real reboot keeps. |
+| `interrupted-list-gives-no-warning.py` | It must now pass, but it also passes if the kill comes after the last part, or with any other warning. |
+
+## As strict
+
+| Tests | Why |
+|---|---|
+| Reading a file back at the end | Every way of changing the file is still tried. The one reversed test asserted the bug. |
+| Temporary rows, and four tests that plant a partial file | One case asserted the bug and now asserts its opposite. The rest changed in set-up only. |
+| Updates that keep `NAME.yours-1`, and a preload's cost | Each still compares the whole tree or the exact bytes, and now the kept copy too. |
+| Two cold starts that were timed anew for the listening | Their assertions are unchanged, and one still proves itself by a planted breach. |
+| A studio's view of `status` | It now gets reports, which must be empty but for health and the fleet's standing, and only its own titles. |
+| An unchanged map, a fleet's folder that can't be written, and a branch's later parts | Each asserted the wrong behaviour, and now asserts the right one. |
+| The gateway's answers, stray keys, and counts of outcomes | The assertions stand. The bound on a heartbeat's size now holds for each of several. |
+| `read-error-deletes-the-journal.py` and `seeding-drops-a-newer-ban.py` | One step of set-up changed in each, and the next line still proves that it worked. |
+
+## Two older weakenings, undone
+
+`heavy_loss_just_as_edges_die_silences_the_edges_but_not_the_library` let three seeds fail in any way. It now allows only silences, and passes.
+
+`no_late_forgery_passes_in_a_trickle_of_multicast` ignored other breaches, and one showed as soon as it stopped. On seed 37, a console on a line with bursts of loss has one running edge, gets no answer to any of its probes, and is silent for 10 s. It also sends that edge no probe for 4 s of those. The answers were probably lost, as in the known issue of a fleet with one running edge, but that was not proven, nor whether 0.5 fails on this seed. It is open, as `a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn`. The test of forgeries excuses only that breach on that seed.
