@@ -6,7 +6,7 @@
 
 **Cause.** The sink looked at the file only as it was made, took no lock, and kept its blocks in a file with no name.
 
-**Fix.** It takes the lock that `FileSink` takes. Just before it writes, it repeats every check, compares the file's stamp, and takes a lease so that a program that opens the file waits. Blocks wait in `PATH.partial-blocks`, which the next download searches as an old version, and which `paused` and `discard` know.
+**Fix.** It takes the lock that `FileSink` takes. Just before it writes, it repeats every check, compares the file's stamp, and takes a lease so that a program that opens the file waits. Blocks wait in `PATH.partial-new`, which the next download searches as an old version, and which `paused` and `discard` know.
 
 **What was rejected.** Keeping them in `PATH.partial` at their own offsets. Where files have no holes, that takes the room of a second copy.
 

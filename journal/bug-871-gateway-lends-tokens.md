@@ -12,8 +12,10 @@ An object still has one download, under the access that started it. If that is r
 
 A header's token renews a running response only if an edge has accepted both tokens, they have the same `iss` and `sub`, and the new one lasts at least as long. The old token then stands by itself again, so that a request which still sends it is refused once it expires.
 
-**What was weighed.** Edges could name the identity when they accept a token, which would also tell apart two platforms that set no `iss` and use the same `sub`. That needs new edges before any header could renew. The confusion that remains lets one entitled player keep another's running response going, and admits no request. Starting a new download at each renewal would have been simpler, but checks the partial file again each time.
+**What failed.** The first version went by the claims alone, and took the case of two platforms with no `iss` and the same `sub` to be harmless. The tester of the fix showed that it is not: a ban of one cut the other's response, and a revoked player read on under the other's token. An edge now names the key's platform in `TokenAccepted`, and that must be the same too. Edges of 0.5 name none, so the confusion lasts until they are upgraded.
+
+Starting a new download at each renewal would have been simpler, but checks the partial file again each time.
 
 **Cost.** Each distinct token costs an edge a handshake, and one more every 10 s while it is used with no download of its own. While no edge is in reach, a client's new token gets 504. A client must send its token with every request.
 
-**Tests.** `one_clients_token_admits_no_other_client`, `a_response_outlasts_the_token_of_the_housemate_who_began_its_download`, and the unit tests of `title_tokens.rs` and `bearer.rs`.
+**Tests.** `another_platforms_token_of_the_same_subject_renews_no_response`, `one_clients_token_admits_no_other_client`, `a_response_outlasts_the_token_of_the_housemate_who_began_its_download`, and the unit tests of `title_tokens.rs` and `bearer.rs`.

@@ -31,6 +31,8 @@ pub(crate) struct Held {
     pub changed: Time,
     used: Time,
     was_accepted: bool,
+    /// What the edge named then. Two platforms may have the same issuer and subjects.
+    platform: Option<Name>,
     /// If it is the gateway's, what its title's file last held.
     filed: Option<String>,
     /// If it is a client's, its one token, and the text of that until an edge has accepted it.
@@ -96,12 +98,17 @@ impl TitleTokens {
         let Some((token, bearer)) = held.unjudged.take().zip(held.bearer.clone()) else {
             return Vec::new();
         };
+        let platform = held.tokens.platform();
+        held.platform.clone_from(&platform);
         let earlier = self.clients_of(&access.name).filter(|(_, other)| bearer.renews(other));
         let mut renewed =
             Vec::from_iter(earlier.map(|(holder, _)| Access { holder, ..access.clone() }));
         // Anyone can write a token that claims to be this holder's.
         renewed.retain(|access| {
-            let held = self.by_access.get_mut(access).filter(|held| held.was_accepted);
+            let held = self
+                .by_access
+                .get_mut(access)
+                .filter(|held| held.was_accepted && held.platform == platform);
             held.is_some_and(|held| {
                 held.tokens.replace(&token);
                 (held.bearer, held.changed) = (Some(bearer.clone()), now);
@@ -153,9 +160,9 @@ impl TitleTokens {
 
 impl Held {
     fn new(tokens: Tokens, newest: &str) -> Self {
-        let (changed, used, was_accepted, filed, bearer, unjudged) = Default::default();
+        let (changed, used, was_accepted, platform, filed, bearer, unjudged) = Default::default();
         let newest = token_mark(newest);
-        Self { tokens, newest, changed, used, was_accepted, filed, bearer, unjudged }
+        Self { tokens, newest, changed, used, was_accepted, platform, filed, bearer, unjudged }
     }
 
     fn renew(&mut self, now: Time, token: &str) -> bool {

@@ -335,7 +335,8 @@ impl DownloadState {
         match (message, self.transfer.as_mut().filter(|_| offered)) {
             (Message::Own(Notice::HomeEdge(edge)), _) => self.home_edge = Some(edge),
             (Message::Own(Notice::KeySlot(lead)), _) => self.reporter.key_slot = lead,
-            (Message::Own(Notice::TokenAccepted { mark, left }), _) => {
+            (Message::Own(Notice::TokenAccepted { mark, left, platform }), _) => {
+                self.token.tokens.note_platform(mark, platform);
                 self.token.accept(now, mark, left)
             }
             (Message::Own(Notice::Grace(proof)), _) => *self.token.tokens.grace() = Some(proof),

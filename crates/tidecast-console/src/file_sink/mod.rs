@@ -50,7 +50,7 @@ use crate::{
 pub(crate) const PARTIAL: &str = "partial";
 pub(crate) const RECORD: &str = "resume";
 pub(crate) const ROWS: &str = "partial-rows";
-pub(crate) const WAITING: &str = "partial-blocks";
+pub(crate) const WAITING: &str = "partial-new";
 /// How often blocks that changed on disk are fetched again before the sink gives up.
 const MAX_REPAIRS: u32 = 3;
 

@@ -1,4 +1,4 @@
-//! The blocks of a download in place, which wait in `PATH.partial-blocks` until all have come.
+//! The blocks of a download in place, which wait in `PATH.partial-new` until all have come.
 //!
 //! The file has a resume record's header with a magic of its own. Slots follow, each of which is an offset as
 //! 8 big-endian bytes and a block. It has no holes, so it is small on any file system. Nothing in it is trusted.

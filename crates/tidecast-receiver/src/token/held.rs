@@ -4,6 +4,7 @@ use std::mem::discriminant;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tidecast_wire::grace::GraceProof;
+use tidecast_wire::ids::Name;
 use tidecast_wire::message::MAX_TOKEN_LEN;
 use tidecast_wire::refusal::Refusal;
 use tidecast_wire::time::Time;
@@ -26,6 +27,7 @@ pub(super) struct Held {
     /// How edges name it.
     pub mark: u64,
     pub verdict: Verdict,
+    platform: Option<Name>,
 }
 
 /// The last word of any edge on a token.
@@ -53,6 +55,22 @@ impl Tokens {
         }
     }
 
+    /// The same tokens, for a download that is to earn no grace for any other.
+    pub fn without_grace(&self) -> Self {
+        Self { grace: Arc::default(), ..self.clone() }
+    }
+
+    /// The platform that an edge named as it accepted the newest token.
+    pub fn platform(&self) -> Option<Name> {
+        self.held().last()?.platform.clone()
+    }
+
+    pub(crate) fn note_platform(&self, mark: u64, platform: Option<Name>) {
+        if let Some(held) = self.held().iter_mut().find(|held| held.mark == mark) {
+            held.platform = platform;
+        }
+    }
+
     /// Adds a token, to be tried before the others. The newest one again changes nothing.
     pub fn renew(&self, text: &str) {
         // One that was read from a file may still have the file's line end and byte order mark.
@@ -64,7 +82,12 @@ impl Tokens {
             return;
         }
         let same = all.extract_if(.., |held| held.mark == mark).find(|it| it.refusal().is_none());
-        let new = same.unwrap_or(Held { text: text.into(), mark, verdict: Verdict::Untried });
+        let new = same.unwrap_or(Held {
+            text: text.into(),
+            mark,
+            verdict: Verdict::Untried,
+            platform: None,
+        });
         all.push(new);
         while let Some(oldest) = all
             .iter()

@@ -212,8 +212,15 @@ impl Identity {
     pub fn confirm(&self, token: &str, session_id: SessionId, connections: &mut dyn Connections) {
         let left =
             Duration::from_secs(self.expires.saturating_sub(connections.time_of_day().latest));
-        let accepted =
-            Notice::TokenAccepted { mark: token_mark(token), left: left.min(LONGEST_LIFE) };
+        let platform = match &self.voucher {
+            Voucher::TokenKey(key, Some(keys)) => keys.get(key).and_then(|it| it.platform.clone()),
+            _ => None,
+        };
+        let accepted = Notice::TokenAccepted {
+            mark: token_mark(token),
+            left: left.min(LONGEST_LIFE),
+            platform,
+        };
         connections.tell(session_id, &ToConsole::Own(accepted));
     }
 

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::{Gateway, issue_token};
 use crate::harness::{Workdir, wait_for};
-use crate::tokens::issue;
+use crate::tokens::{issue, now};
 
 #[test]
 fn a_titles_token_is_its_requests_or_else_its_files_or_else_the_default() {
@@ -96,4 +96,39 @@ fn a_response_outlasts_the_token_of_the_housemate_who_began_its_download() {
     gateway.request("game", &["--head", "-H", &bob]);
     reading.succeed();
     assert_eq!(work.hash("game.copy"), hash);
+}
+
+/// Trusts a new platform, and returns a header for its subject `7` with a token that lasts so many seconds.
+fn bearer_of_platform(work: &Workdir, platform: &str, life: u64) -> String {
+    let (key, public) = (format!("{platform}.key"), format!("{platform}.pub"));
+    work.tool("openssl", &["genpkey", "-algorithm", "ed25519", "-out", &key]);
+    work.tool("openssl", &["pkey", "-in", &key, "-pubout", "-out", &public]);
+    work.run(&format!("token-key add --fleet fleet {public} --platform {platform} --grace 1h"));
+    issue(work, &key, "EdDSA", json!({"aud": "tidecast", "exp": now() + life}), json!({}));
+    let token = fs::read_to_string(work.path("token")).unwrap();
+    issue_token(work, "den --title other");
+    format!("Authorization: Bearer {}", token.trim())
+}
+
+#[test]
+fn another_platforms_token_of_the_same_subject_renews_no_response() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("game", 60_000_000);
+    let [red, blue] = ["red", "blue"].map(|platform| bearer_of_platform(&work, platform, 3600));
+    let gateway = Gateway::start(&work, "");
+    let _reading = gateway.begin("game", &["-H", &red, "--limit-rate", "100K"]);
+    assert_eq!(gateway.request("game", &["--head", "-H", &blue]).status, 200);
+    work.run("revoke --fleet fleet red/7");
+    wait_for("the ban", || gateway.metric("cut_responses_total") == 1);
+}
+
+#[test]
+fn a_head_earns_no_grace_though_its_title_is_fetched_to_see_whether_it_is_a_build() {
+    let (work, _up) = Workdir::with_fleet();
+    work.publish("small", 1021);
+    let short = bearer_of_platform(&work, "red", 25);
+    let gateway = Gateway::start(&work, "");
+    let status = || gateway.request("small", &["--head", "-H", &short]).status;
+    assert_eq!(status(), 200);
+    wait_for("the expiry", || status() == 403);
 }
