@@ -104,3 +104,16 @@ fn another_fleets_authority_key_signs_nothing() {
     assert!(error.contains("not the key of this fleet's authority"), "{error}");
     ours.admin_tls().unwrap();
 }
+
+#[test]
+fn a_folder_that_has_missed_a_cutoff_does_not_replace_a_good_key_with_a_revoked_one() {
+    let (_scratch, fleet) = fleet();
+    let ana = fleet.path().with_file_name("ana");
+    let issue = || fleet.issue_admin("admin-ana", &ana, CERTIFICATE_LIFE).unwrap().certificate();
+    fleet.revoke(&[fleet.cutoff("admin-ana").unwrap()]).unwrap();
+    let (revoked, _good) = (fleet.revocations().unwrap(), issue());
+    for file in ["revoked.crl", "certificates.toml"] {
+        fs::remove_file(fleet.path().join(file)).unwrap();
+    }
+    assert!(!revoked.contains(&issue().unwrap()));
+}

@@ -52,8 +52,7 @@ impl FleetDir {
     /// The serial number that revokes every certificate which a holder has been given so far, from
     /// any copy of the folder.
     pub fn cutoff(&self, holder: &str) -> Result<Serial, Error> {
-        let known = self.ages_of(holder)?.into_iter().map(|age| age.generation);
-        let last = known.fold(self.revocations()?.generation_of(holder), Ord::max);
+        let last = self.generation_of(holder)?;
         // The clock only helps to outrank a cutoff that neither the folder nor an edge in reach has.
         let minutes = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / 60;
         let by_clock = minutes.min(u64::from(u32::MAX / 2)) as u32;
@@ -92,10 +91,16 @@ impl FleetDir {
         folder: &Path,
         life: Duration,
     ) -> Result<KeyAndCertificate, Error> {
+        // The certificate that this replaces may show a cutoff that no edge has told this folder of.
+        let mut informed = self.clone();
+        informed
+            .heard
+            .certificates
+            .extend(tls::issued_by(&self.manifest.authority, &folder.join(ADMIN_CERTIFICATE)));
         let issued = self.signer()?.issue(
             holder,
             Role::of_holder(holder),
-            (self.next_age(holder)?, life),
+            (informed.next_age(holder)?, life),
         )?;
         create_private_folder(folder)?;
         // The manifest shows a second try that the folder is this fleet's.
@@ -181,9 +186,14 @@ impl FleetDir {
         let known = self.ages_of(holder)?.into_iter().filter_map(|age| Some(age.issued? + 1));
         let now = self.heard.time.and_then(|now| now.duration_since(SystemTime::UNIX_EPOCH).ok());
         Ok(Age {
-            generation: self.revocations()?.generation_of(holder),
+            generation: self.generation_of(holder)?,
             issued: now.map(|now| known.fold(now.as_millis() as u64, Ord::max)),
         })
+    }
+
+    fn generation_of(&self, holder: &str) -> Result<u32, Error> {
+        let known = self.ages_of(holder)?.into_iter().map(|age| age.generation);
+        Ok(known.fold(self.revocations()?.generation_of(holder), Ord::max))
     }
 
     fn ages_of(&self, holder: &str) -> Result<Vec<Age>, Error> {
