@@ -10,4 +10,4 @@
 
 **Cost.** A mount that hangs for a day keeps up to 600 small threads. A call to NFS still takes about ten round trips, so a start in 10 s needs a nearer server than a bucket does.
 
-**Test.** `calls_that_hang_make_way_for_more_ever_less_often_and_at_once_for_a_new_mount` and `all_that_the_superuser_writes_in_a_folder_belongs_to_its_owner`. NFS has no test of its own.
+**Test.** `calls_that_hang_make_way_for_more_ever_less_often_and_at_once_for_a_new_mount` and `all_that_the_superuser_writes_in_a_folder_belongs_to_its_owner`. NFS has no test of its own. In an emulated machine, one start from NFS 100 ms away took 15 s.

@@ -14,7 +14,7 @@ pub struct Limits {
     once_archived: Vec<Place>,
     /// Whether the present voters must stay in reach until the archive is whole again.
     needs_reach: bool,
-    /// Whether most voters' copies have been harmed while the archive lacked a change.
+    /// Whether the last harm left a change with fewer than most voters, and not in the archive.
     pub rests_on_a_minority: bool,
 }
 
@@ -78,7 +78,9 @@ impl Limits {
             || keepers.iter().all(answers)
                 && episodes.iter().map(|it| it.fault).chain([fault]).all(leaves_edges_in_reach);
         self.needs_reach |= is_allowed && needs_reach;
-        self.rests_on_a_minority |= is_allowed && !are_most;
+        if is_allowed {
+            self.rests_on_a_minority = !are_most;
+        }
         is_allowed
     }
 }

@@ -132,7 +132,7 @@ fn a_founder_serves_as_soon_as_its_followers() {
     for seed in 0..20 {
         let mut fleet = fleet_of(seed, (0..5).map(edge));
         (0..5).for_each(|index| fleet.restart(index));
-        assert!(fleet.run_until(s(LISTENS + 2.0), |it| (0..5).any(|index| it.serves(index))));
+        assert!(fleet.run_until(s(LISTENS + 0.5), |it| (0..5).any(|index| it.serves(index))));
         assert!(fleet.run_until(s(0.1), |it| it.serves(it.leader().unwrap())), "seed {seed}");
     }
 }

@@ -68,7 +68,8 @@ async fn with_an_edge_down_a_wrong_wall_clock_is_outvoted_until_its_machine_rest
                 let doubt = latest.duration_since(earliest).unwrap().as_secs();
                 if seconds < 0 && !rebooted.contains(&edge) {
                     // It still knows a time that has been reached.
-                    assert!((began..=SystemTime::now()).contains(&earliest) && latest >= began);
+                    let soon = SystemTime::now() + Duration::from_secs(5);
+                    assert!([began, earliest, latest, soon].is_sorted());
                 } else {
                     assert!(doubt.abs_diff(seconds.unsigned_abs()) < 5, "{doubt}");
                 }
