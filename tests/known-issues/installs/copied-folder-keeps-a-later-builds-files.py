@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""A folder that was copied elsewhere, without its record or its attributes, is not rolled back exactly.
+
+Expected: the file that only the later build has is gone. With CONTROL=1 the folder is not copied.
+"""
+
+from pathlib import Path
+
+from folders_lib import CONTROL, MB, bug, fine, get, install, main, need, noise, publish, write
+
+
+def body():
+    one = {"game.bin": noise("program", MB), "data/main.pak": noise("pack", 4 * MB)}
+    two = {**one, "data/added.pak": noise("added", MB)}
+    publish("kestrel-1.0", one)
+    publish("kestrel-1.1", two)
+    install("kestrel-1.1", "game", two)
+    folder = "game" if CONTROL else "elsewhere/game"
+    write("elsewhere/game", two)
+    code, words = get("kestrel-1.0", folder)
+    need(code == 0, f"the rollback failed: {words}")
+    if Path(folder, "data/added.pak").exists():
+        bug("the later build's file is still there")
+    fine("the folder is the earlier build")
+
+
+main(body)
