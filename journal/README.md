@@ -449,3 +449,129 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [507](bug-507-served-gateway-took-itself-for-cut-off.md) | A gateway that an edge was serving took itself for cut off |
 | [508](bug-508-download-ignored-a-later-acceptance.md) | A download ignored a later acceptance of its token |
 | [509](bug-509-short-want-crawled-beside-long-one.md) | One wanted byte waited for another title's long range |
+| [600](bug-600-lost-title-served-for-the-next.md) | A name gave the bytes of a title whose publish was lost |
+| [601](bug-601-verified-from-the-cache.md) | A file was called verified from the page cache |
+| [602](bug-602-get-wrote-in-place-unasked.md) | A plain `get` left a file as neither version |
+| [603](bug-603-index-replaced-a-file.md) | A build's index replaced a file |
+| [604](bug-604-in-place-trusted-its-first-look.md) | An update in place changed a file that was in use, and kept no progress |
+| [605](bug-605-users-file-taken-for-a-partial.md) | A download destroyed a user's file named like a working file |
+| [606](bug-606-downloads-outgrew-their-memory.md) | Downloads aborted under the documented limits on memory |
+| [607](bug-607-held-decode-kept-a-wanted-range.md) | A wanted range never came on a slow disk |
+| [608](bug-608-unsynced-rows-had-no-bound.md) | A power cut on a slow disk cost most of a download |
+| [609](bug-609-periodic-loss-filled-a-region.md) | Periodic loss threw a generation away |
+| [610](bug-610-application-waited-for-the-disk.md) | The application heard nothing, or could not read, while the disk was busy |
+| [611](bug-611-rows-kept-or-deleted-wrongly.md) | Rows were deleted, kept or missed for the wrong download |
+| [612](bug-612-early-read-back.md) | The early read-back missed late rot, and its lease hung other programs |
+| [650](bug-650-add-on-deleted-the-game.md) | An add-on deleted the game that it was installed into |
+| [651](bug-651-stale-record-deleted-saves.md) | A record that had outlived its folder deleted the player's files |
+| [652](bug-652-guess-overwrote-a-save.md) | A copied folder was taken for the wrong build, and lost a save |
+| [653](bug-653-rollback-deleted-a-save.md) | A rollback deleted a save |
+| [654](bug-654-repair-wiped-a-save.md) | Every run wiped a save that had begun as a file of the build |
+| [655](bug-655-update-acted-on-an-old-look.md) | An update zeroed a file outside the folder, and wiped a save made during the download |
+| [656](bug-656-resume-overwrote-a-mod.md) | An update that resumed overwrote a file that was added after its kill |
+| [657](bug-657-builds-on-the-way-were-installed.md) | Each build on a route of patches was installed in turn |
+| [658](bug-658-outage-broke-the-game.md) | An update with no patch ruined the old build before the new one had come |
+| [659](bug-659-unreadable-journal-was-deleted.md) | One failed read deleted the journal |
+| [660](bug-660-journal-was-a-trap.md) | A mount, a second user or a reserved name left a journal that no run could finish |
+| [661](bug-661-disk-filled-under-the-journal.md) | An update beside a backup filled the disk after it had ruined the old build |
+| [662](bug-662-sandboxed-game-was-not-seen.md) | A game in a sandbox was updated while it ran |
+| [663](bug-663-folder-was-verified-from-the-cache.md) | A folder was called verified though the disk did not hold it |
+| [664](bug-664-patch-of-another-fleet.md) | A rollback always failed if the record named a patch that the fleet never had |
+| [665](bug-665-disk-full-named-the-wrong-amount.md) | A full disk was said to need the whole download |
+| [666](bug-666-journal-was-hidden.md) | A player could not see the journal of an updater that ran as another user |
+| [667](bug-667-read-only-folder-stopped-updates.md) | A mod in a read-only folder stopped every update |
+| [668](bug-668-own-file-was-in-the-way.md) | On exFAT, a build's own file was said to belong to no build |
+| [669](bug-669-preload-was-not-used.md) | A preload was thrown away, or left most of the download for the release |
+| [670](bug-670-each-part-started-with-one-token.md) | A refused renewal or an expiry ended an update between its parts |
+| [671](bug-671-moved-folder-was-not-rolled-back.md) | A folder that had moved without its record was not rolled back exactly |
+| [700](bug-700-parts-outlive-their-build.md) | A build's parts were served after its withdrawal, or kept another release time |
+| [701](bug-701-confirmed-rollback-is-lost.md) | A confirmed rollback was undone by a move that was scheduled just after it |
+| [702](bug-702-skipped-edits.md) | A command that looked needless wrote nothing, and an older one then won |
+| [703](bug-703-back-twice.md) | `branch back` asked to be run again, and then went back twice |
+| [704](bug-704-a-move-lifts-an-embargo.md) | Scheduling a move for tomorrow released the build at once |
+| [705](bug-705-hold-is-ignored.md) | `--hold` was ignored for a name that had been published |
+| [706](bug-706-move-to-a-withdrawn-build.md) | A branch moved to a withdrawn build, and a launch that was called off still released one |
+| [707](bug-707-plain-patch-to-a-preload.md) | A hotfix gave live players the coming preload unencrypted |
+| [708](bug-708-preview-gives-the-key.md) | A preview gave away its preload's key |
+| [709](bug-709-put-off-preload.md) | Putting off a released preload stopped none of its downloads |
+| [710](bug-710-build-cannot-come-back.md) | A lost, withdrawn or interrupted build could not be published again |
+| [711](bug-711-half-written-folder.md) | `publish` listed half of a file, and a folder's `.git` |
+| [712](bug-712-keys-in-other-forms.md) | Private keys in plain files were published |
+| [713](bug-713-open-spool.md) | Other users could read the spool, and one without permissions gave useless patches |
+| [714](bug-714-studios-mix.md) | One studio's builds reached another |
+| [715](bug-715-last-token-key.md) | The only token key in effect could be removed during an outage |
+| [716](bug-716-bans-wait-for-one-edge.md) | `withdraw`, `reschedule` and `token-key remove` waited for an edge that was cut off |
+| [717](bug-717-status-waits-for-a-preload.md) | `status --wait` waited for a relay to fetch a preload's index |
+| [718](bug-718-no-patch-from-the-newest.md) | There was no patch from a build that had been published with `--no-patches` |
+| [719](bug-719-putting-off-undoes-a-withdrawal.md) | Putting a title off defeated a withdrawal that voters brought back |
+| [750](bug-750-founder-listens.md) | A restored first edge started alone, and served banned consoles |
+| [751](bug-751-removed-edge.md) | A removed edge started a second history |
+| [752](bug-752-lost-publishes.md) | A voter that returned dropped a confirmed publish, and repeated a withdrawal that had been undone |
+| [753](bug-753-damaged-copy.md) | Damage to a copy of the history passed for its end, and was never looked for |
+| [754](bug-754-minority-of-clocks.md) | Two wrong clocks of five released a title and prolonged a token |
+| [755](bug-755-read-is-no-write.md) | Edges took a read of the archive for proof that they could write it |
+| [756](bug-756-no-voter-left.md) | `continue-without` failed when no voter was left, and took an edge that never existed |
+| [757](bug-757-epochs-after-a-restore.md) | A restored fleet used its epoch numbers again, and running downloads hung |
+| [758](bug-758-clock-step.md) | A step of the wall clocks stopped a fleet whose archive was down |
+| [759](bug-759-half-cut-edge.md) | An edge that was cut off from the leader alone went on sending a withdrawn title |
+| [760](bug-760-slow-deletion.md) | Edges that were deleting slowly destroyed titles that had been published again |
+| [761](bug-761-guard-and-waiting-changes.md) | `drain` and removals overlooked changes that waited for the archive |
+| [762](bug-762-edge-that-only-votes.md) | An edge that only votes never became ready, took room for titles, and vouched for nobody |
+| [763](bug-763-unmarked-archives.md) | Four ways of moving an archive left the old one unmarked |
+| [764](bug-764-following-marks.md) | Seeding lost bans or stranded the fleet after two moves or a race |
+| [765](bug-765-folder-archives.md) | A folder archive did not outlast a hung mount, a distant one, or the superuser |
+| [766](bug-766-bucket-starts.md) | A folder marker, a damaged ID, a wrong clock or a long history stopped or slowed a start |
+| [767](bug-767-older-grant.md) | Seeding from the older of two histories dropped a ban of the newer |
+| [768](bug-768-slow-starts.md) | A long list or a restart of the archive's machine held up a start |
+| [769](bug-769-backlog.md) | A leader confirmed nothing of a backlog until it had written all of it |
+| [820](bug-820-folder-misses-lost-changes.md) | The fleet's folder did not always show that the fleet had lost changes |
+| [821](bug-821-folder-as-second-truth.md) | Commands trusted a folder's old list of edges |
+| [822](bug-822-root-shuts-the-owner-out.md) | One command as root shut a folder's owner out |
+| [823](bug-823-replacement-loses-settings.md) | A new edge lost its role, its site or its settings |
+| [824](bug-824-false-health.md) | `status` and `watch` called a fleet well that could serve nobody |
+| [825](bug-825-second-migration-drops-bans.md) | A second try at an upgrade dropped bans, and exited 0 |
+| [826](bug-826-migration-takes-a-stale-log.md) | `migrate` preferred a dead edge's stale log |
+| [827](bug-827-migration-frees-reserved-names.md) | `migrate` forgot an embargo, or refused a fleet for good |
+| [828](bug-828-migration-gives-votes-to-absent-edges.md) | A migrated fleet could not start, or could not be seeded |
+| [829](bug-829-up-migrates-unasked.md) | `up` migrated an old backup without being asked |
+| [830](bug-830-killed-init.md) | A killed `init` left a fleet without its settings |
+| [831](bug-831-archive-named-like-a-server.md) | An archive moved to a folder that was named like a server |
+| [832](bug-832-old-title-cannot-come-back.md) | A withdrawn title of 0.2 could not come back |
+| [833](bug-833-revoked-holder-keeps-a-key.md) | Revoking a holder left it a good certificate |
+| [834](bug-834-superseded-revokes-the-newer.md) | `--superseded` revoked a holder's newest or only certificate |
+| [835](bug-835-revoked-studio-downloads.md) | A revoked studio went on downloading an unreleased title |
+| [836](bug-836-archive-server-forgets-a-revocation.md) | The archive's server forgot a revoked certificate |
+| [837](bug-837-interrupted-list-gives-no-warning.md) | An interrupted list of revocations left no warning |
+| [838](bug-838-good-downloads-count-as-failed.md) | Downloads that had what they wanted counted as failed |
+| [839](bug-839-failed-crowd-is-not-counted.md) | A crowd that failed was not counted, and some counts were never taken back |
+| [840](bug-840-dead-region-shown-as-receiving.md) | A region that was cut off was shown as receiving |
+| [841](bug-841-alerts-miss-outages.md) | Two alerts stayed quiet in outages |
+| [842](bug-842-unit-and-package.md) | An edge's unit hung on a dead mount, and the package lacked what buckets need |
+| [843](bug-843-counts-die-with-an-edge.md) | Counts of downloads died with an edge or its disk |
+| [844](bug-844-issue-admin-gives-a-revoked-certificate.md) | `issue-admin` replaced a good key with a revoked one |
+| [870](bug-870-grace-for-downloads-that-never-began.md) | An expired token started a download |
+| [871](bug-871-gateway-lends-tokens.md) | A gateway lent one client's token to another |
+| [872](bug-872-woken-gateway-serves-a-withdrawn-title.md) | A gateway that woke from a pause served a withdrawn title |
+| [873](bug-873-wait-gives-up-on-an-expired-token.md) | `get --wait` gave up on an expired token |
+| [874](bug-874-each-miss-had-its-own-download.md) | Responses that missed a gateway's store were silent or cut |
+| [875](bug-875-bad-disk-stops-a-gateway.md) | A bad disk silenced a gateway, or failed requests that did not need it |
+| [876](bug-876-gateway-serves-a-builds-index.md) | A gateway answered a build's name with its index |
+| [877](bug-877-relay-deletes-its-most-needed-title.md) | A full relay deleted the title that it needed most |
+| [878](bug-878-copies-hold-a-download-still.md) | Copies of old packets held a download still |
+| [879](bug-879-woken-repeater-sends-to-nobody.md) | A repeater that woke from a pause sent to a console that had gone |
+| [880](bug-880-ipv6-data-with-no-checksum.md) | A console heard nothing from a repeater that sends no checksums |
+| [881](bug-881-gateway-never-finishes-a-check.md) | A gateway never finished checking a stored title |
+| [882](bug-882-in-place-refuses-a-long-name.md) | `get --in-place` refused a long name |
+| [900](bug-900-lists-stop-every-limited-edge.md) | Lists that raced stopped every edge with a limit on memory |
+| [901](bug-901-repeated-list-aborts-edges.md) | A list that was revoked daily aborted limited edges |
+| [902](bug-902-list-fills-the-disks.md) | A long list filled the disks, and then nothing could be withdrawn |
+| [903](bug-903-small-edge-aborts-on-a-large-history.md) | An edge that was too small for the history aborted with no reason |
+| [904](bug-904-list-never-passes-a-slow-uplink.md) | A list never passed a slow uplink |
+| [905](bug-905-lost-titles-stop-all-multicast.md) | 64 lost titles stopped all multicast |
+| [906](bug-906-pass-holder-hears-no-ban.md) | A console with only a key pass never heard of its ban |
+| [907](bug-907-studios-revocation-voids-passes.md) | Revoking a studio stopped consoles that had only key passes |
+| [908](bug-908-pass-holders-ignore-the-map.md) | Consoles with only key passes ignored a lower map |
+| [909](bug-909-new-map-floods-a-link.md) | A new map flooded a full link |
+| [910](bug-910-joins-were-refused-last.md) | An edge that was out of CPU took joins, and sent keys too late |
+| [911](bug-911-lone-edge-is-found-late.md) | The one edge of 24 that ran was found late through loss |
+| [950](bug-950-a-burst-keeps-a-link-cut.md) | Bursts of loss on one home's line kept a link cut long after its trouble |
