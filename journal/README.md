@@ -38,6 +38,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | Entry | Question |
 |---|---|
 | [Builds and patches](builds-and-patches.md) | How does a player download only what changed? |
+| [One transaction for a folder](one-transaction-for-a-folder.md) | How does an update lose no file of the player's? |
 | [Updating in place](updating-in-place.md) | How does an update survive a power cut, with no room for a second copy? |
 | [Branches, preloads and studios](branches-and-studios.md) | How little must the fleet learn, for a studio to run its own releases? |
 
@@ -141,6 +142,9 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Checking the archive](checking-the-archive.md) | What did an independent check of the archive and of its replaced tests find? |
 | [Checking the merged fleet](checking-the-merged-fleet.md) | Do the promises hold on real processes after the fixes, and through key passes, leases and relays that fill? |
 | [Checking parts, repeaters and upgrades](checking-parts-and-upgrades.md) | Do parts, sweeps, repeaters and an upgrade from 0.4 keep the promises under faults? |
+| [Checking the release](checking-the-release.md) | What did the last independent check of 0.5 find? |
+| [Checking replaced tests](checking-replaced-tests.md) | Are the tests that were replaced after 0.5 as strict? |
+| [Three leads](leads-in-the-store-and-the-schedule.md) | Which suspected bugs in the store and the schedule led to no change? |
 | [Old commands](old-commands.md) | How is a paused or cut-off edge kept from undoing or ignoring a change? |
 | [Taking edges out](taking-edges-out.md) | When is it safe to stop an edge? |
 | [Publishing](publishing.md) | How does a file get to every edge? |
