@@ -1,9 +1,10 @@
 //! Whether the edges have room for an edit. Only the leader judges that, so edits that race can't pass together.
 
+use std::time::Duration;
+
 use tidecast_wire::ids::EdgeId;
 use tidecast_wire::time::Time;
 
-use super::reads::STOPPED_AFTER;
 use super::state::Node;
 use crate::archive::ArchiveError;
 use crate::error::{Rejection, edge_list};
@@ -17,6 +18,8 @@ use crate::limits::MAX_REVOKED;
 const SMALL_EDIT: u64 = 2048;
 /// A larger one must leave room on a disk for so many more like it, or else so many bytes.
 const LEFT_ON_DISK: (u64, u64) = (64, 8 << 20);
+/// A voter that has been silent for less may only be busy, so its disk still counts.
+const GONE_AFTER: Duration = Duration::from_secs(30);
 
 /// The bytes that an edit adds to the next entry, and those that the entry has so far.
 #[derive(Clone, Copy)]
@@ -90,7 +93,10 @@ impl Node {
         let members = &self.chain.state().members;
         let needed = earlier + edit + (edit * LEFT_ON_DISK.0).min(LEFT_ON_DISK.1);
         let has_room = |edge: EdgeId| {
-            let ack = leader.recent(edge, STOPPED_AFTER, now)?;
+            if leader.silence(edge, now) >= GONE_AFTER {
+                return None;
+            }
+            let Some(ack) = leader.ack(edge) else { return Some(true) };
             let unsynced: u64 = self.chain.after(ack.holds.synced).map(|it| it.len() as u64).sum();
             Some(ack.room.disk.is_none_or(|room| room >= unsynced + needed))
         };
@@ -135,5 +141,15 @@ mod tests {
             node.lack_of_disk(Growth { edit, earlier: 0 }, now).is_some()
         });
         assert_eq!(refusals, [false, true, false, false]);
+
+        let beside_a_silent_voter = [5, 30].map(|seconds| {
+            let later = now + Duration::from_secs(seconds);
+            for (edge, follower) in &mut node.leader.as_mut().unwrap().followers {
+                follower.heard = Some(if edge.0 == 2 { now } else { later });
+                follower.ack.as_mut().unwrap().room.disk = (edge.0 == 0).then_some(0);
+            }
+            node.lack_of_disk(Growth { edit: 1 << 20, earlier: 0 }, later).is_some()
+        });
+        assert_eq!(beside_a_silent_voter, [false, true]);
     }
 }

@@ -123,13 +123,16 @@ fn every_certificate_is_replaced_under_a_download_and_an_edge_that_was_down_foll
     work.refuse("list --fleet before", "is revoked");
 
     let mut edge = start_on_host(&work, 2);
-    wait_until_ready(&work);
+    // An edge that was short of CPU for a moment stays degraded for as long as the download lasts.
+    let is_up = |edge| matches!(work.health(edge).as_str(), Some("serving" | "degraded"));
+    wait_for("every edge to be up", || (0..3).all(is_up));
     assert_eq!(states(&work)[6..], ["edge-2 current", "edge-2 not_installed"]);
     work.run("certificate renew --fleet fleet edge-2");
     work.run("certificate revoke --fleet fleet --superseded");
     assert!(slow.is_running(), "the download must outlast the changes");
     slow.succeed();
     assert_eq!(work.hash("copy"), object);
+    wait_until_ready(&work);
 
     // Its host's config still names the first certificate, which is revoked by now.
     edge.stop(Signal::KILL);
