@@ -21,8 +21,8 @@ fn one_damaged_byte_costs_one_frame() {
     player.damage("main.pak", 7 * MIB + 5);
     let costs = player.get_and_keep(&studio, 0, "main.pak");
     assert!(costs.downloads.is_empty() && costs.fetched <= ONE_FRAME, "{costs:?}");
-    // The damaged file is kept, so its 12 MiB are written once more.
-    assert!(costs.written < (12 + 3) * MIB, "{costs:?}");
+    // The damaged file is kept, so its 12 MiB are written once more, besides the frame and the journal.
+    assert!(costs.written < 12 * MIB + ONE_FRAME as usize + 10_000, "{costs:?}");
 }
 
 #[test]
