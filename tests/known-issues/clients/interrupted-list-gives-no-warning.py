@@ -4,7 +4,9 @@ That is mended. CONTROL=1 lets it finish.
 
 Usage, as root: interrupted-list-gives-no-warning.py TIDECAST"""
 
+import signal
 import subprocess
+import time
 from pathlib import Path
 
 import clients_lib as lib
@@ -16,13 +18,24 @@ def entries():
     return lib.status()["edges"][0]["report"]["fleet"]["applied"]
 
 
+def has_begun():
+    """The command runs only a moment between looks, so it can't finish unseen."""
+    command.send_signal(signal.SIGCONT)
+    time.sleep(0.1)
+    command.send_signal(signal.SIGSTOP)
+    return entries() > before + 1 and lib.admin("revocations").split()
+
+
 lib.fleet(edges=3)
 Path("list").write_text("".join(f"console-{n}\n" for n in range(CONSOLES)))
 before = entries()
 command = subprocess.Popen([lib.T, "revoke", "--fleet", "fleet", "--file", "list"], stderr=subprocess.DEVNULL)
 if not lib.CONTROL:
-    lib.until(lambda: entries() > before + 1, 120, "the first parts")
+    lib.until(has_begun, 120, "the first parts")
     command.kill()
 command.wait()
 revoked, warnings = len(lib.admin("revocations").split()), lib.status()["warnings"]
-lib.verdict(0 < revoked < CONSOLES and not warnings, f"{revoked} of {CONSOLES} are revoked, with warnings {warnings}")
+if (revoked == CONSOLES) != lib.CONTROL:
+    lib.give_up(f"{revoked} of {CONSOLES} are revoked")
+is_warned = any("revoke" in warning for warning in warnings)
+lib.verdict(is_warned == lib.CONTROL, f"{revoked} of {CONSOLES} are revoked, with warnings {warnings}")

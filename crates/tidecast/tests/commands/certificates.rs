@@ -124,7 +124,12 @@ fn every_certificate_is_replaced_under_a_download_and_an_edge_that_was_down_foll
 
     let mut edge = start_on_host(&work, 2);
     // An edge that was short of CPU for a moment stays degraded for as long as the download lasts.
-    let is_up = |edge| matches!(work.health(edge).as_str(), Some("serving" | "degraded"));
+    let is_up = |edge| {
+        let report = report(&work, edge);
+        let mut faults = report["faults"].as_object().into_iter().flatten();
+        report["health"] == "serving"
+            || report["health"] == "degraded" && faults.all(|(fault, _)| fault == "stuttering")
+    };
     wait_for("every edge to be up", || (0..3).all(is_up));
     assert_eq!(states(&work)[6..], ["edge-2 current", "edge-2 not_installed"]);
     work.run("certificate renew --fleet fleet edge-2");
