@@ -10,7 +10,7 @@
 
 **What was rejected.** Having the watchdog give the lease up. It would hold the file's lock for a moment after a kill, a library has none by default, and it does nothing about rot.
 
-**Cost.** These are stretches of one simulated download of 12 GB on a calm line, with seed 0. Real downloads were not timed.
+**Cost.** These are stretches of one simulated download of 12 GB on a calm line, with seed 0.
 
 | Mbit/s, disk | Read back early | At the end |
 |---|---|---|
@@ -21,5 +21,7 @@
 | 940, NVMe | 1.16 | 1.20 |
 
 A hard disk that gets its title by unicast or from a relay loses more: the earlier entry has 1.08 against 1.50.
+
+A real download of 1,100 MiB at 400 Mbit/s to a modelled hard disk went from a stretch of 1.80 and 1.82 to 2.19 in three runs. That fails the earlier case `hard-disk-takes-twice`, which allows 1.85. We kept the fix, since a wrong file that is called verified is worse than a slow one.
 
 **Test.** `a_block_that_rots_long_after_it_was_written_is_found` and `another_program_never_has_to_wait_to_open_the_partial_file`.

@@ -37,3 +37,9 @@ fn no_key_is_used_for_too_long_on_any_seed() {
 fn a_fleet_serves_after_moves_of_its_archive_and_the_removal_of_its_leader() {
     play(&[914036243]);
 }
+
+#[test]
+#[should_panic(expected = "the studio's commands have no order")]
+fn no_command_puts_off_a_release_that_was_confirmed() {
+    play(&[2701091741, 2701119742, 2701134265]);
+}

@@ -1,10 +1,14 @@
 //! What a chain's last entries leave to be proposed again, when another history has taken their slots.
 
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
 use tidecast_wire::ids::Name;
 
 use super::chain::Chain;
 use super::edit::Edit;
 use super::entry::{Body, Place, Stamp, Verdict};
+use super::guard::Subject;
 use super::state::State;
 use crate::error::Rejection;
 
@@ -19,7 +23,7 @@ impl Chain {
     pub(crate) fn orphans(&self, fork: Place, winner: &Self) -> Vec<(Stamp, Edit)> {
         let (mut publishes, mut restrictions) = (Vec::new(), Vec::new());
         let older = winner.last_before_group_of(self, fork);
-        for (id, verdict) in self.verdicts(fork.slot + 1..=self.head().slot) {
+        for (id, verdict) in self.whole_verdicts_after(fork) {
             let stamped =
                 |seen, added| move |edit| (Stamp { seen, id: id.wrapping_add(added) }, edit);
             let restriction =
@@ -29,6 +33,35 @@ impl Chain {
         }
         publishes.append(&mut restrictions);
         publishes
+    }
+
+    /// An entry stores a repeated ban as a bit. Its first list gets back the names of those that nothing has touched since.
+    fn whole_verdicts_after(&self, fork: Place) -> Vec<(u64, Verdict)> {
+        let State { catalogue, guard, .. } = self.state();
+        let revoked_by_slot = LazyCell::new(|| {
+            let mut by_slot = BTreeMap::<_, Vec<_>>::new();
+            for console in &catalogue.revoked {
+                let slot = guard.last(&Subject::Console(console.clone())).any;
+                by_slot.entry(slot).or_default().push(console);
+            }
+            by_slot
+        });
+        let mut all = Vec::new();
+        for (place, (body, appendix)) in self.opened(fork.slot + 1..=self.head().slot) {
+            let Body::Verdicts(verdicts) = body else { continue };
+            let mut repeated = appendix.repeats.and_then(|_| revoked_by_slot.get(&place.slot));
+            for (id, mut verdict) in verdicts {
+                if let Verdict::Made(Edit::Revoke(named)) = &mut verdict
+                    && let Some(repeated) = repeated.take()
+                {
+                    named.extend(repeated.iter().copied().cloned());
+                    named.sort();
+                    named.dedup();
+                }
+                all.push((id, verdict));
+            }
+        }
+        all
     }
 
     /// An archive may be seeded from the older of two histories, whose grants must then undo no ban of the newer.

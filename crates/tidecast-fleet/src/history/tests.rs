@@ -124,6 +124,16 @@ fn a_repeated_list_takes_little_room_and_still_defeats_an_older_edit() {
 }
 
 #[test]
+fn a_repeated_list_is_proposed_again_whole_if_its_entry_is_given_up() {
+    let revoke = Edit::Revoke(consoles(0..1000));
+    let first = with(&begin(1), [made([revoke.clone()])]);
+    let winner = with(&first, [made([Edit::Unrevoke(consoles(7..8))])]);
+    let orphans = with(&first, [made([revoke])]).orphans(first.head(), &winner);
+    let [(_, Edit::Revoke(named))] = &orphans[..] else { panic!("it is one list") };
+    assert_eq!(named.len(), 1000);
+}
+
+#[test]
 fn a_list_that_one_entry_lets_in_and_revokes_again_stays_revoked() {
     let [revoke, unrevoke] = [Edit::Revoke, Edit::Unrevoke].map(|edit| edit(consoles(0..500)));
     let chain = with(&begin(1), [made([revoke.clone()]), made([unrevoke, revoke])]);
