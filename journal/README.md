@@ -579,3 +579,5 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [910](bug-910-joins-were-refused-last.md) | An edge that was out of CPU took joins, and sent keys too late |
 | [911](bug-911-lone-edge-is-found-late.md) | The one edge of 24 that ran was found late through loss |
 | [950](bug-950-a-burst-keeps-a-link-cut.md) | Bursts of loss on one home's line kept a link cut long after its trouble |
+| [883](bug-883-one-full-disk-refused-a-list.md) | One full disk and a busy voter got a list of bans refused |
+| [884](bug-884-seeding-dropped-a-repeated-list.md) | Mending a restore dropped a ban that was part of a repeated list |
