@@ -43,3 +43,9 @@ fn a_fleet_serves_after_moves_of_its_archive_and_the_removal_of_its_leader() {
 fn no_command_puts_off_a_release_that_was_confirmed() {
     play(&[2701091741, 2701119742, 2701134265]);
 }
+
+#[test]
+#[should_panic(expected = "has confirmed a second history")]
+fn no_second_history_begins_after_disks_and_the_archive_go_back_in_turn() {
+    play(&[2701153170, 2701177333]);
+}

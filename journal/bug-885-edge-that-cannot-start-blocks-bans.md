@@ -1,0 +1,13 @@
+# Bug 885: an edge that could not start blocked every ban
+
+**Found by** the tester of the fixes to long lists. The fix for [bug 900](bug-900-lists-stop-every-limited-edge.md) caused it.
+
+**How it showed.** One of three edges was restarted under too low a limit on memory, and exited. The healthy majority then refused to revoke even one console.
+
+**Cause.** The leader kept to the smallest limit that it had heard of, though the bans had already outgrown that edge.
+
+**Fix.** It leaves out such an edge's limit.
+
+**Cost.** That edge may need a higher limit by the time that it is restarted.
+
+**Test.** `tests/known-issues/history/edge-that-cannot-start-blocks-every-ban.py`.
