@@ -144,6 +144,7 @@ it is. Commit 400fe04 is version 0.1.0. The carousel is whole for the last time 
 | [Checking parts, repeaters and upgrades](checking-parts-and-upgrades.md) | Do parts, sweeps, repeaters and an upgrade from 0.4 keep the promises under faults? |
 | [Checking the release](checking-the-release.md) | What did the last independent check of 0.5 find? |
 | [Checking replaced tests](checking-replaced-tests.md) | Are the tests that were replaced after 0.5 as strict? |
+| [The cost of the fixes](cost-of-the-fixes.md) | What did the fixes after 0.5 cost, and what did fresh seeds find? |
 | [Three leads](leads-in-the-store-and-the-schedule.md) | Which suspected bugs in the store and the schedule led to no change? |
 | [Old commands](old-commands.md) | How is a paused or cut-off edge kept from undoing or ignoring a change? |
 | [Taking edges out](taking-edges-out.md) | When is it safe to stop an edge? |

@@ -1,0 +1,25 @@
+# What the fixes after 0.5 cost
+
+## Retries and fallback
+
+Consoles now probe more often in an outage, so the two scenarios that strain retries were run on 7778b48a and ff3d75e7, alternately, three times each. They ran side by side on a machine that did nothing else, with 16 cores each. All twelve runs exited 0 and kept every promise.
+
+| Scenario | Measure | 0.5 | After |
+|---|---|---|---|
+| `outage-recovery` | p99 stretch | 1.303, 1.319, 1.314 | 1.303, 1.320, 1.306 |
+| | Unicast, % | 0.279, 0.259, 0.256 | 0.330, 0.216, 0.210 |
+| | Longest silence, s | 3.65, 3.52, 4.94 | 3.60, 4.95, 4.85 |
+| `choked-edges` | p99 stretch | 1.154, 1.162, 1.157 | 1.152, 1.154, 1.153 |
+| | Unicast, % | 0.123, 0.125, 0.126 | 0.127, 0.128, 0.131 |
+| | Longest silence, s | 1.95, 2.37, 3.93 | 2.41, 2.32, 2.26 |
+
+`release-morning` has not been timed yet. [Reading a file back at its end](bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
+
+## The fleet's seeds
+
+Of 100,000 fresh seeds from 2701090000, at 067162df, nine failed. Neither kind has been traced, and each has a test in `known_seeds.rs` that is expected to fail.
+
+| Breach | Seeds |
+|---|---|
+| The studio's commands have no order. In the three that were read, the fleet had put a release off where the model had not | 2701091741, 2701119742, 2701134265, 2701153900, 2701154349, 2701158138, 2701185348 |
+| A second history was confirmed, after old disks and an old archive | 2701153170, 2701177333 |
