@@ -15,6 +15,17 @@ Consoles now probe more often in an outage, so the two scenarios that strain ret
 
 `release-morning` has not been timed yet. [Reading a file back at its end](bug-612-early-read-back.md) and [one transaction for a folder](one-transaction-for-a-folder.md) have their own figures.
 
+## A real disk
+
+These are seconds for `get` on 7778b48a and 477092c9, alternately, from one edge on loopback at 4 Gbit/s to ext4. The page cache was warm, so 0.5 may have checked folders from memory, where they are now synced and read from the disk. Every copy matched its source.
+
+| Task | 0.5 | After |
+|---|---|---|
+| Download a file of 2 GB | 13.01, 6.61, 6.87 | 7.07, 8.24, 7.09 |
+| Install 2,000 files of 1 MB | 12.88, 14.70, 14.44 | 15.36, 12.22, 11.94 |
+| Update 200 of them | 2.08, 2.13, 2.09 | 4.81, 4.81, 4.71 |
+| Check the unchanged folder | 1.33, 1.40, 1.28 | 2.36, 2.44, 2.60 |
+
 ## The fleet's seeds
 
 Of 100,000 fresh seeds from 2701090000, at 067162df, nine failed. Neither kind has been traced, and each has a test in `known_seeds.rs` that is expected to fail.
