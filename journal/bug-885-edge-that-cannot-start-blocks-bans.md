@@ -4,10 +4,8 @@
 
 **How it showed.** One of three edges was restarted under too low a limit on memory, and exited. The healthy majority then refused to revoke even one console.
 
-**Cause.** The leader kept to the smallest limit that it had heard of, though the bans had already outgrown that edge.
+**Likely cause.** The leader kept to the smallest limit that it had heard of, though the bans had already outgrown that edge.
 
-**Fix.** It leaves out such an edge's limit.
-
-**Cost.** That edge may need a higher limit by the time that it is restarted.
+**It is still open.** We tried leaving out the limit of an edge that the number of bans had outgrown. The case still failed, so that was undone.
 
 **Test.** `tests/known-issues/history/edge-that-cannot-start-blocks-every-ban.py`.

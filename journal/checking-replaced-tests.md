@@ -38,3 +38,5 @@ A second reader then checked the later changes, and what became of those six.
 `heavy_loss_just_as_edges_die_silences_the_edges_but_not_the_library` let three seeds fail in any way. It now allows only silences, and passes.
 
 `no_late_forgery_passes_in_a_trickle_of_multicast` ignored other breaches, and one showed as soon as it stopped. On seed 37, a console on a line with bursts of loss has one running edge, gets no answer to any of its probes, and is silent for 10 s. It also sends that edge no probe for 4 s of those. The answers were probably lost, as in the known issue of a fleet with one running edge, but that was not proven, nor whether 0.5 fails on this seed. It is open, as `a_lossy_home_is_answered_in_time_when_its_edges_fail_in_turn`. The test of forgeries excuses only that breach on that seed.
+
+`ban-stops-a-console-that-has-only-a-key-pass.py` took every answer to a pass for a key. Since a banned holder is now answered with a refusal, it leaves out the answers on which a console ends as banned. Nobody else has checked that change.

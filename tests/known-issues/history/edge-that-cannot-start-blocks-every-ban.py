@@ -5,7 +5,7 @@
 2. One is restarted under a limit that has room for 24,194, and exits. (CONTROL=1 only stops it.)
 3. Revoke one console.
 
-This is mended. Expected: the majority revokes it, as 0.5 does. The refusal protects nothing, since that edge is past its limit already.
+Expected: the majority revokes it, as 0.5 does. The refusal protects nothing, since that edge is past its limit already.
 """
 
 import signal

@@ -70,10 +70,7 @@ impl Node {
             let noted = after.limits.get(edge).copied();
             Some((leader.ack(*edge).map_or(noted, |ack| ack.room.memory)?, *edge))
         };
-        // An edge that the bans have outgrown can't run in any case, so refusing more would not help it.
-        let can_run =
-            |(memory, _): &(SpareMemory, _)| before.catalogue.revoked.len() <= memory.max_revoked();
-        let (memory, edge) = after.members.edges.keys().filter_map(limit).filter(can_run).min()?;
+        let (memory, edge) = after.members.edges.keys().filter_map(limit).min()?;
         let (most, bytes) = (memory.max_revoked(), self.chain.bytes() + growth.earlier);
         let most_footprint = footprint(bytes, before.consoles()).max(memory.budget());
         let lack = if after.catalogue.revoked.len() > before.catalogue.revoked.len().max(most) {
