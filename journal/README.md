@@ -583,3 +583,4 @@ Each entry says how a bug showed, what caused it, what was tried and what the fi
 | [883](bug-883-one-full-disk-refused-a-list.md) | One full disk and a busy voter got a list of bans refused |
 | [884](bug-884-seeding-dropped-a-repeated-list.md) | Mending a restore dropped a ban that was part of a repeated list |
 | [885](bug-885-edge-that-cannot-start-blocks-bans.md) | An edge that could not start blocked every ban |
+| [886](bug-886-slow-callback-fails-a-publish.md) | A slow report of progress failed a publish |

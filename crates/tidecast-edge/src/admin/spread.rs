@@ -74,8 +74,15 @@ impl<'a> Spread<'a> {
     async fn follow(&self, progress: &mut dyn FnMut(Progress)) -> Result<Vec<EdgeId>, Error> {
         let mut changes = self.copies.subscribe();
         loop {
-            let copies = changes.borrow_and_update().clone();
+            let (mut copies, called) = (changes.borrow_and_update().clone(), Instant::now());
             progress(copies.progress());
+            // Nothing is sent while the caller holds this thread up, so that time is not the edges' fault.
+            let held_up = called.elapsed();
+            copies.grew += held_up;
+            self.copies.send_if_modified(|copies| {
+                copies.grew += held_up;
+                false
+            });
             if let Some(outcome) = copies.outcome() {
                 return outcome;
             }

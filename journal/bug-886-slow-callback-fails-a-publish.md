@@ -1,0 +1,13 @@
+# Bug 886: a slow report of progress failed a publish
+
+**Found by** `an_upload_goes_on_elsewhere_when_its_edge_dies`, once in CI. It did not repeat in 48 runs.
+
+**How it showed.** The publish gave up with the counts of its first report of progress, in which the test stops an edge.
+
+**Cause.** By reading, that report blocked for 30 s, and the publish counted this as time in which the edges had stored nothing. Why the edge took so long to stop is not known.
+
+**Fix.** Time in the caller's report does not count.
+
+**Cost.** None.
+
+**Test.** Only the one that found it, which shows it rarely.
