@@ -54,6 +54,18 @@ fn another_download_on_a_short_queue_always_keeps_its_share() {
     }
 }
 
+/// Its queue is back before a pause can show the line empty, and is short enough to pass for a policer.
+#[test]
+fn a_download_from_a_near_server_keeps_its_share_of_a_short_queue() {
+    for (seed, buffer) in (0..8).flat_map(|seed| [(seed, 12), (seed, 14)]) {
+        let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));
+        let [buffer, delay, leave_delay] = [buffer, 0, 2000].map(ms);
+        let line = LineKind { bucket, buffer, delay, leave_delay, rival, ..LineKind::default() };
+        let share = download(seed, 24_000_000, line).1.rival_share;
+        assert!(share > 0.4, "it kept {share} of {buffer:?}, in seed {seed}");
+    }
+}
+
 #[test]
 fn a_policed_line_is_not_taken_for_the_link_before_it() {
     let (bucket, rival) = (Some(ms(20)), Some(Rival::Cubic));

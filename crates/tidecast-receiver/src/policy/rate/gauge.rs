@@ -61,6 +61,11 @@ impl Gauge {
         window.queued(self.threshold())
     }
 
+    /// The share of samples with a trace of one. A short queue, or one that is partly hidden, shows no more.
+    pub fn faintly_queued(&self, window: &Window<'_>) -> f64 {
+        window.queued(self.threshold() / 2.0)
+    }
+
     /// Loss past the line's own. Gaps in the numbers may show a spell of loss long after it, and a
     /// low throughput may be a layer that is not sent, so both must agree.
     pub fn loss(&self, window: &Window<'_>) -> f64 {

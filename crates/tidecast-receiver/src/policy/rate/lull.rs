@@ -5,6 +5,7 @@
 //! console then waits longer before it next believes in a pause.
 //!
 //! Behind a policer no queue shows a pause, so the console tries the whole line every few seconds.
+//! A short queue passes for a policer, but a trace of it shows for as long as the other download runs.
 
 use std::time::Duration;
 
@@ -22,8 +23,10 @@ impl RateController {
         let is_calm = clear.last(self.lull_patience()).is_some_and(|it| gauge.is_calm(&it));
         // After a slow leave, the other download would wait seconds for its share.
         let is_cheap = self.menu.leave_delay == 0.0 && self.probing.can_pay(self.now);
+        // A try costs the other download seconds of its share, and is needless while its queue shows.
+        let shows = clear.last(ROUND).is_some_and(|it| gauge.faintly_queued(&it) > LEAST_SHARE);
         let is_due = match view.is_policed() {
-            true => view.age > RETRY * (1 << self.beliefs.false_lulls.min(2)),
+            true => !shows && view.age > RETRY * (1 << self.beliefs.false_lulls.min(2)),
             false => is_calm && is_cheap && view.monitor.last_queue <= gauge.threshold(),
         };
         if !is_due {

@@ -54,7 +54,9 @@ impl RateController {
         // A policer that lost packets before the console had filled it, and loses few now, has another flow.
         let idle_loss = view.window.last(STEADY_SPAN).unwrap_or(latest).whole_loss();
         let was_busy = match has_queue {
-            true => has_emptied && hidden > threshold.min(fall / 3.0),
+            true if has_emptied => hidden > threshold.min(fall / 3.0),
+            // A near server fills a short queue again at once, and was already overflowing it before.
+            true => was_lossy && hidden > threshold,
             false => search.start.is_some_and(|start| idle_loss < start.loss / 4.0),
         };
         // The line's own loss is still there. Unless that line made a queue, it may be a full link's.

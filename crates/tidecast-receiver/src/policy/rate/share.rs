@@ -74,7 +74,7 @@ impl RateController {
         // The clocks' drift may have hidden part of its queue again. Unlike jitter, the rest shows often.
         let is_idle = looked(!is_lossy).is_some_and(|it| {
             let jitter = if has_rival { 0.0 } else { 1.0 - FULL };
-            gauge.queued(&it) == 0.0 && it.queued(gauge.threshold() / 2.0) <= jitter
+            gauge.queued(&it) == 0.0 && gauge.faintly_queued(&it) <= jitter
         });
         let is_overflowing =
             looked(reading.carried < HEAVY_LOSS).is_some_and(|it| gauge.is_overflowing(&it));

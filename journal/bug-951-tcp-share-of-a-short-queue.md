@@ -1,0 +1,16 @@
+# Bug 951: a download from a near server was left a third of a short queue's line
+
+**Found by** CI. `a_tcp_download_keeps_its_share_of_the_line` failed there, and was known to fail now and then on a busy machine (K86). That run's figures were not kept.
+
+**How it showed.** The busy machine was not the cause. In 26 runs with CPU to spare, TCP's share in the 78 homes was 0.31 to 0.48, and about a third of them lay within 0.02 of the test's bound for the median, which is 0.35.
+
+**Causes.** The consoles' logs showed two.
+
+1. TCP with next to no round trip keeps half of a queue of 20 ms full at all times, so the console sees only 10 ms of it and takes the line for policed. Behind a policer it tries the whole line every few seconds, to learn whether the other download has ended. Each try, with its slow leave, took the line for over 4 s of every 12.
+2. The same download fills the queue again during the console's pause. The pause counted the delay that had been hidden only if it saw the queue empty. So the console believed itself alone, and took 3 to 18 s to learn otherwise.
+
+**Fix.** No try is made while a trace of a queue still shows. A pause that never sees the queue empty still finds the other download, if a whole threshold of delay had been hidden and the line lost packets before the console filled it.
+
+**Test.** `a_download_from_a_near_server_keeps_its_share_of_a_short_queue` wants over 0.4 on 16 simulated lines. Those lines gave 0.23 to 0.46 without the fix, 0.23 to 0.49 with only its first half, and 0.43 to 0.49 with both. On the kernel, 48 homes in 16 runs now leave TCP 0.40 to 0.51, at a load average of up to 96 on 32 cores. No bound was changed.
+
+**Cost.** Such a console takes longer, since it has only its share. On a policed line whose jitter holds a fifth of all samples for over 3.5 ms, it notices the other download's end only at its next search, which was not measured.
