@@ -68,13 +68,24 @@ impl Groups {
             return;
         }
         self.next_heartbeat = Some(now + HEARTBEAT);
-        let Some(watchdog) = &mut self.watchdog else { return };
-        let sockets = Vec::from_iter(self.sockets.iter().map(|it| it.socket.as_fd()));
-        let groups = self.sockets.iter().flat_map(|it| it.joined.keys());
-        if let Err(ended) = watchdog.lend(&sockets, self.interface, groups) {
+        if let Err(ended) = self.lend(None) {
             self.watchdog = if ended == Ended::LeftGroups { Watchdog::start() } else { None };
             self.join_afresh();
         }
+    }
+
+    /// Lends the watchdog every socket, and names their groups and one that is `coming`.
+    fn lend(&mut self, coming: Option<IpAddr>) -> Result<(), Ended> {
+        let Some(watchdog) = &mut self.watchdog else { return Ok(()) };
+        let sockets = Vec::from_iter(self.sockets.iter().map(|it| it.socket.as_fd()));
+        let groups = self.sockets.iter().flat_map(|it| it.joined.keys()).chain(&coming);
+        watchdog.lend(&sockets, self.interface, groups)
+    }
+
+    /// The socket at `index`, once the watchdog could leave `group` on it: a stop may come just after the join.
+    fn watched(&mut self, index: usize, group: IpAddr) -> &mut GroupSocket {
+        let _the_next_heartbeat_replaces_it = self.lend(Some(group));
+        &mut self.sockets[index]
     }
 
     pub(super) fn path(&self) -> MulticastPath {
@@ -134,23 +145,25 @@ impl Groups {
         }
         self.leave(group);
         // A socket takes 20 groups unless the system says otherwise, and only trying tells when it is full.
-        for socket in self.sockets.iter_mut().filter(|socket| socket.bound == bound) {
-            match socket.join(self.interface, group.ip(), sources) {
+        let (interface, count) = (self.interface, self.sockets.len());
+        for index in Vec::from_iter((0..count).filter(|it| self.sockets[*it].bound == bound)) {
+            match self.watched(index, group.ip()).join(interface, group.ip(), sources) {
                 Err(error)
                     if matches!(error.raw_os_error(), Some(libc::ENOBUFS | libc::ENOMEM)) => {}
                 outcome => return outcome,
             }
         }
-        if self.sockets.len() == MAX_SOCKETS {
+        if count == MAX_SOCKETS {
             return Err(io::Error::new(io::ErrorKind::QuotaExceeded, "too many groups are joined"));
         }
-        let mut socket = GroupSocket::bind(bound)?;
+        self.sockets.push(GroupSocket::bind(bound)?);
+        let socket = self.watched(count, group.ip());
         // If even an empty socket can't take every source, the first ones are still worth having.
-        let outcome = socket.filter(self.interface, group.ip(), sources);
+        let outcome = socket.filter(interface, group.ip(), sources);
         if socket.joined[&group.ip()].is_empty() {
+            self.sockets.pop();
             return outcome;
         }
-        self.sockets.push(socket);
         Ok(())
     }
 
@@ -194,6 +207,25 @@ impl GroupSocket {
         if self.joined.remove(&group).is_some() {
             // This fails only if the interface has gone, and the membership with it.
             let _ = options::leave_group(&self.socket, interface, group);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A process that is stopped between a join and its next heartbeat would keep that group.
+    #[test]
+    fn the_watchdog_knows_each_group_by_the_time_that_it_is_joined() {
+        let (mut groups, (watchdog, told)) = (Groups::new(Some("lo")), Watchdog::overheard());
+        (groups.watchdog, groups.next_heartbeat) = (Some(watchdog), Some(Time::default()));
+        for group in ["232.9.9.1", "232.9.9.2"] {
+            let address = SocketAddr::new(group.parse().unwrap(), 0);
+            groups.join(address, &["127.0.0.1".parse().unwrap()]).unwrap();
+            let mut text = [0; 100];
+            let length = told.recv(&mut text).expect("the watchdog was told nothing");
+            assert!(String::from_utf8_lossy(&text[..length]).contains(group));
         }
     }
 }

@@ -137,3 +137,13 @@ impl Drop for Watchdog {
         }
     }
 }
+
+#[cfg(test)]
+impl Watchdog {
+    /// One that does nothing, and the socket on which it would be told.
+    pub fn overheard() -> (Self, std::os::unix::net::UnixDatagram) {
+        let (socket, its) = std::os::unix::net::UnixDatagram::pair().unwrap();
+        its.set_nonblocking(true).unwrap();
+        (Self { process: Command::new("true").spawn().unwrap(), socket: socket.into() }, its)
+    }
+}
